@@ -1,0 +1,23 @@
+cmake_minimum_required(VERSION 3.25)
+project(nearcut VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+# Results must be bit-identical on every processor, so the compiler may not fuse a
+# multiplication with an addition.
+add_compile_options(-ffp-contract=off -Wall -Wextra -Wno-missing-field-initializers)
+
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+find_package(GTest REQUIRED)
+enable_testing()
+include(cmake/NearcutModule.cmake)
+
+# A module depends only on the modules before it.
+foreach(module base grid stream filters storage formats net catalog plan schedule node client cli)
+  add_subdirectory(src/${module})
+endforeach()

@@ -1,0 +1,31 @@
+add_custom_target(unit_tests)
+
+# Defines the library nearcut_<name> from the sources below the current directory, linked to the
+# remaining arguments, and the executable <name>_test from its *_test.cc files. Files named
+# *main.cc and *_fuzzer.cc are entry points of other executables.
+function(add_nearcut_module name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  set(test_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|main)\\.cc$")
+
+  add_library(nearcut_${name} STATIC ${sources} ${PROJECT_SOURCE_DIR}/src/base/result.h)
+  set_target_properties(nearcut_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(nearcut_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
+                             ${PROJECT_SOURCE_DIR}/include)
+  target_include_directories(nearcut_${name} SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/src)
+  target_link_libraries(nearcut_${name} PUBLIC ${ARGN})
+
+  if(test_sources)
+    add_executable(${name}_test EXCLUDE_FROM_ALL ${test_sources})
+    target_link_libraries(${name}_test PRIVATE nearcut_${name} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    add_dependencies(unit_tests ${name}_test)
+  endif()
+endfunction()
+
+# Links pkg-config packages privately to nearcut_<name>.
+function(link_pkg_config_packages name)
+  pkg_check_modules(${name}_packages REQUIRED QUIET IMPORTED_TARGET GLOBAL ${ARGN})
+  target_link_libraries(nearcut_${name} PRIVATE PkgConfig::${name}_packages)
+endfunction()

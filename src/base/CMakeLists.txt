@@ -1,0 +1,5 @@
+find_package(fmt REQUIRED GLOBAL)
+find_package(nlohmann_json REQUIRED GLOBAL)
+find_package(tl-expected REQUIRED GLOBAL)
+add_nearcut_module(base fmt::fmt nlohmann_json::nlohmann_json tl::expected Threads::Threads)
+link_pkg_config_packages(base spdlog libcrypto libisal)

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace nearcut {
+
+[[nodiscard]] std::string to_lower_case(std::string_view text);
+
+[[nodiscard]] std::string_view trim_whitespace(std::string_view text);
+
+/// Joins `names` with commas, for the list of valid choices in an error message.
+[[nodiscard]] std::string join_names(const std::vector<std::string>& names);
+
+}  // namespace nearcut

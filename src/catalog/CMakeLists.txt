@@ -1,0 +1,1 @@
+add_nearcut_module(catalog nearcut_net nearcut_storage)

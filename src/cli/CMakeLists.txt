@@ -1,0 +1,1 @@
+add_nearcut_module(cli nearcut_client nearcut_node)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "stream/filter.h"
+
+namespace nearcut {
+
+/// Returns the version of dataset `name` that the query has pinned.
+using DatasetResolver =
+    std::function<Result<std::shared_ptr<const Dataset>>(const std::string& name)>;
+
+struct FilterArguments {
+  /// The planner has already read "name", "placement" and "copies". The filter reads its own
+  /// parameters and calls check_members() before it uses them.
+  JsonObjectReader& parameters;
+  /// Outlives the FilterPlan.
+  const Schema& input_schema;
+  const DatasetResolver& resolve_dataset;
+};
+
+struct FilterDefinition {
+  std::string name;
+  std::function<Result<std::unique_ptr<FilterPlan>>(const FilterArguments&)> create_plan;
+  /// Returns the variables that the parameters mention, so that the planner reads them. Ignores
+  /// invalid parameters, which create_plan reports. May be empty. "DATASET:VARIABLE" names a
+  /// variable of a second dataset on the same grid, which becomes a column of that name.
+  std::function<std::vector<std::string>(JsonObjectReader&)> get_referenced_variables;
+  /// The content hash of a registered filter's code; empty for a built-in filter.
+  std::string code_hash;
+};
+
+[[nodiscard]] std::span<const FilterDefinition> get_builtin_filters();
+
+}  // namespace nearcut

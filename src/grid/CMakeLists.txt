@@ -1,0 +1,1 @@
+add_nearcut_module(grid nearcut_base)

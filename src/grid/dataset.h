@@ -1,0 +1,95 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "grid/grid.h"
+#include "grid/region.h"
+
+namespace nearcut {
+
+/// How the stored values of some time steps decode: value = stored * scale + offset.
+struct Packing {
+  /// The first dataset time index to which these parameters apply.
+  std::int64_t time_begin = 0;
+  double scale = 1;
+  double offset = 0;
+  /// In stored units, after _Unsigned is applied. NaN is always missing.
+  std::vector<double> missing_values;
+  double valid_min = -std::numeric_limits<double>::infinity();
+  double valid_max = std::numeric_limits<double>::infinity();
+};
+
+struct DatasetVariable {
+  std::string name;
+  DataType stored_type = DataType::float32;
+  /// True for an integer variable without packing, which stays an integer when decoded.
+  bool is_flag = false;
+  Attributes attributes;
+  /// Sorted by time_begin; the first starts at 0.
+  std::vector<Packing> packings;
+
+  [[nodiscard]] const Packing& get_packing(std::int64_t time_index) const;
+};
+
+/// Cell counts. Segments and chunks are one level thick.
+struct BlockShape {
+  std::int64_t time = 1;
+  std::int64_t lat = 1;
+  std::int64_t lon = 1;
+
+  bool operator==(const BlockShape&) const = default;
+};
+
+struct SegmentLayout {
+  BlockShape segment_shape;
+  /// Divides segment_shape on every axis.
+  BlockShape chunk_shape;
+  /// The number of consecutive segments in time that share one replica pair.
+  std::int64_t run_length = 4;
+};
+
+/// Indices in the segment grid.
+struct SegmentPosition {
+  std::int64_t time = 0;
+  std::int64_t level = 0;
+  std::int64_t lat = 0;
+  std::int64_t lon = 0;
+
+  auto operator<=>(const SegmentPosition&) const = default;
+};
+
+/// The time steps that one ingest attempt wrote. A segment that overlaps several extents has one
+/// shard per extent and variable.
+struct TimeExtent {
+  IndexRange time;
+  std::string generation;
+};
+
+/// One immutable version of a dataset.
+struct Dataset {
+  std::string name;
+  std::string uuid;
+  std::int64_t version = 0;
+  Grid grid;
+  std::vector<DatasetVariable> variables;
+  Attributes attributes;
+  SegmentLayout layout;
+  /// Sorted, and covering the time axis without gaps.
+  std::vector<TimeExtent> extents;
+};
+
+/// Returns the row-major index of `position` in the segment grid, which appends do not change.
+[[nodiscard]] std::int64_t get_segment_id(const Dataset& dataset, const SegmentPosition& position);
+[[nodiscard]] SegmentPosition get_segment_position(const Dataset& dataset, std::int64_t segment_id);
+
+/// Returns the id of the first segment of the run that holds `position`.
+[[nodiscard]] std::int64_t get_run_id(const Dataset& dataset, const SegmentPosition& position);
+
+/// Returns the segment's cells, clipped to the dataset.
+[[nodiscard]] Region get_segment_region(const Dataset& dataset, const SegmentPosition& position);
+
+}  // namespace nearcut

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "grid/calendar.h"
+#include "grid/data_type.h"
+
+namespace nearcut {
+
+/// Descriptive CF attributes, such as units or flag_masks. Packing attributes are not among them.
+using AttributeValue = std::variant<std::string, std::vector<double>>;
+using Attributes = std::map<std::string, AttributeValue, std::less<>>;
+
+/// A further coordinate along an axis, such as the latitude of each point of a ship track. One
+/// named "time" holds time values.
+struct AuxiliaryCoordinate {
+  std::string name;
+  std::vector<double> values;
+  Attributes attributes;
+};
+
+struct Axis {
+  /// The dimension's name in outputs: "time", "level", "lat" or "lon", unless a filter has
+  /// replaced the axis by another one, such as "point", "bin" or "month".
+  std::string name;
+  /// False for an absent or reduced axis, which has one element and is no dimension of outputs.
+  /// A reduced axis has bounds that state the reduced extent; an absent one has none.
+  bool is_dimension = true;
+  /// Cell centres. Time, latitude and longitude increase strictly.
+  std::vector<double> values;
+  /// Cell edges. Latitude and longitude always have them; other axes may leave them empty.
+  std::vector<double> lower_bounds;
+  std::vector<double> upper_bounds;
+  /// The coordinate's type in the source files, which sets the precision of comparisons.
+  DataType stored_type = DataType::float64;
+  /// 2 ulp of the dataset's largest stored coordinate. A smaller overlap counts as none.
+  double overlap_tolerance = 0;
+  /// True for a longitude axis that covers the whole circle.
+  bool is_periodic = false;
+  Attributes attributes;
+  std::vector<AuxiliaryCoordinate> auxiliary_coordinates;
+
+  [[nodiscard]] std::int64_t size() const { return static_cast<std::int64_t>(values.size()); }
+};
+
+/// The four axes of a dataset or a stream. None is null.
+struct Grid {
+  Calendar calendar = Calendar::standard;
+  std::shared_ptr<const Axis> time;
+  std::shared_ptr<const Axis> level;
+  std::shared_ptr<const Axis> lat;
+  std::shared_ptr<const Axis> lon;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,1 @@
+add_nearcut_module(node nearcut_schedule nearcut_catalog nearcut_formats)

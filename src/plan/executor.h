@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "plan/query_plan.h"
+#include "stream/block_pool.h"
+#include "stream/region_reader.h"
+
+namespace nearcut {
+
+enum class WorkInput : std::uint8_t {
+  /// Stored values, from WorkEnvironment::create_reader(). On a compute node this is the cut
+  /// before `decode`: compressed chunks cross the link.
+  segments,
+  /// The frames that the same task wrote with WorkOutput::cut_stream.
+  cut_stream,
+  /// One frame: the root of the result segment's merge tree. The output is WorkOutput::result.
+  root_partial,
+};
+
+enum class WorkOutput : std::uint8_t {
+  /// Frames of at most kMaxFrameBytes.
+  cut_stream,
+  /// One frame of QueryPlan::get_partial_bytes().
+  partial,
+  /// Result frames (stream/result_buffer.h). With a merge stage, the input must be the root partial
+  /// or the task must be the only one of its result segment.
+  result,
+};
+
+/// The portion of a task, or the completion of a result segment, that one thread runs.
+struct Work {
+  TaskId task;
+  WorkInput input = WorkInput::segments;
+  WorkOutput output = WorkOutput::result;
+  /// The stream that is cut, in [1, QueryPlan::get_task_stage_count()), if either end is a cut.
+  std::size_t cut_stream_index = 0;
+};
+
+/// Connects running work to its node. Every method may block; an error ends the work.
+class WorkEnvironment {
+ public:
+  virtual ~WorkEnvironment() = default;
+  [[nodiscard]] virtual Result<std::unique_ptr<RegionReader>> create_reader(
+      const ScanRequest& scan) = 0;
+  /// Returns the next input frame. The work reads exactly the frames that its producer wrote.
+  [[nodiscard]] virtual Result<Block> read_frame() = 0;
+  [[nodiscard]] virtual Status write_frame(Block frame) = 0;
+  /// The point of preemption and cancellation, called before each input buffer.
+  [[nodiscard]] virtual Status yield_cpu() = 0;
+};
+
+struct StageStatistics {
+  std::uint64_t input_bytes = 0;
+  /// Elapsed time inside the filter, without its sink.
+  std::uint64_t busy_nanoseconds = 0;
+};
+
+struct WorkStatistics {
+  /// One element per stage of the plan.
+  std::vector<StageStatistics> stages;
+  /// Elapsed time obtaining input buffers, and encoding and writing output frames.
+  std::uint64_t input_nanoseconds = 0;
+  std::uint64_t output_nanoseconds = 0;
+  std::uint64_t output_bytes = 0;
+};
+
+/// Returns the memory that run_work() holds at most: arenas, readers, and the frames being read or
+/// filled. Frames that were passed to write_frame() are the environment's.
+[[nodiscard]] std::size_t get_work_memory_bytes(const QueryPlan& plan, const Work& work);
+
+/// Runs `work` on the calling thread. Partials and result frames are the same for every cut.
+[[nodiscard]] Result<WorkStatistics> run_work(const QueryPlan& plan, const Work& work,
+                                              WorkEnvironment& environment);
+
+/// Turns `left` into the parent of the sibling nodes `left` and `right` of a merge tree.
+[[nodiscard]] Status merge_partials(const QueryPlan& plan, std::int64_t segment_id,
+                                    MutableByteSpan left, ByteSpan right);
+
+}  // namespace nearcut

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "grid/dataset.h"
+#include "stream/schema.h"
+
+namespace nearcut {
+
+/// What a query reads from one dataset.
+struct ScanRequest {
+  std::shared_ptr<const Dataset> dataset;
+  /// Indices into Dataset::variables.
+  std::vector<std::size_t> variable_indices;
+  /// ValueConstraint::variable_index indexes `variable_indices`. Where every cell of a chunk
+  /// violates a constraint, a reader may deliver any values that still violate it.
+  std::vector<ValueConstraint> constraints;
+};
+
+/// Delivers stored values to the start of a chain, from local or remote segments. Used by one
+/// thread, for any number of regions in turn.
+class RegionReader {
+ public:
+  virtual ~RegionReader() = default;
+
+  /// Starts a scan of `region`, in dataset indices. The region may cross segments, and `lon` is
+  /// taken modulo the axis size on any grid.
+  [[nodiscard]] virtual Status open_region(const Region& region) = 0;
+
+  /// Copies rows `lat` of one time step into `destinations`, one per variable, with rows
+  /// get_row_stride(region.lon.size()) elements apart. May overwrite the row padding. Calls cover
+  /// the region in order of time, then latitude.
+  [[nodiscard]] virtual Status read_rows(std::int64_t time_index, IndexRange lat,
+                                         std::span<std::byte* const> destinations) = 0;
+};
+
+}  // namespace nearcut

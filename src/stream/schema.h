@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "grid/dataset.h"
+#include "grid/grid.h"
+
+namespace nearcut {
+
+struct StreamVariable {
+  std::string name;
+  /// The type of this variable's column in every buffer of the stream.
+  DataType column_type = DataType::float64;
+  /// The type in a result: an integer type for flags and counts. The query's `dtype` replaces a
+  /// floating-point type.
+  DataType output_type = DataType::float32;
+  /// Marks missing cells of an integer result. Floating-point results use NaN.
+  std::optional<std::int64_t> fill_value;
+  /// False for a variable that only filters read. A variable computed from it inherits this.
+  bool is_output = true;
+  Attributes attributes;
+  /// Set only on the stream that enters `decode`: time index t of the stream is packed as
+  /// stored_variable->get_packing(stored_time_offset + t).
+  const DatasetVariable* stored_variable = nullptr;
+  std::int64_t stored_time_offset = 0;
+};
+
+/// The largest storage unit that begins at an index. The planner splits work at these boundaries.
+/// Spatial tiles begin runs.
+enum class Boundary : std::uint8_t { none, chunk, segment, run };
+
+/// Describes a stream. Its indices start at 0 on every axis.
+struct Schema {
+  Grid grid;
+  std::vector<StreamVariable> variables;
+  /// One element per index of the axis. A filter that changes an axis calls map_boundaries(); one
+  /// that would repeat work if an axis were split sets all its elements to Boundary::none.
+  std::vector<Boundary> time_boundaries;
+  std::vector<Boundary> lat_boundaries;
+  std::vector<Boundary> lon_boundaries;
+};
+
+/// Returns the index of variable `name`, or of the only variable that differs from it in letter
+/// case. The error lists the valid names.
+[[nodiscard]] Result<std::size_t> find_variable(const Schema& schema, std::string_view name);
+
+/// Returns the boundaries of an output axis whose index i reads input from index
+/// `first_input_indices[i]` on.
+[[nodiscard]] std::vector<Boundary> map_boundaries(
+    std::span<const Boundary> input_boundaries, std::span<const std::int64_t> first_input_indices);
+
+/// States that a cell is dropped from all variables unless the decoded value of one variable is
+/// valid and within the bounds.
+struct ValueConstraint {
+  std::size_t variable_index = 0;
+  double inclusive_min = 0;
+  double inclusive_max = 0;
+};
+
+}  // namespace nearcut
