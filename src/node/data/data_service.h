@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "catalog/placement_map.h"
+#include "stream/region_reader.h"
+
+namespace nearcut {
+
+/// Connects region readers to their owner. It may serve several readers on one thread.
+struct ReadContext {
+  /// If this is not null and becomes true, a blocked read returns ErrorCode::cancelled.
+  const std::atomic<bool>* is_cancelled = nullptr;
+  /// The stored bytes read from any node, and those of them that came from other nodes.
+  std::atomic<std::uint64_t> read_bytes = 0;
+  std::atomic<std::uint64_t> network_bytes = 0;
+  /// Appended to when a read returns ErrorCode::unreadable_segments.
+  std::vector<std::int64_t> unreadable_segment_ids;
+};
+
+/// A node's access to the cluster's datasets. Thread-safe.
+class DataService {
+ public:
+  virtual ~DataService() = default;
+
+  /// Returns `version` of a dataset, or else the latest one, which is at least as new as every
+  /// acknowledged ingest. Needs no etcd quorum. Cached by version. May block.
+  ///
+  /// Returns ErrorCode::not_found for an unknown name or an expired version.
+  [[nodiscard]] virtual Result<std::shared_ptr<const Dataset>> resolve_dataset(
+      const std::string& name, std::optional<std::int64_t> version) = 0;
+
+  /// Never blocks. The map has groups once resolve_dataset() has succeeded.
+  [[nodiscard]] virtual std::shared_ptr<const PlacementMap> get_placement_map() const = 0;
+
+  /// Returns a reader of local and remote segments, which holds no more memory than
+  /// storage's reader declares. `context` must outlive it. A read that fails on every replica
+  /// returns ErrorCode::unreadable_segments without retrying.
+  [[nodiscard]] virtual Result<std::unique_ptr<RegionReader>> create_reader(
+      const ScanRequest& scan, ReadContext& context) = 0;
+};
+
+}  // namespace nearcut
