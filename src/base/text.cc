@@ -23,6 +23,17 @@ std::string_view trim_whitespace(std::string_view text) {
   return text.substr(begin, text.find_last_not_of(kWhitespace) + 1 - begin);
 }
 
+std::optional<std::size_t> find_name(const std::vector<std::string>& names, std::string_view name) {
+  if (const auto match = std::ranges::find(names, name); match != names.end()) {
+    return match - names.begin();
+  }
+  const std::string lower_case_name = to_lower_case(name);
+  if (std::ranges::count(names, lower_case_name, to_lower_case) != 1) {
+    return std::nullopt;
+  }
+  return std::ranges::find(names, lower_case_name, to_lower_case) - names.begin();
+}
+
 std::string join_names(const std::vector<std::string>& names) {
   return names.empty() ? "(none)" : fmt::format("{}", fmt::join(names, ", "));
 }

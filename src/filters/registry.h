@@ -33,6 +33,8 @@ struct FilterDefinition {
   std::function<std::vector<std::string>(JsonObjectReader&)> get_referenced_variables;
   /// The content hash of a registered filter's code; empty for a built-in filter.
   std::string code_hash;
+  /// The version of a registered filter.
+  std::int64_t version = 0;
 };
 
 [[nodiscard]] std::span<const FilterDefinition> get_builtin_filters();

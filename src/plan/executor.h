@@ -52,12 +52,6 @@ class WorkEnvironment {
   [[nodiscard]] virtual Status yield_cpu() = 0;
 };
 
-struct StageStatistics {
-  std::uint64_t input_bytes = 0;
-  /// Elapsed time inside the filter, without its sink.
-  std::uint64_t busy_nanoseconds = 0;
-};
-
 struct WorkStatistics {
   /// One element per stage of the plan.
   std::vector<StageStatistics> stages;

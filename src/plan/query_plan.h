@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,12 +10,12 @@
 #include <vector>
 
 #include "filters/registry.h"
-#include "stream/filter.h"
+#include "stream/pipeline.h"
 #include "stream/region_reader.h"
 
 namespace nearcut {
 
-enum class Placement : std::uint8_t { automatic, storage, compute };
+using PinnedVersions = std::map<std::string, std::int64_t>;
 
 /// Catalog access for planning. An absent version is the latest. Every node that is given the same
 /// query text and versions derives the same plan.
@@ -26,18 +27,6 @@ struct PlanCatalog {
   std::function<Result<FilterDefinition>(const std::string& name,
                                          std::optional<std::int64_t> version)>
       resolve_filter;
-};
-
-/// One filter of the chain. Stream i enters stage i; stream 0 holds stored values.
-struct Stage {
-  std::string name;
-  Placement placement = Placement::automatic;
-  /// 0 is automatic.
-  std::int64_t copy_count = 0;
-  std::shared_ptr<const Schema> input_schema;
-  /// For each input variable, its index among the columns of the preceding stage or the source.
-  std::vector<std::size_t> input_columns;
-  std::shared_ptr<const FilterPlan> plan;
 };
 
 /// A dataset that feeds stream 0. The columns of all sources are concatenated.
@@ -86,9 +75,13 @@ struct QueryPlan {
   std::string query_text;
   /// A hash of all that determines the result's bytes, which excludes placement and copy counts.
   std::string computation_id;
+  /// The versions that planning resolved, under the keys "dataset/NAME" and "filter/NAME".
+  PinnedVersions pinned_versions;
+  /// Every dataset that planning resolved, such as one that only provides a target grid.
+  std::vector<std::shared_ptr<const Dataset>> datasets;
   /// The first is the query's dataset.
   std::vector<Source> sources;
-  /// The first is `decode`.
+  /// The first is `decode`. Placements are in the order storage, automatic, compute.
   std::vector<Stage> stages;
   /// The reducer whose partials are merged between tasks. Tasks run the stages up to and including
   /// it, and the root of the merge tree runs the rest. Without one, each result segment has one
@@ -100,6 +93,8 @@ struct QueryPlan {
   std::vector<std::size_t> result_columns;
   /// A result segment's id is its tile index.
   Tiling result_tiling;
+  /// Divides the input of the merge stage between tasks. Only its merge axes have edges.
+  Tiling task_tiling;
 
   std::int64_t input_segment_count = 0;
   /// Uncompressed bytes inside the box, and in the chunks that the box touches.
@@ -121,8 +116,10 @@ struct QueryPlan {
   [[nodiscard]] std::size_t get_partial_bytes(std::int64_t segment_id) const;
 };
 
-/// Validates `query_text` and plans it, in time proportional to the axis lengths.
-[[nodiscard]] Result<std::shared_ptr<const QueryPlan>> plan_query(std::string_view query_text,
-                                                                  const PlanCatalog& catalog);
+/// Validates `query_text` and plans it, in time proportional to the axis lengths. Names in
+/// `pinned_versions`, from an earlier plan of the query, resolve to those versions.
+[[nodiscard]] Result<std::shared_ptr<const QueryPlan>> plan_query(
+    std::string_view query_text, const PlanCatalog& catalog,
+    const PinnedVersions& pinned_versions = {});
 
 }  // namespace nearcut

@@ -1,0 +1,56 @@
+#include "grid/dataset.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace nearcut {
+namespace {
+
+std::int64_t count_lat_segments(const Dataset& dataset) {
+  return divide_rounding_up(dataset.grid.lat->size(), dataset.layout.segment_shape.lat);
+}
+
+std::int64_t count_lon_segments(const Dataset& dataset) {
+  return divide_rounding_up(dataset.grid.lon->size(), dataset.layout.segment_shape.lon);
+}
+
+IndexRange get_segment_range(std::int64_t index, std::int64_t extent, const Axis& axis) {
+  return intersect_ranges({index * extent, (index + 1) * extent}, {0, axis.size()});
+}
+
+}  // namespace
+
+const Packing& DatasetVariable::get_packing(std::int64_t time_index) const {
+  return *std::prev(std::ranges::upper_bound(packings, time_index, {}, &Packing::time_begin));
+}
+
+std::int64_t get_segment_id(const Dataset& dataset, const SegmentPosition& position) {
+  const std::int64_t plane_index = position.time * dataset.grid.level->size() + position.level;
+  const std::int64_t row_index = plane_index * count_lat_segments(dataset) + position.lat;
+  return row_index * count_lon_segments(dataset) + position.lon;
+}
+
+SegmentPosition get_segment_position(const Dataset& dataset, std::int64_t segment_id) {
+  const std::int64_t row_index = segment_id / count_lon_segments(dataset);
+  const std::int64_t plane_index = row_index / count_lat_segments(dataset);
+  return {.time = plane_index / dataset.grid.level->size(),
+          .level = plane_index % dataset.grid.level->size(),
+          .lat = row_index % count_lat_segments(dataset),
+          .lon = segment_id % count_lon_segments(dataset)};
+}
+
+std::int64_t get_run_id(const Dataset& dataset, const SegmentPosition& position) {
+  SegmentPosition first_position = position;
+  first_position.time -= position.time % dataset.layout.run_length;
+  return get_segment_id(dataset, first_position);
+}
+
+Region get_segment_region(const Dataset& dataset, const SegmentPosition& position) {
+  const BlockShape& shape = dataset.layout.segment_shape;
+  return {get_segment_range(position.time, shape.time, *dataset.grid.time), position.level,
+          get_segment_range(position.lat, shape.lat, *dataset.grid.lat),
+          get_segment_range(position.lon, shape.lon, *dataset.grid.lon)};
+}
+
+}  // namespace nearcut

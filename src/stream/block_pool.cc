@@ -1,0 +1,129 @@
+#include "stream/block_pool.h"
+
+#include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <deque>
+#include <mutex>
+#include <new>
+#include <vector>
+
+#include "stream/arena.h"
+
+namespace nearcut {
+namespace {
+
+/// Blocks from this capacity on are mappings of their own, so freeing one lowers resident memory.
+constexpr std::size_t kMinMappedBytes = 64 * kKibibyte;
+constexpr std::align_val_t kAlignment{Arena::kAlignment};
+
+std::atomic<std::size_t> live_block_bytes = 0;
+
+/// Keeps recently freed mappings, which saves their page faults.
+class MappingCache {
+ public:
+  std::byte* take_mapping(std::size_t capacity) {
+    {
+      const std::lock_guard lock(mutex_);
+      const auto match = std::find_if(mappings_.rbegin(), mappings_.rend(),
+                                      [&](auto mapping) { return mapping.size() == capacity; });
+      if (match != mappings_.rend()) {
+        std::byte* data = match->data();
+        mappings_.erase(std::next(match).base());
+        cached_bytes_ -= capacity;
+        ASAN_UNPOISON_MEMORY_REGION(data, capacity);
+        return data;
+      }
+    }
+    void* data =
+        mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (data == MAP_FAILED) {
+      throw std::bad_alloc();
+    }
+    return static_cast<std::byte*>(data);
+  }
+
+  void return_mapping(MutableByteSpan mapping) {
+    ASAN_POISON_MEMORY_REGION(mapping.data(), mapping.size());
+    std::vector<MutableByteSpan> evicted_mappings;
+    {
+      const std::lock_guard lock(mutex_);
+      mappings_.push_back(mapping);
+      cached_bytes_ += mapping.size();
+      while (cached_bytes_ > limit_bytes_) {
+        evicted_mappings.push_back(mappings_.front());
+        cached_bytes_ -= mappings_.front().size();
+        mappings_.pop_front();
+      }
+    }
+    for (const MutableByteSpan evicted : evicted_mappings) {
+      ASAN_UNPOISON_MEMORY_REGION(evicted.data(), evicted.size());
+      munmap(evicted.data(), evicted.size());
+    }
+  }
+
+  void set_limit(std::size_t limit_bytes) {
+    const std::lock_guard lock(mutex_);
+    limit_bytes_ = limit_bytes;
+  }
+
+ private:
+  std::mutex mutex_;
+  /// Least recently freed first.
+  std::deque<MutableByteSpan> mappings_;
+  std::size_t cached_bytes_ = 0;
+  std::size_t limit_bytes_ = 32 * kMebibyte;
+};
+
+MappingCache& get_mapping_cache() {
+  // Never destroyed, since threads may free blocks while the process exits.
+  static auto* cache = new MappingCache();
+  return *cache;
+}
+
+}  // namespace
+
+Block::Block(std::size_t size) : size_(size), capacity_(get_block_capacity(size)) {
+  data_ = capacity_ < kMinMappedBytes ? static_cast<std::byte*>(operator new(capacity_, kAlignment))
+                                      : get_mapping_cache().take_mapping(capacity_);
+  live_block_bytes += capacity_;
+}
+
+Block& Block::operator=(Block&& other) noexcept {
+  Block replaced;
+  replaced.data_ = std::exchange(data_, std::exchange(other.data_, nullptr));
+  replaced.capacity_ = std::exchange(capacity_, std::exchange(other.capacity_, 0));
+  size_ = std::exchange(other.size_, 0);
+  return *this;
+}
+
+Block::~Block() {
+  if (data_ == nullptr) {
+    return;
+  }
+  live_block_bytes -= capacity_;
+  if (capacity_ < kMinMappedBytes) {
+    operator delete(data_, kAlignment);
+  } else {
+    get_mapping_cache().return_mapping({data_, capacity_});
+  }
+}
+
+Block copy_to_block(ByteSpan bytes) {
+  Block block(bytes.size());
+  std::ranges::copy(bytes, block.data());
+  return block;
+}
+
+std::size_t get_block_capacity(std::size_t size) {
+  return round_up(size, std::max(std::bit_floor(size) / 4, Arena::kAlignment));
+}
+
+void set_block_cache_limit(std::size_t limit_bytes) { get_mapping_cache().set_limit(limit_bytes); }
+
+std::size_t get_live_block_bytes() { return live_block_bytes; }
+
+}  // namespace nearcut

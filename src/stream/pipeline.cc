@@ -1,0 +1,256 @@
+#include "stream/pipeline.h"
+
+#include <algorithm>
+#include <chrono>
+#include <deque>
+
+namespace nearcut {
+namespace {
+
+std::vector<Region> get_stage_input_regions(const Pipeline& pipeline, std::size_t stage_index,
+                                            const Region& output_region) {
+  std::vector<Region> regions = pipeline.stages[stage_index].plan->get_input_regions(output_region);
+  if (pipeline.input_window && stage_index + 1 == pipeline.stages.size()) {
+    for (Region& region : regions) {
+      region = intersect_regions(region, *pipeline.input_window);
+    }
+  }
+  return regions;
+}
+
+/// Calls `visitor(stream_index, region)` for `region` and each upstream region that it needs.
+template <typename Visitor>
+void visit_regions(const Pipeline& pipeline, std::size_t stream_index, const Region& region,
+                   const Visitor& visitor) {
+  visitor(stream_index, region);
+  if (stream_index == 0) {
+    return;
+  }
+  for (const Region& input_region : get_stage_input_regions(pipeline, stream_index - 1, region)) {
+    if (!input_region.empty()) {
+      visit_regions(pipeline, stream_index - 1, input_region, visitor);
+    }
+  }
+}
+
+struct MeasuredFilter {
+  std::unique_ptr<Filter> filter;
+  /// The maximum over the filter's units of work.
+  std::size_t scratch_bytes = Arena::kAlignment;
+};
+
+std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline) {
+  std::vector<MeasuredFilter> filters;
+  for (const Stage& stage : pipeline.stages) {
+    filters.push_back({stage.plan->create_filter()});
+  }
+  visit_regions(pipeline, filters.size(), pipeline.output_region,
+                [&](std::size_t stream_index, const Region& region) {
+                  if (stream_index > 0) {
+                    MeasuredFilter& producer = filters[stream_index - 1];
+                    Arena arena;
+                    producer.filter->allocate_scratch(region, arena);
+                    producer.scratch_bytes =
+                        std::max(producer.scratch_bytes, arena.get_used_bytes());
+                  }
+                });
+  return filters;
+}
+
+/// The filters and scratch memory of one run of a pipeline.
+class Driver {
+ public:
+  Driver(const Pipeline& pipeline, BufferSource* source, BufferSink* sink)
+      : pipeline_(pipeline), source_(source), sink_(sink) {
+    for (MeasuredFilter& measured : create_filters(pipeline)) {
+      stages_.emplace_back(*this, stages_.size(), std::move(measured));
+    }
+  }
+
+  Filter& get_filter(std::size_t stage_index) { return *stages_[stage_index].filter; }
+
+  Status init_stage(std::size_t stage_index, const Region& region) {
+    Arena arena(stages_[stage_index].scratch.get_bytes());
+    return time_call(stage_index, [&] {
+      get_filter(stage_index).allocate_scratch(region, arena);
+      return get_filter(stage_index).init(region);
+    });
+  }
+
+  /// Initializes the stage for `region` and streams all its input through it.
+  Status feed_stage(std::size_t stage_index, const Region& region) {
+    NEARCUT_RETURN_IF_ERROR(init_stage(stage_index, region));
+    RunningStage& stage = stages_[stage_index];
+    const std::vector<Region> inputs = get_stage_input_regions(pipeline_, stage_index, region);
+    for (stage.region_index = 0; stage.region_index < inputs.size(); ++stage.region_index) {
+      const Region& input_region = inputs[stage.region_index];
+      if (input_region.empty()) {
+        continue;
+      }
+      stage.received_cell_count = 0;
+      NEARCUT_RETURN_IF_ERROR(stage_index == 0 ? source_->stream_region(input_region, stage)
+                                               : run_stage(stage_index - 1, input_region));
+      if (stage.received_cell_count != input_region.get_cell_count()) {
+        return make_error(ErrorCode::internal, "filter '{}' received {} cells; expected {}",
+                          pipeline_.stages[stage_index].name, stage.received_cell_count,
+                          input_region.get_cell_count());
+      }
+    }
+    return {};
+  }
+
+  Status finalize_stage(std::size_t stage_index) {
+    return time_call(stage_index,
+                     [&] { return get_filter(stage_index).finalize(get_output(stage_index)); });
+  }
+
+  Status run_stage(std::size_t stage_index, const Region& region) {
+    NEARCUT_RETURN_IF_ERROR(feed_stage(stage_index, region));
+    return finalize_stage(stage_index);
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  /// Receives the input buffers of one stage.
+  struct RunningStage : BufferSink {
+    RunningStage(Driver& owner, std::size_t index, MeasuredFilter measured)
+        : driver(owner),
+          stage_index(index),
+          scratch(measured.scratch_bytes),
+          filter(std::move(measured.filter)) {}
+
+    Status write_buffer(const Buffer& buffer) override {
+      return driver.process_buffer(*this, buffer);
+    }
+
+    Driver& driver;
+    std::size_t stage_index;
+    Block scratch;
+    std::unique_ptr<Filter> filter;
+    std::vector<Column> columns;
+    std::size_t region_index = 0;
+    std::int64_t received_cell_count = 0;
+  };
+
+  /// Receives the last stage's output, and keeps the sink's time out of that stage's statistics.
+  struct OutputSink : BufferSink {
+    explicit OutputSink(Driver& owner) : driver(owner) {}
+
+    Status write_buffer(const Buffer& buffer) override {
+      if (driver.sink_ == nullptr) {
+        return make_error(ErrorCode::internal,
+                          "a mergeable reducer wrote output before finalize()");
+      }
+      return driver.time_call(kNoStage, [&] { return driver.sink_->write_buffer(buffer); });
+    }
+
+    Driver& driver;
+  };
+
+  static constexpr std::size_t kNoStage = SIZE_MAX;
+
+  BufferSink& get_output(std::size_t stage_index) {
+    if (stage_index + 1 < stages_.size()) {
+      return stages_[stage_index + 1];
+    }
+    return output_sink_;
+  }
+
+  Status process_buffer(RunningStage& stage, Buffer buffer) {
+    if (stage.stage_index > 0) {
+      stage.columns.clear();
+      for (const std::size_t column_index : pipeline_.stages[stage.stage_index].input_columns) {
+        stage.columns.push_back(buffer.columns[column_index]);
+      }
+      buffer.columns = stage.columns;
+    }
+    const std::int64_t cell_count = buffer.lat.size() * buffer.lon.size();
+    stage.received_cell_count += cell_count;
+    if (!pipeline_.statistics.empty()) {
+      for (const Column& column : buffer.columns) {
+        pipeline_.statistics[stage.stage_index].input_bytes +=
+            cell_count * get_element_bytes(column.type);
+      }
+    }
+    return time_call(stage.stage_index, [&] {
+      return stage.filter->process(stage.region_index, buffer, get_output(stage.stage_index));
+    });
+  }
+
+  /// Attributes the time of `call`, less that of nested calls, to stage `stage_index`.
+  template <typename Call>
+  Status time_call(std::size_t stage_index, const Call& call) {
+    const std::size_t caller_index = switch_timed_stage(stage_index);
+    Status status = call();
+    switch_timed_stage(caller_index);
+    return status;
+  }
+
+  std::size_t switch_timed_stage(std::size_t stage_index) {
+    const Clock::time_point now = Clock::now();
+    if (timed_stage_index_ < pipeline_.statistics.size()) {
+      pipeline_.statistics[timed_stage_index_].busy_nanoseconds +=
+          std::chrono::nanoseconds(now - switch_time_).count();
+    }
+    switch_time_ = now;
+    return std::exchange(timed_stage_index_, stage_index);
+  }
+
+  const Pipeline& pipeline_;
+  BufferSource* source_;
+  BufferSink* sink_;
+  OutputSink output_sink_{*this};
+  std::deque<RunningStage> stages_;
+  std::size_t timed_stage_index_ = kNoStage;
+  Clock::time_point switch_time_;
+};
+
+}  // namespace
+
+void Pipeline::visit_source_regions(const std::function<void(const Region&)>& visitor) const {
+  visit_regions(*this, stages.size(), output_region,
+                [&](std::size_t stream_index, const Region& region) {
+                  if (stream_index == 0) {
+                    visitor(region);
+                  }
+                });
+}
+
+std::size_t Pipeline::get_memory_bytes() const {
+  std::size_t memory_bytes = 0;
+  for (const MeasuredFilter& measured : create_filters(*this)) {
+    memory_bytes += get_block_capacity(measured.scratch_bytes);
+  }
+  for (const Stage& stage : stages) {
+    memory_bytes += stage.plan->get_external_memory_bytes();
+  }
+  return memory_bytes;
+}
+
+Status Pipeline::run(BufferSource& source, BufferSink& sink) const {
+  return Driver(*this, &source, &sink).run_stage(stages.size() - 1, output_region);
+}
+
+Result<Block> Pipeline::compute_partial(BufferSource& source) const {
+  Driver driver(*this, &source, nullptr);
+  NEARCUT_RETURN_IF_ERROR(driver.feed_stage(stages.size() - 1, output_region));
+  return copy_to_block(driver.get_filter(stages.size() - 1).get_partial());
+}
+
+Status Pipeline::finalize_partial(Block partial, BufferSink& sink) const {
+  const std::size_t last_index = stages.size() - 1;
+  Driver driver(*this, nullptr, &sink);
+  NEARCUT_RETURN_IF_ERROR(driver.init_stage(last_index, output_region));
+  const MutableByteSpan state = driver.get_filter(last_index).get_partial();
+  if (state.size() != partial.size()) {
+    return make_error(ErrorCode::internal,
+                      "filter '{}' received a partial of {} bytes; expected {}", stages.back().name,
+                      partial.size(), state.size());
+  }
+  std::ranges::copy(partial.get_bytes(), state.begin());
+  partial = Block();
+  return driver.finalize_stage(last_index);
+}
+
+}  // namespace nearcut

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "stream/block_pool.h"
+#include "stream/filter.h"
+
+namespace nearcut {
+
+enum class Placement : std::uint8_t { automatic, storage, compute };
+
+/// One filter of a chain. Stream i enters stage i; stream 0 holds stored values.
+struct Stage {
+  std::string name;
+  Placement placement = Placement::automatic;
+  /// 0 is automatic.
+  std::int64_t copy_count = 0;
+  std::shared_ptr<const Schema> input_schema;
+  /// For each input variable, its index among the columns of the preceding stage or the source.
+  std::vector<std::size_t> input_columns;
+  std::shared_ptr<const FilterPlan> plan;
+};
+
+struct StageStatistics {
+  std::uint64_t input_bytes = 0;
+  /// Elapsed time inside the filter, without its sink.
+  std::uint64_t busy_nanoseconds = 0;
+};
+
+class BufferSource {
+ public:
+  virtual ~BufferSource() = default;
+  /// Writes the buffers of `region` to `sink`, in order.
+  [[nodiscard]] virtual Status stream_region(const Region& region, BufferSink& sink) = 0;
+};
+
+/// Runs consecutive stages on one thread for one region of their output, handing buffers from each
+/// filter to the next by pointer. The source delivers the columns of the first stage's input
+/// schema.
+struct Pipeline {
+  /// Not empty.
+  std::span<const Stage> stages;
+  Region output_region;
+  /// Clips the input of the last stage, which must then be a mergeable reducer.
+  std::optional<Region> input_window;
+  /// Empty, or one element per stage, to which runs add.
+  std::span<StageStatistics> statistics;
+
+  /// Calls `visitor` for each region that a run requests from its source, in order.
+  void visit_source_regions(const std::function<void(const Region&)>& visitor) const;
+
+  /// Returns the memory that the filters hold during a run.
+  [[nodiscard]] std::size_t get_memory_bytes() const;
+
+  [[nodiscard]] Status run(BufferSource& source, BufferSink& sink) const;
+
+  /// Runs without finalizing the last stage, a mergeable reducer, and returns its state.
+  [[nodiscard]] Result<Block> compute_partial(BufferSource& source) const;
+
+  /// Finalizes the last stage, a mergeable reducer, from the state `partial`.
+  [[nodiscard]] Status finalize_partial(Block partial, BufferSink& sink) const;
+};
+
+}  // namespace nearcut
