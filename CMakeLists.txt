@@ -14,6 +14,7 @@ add_compile_options(-ffp-contract=off -Wall -Wextra -Wno-missing-field-initializ
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 find_package(GTest REQUIRED)
+find_package(Protobuf REQUIRED)
 enable_testing()
 include(cmake/NearcutModule.cmake)
 

@@ -29,3 +29,18 @@ function(link_pkg_config_packages name)
   pkg_check_modules(${name}_packages REQUIRED QUIET IMPORTED_TARGET GLOBAL ${ARGN})
   target_link_libraries(nearcut_${name} PRIVATE PkgConfig::${name}_packages)
 endfunction()
+
+# Compiles .proto files, given relative to the current directory, into nearcut_<name>. They need
+# `option optimize_for = LITE_RUNTIME;`. Imports and includes start at src/: "node/data/x.pb.h".
+function(add_protobuf_sources name)
+  foreach(proto ${ARGN})
+    string(REGEX REPLACE "\\.proto$" ".pb" stem ${CMAKE_CURRENT_BINARY_DIR}/${proto})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc --proto_path=${PROJECT_SOURCE_DIR}/src
+              --cpp_out=${PROJECT_BINARY_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR}/${proto}
+      DEPENDS ${proto})
+    target_sources(nearcut_${name} PRIVATE ${stem}.cc ${stem}.h)
+  endforeach()
+  target_link_libraries(nearcut_${name} PUBLIC protobuf::libprotobuf-lite)
+endfunction()

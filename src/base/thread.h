@@ -1,0 +1,61 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <utility>
+#include <vector>
+
+namespace nearcut {
+
+/// Names the calling thread for debuggers and profilers. The kernel keeps 15 characters.
+void set_thread_name(const std::string& name);
+
+/// Sleeps for `duration`. Returns false, at once, when a stop is requested.
+bool sleep_unless_stopped(const std::stop_token& stop_token, std::chrono::nanoseconds duration);
+
+/// Converts a callable, which may be move-only, to a std::function.
+template <typename Callable>
+[[nodiscard]] std::function<void()> make_shared_function(Callable callable) {
+  return [shared = std::make_shared<Callable>(std::move(callable))] { (*shared)(); };
+}
+
+/// Runs blocking functions in order of submission on threads that it starts on demand. The queue is
+/// unbounded. Thread-safe.
+class ThreadPool {
+ public:
+  ThreadPool(std::string thread_name, std::size_t max_thread_count)
+      : thread_name_(std::move(thread_name)), max_thread_count_(max_thread_count) {}
+  ~ThreadPool() { stop(); }
+
+  /// `callable` may be move-only. It is discarded after stop().
+  template <typename Callable>
+  void post(Callable callable) {
+    post_function(make_shared_function(std::move(callable)));
+  }
+
+  /// Discards the queued functions and waits for the running ones.
+  void stop();
+
+ private:
+  void post_function(std::function<void()> function);
+  void run_functions();
+
+  const std::string thread_name_;
+  const std::size_t max_thread_count_;
+  std::mutex mutex_;
+  std::condition_variable queue_changed_;
+  std::deque<std::function<void()>> queue_;
+  std::vector<std::jthread> threads_;
+  std::size_t idle_thread_count_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace nearcut {
+
+/// Returns `nearcut` with all its subcommands.
+[[nodiscard]] Command make_root_command();
+
+// Each subcommand is defined in <name>_command.cc and listed in commands.cc.
+[[nodiscard]] Command make_cluster_command();
+[[nodiscard]] Command make_node_command();
+
+}  // namespace nearcut

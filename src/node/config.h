@@ -1,0 +1,51 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "catalog/membership.h"
+#include "net/address.h"
+#include "net/tls.h"
+
+namespace nearcut {
+
+/// The settings of a node's TOML file. A new key is a member here, a line in read_settings() in
+/// config.cc, and a row in docs/configuration.md.
+struct NodeConfig {
+  NodeId id;
+  NodeRole role = NodeRole::storage;
+  std::string rack;
+  /// One per disk. They exist and are locked when services are created. Each service uses its own
+  /// subdirectory.
+  std::vector<std::filesystem::path> data_directories;
+  Address transport_address{.port = 7400};
+  Address http_address{.port = 7401};
+  std::vector<std::string> etcd_endpoints;
+
+  /// The contents of `cluster_secret_file`.
+  std::string cluster_secret;
+  std::string root_token_sha256;
+  /// Always used for etcd; for the transport and HTTP if `is_tls_enabled`.
+  TlsFiles tls_files;
+  bool is_tls_enabled = false;
+
+  /// Bounds the resident memory of the process and its children.
+  std::uint64_t memory_bytes = 512 * kMebibyte;
+  /// Defaults to the number of usable processors.
+  std::int64_t worker_threads = 1;
+  std::int64_t user_requests_per_second = 200;
+};
+
+/// Relative paths in `toml_text` start at `base_directory`.
+[[nodiscard]] Result<NodeConfig> parse_node_config(std::string_view toml_text,
+                                                   const std::filesystem::path& base_directory);
+
+[[nodiscard]] Result<NodeConfig> load_node_config(const std::filesystem::path& path);
+
+}  // namespace nearcut

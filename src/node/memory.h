@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "catalog/membership.h"
+#include "stream/memory_budget.h"
+
+namespace nearcut {
+
+inline constexpr std::uint64_t kMinNodeMemoryBytes = 64 * kMebibyte;
+
+/// The division of a node's memory budget. The parts add up to the budget.
+struct MemoryLayout {
+  /// Code, stacks, connections, the catalog cache, small heap objects and slack.
+  std::size_t overhead_bytes = 0;
+  /// Free blocks that stay resident.
+  std::size_t block_cache_bytes = 0;
+  std::size_t work_bytes = 0;
+  std::size_t combine_bytes = 0;
+  std::size_t delivery_bytes = 0;
+  std::size_t read_bytes = 0;
+  std::size_t ingest_bytes = 0;
+  std::size_t request_bytes = 0;
+};
+
+/// A pure function, so any node can derive another's pools from its NodeRecord. Requires
+/// `memory_bytes` >= kMinNodeMemoryBytes.
+[[nodiscard]] MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes);
+
+struct NodeMemory {
+  explicit NodeMemory(const MemoryLayout& layout);
+
+  /// Tasks and transparent copies.
+  MemoryBudget work;
+  /// Partials, merges and checkpoints.
+  MemoryBudget combine;
+  /// Plans, and results on their way to clients.
+  MemoryBudget delivery;
+  /// Reads for other nodes, and caches.
+  MemoryBudget read;
+  /// Ingest, generation and repair.
+  MemoryBudget ingest;
+  /// The bodies that HttpExchange::read_text() and read_json() return.
+  MemoryBudget request;
+};
+
+/// Makes malloc and the block pool return free memory, so that resident memory follows use. Call it
+/// before starting threads.
+void configure_allocators(const MemoryLayout& layout);
+
+[[nodiscard]] std::uint64_t get_resident_bytes();
+
+}  // namespace nearcut
