@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "storage/shard_file.h"
+#include "storage/staged_shard.h"
+
+namespace nearcut {
+
+class ShardCache;
+
+struct SegmentStoreOptions {
+  /// One directory per disk, used by this store alone. Directories may be added or reordered
+  /// between runs.
+  std::vector<std::filesystem::path> directories;
+  /// Limits all reads of shards together. 0 is unlimited.
+  std::uint64_t read_bytes_per_second = 0;
+  /// Bounds on the cache of open shards and their indexes.
+  std::size_t cache_bytes = 2 * kMebibyte;
+  std::size_t cache_file_count = 64;
+};
+
+struct DiskUsage {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t available_bytes = 0;
+};
+
+/// The shard files of one node. Thread-safe. A full disk gives ErrorCode::resource_exhausted, and
+/// an identifier that validate_identifier() rejects gives ErrorCode::invalid_argument.
+class SegmentStore {
+ public:
+  /// Creates the directories and removes staged files of an earlier process. Lists no shards.
+  [[nodiscard]] static Result<std::unique_ptr<SegmentStore>> open(SegmentStoreOptions options);
+  ~SegmentStore();
+
+  /// Creates an empty temporary file for the shard.
+  [[nodiscard]] Result<StagedShard> stage_shard(const ShardKey& key);
+
+  /// Stages and seals a whole shard under the key that its header states.
+  [[nodiscard]] Result<StagedShard> stage_shard(ByteSpan shard_bytes);
+
+  /// Seals `shards` and makes them visible and durable, replacing files with the same keys. A large
+  /// batch needs far fewer syncs per shard. After an error, each shard is either whole or absent.
+  [[nodiscard]] Status commit_shards(std::span<StagedShard> shards);
+
+  /// Returns the current file, through the cache. Returns ErrorCode::not_found if there is none,
+  /// and ErrorCode::data_loss if its header or index is corrupt or states another key. The store
+  /// must outlive the result.
+  [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_shard(
+      const ShardKey& key, WaitObserver* wait_observer = nullptr);
+
+  /// Tests for the file without reading it.
+  [[nodiscard]] bool contains_shard(const ShardKey& key) const;
+
+  [[nodiscard]] Result<std::vector<std::string>> list_dataset_uuids() const;
+  [[nodiscard]] Result<std::vector<std::string>> list_generations(
+      const std::string& dataset_uuid) const;
+
+  /// Calls `visitor` for each shard, in no order and in constant memory, and stops at its first
+  /// error. `visitor` may delete the shard.
+  [[nodiscard]] Status visit_shards(const std::string& dataset_uuid, const std::string& generation,
+                                    const std::function<Status(const ShardKey&)>& visitor) const;
+
+  /// Deleting what does not exist succeeds.
+  [[nodiscard]] Status delete_shard(const ShardKey& key);
+  [[nodiscard]] Status delete_generation(const std::string& dataset_uuid,
+                                         const std::string& generation);
+  [[nodiscard]] Status delete_dataset(const std::string& dataset_uuid);
+
+  /// Writes `zarr.json` into each directory of shards of `dataset` that has none, which makes it an
+  /// array that Zarr libraries open. nearcut does not read these files.
+  [[nodiscard]] Status write_zarr_metadata(const Dataset& dataset);
+
+  /// Returns the bytes read from committed shards since the store was opened.
+  [[nodiscard]] std::uint64_t get_read_bytes() const { return read_meter_.get_total_bytes(); }
+
+  /// Sums over the distinct file systems of the directories.
+  [[nodiscard]] DiskUsage get_disk_usage() const;
+
+ private:
+  explicit SegmentStore(SegmentStoreOptions options);
+
+  const SegmentStoreOptions options_;
+  ReadMeter read_meter_;
+  std::unique_ptr<ShardCache> cache_;
+};
+
+}  // namespace nearcut

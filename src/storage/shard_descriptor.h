@@ -1,0 +1,65 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+#include "grid/dataset.h"
+
+namespace nearcut {
+
+inline constexpr std::int64_t kMaxChunkCellCount = 65536;
+inline constexpr std::int64_t kMaxShardChunkCount = 131072;
+
+/// Names one shard file.
+struct ShardKey {
+  /// This and `generation` are 1 to 64 ASCII letters, digits, hyphens and underscores.
+  std::string dataset_uuid;
+  std::string generation;
+  /// An index into Dataset::variables.
+  std::size_t variable_index = 0;
+  SegmentPosition position;
+
+  auto operator<=>(const ShardKey&) const = default;
+};
+
+/// The identity and geometry of a shard. Each file states its own, and readers compare it with the
+/// one that follows from the dataset version.
+struct ShardDescriptor {
+  ShardKey key;
+  DataType type = DataType::float32;
+  BlockShape segment_shape;
+  BlockShape chunk_shape;
+  /// The cells that the shard holds, in dataset indices: its segment, clipped to the dataset and to
+  /// the generation's time extent.
+  Region region;
+
+  bool operator==(const ShardDescriptor&) const = default;
+};
+
+/// Returns the elements of `dataset.extents` that overlap `time`.
+[[nodiscard]] std::span<const TimeExtent> find_extents(const Dataset& dataset, IndexRange time);
+
+/// `extent` must overlap the segment. It need not be in `dataset.extents` or on the time axis yet.
+[[nodiscard]] ShardDescriptor describe_shard(const Dataset& dataset, std::size_t variable_index,
+                                             const SegmentPosition& position,
+                                             const TimeExtent& extent);
+
+/// Returns ErrorCode::invalid_argument unless `identifier` is a valid uuid or generation.
+[[nodiscard]] Status validate_identifier(std::string_view parameter_name,
+                                         std::string_view identifier);
+
+/// Returns ErrorCode::invalid_argument for an inconsistent descriptor or one beyond the limits.
+[[nodiscard]] Status validate_shard_descriptor(const ShardDescriptor& descriptor);
+
+/// Returns ErrorCode::data_loss, stating both, if the descriptors differ.
+[[nodiscard]] Status check_shard_identity(const ShardDescriptor& actual,
+                                          const ShardDescriptor& expected);
+
+/// Formats `key` for messages.
+[[nodiscard]] std::string format_shard_key(const ShardKey& key);
+
+}  // namespace nearcut

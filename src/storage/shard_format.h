@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "storage/chunk_statistics.h"
+#include "storage/shard_descriptor.h"
+
+// docs/storage-format.md specifies the bytes of a shard.
+
+namespace nearcut {
+
+inline constexpr std::size_t kChecksumBytes = 4;
+
+/// Random access to the bytes of a shard.
+struct ShardInput {
+  std::uint64_t size = 0;
+  std::function<Status(std::uint64_t offset, MutableByteSpan destination)> read_at;
+};
+
+/// Receives each byte of a shard once, in any order.
+using ShardOutput = std::function<Status(std::uint64_t offset, ByteSpan bytes)>;
+
+/// `bytes` must outlive the result.
+[[nodiscard]] ShardInput make_memory_input(ByteSpan bytes);
+
+/// Writes into `bytes`, which grows as needed and must not move while the result is in use.
+[[nodiscard]] ShardOutput make_memory_output(std::string& bytes);
+
+struct ChunkEntry {
+  std::uint64_t offset = 0;
+  /// The length of the Blosc frame and of the checksum that follows it.
+  std::uint32_t stored_bytes = 0;
+  std::uint32_t checksum = 0;
+  ChunkStatistics statistics;
+};
+
+/// The header and the index of a shard.
+struct ShardMetadata {
+  ShardDescriptor descriptor;
+  /// The chunks that overlap `descriptor.region`, in row-major order.
+  std::vector<ChunkEntry> chunks;
+};
+
+/// Reads and validates the header and the index. Returns ErrorCode::data_loss if either is
+/// malformed or corrupt, or if `input.size` is not the size that was written.
+[[nodiscard]] Result<ShardMetadata> read_shard_metadata(const ShardInput& input);
+
+/// Like read_shard_metadata(), and also verifies the checksum of every chunk, so that every byte
+/// is checked. Holds one chunk at a time.
+[[nodiscard]] Result<ShardDescriptor> verify_shard(const ShardInput& input);
+
+/// Returns the Blosc frame within `stored`, the bytes that `entry` locates, or
+/// ErrorCode::data_loss.
+[[nodiscard]] Result<ByteSpan> verify_chunk(const ChunkEntry& entry, ByteSpan stored);
+
+/// Returns the offset of the first chunk.
+[[nodiscard]] std::size_t get_shard_header_bytes(const ShardDescriptor& descriptor);
+
+/// Returns the size of the shard if none of its chunks is compressible.
+[[nodiscard]] std::uint64_t get_max_shard_bytes(const ShardDescriptor& descriptor);
+
+/// Writes the header and the index around the chunks, and returns the size of the shard.
+[[nodiscard]] Result<std::uint64_t> write_shard_metadata(const ShardMetadata& metadata,
+                                                         const ShardOutput& output);
+
+}  // namespace nearcut

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/result.h"
+#include "storage/shard_format.h"
+
+namespace nearcut {
+
+/// Values of a region: cell (t, y, x) of the region is element t * time_stride + y * row_stride +
+/// x.
+struct CellView {
+  const void* data = nullptr;
+  std::int64_t row_stride = 0;
+  std::int64_t time_stride = 0;
+};
+
+/// Compresses chunks and passes them to a ShardOutput at once: a string (make_memory_output()) or
+/// a file (StagedShard::get_output()). Between calls it holds one ChunkEntry per chunk. The bytes
+/// depend only on the values and on the order of the chunks. Not thread-safe.
+class ShardWriter {
+ public:
+  /// Returns the errors of validate_shard_descriptor().
+  [[nodiscard]] static Result<ShardWriter> create(ShardDescriptor descriptor, ShardOutput output);
+
+  [[nodiscard]] const ShardDescriptor& get_descriptor() const { return metadata_.descriptor; }
+
+  /// Adds one or more whole chunks. `region` is in dataset indices; each of its edges is a multiple
+  /// of the chunk shape or an edge of the shard's region. Any order is valid; the order time,
+  /// latitude, longitude is the fastest to read.
+  [[nodiscard]] Status add_cells(const Region& region, const CellView& cells);
+
+  /// Adds all cells of `inputs`: shards of the same variable and segment, in order of time, whose
+  /// time steps together are those of this shard. Verifies what it reads, and copies a chunk
+  /// without decompressing it unless several inputs share it.
+  [[nodiscard]] Status add_shards(std::span<const ShardInput> inputs);
+
+  /// Writes the header and the index, and returns the size of the shard. Returns
+  /// ErrorCode::failed_precondition if a chunk has not been added.
+  [[nodiscard]] Result<std::uint64_t> finish();
+
+ private:
+  ShardWriter(ShardDescriptor descriptor, ShardOutput output);
+
+  ShardMetadata metadata_;
+  ShardOutput output_;
+  std::uint64_t next_offset_;
+};
+
+/// Returns the most memory that a writer holds during a call, without that of its output.
+[[nodiscard]] std::size_t get_writer_memory_bytes(const ShardDescriptor& descriptor);
+
+}  // namespace nearcut

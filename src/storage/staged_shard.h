@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/result.h"
+#include "storage/shard_format.h"
+
+namespace nearcut {
+
+/// A shard in a temporary file, which is removed unless SegmentStore::commit_shards() takes it.
+/// Not thread-safe.
+class StagedShard {
+ public:
+  StagedShard(StagedShard&&) noexcept;
+  StagedShard& operator=(StagedShard&&) noexcept;
+  ~StagedShard();
+
+  [[nodiscard]] const ShardKey& get_key() const;
+
+  [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes);
+
+  /// Returns write_at() as an output for a ShardWriter. It stays valid when this object moves.
+  [[nodiscard]] ShardOutput get_output();
+
+  /// Ends writing: verifies every checksum and the key, closes the file descriptor, and returns the
+  /// descriptor that the file states. Idempotent. Returns ErrorCode::data_loss for a bad shard.
+  [[nodiscard]] Result<ShardDescriptor> seal();
+
+ private:
+  friend class SegmentStore;
+  struct State;
+  explicit StagedShard(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace nearcut
