@@ -1,0 +1,74 @@
+#include "grid/axis_factory.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace nearcut {
+namespace {
+
+constexpr double kSingleCellWidth = 0.01;
+/// A gap at the seam below this fraction of a cell is rounding error of the stored coordinates.
+constexpr double kMaxSeamGapFraction = 0.1;
+
+void derive_bounds(Axis& axis) {
+  const std::vector<double>& values = axis.values;
+  const std::size_t last_index = values.size() - 1;
+  const double first_spacing = last_index == 0 ? kSingleCellWidth : values[1] - values[0];
+  const double last_spacing =
+      last_index == 0 ? kSingleCellWidth : values[last_index] - values[last_index - 1];
+  axis.lower_bounds = {values.front() - first_spacing / 2};
+  axis.upper_bounds.clear();
+  for (std::size_t index = 0; index < last_index; ++index) {
+    const double midpoint = (values[index] + values[index + 1]) / 2;
+    axis.upper_bounds.push_back(midpoint);
+    axis.lower_bounds.push_back(midpoint);
+  }
+  axis.upper_bounds.push_back(values.back() + last_spacing / 2);
+}
+
+void complete_horizontal_axis(Axis& axis, const char* name, const char* standard_name,
+                              const char* units) {
+  axis.name = name;
+  axis.attributes["standard_name"] = standard_name;
+  axis.attributes["units"] = units;
+  axis.overlap_tolerance = compute_overlap_tolerance(axis.values, axis.stored_type);
+  if (axis.lower_bounds.empty()) {
+    derive_bounds(axis);
+  }
+}
+
+}  // namespace
+
+Axis make_absent_axis(std::string name) {
+  return {.name = std::move(name), .is_dimension = false, .values = {0}};
+}
+
+Axis make_latitude_axis(Axis axis) {
+  complete_horizontal_axis(axis, "lat", "latitude", "degrees_north");
+  for (std::vector<double>* bounds : {&axis.lower_bounds, &axis.upper_bounds}) {
+    for (double& bound : *bounds) {
+      bound = std::clamp(bound, -90.0, 90.0);
+    }
+  }
+  return axis;
+}
+
+Axis make_longitude_axis(Axis axis) {
+  complete_horizontal_axis(axis, "lon", "longitude", "degrees_east");
+  const double span = axis.upper_bounds.back() - axis.lower_bounds.front();
+  axis.is_periodic = 360 - span <= kMaxSeamGapFraction * span / static_cast<double>(axis.size());
+  return axis;
+}
+
+double compute_overlap_tolerance(const std::vector<double>& stored_values, DataType stored_type) {
+  double max_magnitude = std::numeric_limits<float>::min();
+  for (const double value : stored_values) {
+    max_magnitude = std::max(max_magnitude, std::abs(value));
+  }
+  const double epsilon = stored_type == DataType::float32 ? std::numeric_limits<float>::epsilon()
+                                                          : std::numeric_limits<double>::epsilon();
+  return std::ldexp(2 * epsilon, std::ilogb(max_magnitude));
+}
+
+}  // namespace nearcut

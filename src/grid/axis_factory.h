@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "grid/grid.h"
+
+namespace nearcut {
+
+/// Returns an axis that is no dimension, with the single value 0.
+[[nodiscard]] Axis make_absent_axis(std::string name);
+
+/// Each function completes `axis`, of which only `values` (increasing, not empty) is required:
+/// it sets the name, CF attributes and `overlap_tolerance`. Absent bounds become the midpoints
+/// between centres, extended by half a spacing at both ends; a single cell is 0.01 degrees wide.
+///
+/// Latitude bounds are clipped at the poles. A longitude axis gets `is_periodic`.
+[[nodiscard]] Axis make_latitude_axis(Axis axis);
+[[nodiscard]] Axis make_longitude_axis(Axis axis);
+
+/// Returns 2 ulp of the largest magnitude among `stored_values`.
+[[nodiscard]] double compute_overlap_tolerance(const std::vector<double>& stored_values,
+                                               DataType stored_type);
+
+}  // namespace nearcut
