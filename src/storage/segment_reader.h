@@ -6,7 +6,6 @@
 #include "base/result.h"
 #include "storage/read_statistics.h"
 #include "storage/shard_descriptor.h"
-#include "storage/wait_observer.h"
 #include "stream/block_pool.h"
 #include "stream/region_reader.h"
 
@@ -27,16 +26,15 @@ class ReplicaAccess {
 
   /// Returns the reply of serve_read_request() (storage/read_service.h) to `request` on another
   /// node that holds the segment. Blocks, and retries on other replicas; an error ends the scan.
-  /// The reader reports the call to its WaitObserver.
+  /// The reader holds a BlockingScope during the call.
   [[nodiscard]] virtual Result<Block> read_remote(const SegmentPosition& position,
                                                   ByteSpan request) = 0;
 };
 
-/// `statistics` is incremented as the reader works. It and `wait_observer` may be null, and must
-/// otherwise outlive the reader.
+/// `statistics` is incremented as the reader works. Unless null, it must outlive the reader.
 [[nodiscard]] std::unique_ptr<RegionReader> create_segment_reader(
-    ScanRequest scan, std::shared_ptr<ReplicaAccess> replicas, ReadStatistics* statistics = nullptr,
-    WaitObserver* wait_observer = nullptr);
+    ScanRequest scan, std::shared_ptr<ReplicaAccess> replicas,
+    ReadStatistics* statistics = nullptr);
 
 /// Returns the most memory that a reader holds for `region`, remote replies included, wherever the
 /// segments are. A reader used for several regions holds at most the maximum over them.

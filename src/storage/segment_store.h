@@ -54,8 +54,7 @@ class SegmentStore {
   /// Returns the current file, through the cache. Returns ErrorCode::not_found if there is none,
   /// and ErrorCode::data_loss if its header or index is corrupt or states another key. The store
   /// must outlive the result.
-  [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_shard(
-      const ShardKey& key, WaitObserver* wait_observer = nullptr);
+  [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_shard(const ShardKey& key);
 
   /// Tests for the file without reading it.
   [[nodiscard]] bool contains_shard(const ShardKey& key) const;

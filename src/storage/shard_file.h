@@ -6,7 +6,6 @@
 #include "base/file.h"
 #include "storage/read_meter.h"
 #include "storage/shard_format.h"
-#include "storage/wait_observer.h"
 
 namespace nearcut {
 
@@ -17,12 +16,11 @@ class ShardFile {
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
 
   /// Reads raw bytes, under the store's rate limit.
-  [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination,
-                               WaitObserver* wait_observer = nullptr) const;
+  [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination) const;
 
   /// Returns read_at() as an input for verify_shard() or ShardWriter::add_shards(). This object
   /// must outlive it.
-  [[nodiscard]] ShardInput get_input(WaitObserver* wait_observer = nullptr) const;
+  [[nodiscard]] ShardInput get_input() const;
 
  private:
   File file_;
