@@ -9,6 +9,8 @@
 
 #include "base/result.h"
 #include "catalog/placement_map.h"
+#include "node/context.h"
+#include "storage/read_statistics.h"
 #include "stream/region_reader.h"
 
 namespace nearcut {
@@ -17,17 +19,15 @@ namespace nearcut {
 struct ReadContext {
   /// If this is not null and becomes true, a blocked read returns ErrorCode::cancelled.
   const std::atomic<bool>* is_cancelled = nullptr;
-  /// The stored bytes read from any node, and those of them that came from other nodes.
-  std::atomic<std::uint64_t> read_bytes = 0;
-  std::atomic<std::uint64_t> network_bytes = 0;
+  ReadStatistics statistics;
   /// Appended to when a read returns ErrorCode::unreadable_segments.
   std::vector<std::int64_t> unreadable_segment_ids;
 };
 
 /// A node's access to the cluster's datasets. Thread-safe.
-class DataService {
+class DataService : public Service {
  public:
-  virtual ~DataService() = default;
+  [[nodiscard]] static Result<std::unique_ptr<DataService>> create(NodeContext& context);
 
   /// Returns `version` of a dataset, or else the latest one, which is at least as new as every
   /// acknowledged ingest. Needs no etcd quorum. Cached by version. May block.
@@ -35,6 +35,11 @@ class DataService {
   /// Returns ErrorCode::not_found for an unknown name or an expired version.
   [[nodiscard]] virtual Result<std::shared_ptr<const Dataset>> resolve_dataset(
       const std::string& name, std::optional<std::int64_t> version) = 0;
+
+  /// Returns ErrorCode::permission_denied if dataset `name` is restricted to other users. Never
+  /// blocks. Call it after resolve_dataset(), which refreshes the restriction.
+  [[nodiscard]] virtual Status check_dataset_access(const std::string& name,
+                                                    const User& user) const = 0;
 
   /// Never blocks. The map has groups once resolve_dataset() has succeeded.
   [[nodiscard]] virtual std::shared_ptr<const PlacementMap> get_placement_map() const = 0;

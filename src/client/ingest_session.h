@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "client/connection.h"
+#include "grid/dataset.h"
+
+namespace nearcut {
+
+/// Returns the latest version of dataset `name`, or ErrorCode::not_found.
+[[nodiscard]] Result<Dataset> fetch_dataset(const Connection& connection, const std::string& name);
+
+struct IngestRequest {
+  /// The whole version to create. For an append, this is the result of fetch_dataset() with the new
+  /// time steps and packings added, and `uuid`, `version` and `extents` unchanged. Otherwise those
+  /// three are ignored, and the new version replaces any dataset of the same name.
+  Dataset dataset;
+  bool is_append = false;
+  /// Identifies the input values, for example by the names, sizes and modification times of the
+  /// files. Requests with equal datasets and fingerprints share one attempt: a repeated ingest
+  /// continues it, and many hosts can each upload a part.
+  std::string fingerprint;
+};
+
+struct IngestOutcome {
+  /// 0 if shards are missing, in which case the attempt stays open.
+  std::int64_t committed_version = 0;
+  std::int64_t missing_shard_count = 0;
+};
+
+/// The memory that a session holds at most for batches of small shards.
+inline constexpr std::size_t kUploadBufferBytes = 32 * kMebibyte;
+
+/// One client's part in an ingest attempt, which it keeps alive in the background. Destroying the
+/// session leaves the attempt open until it expires. Thread-safe.
+class IngestSession {
+ public:
+  /// Begins an attempt or joins the open one of an equal request.
+  [[nodiscard]] static Result<std::unique_ptr<IngestSession>> begin(const Connection& connection,
+                                                                    IngestRequest request);
+  virtual ~IngestSession() = default;
+
+  /// Returns the dataset with its uuid. Its last extent is that of this attempt, which needs one
+  /// shard per variable for each segment that overlaps it: see describe_shard().
+  [[nodiscard]] virtual const Dataset& get_dataset() const = 0;
+
+  /// Returns the segments with SegmentPosition::time in `segment_times` whose shards are all
+  /// durable already, and need no upload. Sends nothing if this session began the attempt.
+  [[nodiscard]] virtual Result<std::set<SegmentPosition>> list_durable_segments(
+      IndexRange segment_times) = 0;
+
+  /// Sends a finished shard of the segment at `position` to both replicas, or to one if the other
+  /// is down. A small shard is copied into a batch; a large one is sent without a copy before the
+  /// call returns. Call it from several threads to keep all nodes busy.
+  [[nodiscard]] virtual Status upload_shard(const SegmentPosition& position, ByteSpan shard) = 0;
+
+  /// Sends the remaining batches and commits the version if every shard of the attempt, from any
+  /// host, is durable on two nodes. Idempotent. No upload may be running.
+  ///
+  /// Returns ErrorCode::failed_precondition if the dataset has changed or the attempt has expired.
+  [[nodiscard]] virtual Result<IngestOutcome> commit() = 0;
+};
+
+}  // namespace nearcut
