@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "plan/executor.h"
+#include "plan/query_plan.h"
+
+namespace nearcut {
+
+/// The declared sizes and costs of a chain, and the placement that its query demands.
+///
+/// A task's cut index is the number of its stages that run on a storage node: 0 reads compressed
+/// chunks from a compute node, and `task_stage_count` runs the whole task on the storage node.
+struct ChainProfile {
+  std::size_t task_stage_count = 1;
+  std::size_t min_cut_index = 0;
+  std::size_t max_cut_index = 1;
+  /// The hosts of the combiners, which also run the stages after the merge stage.
+  Placement combiner_placement = Placement::automatic;
+  /// The number of compute nodes that run copies; 0 is automatic.
+  std::size_t copy_count = 0;
+
+  // Estimated totals of the whole query.
+
+  /// The sum of TaskDescription::input_bytes.
+  double input_bytes = 1;
+  /// The bytes that cross the link for each cut index below `task_stage_count`.
+  std::vector<double> cut_bytes;
+  double result_bytes = 0;
+  /// The CPU time of reading and decompressing, and of each stage of the chain.
+  double read_nanoseconds = 0;
+  std::vector<double> stage_nanoseconds;
+};
+
+struct TaskLocation {
+  /// The storage nodes that hold most of the task's input.
+  std::vector<std::string> replica_node_ids;
+  std::uint64_t input_bytes = 0;
+};
+
+/// What the scheduler knows of a query plan. No method may block.
+class JobDescription {
+ public:
+  virtual ~JobDescription() = default;
+
+  [[nodiscard]] virtual const ChainProfile& get_chain_profile() const = 0;
+  /// Returns the number of result segments.
+  [[nodiscard]] virtual std::int64_t get_segment_count() const = 0;
+  [[nodiscard]] virtual std::int64_t get_task_count(std::int64_t segment_id) const = 0;
+  [[nodiscard]] virtual TaskLocation locate_task(TaskId task) const = 0;
+  /// Returns the input segments of the query in the run that locate_task() refers to.
+  [[nodiscard]] virtual std::vector<std::int64_t> list_run_segment_ids(TaskId task) const = 0;
+
+  [[nodiscard]] virtual std::size_t get_work_memory_bytes(const Work& work) const = 0;
+  [[nodiscard]] virtual std::size_t get_partial_memory_bytes(std::int64_t segment_id) const = 0;
+  [[nodiscard]] virtual std::size_t get_frame_memory_bytes(const Block& frame) const = 0;
+};
+
+/// The description of a real query. A host may derive from it to attach its own per-job state.
+class PlannedJob : public JobDescription {
+ public:
+  /// Returns the nodes that store a segment of the plan's first source.
+  using ReplicaLocator = std::function<std::vector<std::string>(const SegmentPosition&)>;
+
+  /// `locate_replicas` is called only on the node that coordinates the job.
+  PlannedJob(std::shared_ptr<const QueryPlan> plan, ReplicaLocator locate_replicas);
+
+  [[nodiscard]] const QueryPlan& get_plan() const { return *plan_; }
+
+  [[nodiscard]] const ChainProfile& get_chain_profile() const override { return profile_; }
+  [[nodiscard]] std::int64_t get_segment_count() const override;
+  [[nodiscard]] std::int64_t get_task_count(std::int64_t segment_id) const override;
+  [[nodiscard]] TaskLocation locate_task(TaskId task) const override;
+  [[nodiscard]] std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override;
+  [[nodiscard]] std::size_t get_work_memory_bytes(const Work& work) const override;
+  [[nodiscard]] std::size_t get_partial_memory_bytes(std::int64_t segment_id) const override;
+  [[nodiscard]] std::size_t get_frame_memory_bytes(const Block& frame) const override;
+
+ private:
+  std::shared_ptr<const QueryPlan> plan_;
+  ReplicaLocator locate_replicas_;
+  ChainProfile profile_;
+};
+
+}  // namespace nearcut

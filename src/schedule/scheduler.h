@@ -1,0 +1,268 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "schedule/job_description.h"
+#include "stream/block_pool.h"
+
+namespace nearcut {
+
+/// Identifies one run of a job's coordinator in the whole cluster. Random and nonzero.
+using CoordinatorId = std::uint64_t;
+/// Identifies a unit of work or a merge on one node.
+using WorkId = std::uint64_t;
+
+struct SchedulerOptions {
+  std::string node_id;
+  /// The units of work of large queries that run at once, not counting those blocked on output. A
+  /// few more than the CPU permits, so that input overlaps computation. Small queries have as many
+  /// slots again.
+  std::size_t work_slot_count = 4;
+
+  // The memory pools. They cover every Block that the scheduler or running work holds, including
+  // frames in the transport's queues and result frames that the host has not yet released.
+
+  /// Running work and its frames: the read pool of a storage node, the copy pool of a compute node.
+  std::size_t work_pool_bytes = 0;
+  /// The partials of the result segments that this node combines.
+  std::size_t combine_pool_bytes = 0;
+  /// Second copies of other combiners' partials.
+  std::size_t checkpoint_pool_bytes = 0;
+  /// Result frames on their way to clients. Only a gateway needs it; at least 4 MiB.
+  std::size_t result_pool_bytes = 0;
+
+  /// The period of Scheduler::handle_tick().
+  std::chrono::milliseconds tick_interval{25};
+  /// A peer that answers nothing for this long loses its tasks. Slow round trips extend it.
+  std::chrono::milliseconds silence_timeout{250};
+  /// How long a task is retried before its job fails with ErrorCode::unreadable_segments.
+  std::chrono::milliseconds unreadable_timeout{30'000};
+  /// How long the partials of a job without a coordinator are kept for its next one.
+  std::chrono::milliseconds orphan_timeout{30'000};
+};
+
+/// A job as every participating node sees it.
+struct JobIdentity {
+  /// Partials are shared between all coordinators that use this id, so equal ids must imply an
+  /// equal user and QueryPlan::computation_id.
+  std::string job_id;
+  std::string user;
+  bool is_small = false;
+  /// Opaque input of SchedulerHost::prepare_job(), sent once to each participating node.
+  std::string specification;
+};
+
+/// An admitted job that this node is to coordinate.
+struct JobRequest {
+  CoordinatorId coordinator_id = 0;
+  JobIdentity identity;
+  std::shared_ptr<const JobDescription> description;
+  /// The cluster's nodes, sorted, this one included. They may be down.
+  std::vector<std::string> storage_node_ids;
+  std::vector<std::string> compute_node_ids;
+  /// True if the job may have had a coordinator before: all nodes are asked for its partials. An
+  /// earlier coordinator that still runs fails with ErrorCode::unavailable.
+  bool is_resumed = false;
+  /// The client's cursor: returns the first sequence number of a result segment that the client
+  /// lacks, or nothing if it has the whole segment. If empty, the client has no frame.
+  std::function<std::optional<std::int64_t>(std::int64_t segment_id)> find_first_missing_frame;
+};
+
+struct WorkRequest {
+  WorkId work_id = 0;
+  std::shared_ptr<const JobIdentity> identity;
+  /// The object given to start_job() or handle_job_prepared().
+  std::shared_ptr<const JobDescription> description;
+  Work work;
+  /// If true, only find the unreadable input of `work.task`: read all of it, continue after
+  /// errors, write no frame, and succeed with WorkOutcome::unreadable_segment_ids.
+  bool is_probe = false;
+};
+
+struct WorkOutcome {
+  /// unavailable, data_loss, unreadable_segments, not_found and io_error are retried on other
+  /// nodes. Any other error fails the job, unless the work was cancelled.
+  Result<WorkStatistics> statistics;
+  /// Stored bytes that the work read, even if it failed, and the part that other nodes sent.
+  std::uint64_t read_bytes = 0;
+  std::uint64_t remote_read_bytes = 0;
+  /// The CPU time of the work's thread and child processes, including any configured slowdown.
+  std::uint64_t cpu_nanoseconds = 0;
+  /// Input segments of which no replica could be read.
+  std::vector<std::int64_t> unreadable_segment_ids;
+};
+
+struct MergeRequest {
+  WorkId work_id = 0;
+  std::shared_ptr<const JobIdentity> identity;
+  std::shared_ptr<const JobDescription> description;
+  std::int64_t segment_id = 0;
+  Block left;
+  Block right;
+};
+
+struct JobStageStatistics {
+  /// The payload of the stream that enters the stage.
+  std::uint64_t input_bytes = 0;
+  std::uint64_t busy_nanoseconds = 0;
+  /// The time spent on input as the first stage of a unit of work, and on output as the last.
+  std::uint64_t input_blocked_nanoseconds = 0;
+  std::uint64_t output_blocked_nanoseconds = 0;
+  /// The units of work that ran the stage on each kind of node.
+  std::int64_t storage_work_count = 0;
+  std::int64_t compute_work_count = 0;
+};
+
+/// Totals over all attempts that were reported to one coordinator.
+struct JobStatistics {
+  std::vector<JobStageStatistics> stages;
+  /// Finished tasks by cut index (see ChainProfile).
+  std::vector<std::int64_t> task_counts_by_cut;
+  std::uint64_t read_bytes = 0;
+  /// Payload between nodes: remote reads, cut streams, partials, checkpoints and result frames.
+  std::uint64_t network_bytes = 0;
+  /// The size of the delivered frames, headers included.
+  std::uint64_t result_bytes = 0;
+  /// TaskDescription::input_bytes of the finished tasks.
+  std::uint64_t completed_input_bytes = 0;
+  /// Result segments that are delivered or were in the cursor.
+  std::int64_t completed_segment_count = 0;
+  std::int64_t hedged_task_count = 0;
+  std::int64_t retried_task_count = 0;
+  std::int64_t checkpoint_count = 0;
+  std::int64_t restored_partial_count = 0;
+};
+
+struct JobOutcome {
+  /// ErrorCode::unavailable means that the client should resume at another gateway.
+  Status status;
+  /// Sorted ids of input segments, with ErrorCode::unreadable_segments.
+  std::vector<std::int64_t> unreadable_segment_ids;
+  JobStatistics statistics;
+};
+
+/// Identifies a payload in the transport's queue.
+struct SendToken {
+  WorkId work_id = 0;
+  std::size_t memory_bytes = 0;
+};
+
+/// The actions of a Scheduler. No method may block or call the Scheduler before it returns.
+class SchedulerHost {
+ public:
+  virtual ~SchedulerHost() = default;
+
+  /// Returns a monotonic time.
+  [[nodiscard]] virtual std::chrono::nanoseconds get_time() = 0;
+  /// Returns true if every CPU permit is taken at this moment.
+  [[nodiscard]] virtual bool is_cpu_saturated() = 0;
+
+  /// Sends `message` to Scheduler::handle_message() of another node. Messages to one node arrive
+  /// in order, and so do payloads; a message may overtake a payload. If either may have been lost,
+  /// the host calls Scheduler::handle_disconnect() on the sending node.
+  virtual void send_message(const std::string& node_id, std::string message) = 0;
+  /// Also calls Scheduler::handle_payload_sent() once `payload` is freed, whether sent or not. The
+  /// receiver has reserved memory for it.
+  virtual void send_payload(const std::string& node_id, std::string message, Block payload,
+                            SendToken token) = 0;
+
+  /// Derives the job's plan and calls Scheduler::handle_job_prepared(). ErrorCode::unavailable is
+  /// retried; any other error fails the job. Not called on the coordinator's own node.
+  virtual void prepare_job(std::shared_ptr<const JobIdentity> identity,
+                           const std::string& coordinator_node_id) = 0;
+
+  /// Runs the work, whose memory is reserved, and calls Scheduler::handle_work_finished() exactly
+  /// once, after the work's memory and unread input frames are freed.
+  virtual void start_work(WorkRequest request) = 0;
+  /// Makes the work fail soon, even if it is blocked. Like the next two methods, this ignores work
+  /// that has already ended.
+  virtual void cancel_work(WorkId work_id) = 0;
+  /// Queues a frame for read_frame(), which calls Scheduler::handle_input_consumed().
+  virtual void push_input_frame(WorkId work_id, Block frame) = 0;
+  /// Permits one more call of Scheduler::handle_output_frame(). Work starts with one permit, and
+  /// write_frame() blocks while it has none.
+  virtual void resume_work(WorkId work_id) = 0;
+  /// Runs merge_partials(), frees `right` and calls Scheduler::handle_merge_finished().
+  virtual void start_merge(MergeRequest request) = 0;
+
+  /// Queues a frame for the client. Each frame that the cursor lacks is delivered once, in order
+  /// within its result segment. The host calls Scheduler::handle_result_frame_released() for each,
+  /// in the same order, which is the client's backpressure.
+  virtual void deliver_result_frame(CoordinatorId coordinator_id, Block frame) = 0;
+  /// Follows the job's last frame. Not called after Scheduler::stop_job().
+  virtual void finish_job(CoordinatorId coordinator_id, JobOutcome outcome) = 0;
+};
+
+enum class StopMode : std::uint8_t {
+  /// The job is complete, failed or cancelled: every node frees its state at once.
+  discard_partials,
+  /// The client may reconnect: finished work stays for SchedulerOptions::orphan_timeout.
+  keep_partials,
+};
+
+struct SchedulerMetrics {
+  std::size_t work_pool_used_bytes = 0;
+  std::size_t combine_pool_used_bytes = 0;
+  std::size_t checkpoint_pool_used_bytes = 0;
+  std::size_t result_pool_used_bytes = 0;
+  std::size_t coordinated_job_count = 0;
+  /// Jobs of any coordinator that have state on this node.
+  std::size_t participating_job_count = 0;
+  std::size_t queued_work_count = 0;
+  std::size_t running_work_count = 0;
+  std::size_t suspected_peer_count = 0;
+};
+
+/// One node's part in the distributed execution of queries: coordinators, worker and combiner. A
+/// deterministic state machine without I/O or threads (docs/scheduling.md). Not thread-safe.
+///
+/// After one or more inputs, and before it waits for more, the host calls flush().
+class Scheduler {
+ public:
+  /// `host` must outlive the scheduler.
+  Scheduler(SchedulerOptions options, SchedulerHost& host);
+  ~Scheduler();
+
+  void start_job(JobRequest request);
+  /// Must follow each start_job() once, before or after SchedulerHost::finish_job(). Releases the
+  /// memory of the job's result frames, so the host must hold none.
+  void stop_job(CoordinatorId coordinator_id, StopMode mode);
+  void handle_result_frame_released(CoordinatorId coordinator_id);
+
+  /// Ignores a malformed `message`. `payload` is empty unless it came from send_payload().
+  void handle_message(const std::string& node_id, std::string_view message, Block payload);
+  /// Reports that a connection to the node broke or could not be opened.
+  void handle_disconnect(const std::string& node_id);
+  void handle_payload_sent(SendToken token);
+  void handle_tick();
+
+  void handle_job_prepared(const std::string& job_id,
+                           Result<std::shared_ptr<const JobDescription>> description);
+  void handle_output_frame(WorkId work_id, Block frame);
+  void handle_input_consumed(WorkId work_id);
+  void handle_work_finished(WorkId work_id, WorkOutcome outcome);
+  /// `parent` is MergeRequest::left after the merge.
+  void handle_merge_finished(WorkId work_id, Result<Block> parent);
+
+  /// Dispatches tasks, starts work, grants credit and sends the batched messages.
+  void flush();
+
+  /// Returns the progress of a job between start_job() and stop_job().
+  [[nodiscard]] std::optional<JobStatistics> get_job_statistics(CoordinatorId coordinator_id) const;
+  [[nodiscard]] SchedulerMetrics get_metrics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace nearcut
