@@ -1,0 +1,186 @@
+#include "schedule/admission.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace nearcut {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr std::chrono::milliseconds kQuotaRetryInterval{200};
+constexpr seconds kMaxRetryAfter{60};
+constexpr double kRunTimeSmoothing = 0.125;
+
+}  // namespace
+
+AdmissionController::Ticket AdmissionController::add_query(const AdmissionRequest& request) {
+  const Ticket ticket = next_sequence_number_++;
+  Query& query = queries_[ticket] = {.request = request};
+  const std::int64_t waiting_count = get_waiting_count();
+  const std::int64_t queue_length = capacity_.queue_length * (request.is_reconnect ? 2 : 1);
+  if (running_count_ + waiting_count >= capacity_.slot_count + queue_length) {
+    refuse_query(query,
+                 fmt::format("the gateway's queue is full (running_count={}, queued_count={})",
+                             running_count_, waiting_count),
+                 capacity_.slot_count);
+    return ticket;
+  }
+  UserState& user = users_.try_emplace(request.user_name, UserState{.turn = ticket}).first->second;
+  user.limits = request.limits;
+  // The failed gateway's quota still includes a reconnecting query, so only the local count
+  // applies.
+  if (request.is_reconnect && user.counts.accepted < user.limits.accepted) {
+    accept_query(query, user);
+    const auto first_new = std::ranges::find_if(user.waiting, [this](Ticket other) {
+      return !queries_.at(other).request.is_reconnect ||
+             get_status(other).state == AdmissionState::undecided;
+    });
+    user.waiting.insert(first_new, ticket);
+  } else {
+    user.waiting.push_back(ticket);
+  }
+  return ticket;
+}
+
+void AdmissionController::remove_query(Ticket ticket, Time now) {
+  const Query query = std::move(queries_.extract(ticket).mapped());
+  if (query.status.state == AdmissionState::refused) {
+    return;
+  }
+  UserState& user = users_.at(query.request.user_name);
+  std::erase(user.waiting, ticket);
+  if (query.status.state != AdmissionState::undecided) {
+    --user.counts.accepted;
+  }
+  if (query.status.state == AdmissionState::running) {
+    --user.counts.running;
+    --running_count_;
+    user.retry_time = now;
+    mean_run_time_ += (now - query.start_time - mean_run_time_) * kRunTimeSmoothing;
+  }
+}
+
+std::vector<QuotaRequest> AdmissionController::take_quota_requests(Time now) {
+  std::map<std::string, std::int64_t> claimed_slot_counts;
+  std::int64_t free_slot_count = capacity_.slot_count - running_count_;
+  std::int64_t queue_position = 0;
+  for (const Ticket ticket : sort_waiting_queries()) {
+    Query& query = queries_.at(ticket);
+    query.status.queue_position = ++queue_position;
+    if (free_slot_count > 0 && users_.at(query.request.user_name).retry_time <= now) {
+      --free_slot_count;
+      ++claimed_slot_counts[query.request.user_name];
+    }
+  }
+
+  std::erase_if(users_, [](const auto& entry) {
+    const UserState& user = entry.second;
+    return !user.requested && user.waiting.empty() && user.counts.accepted == 0 &&
+           user.last_grant.quota.accepted == 0;
+  });
+  std::vector<QuotaRequest> requests;
+  for (auto& [name, user] : users_) {
+    const QueryCounts requested{user.counts.running + claimed_slot_counts[name],
+                                user.counts.running + std::ssize(user.waiting)};
+    const bool is_current =
+        requested == user.counts && requested == user.last_grant.quota && now < user.refresh_time;
+    if (!user.requested && !is_current) {
+      user.requested = requested;
+      user.first_later_ticket = next_sequence_number_;
+      user.refresh_time = now + kQuotaRefreshInterval;
+      requests.push_back({name, user.limits, user.counts, requested});
+    }
+  }
+  return requests;
+}
+
+void AdmissionController::apply_grant(const std::string& user_name, const QuotaGrant& grant,
+                                      Time now) {
+  UserState& user = users_.at(user_name);
+  if (grant.quota.running < user.requested->running) {
+    user.retry_time = now + kQuotaRetryInterval;
+  }
+  user.requested.reset();
+  user.last_grant = grant;
+  decide_queries(user, grant.quota.accepted);
+  while (user.counts.running < std::min(grant.quota.running, user.counts.accepted) &&
+         running_count_ < capacity_.slot_count) {
+    start_first_query(user, now);
+  }
+}
+
+std::int64_t AdmissionController::get_waiting_count() const {
+  std::int64_t waiting_count = 0;
+  for (const auto& [name, user] : users_) {
+    waiting_count += std::ssize(user.waiting);
+  }
+  return waiting_count;
+}
+
+std::vector<AdmissionController::Ticket> AdmissionController::sort_waiting_queries() const {
+  std::vector<std::tuple<std::int64_t, bool, std::uint64_t, Ticket>> keys;
+  for (const auto& [name, user] : users_) {
+    std::int64_t running_count = user.counts.running + user.last_grant.remote_running_count;
+    for (const Ticket ticket : user.waiting) {
+      keys.emplace_back(running_count++, !queries_.at(ticket).request.is_reconnect, user.turn,
+                        ticket);
+    }
+  }
+  std::ranges::sort(keys);
+  std::vector<Ticket> tickets;
+  for (const auto& key : keys) {
+    tickets.push_back(std::get<3>(key));
+  }
+  return tickets;
+}
+
+void AdmissionController::decide_queries(UserState& user, std::int64_t accepted_quota) {
+  for (const Ticket ticket : user.waiting) {
+    Query& query = queries_.at(ticket);
+    if (query.status.state != AdmissionState::undecided || ticket >= user.first_later_ticket) {
+      continue;
+    }
+    if (user.counts.accepted < accepted_quota) {
+      accept_query(query, user);
+    } else {
+      refuse_query(
+          query,
+          fmt::format("user '{}' has reached the limit of {} running and {} queued queries",
+                      query.request.user_name, user.limits.running,
+                      user.limits.accepted - user.limits.running),
+          user.limits.running);
+    }
+  }
+  std::erase_if(user.waiting, [this](Ticket ticket) {
+    return get_status(ticket).state == AdmissionState::refused;
+  });
+}
+
+void AdmissionController::accept_query(Query& query, UserState& user) {
+  query.status.state = AdmissionState::queued;
+  ++user.counts.accepted;
+}
+
+void AdmissionController::refuse_query(Query& query, std::string reason,
+                                       std::int64_t running_count) const {
+  const auto completion_interval = mean_run_time_ / std::max<std::int64_t>(running_count, 1);
+  query.status = {.state = AdmissionState::refused,
+                  .refusal_reason = std::move(reason),
+                  .retry_after = std::clamp(std::chrono::ceil<seconds>(completion_interval),
+                                            seconds(1), kMaxRetryAfter)};
+}
+
+void AdmissionController::start_first_query(UserState& user, Time now) {
+  Query& query = queries_.at(user.waiting.front());
+  user.waiting.pop_front();
+  query.status = {.state = AdmissionState::running};
+  query.start_time = now;
+  user.turn = next_sequence_number_++;
+  ++user.counts.running;
+  ++running_count_;
+}
+
+}  // namespace nearcut

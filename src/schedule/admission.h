@@ -1,0 +1,106 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "schedule/admission_quota.h"
+
+namespace nearcut {
+
+/// What one gateway offers to one size class of queries.
+struct AdmissionCapacity {
+  std::int64_t slot_count = 1;
+  /// Queries that reconnect after a failure may fill the queue to twice this length.
+  std::int64_t queue_length = 0;
+};
+
+struct AdmissionRequest {
+  std::string user_name;
+  QueryCounts limits = kUnlimitedQueries;
+  /// True if a gateway has accepted the query before.
+  bool is_reconnect = false;
+};
+
+enum class AdmissionState : std::uint8_t { undecided, queued, running, refused };
+
+struct AdmissionStatus {
+  AdmissionState state = AdmissionState::undecided;
+  /// Counts from 1 while the query is queued. A user with fewer running queries can overtake.
+  std::int64_t queue_position = 0;
+  std::string refusal_reason;
+  std::chrono::seconds retry_after{};
+};
+
+/// Decides which of a gateway's queries run, wait or are refused. A free slot goes to the user with
+/// the fewest running queries in the cluster, and between equal users in turn. Performs no I/O; not
+/// thread-safe.
+class AdmissionController {
+ public:
+  using Ticket = std::uint64_t;
+  using Time = std::chrono::steady_clock::time_point;
+
+  /// Accepted queries are not affected by a smaller capacity.
+  void set_capacity(AdmissionCapacity capacity) { capacity_ = capacity; }
+
+  [[nodiscard]] Ticket add_query(const AdmissionRequest& request);
+  /// Ends a query in any state.
+  void remove_query(Ticket ticket, Time now);
+
+  /// Returns the requests to pass to each user's QuotaLedger. Call it after every other input, and
+  /// a few times per second.
+  [[nodiscard]] std::vector<QuotaRequest> take_quota_requests(Time now);
+  /// Must be called exactly once for each request.
+  void apply_grant(const std::string& user_name, const QuotaGrant& grant, Time now);
+
+  [[nodiscard]] const AdmissionStatus& get_status(Ticket ticket) const {
+    return queries_.at(ticket).status;
+  }
+  [[nodiscard]] AdmissionCapacity get_capacity() const { return capacity_; }
+  [[nodiscard]] std::int64_t get_running_count() const { return running_count_; }
+  [[nodiscard]] std::int64_t get_waiting_count() const;
+
+ private:
+  struct Query {
+    AdmissionRequest request;
+    AdmissionStatus status;
+    Time start_time;
+  };
+
+  struct UserState {
+    QueryCounts limits;
+    /// The queued and undecided queries, in the order in which they start.
+    std::deque<Ticket> waiting;
+    QueryCounts counts;
+    QuotaGrant last_grant;
+    /// Orders users with equally many running queries.
+    std::uint64_t turn = 0;
+    /// The counts of the unanswered request, which covers the tickets below `first_later_ticket`.
+    std::optional<QueryCounts> requested;
+    Ticket first_later_ticket = 0;
+    Time refresh_time;
+    /// The user is at the limit of running queries and claims no slot before this time.
+    Time retry_time;
+  };
+
+  [[nodiscard]] std::vector<Ticket> sort_waiting_queries() const;
+  void decide_queries(UserState& user, std::int64_t accepted_quota);
+  void accept_query(Query& query, UserState& user);
+  void refuse_query(Query& query, std::string reason, std::int64_t running_count) const;
+  void start_first_query(UserState& user, Time now);
+
+  AdmissionCapacity capacity_;
+  std::map<Ticket, Query> queries_;
+  std::map<std::string, UserState> users_;
+  /// The source of tickets and turns.
+  std::uint64_t next_sequence_number_ = 1;
+  std::int64_t running_count_ = 0;
+  /// A moving average, from which retry times are estimated.
+  std::chrono::duration<double> mean_run_time_ = std::chrono::seconds(10);
+};
+
+}  // namespace nearcut

@@ -1,0 +1,192 @@
+#include "schedule/admission.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <random>
+
+namespace nearcut {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using enum AdmissionState;
+
+/// Three gateways whose quota requests reach one ledger.
+class AdmissionTest : public ::testing::Test {
+ protected:
+  struct Handle {
+    std::size_t gateway_index;
+    AdmissionController::Ticket ticket;
+  };
+
+  void set_capacity(AdmissionCapacity capacity) {
+    for (AdmissionController& gateway : gateways_) {
+      gateway.set_capacity(capacity);
+    }
+  }
+
+  void exchange_quotas(std::size_t gateway_index) {
+    AdmissionController& gateway = gateways_[gateway_index];
+    for (auto requests = gateway.take_quota_requests(now_); !requests.empty();
+         requests = gateway.take_quota_requests(now_)) {
+      for (const QuotaRequest& request : requests) {
+        gateway.apply_grant(request.user_name,
+                            ledger_.grant_quota(std::to_string(gateway_index), request, now_),
+                            now_);
+      }
+    }
+  }
+
+  Handle add_query(std::size_t gateway_index, const AdmissionRequest& request) {
+    const Handle handle{gateway_index, gateways_[gateway_index].add_query(request)};
+    exchange_quotas(gateway_index);
+    return handle;
+  }
+
+  void remove_query(Handle handle) {
+    gateways_[handle.gateway_index].remove_query(handle.ticket, now_);
+    exchange_quotas(handle.gateway_index);
+  }
+
+  const AdmissionStatus& get_status(Handle handle) const {
+    return gateways_[handle.gateway_index].get_status(handle.ticket);
+  }
+
+  std::array<AdmissionController, 3> gateways_;
+  QuotaLedger ledger_;
+  AdmissionController::Time now_;
+};
+
+TEST_F(AdmissionTest, RunsThenQueuesThenRefuses) {
+  set_capacity({.slot_count = 1, .queue_length = 1});
+  const Handle first = add_query(0, {"ada"});
+  const Handle second = add_query(0, {"ada"});
+  const Handle third = add_query(0, {"ada"});
+
+  EXPECT_EQ(get_status(first).state, running);
+  EXPECT_EQ(get_status(second).state, queued);
+  EXPECT_EQ(get_status(second).queue_position, 1);
+  EXPECT_EQ(get_status(third).state, refused);
+  EXPECT_THAT(get_status(third).refusal_reason, HasSubstr("running_count=1, queued_count=1"));
+  EXPECT_GE(get_status(third).retry_after, 1s);
+
+  remove_query(first);
+  EXPECT_EQ(get_status(second).state, running);
+}
+
+TEST_F(AdmissionTest, GivesSlotToUserWithFewestRunningQueriesInCluster) {
+  set_capacity({.slot_count = 1, .queue_length = 10});
+  add_query(1, {"busy"});
+  const Handle holder = add_query(0, {"holder"});
+  const Handle busy = add_query(0, {"busy"});
+  const Handle idle = add_query(0, {"idle"});
+  EXPECT_EQ(get_status(idle).queue_position, 1);
+
+  remove_query(holder);
+
+  EXPECT_EQ(get_status(idle).state, running);
+  EXPECT_EQ(get_status(busy).state, queued);
+}
+
+TEST_F(AdmissionTest, ServesEqualUsersInTurn) {
+  set_capacity({.slot_count = 1, .queue_length = 10});
+  Handle current = add_query(0, {"holder"});
+  const std::array ada{add_query(0, {"ada"}), add_query(0, {"ada"})};
+  const std::array bob{add_query(0, {"bob"}), add_query(0, {"bob"})};
+
+  for (const Handle expected : {ada[0], bob[0], ada[1], bob[1]}) {
+    remove_query(current);
+    ASSERT_EQ(get_status(expected).state, running);
+    current = expected;
+  }
+}
+
+TEST_F(AdmissionTest, AppliesUserLimitsAcrossGateways) {
+  set_capacity({.slot_count = 1, .queue_length = 10});
+  const AdmissionRequest request{"ada", {.running = 1, .accepted = 2}};
+  const Handle first = add_query(0, request);
+  const Handle second = add_query(1, request);
+
+  EXPECT_EQ(get_status(second).state, queued);
+  EXPECT_THAT(get_status(add_query(2, request)).refusal_reason,
+              HasSubstr("user 'ada' has reached the limit of 1 running and 1 queued"));
+  const Handle other = add_query(1, {"bob"});
+  EXPECT_EQ(get_status(other).state, running);
+
+  remove_query(first);
+  now_ += 1s;
+  remove_query(other);
+  EXPECT_EQ(get_status(second).state, running);
+}
+
+TEST_F(AdmissionTest, ReleasesQuotaOfFailedGateway) {
+  set_capacity({.slot_count = 1, .queue_length = 1});
+  const QueryCounts limits{.running = 1, .accepted = 1};
+  add_query(0, {"ada", limits});
+  const Handle reconnected = add_query(1, {"ada", limits, /*is_reconnect=*/true});
+  EXPECT_EQ(get_status(reconnected).state, queued);
+
+  now_ += kQuotaLifetime;
+  exchange_quotas(1);
+
+  EXPECT_EQ(get_status(reconnected).state, running);
+}
+
+TEST_F(AdmissionTest, QueuesReconnectingQueryFirstWhenQueueIsFull) {
+  set_capacity({.slot_count = 1, .queue_length = 1});
+  add_query(0, {"ada"});
+  add_query(0, {"bob"});
+
+  const Handle reconnected = add_query(0, {.user_name = "eve", .is_reconnect = true});
+
+  EXPECT_EQ(get_status(reconnected).queue_position, 1);
+  EXPECT_EQ(get_status(add_query(0, {.user_name = "eve", .is_reconnect = true})).state, refused);
+}
+
+TEST_F(AdmissionTest, KeepsLimitsAndFinishesEveryQueryWithDelayedGrants) {
+  constexpr QueryCounts kLimits{.running = 2, .accepted = 6};
+  constexpr int kArrivalStepCount = 20000;
+  set_capacity({.slot_count = 2, .queue_length = 8});
+  std::mt19937 random(1);
+  std::vector<std::pair<std::string, Handle>> queries;
+  std::array<std::deque<std::pair<std::string, QuotaGrant>>, 3> grants;
+
+  for (int step = 0; step < kArrivalStepCount || !queries.empty(); ++step) {
+    ASSERT_LT(step, 2 * kArrivalStepCount);
+    now_ += 1ms;
+    const std::size_t index = random() % gateways_.size();
+    AdmissionController& gateway = gateways_[index];
+    if (step < kArrivalStepCount && random() % 8 == 0) {
+      const std::string name = std::to_string(random() % 4);
+      queries.emplace_back(name, Handle{index, gateway.add_query({name, kLimits})});
+    } else if (!queries.empty() && random() % 4 == 0) {
+      const auto query = queries.begin() + static_cast<std::ptrdiff_t>(random() % queries.size());
+      const AdmissionState state = get_status(query->second).state;
+      if (state == running || state == refused || (step < kArrivalStepCount && random() % 8 == 0)) {
+        gateways_[query->second.gateway_index].remove_query(query->second.ticket, now_);
+        queries.erase(query);
+      }
+    } else if (!grants[index].empty()) {
+      gateway.apply_grant(grants[index].front().first, grants[index].front().second, now_);
+      grants[index].pop_front();
+    }
+    for (const QuotaRequest& request : gateway.take_quota_requests(now_)) {
+      grants[index].emplace_back(request.user_name,
+                                 ledger_.grant_quota(std::to_string(index), request, now_));
+    }
+
+    std::map<std::string, QueryCounts> counts;
+    for (const auto& [name, handle] : queries) {
+      const AdmissionState state = get_status(handle).state;
+      ASSERT_LE(counts[name].running += state == running, kLimits.running);
+      ASSERT_LE(counts[name].accepted += state == running || state == queued, kLimits.accepted);
+    }
+    ASSERT_LE(gateway.get_running_count(), 2);
+  }
+}
+
+}  // namespace
+}  // namespace nearcut
