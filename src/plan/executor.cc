@@ -1,0 +1,279 @@
+#include "plan/executor.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "plan/result_encoder.h"
+#include "plan/segment_source.h"
+#include "plan/sources.h"
+#include "plan/work_regions.h"
+#include "storage/segment_reader.h"
+#include "stream/cut_stream.h"
+#include "stream/materialized_region.h"
+
+namespace nearcut {
+namespace {
+
+std::uint64_t get_clock_nanoseconds() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+/// Returns the task stages that `work` runs, or those after the cut if it writes a cut stream.
+Pipeline get_work_pipeline(const QueryPlan& plan, const Work& work) {
+  Pipeline pipeline = get_task_pipeline(plan, work.task);
+  if (work.input == WorkInput::root_partial) {
+    pipeline.stages = pipeline.stages.last(1);
+  } else if (work.input == WorkInput::cut_stream || work.output == WorkOutput::cut_stream) {
+    pipeline.stages = pipeline.stages.subspan(work.cut_stream_index);
+  }
+  return pipeline;
+}
+
+/// Returns the pipelines that `work` runs in turn. The producer of a cut stream has one for each
+/// region that the consumer requests.
+std::vector<Pipeline> get_work_pipelines(const QueryPlan& plan, const Work& work) {
+  const Pipeline pipeline = get_work_pipeline(plan, work);
+  if (work.output != WorkOutput::cut_stream) {
+    return {pipeline};
+  }
+  std::vector<Pipeline> pipelines;
+  pipeline.visit_source_regions([&](const Region& region) {
+    pipelines.push_back({std::span(plan.stages).first(work.cut_stream_index), region});
+  });
+  return pipelines;
+}
+
+std::int64_t get_source_buffer_cells(std::span<const Pipeline> pipelines) {
+  std::int64_t cell_count = kCellsPerValidityWord;
+  for (const Pipeline& pipeline : pipelines) {
+    pipeline.visit_source_regions([&](const Region& region) {
+      cell_count = std::max(cell_count, get_max_buffer_cells(region));
+    });
+  }
+  return cell_count;
+}
+
+std::size_t get_input_memory_bytes(const QueryPlan& plan, const Work& work,
+                                   std::span<const Pipeline> pipelines) {
+  if (work.input == WorkInput::root_partial) {
+    return get_block_capacity(plan.get_partial_bytes(work.task.segment_id));
+  }
+  const std::int64_t cell_count = get_source_buffer_cells(pipelines);
+  if (work.input == WorkInput::cut_stream) {
+    return BufferStorage::get_memory_bytes(*plan.stages[work.cut_stream_index].input_schema,
+                                           cell_count) +
+           kCutFrameBytes;
+  }
+  std::size_t memory_bytes =
+      BufferStorage::get_memory_bytes(*plan.stages.front().input_schema, cell_count);
+  for (const Source& source : plan.sources) {
+    std::size_t reader_bytes = 0;
+    for (const Pipeline& pipeline : pipelines) {
+      pipeline.visit_source_regions([&](const Region& region) {
+        reader_bytes = std::max(
+            reader_bytes, get_reader_memory_bytes(source.scan, to_dataset_region(source, region)));
+      });
+    }
+    memory_bytes += reader_bytes;
+  }
+  return memory_bytes;
+}
+
+std::size_t get_output_memory_bytes(const QueryPlan& plan, const Work& work) {
+  if (work.output == WorkOutput::cut_stream) {
+    return 2 * kCutFrameBytes;
+  }
+  if (work.output == WorkOutput::partial) {
+    return get_block_capacity(plan.get_partial_bytes(work.task.segment_id));
+  }
+  const Region result_region = plan.result_tiling.get_tile(work.task.segment_id);
+  std::size_t memory_bytes = ResultEncoder::get_memory_bytes(plan, result_region);
+  if (const auto root = get_root_pipeline(plan, result_region)) {
+    memory_bytes +=
+        root->get_memory_bytes() + MaterializedRegion::get_memory_bytes(
+                                       *root->stages.front().input_schema,
+                                       get_segment_pipeline(plan, result_region).output_region,
+                                       get_source_buffer_cells({&*root, 1}));
+  }
+  return memory_bytes;
+}
+
+/// Times a source, and yields the CPU before each of its buffers is processed.
+class MonitoredSource : public BufferSource, private BufferSink {
+ public:
+  MonitoredSource(BufferSource& source, WorkEnvironment& environment, WorkStatistics& statistics)
+      : source_(source), environment_(environment), statistics_(statistics) {}
+
+  Status stream_region(const Region& region, BufferSink& sink) override {
+    sink_ = &sink;
+    start_nanoseconds_ = get_clock_nanoseconds();
+    return source_.stream_region(region, *this);
+  }
+
+ private:
+  Status write_buffer(const Buffer& buffer) override {
+    statistics_.input_nanoseconds += get_clock_nanoseconds() - start_nanoseconds_;
+    NEARCUT_RETURN_IF_ERROR(environment_.yield_cpu());
+    Status status = sink_->write_buffer(buffer);
+    start_nanoseconds_ = get_clock_nanoseconds();
+    return status;
+  }
+
+  BufferSource& source_;
+  WorkEnvironment& environment_;
+  WorkStatistics& statistics_;
+  BufferSink* sink_ = nullptr;
+  std::uint64_t start_nanoseconds_ = 0;
+};
+
+class TimedSink : public BufferSink {
+ public:
+  TimedSink(BufferSink& sink, WorkStatistics& statistics) : sink_(sink), statistics_(statistics) {}
+
+  Status write_buffer(const Buffer& buffer) override {
+    const std::uint64_t start_nanoseconds = get_clock_nanoseconds();
+    Status status = sink_.write_buffer(buffer);
+    statistics_.output_nanoseconds += get_clock_nanoseconds() - start_nanoseconds;
+    return status;
+  }
+
+ private:
+  BufferSink& sink_;
+  WorkStatistics& statistics_;
+};
+
+class WorkRunner {
+ public:
+  WorkRunner(const QueryPlan& plan, const Work& work, WorkEnvironment& environment)
+      : plan_(plan),
+        work_(work),
+        environment_(environment),
+        pipelines_(get_work_pipelines(plan, work)) {
+    statistics_.stages.resize(plan.stages.size());
+    for (Pipeline& pipeline : pipelines_) {
+      attach_statistics(pipeline);
+    }
+  }
+
+  Result<WorkStatistics> run() {
+    switch (work_.output) {
+      case WorkOutput::cut_stream:
+        NEARCUT_RETURN_IF_ERROR(write_cut_stream());
+        break;
+      case WorkOutput::partial:
+        NEARCUT_RETURN_IF_ERROR(write_partial());
+        break;
+      case WorkOutput::result:
+        NEARCUT_RETURN_IF_ERROR(write_result());
+        break;
+    }
+    return std::move(statistics_);
+  }
+
+ private:
+  void attach_statistics(Pipeline& pipeline) {
+    pipeline.statistics =
+        std::span(statistics_.stages)
+            .subspan(pipeline.stages.data() - plan_.stages.data(), pipeline.stages.size());
+  }
+
+  std::unique_ptr<BufferSource> create_source() {
+    const std::int64_t cell_count = get_source_buffer_cells(pipelines_);
+    if (work_.input == WorkInput::segments) {
+      return std::make_unique<SegmentSource>(plan_, cell_count, environment_);
+    }
+    return std::make_unique<CutStreamReader>(*plan_.stages[work_.cut_stream_index].input_schema,
+                                             cell_count,
+                                             [this] { return environment_.read_frame(); });
+  }
+
+  Status run_task_stages(BufferSink& sink) {
+    if (work_.input == WorkInput::root_partial) {
+      NEARCUT_ASSIGN_OR_RETURN(Block partial, environment_.read_frame());
+      return pipelines_.front().finalize_partial(std::move(partial), sink);
+    }
+    const std::unique_ptr<BufferSource> source = create_source();
+    MonitoredSource monitored_source(*source, environment_, statistics_);
+    for (const Pipeline& pipeline : pipelines_) {
+      NEARCUT_RETURN_IF_ERROR(pipeline.run(monitored_source, sink));
+    }
+    return {};
+  }
+
+  Status write_cut_stream() {
+    CutStreamWriter writer(plan_.stages[work_.cut_stream_index].input_columns, write_frame_);
+    TimedSink sink(writer, statistics_);
+    NEARCUT_RETURN_IF_ERROR(run_task_stages(sink));
+    return writer.finish();
+  }
+
+  Status write_partial() {
+    std::unique_ptr<BufferSource> source = create_source();
+    MonitoredSource monitored_source(*source, environment_, statistics_);
+    NEARCUT_ASSIGN_OR_RETURN(Block partial, pipelines_.front().compute_partial(monitored_source));
+    source.reset();
+    return write_frame_(std::move(partial));
+  }
+
+  Status write_result() {
+    ResultEncoder encoder(plan_, work_.task.segment_id, write_frame_);
+    TimedSink sink(encoder, statistics_);
+    auto root = get_root_pipeline(plan_, plan_.result_tiling.get_tile(work_.task.segment_id));
+    NEARCUT_RETURN_IF_ERROR(root ? run_through_root_stages(*root, sink) : run_task_stages(sink));
+    return encoder.finish();
+  }
+
+  /// The stages after the merge stage may read its output in any order, so it is held in memory.
+  Status run_through_root_stages(Pipeline& root, BufferSink& sink) {
+    const Stage& first_stage = root.stages.front();
+    MaterializedRegion merged(*first_stage.input_schema, first_stage.input_columns,
+                              pipelines_.front().output_region,
+                              get_source_buffer_cells({&root, 1}));
+    NEARCUT_RETURN_IF_ERROR(run_task_stages(merged));
+    attach_statistics(root);
+    MonitoredSource monitored_source(merged, environment_, statistics_);
+    return root.run(monitored_source, sink);
+  }
+
+  const QueryPlan& plan_;
+  const Work& work_;
+  WorkEnvironment& environment_;
+  std::vector<Pipeline> pipelines_;
+  WorkStatistics statistics_;
+  const FrameWriter write_frame_ = [this](Block frame) {
+    statistics_.output_bytes += frame.size();
+    return environment_.write_frame(std::move(frame));
+  };
+};
+
+}  // namespace
+
+std::size_t get_work_memory_bytes(const QueryPlan& plan, const Work& work) {
+  const std::vector<Pipeline> pipelines = get_work_pipelines(plan, work);
+  std::size_t filter_bytes = 0;
+  for (const Pipeline& pipeline : pipelines) {
+    filter_bytes = std::max(filter_bytes, pipeline.get_memory_bytes());
+  }
+  return pipelines.capacity() * sizeof(Pipeline) + get_input_memory_bytes(plan, work, pipelines) +
+         filter_bytes + get_output_memory_bytes(plan, work);
+}
+
+Result<WorkStatistics> run_work(const QueryPlan& plan, const Work& work,
+                                WorkEnvironment& environment) {
+  return WorkRunner(plan, work, environment).run();
+}
+
+Status merge_partials(const QueryPlan& plan, std::int64_t segment_id, MutableByteSpan left,
+                      ByteSpan right) {
+  const Pipeline pipeline = get_segment_pipeline(plan, plan.result_tiling.get_tile(segment_id));
+  const FilterPlan& reducer = *pipeline.stages.back().plan;
+  const std::size_t expected_bytes = reducer.get_partial_bytes(pipeline.output_region);
+  if (left.size() != expected_bytes || right.size() != expected_bytes) {
+    return make_error(ErrorCode::internal,
+                      "partials of segment_id={} have {} and {} bytes; expected {}", segment_id,
+                      left.size(), right.size(), expected_bytes);
+  }
+  return reducer.merge_partials(pipeline.output_region, left, right);
+}
+
+}  // namespace nearcut

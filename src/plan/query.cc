@@ -1,0 +1,99 @@
+#include "plan/query.h"
+
+#include <nlohmann/json.hpp>
+
+namespace nearcut {
+namespace {
+
+/// A single value is both bounds.
+template <typename T>
+std::optional<std::array<T, 2>> make_bounds(JsonObjectReader& reader, std::string_view key,
+                                            const std::optional<std::vector<T>>& values) {
+  if (!values) {
+    return std::nullopt;
+  }
+  if (values->empty() || values->size() > 2) {
+    reader.record_error(fmt::format("'{}' has {} bounds; expected 2", key, values->size()));
+    return std::nullopt;
+  }
+  return std::array{values->front(), values->back()};
+}
+
+/// A year may be written as a number.
+std::optional<std::vector<std::string>> read_dates(JsonObjectReader& reader) {
+  const Json* member = reader.find_member("time");
+  if (member == nullptr) {
+    return std::nullopt;
+  }
+  std::vector<std::string> dates;
+  for (const Json& element : member->is_array() ? *member : Json::array({*member})) {
+    if (!element.is_string() && !element.is_number_integer()) {
+      reader.record_error(fmt::format("'time' holds {:.80}; expected a date such as \"2020-01-31\"",
+                                      format_json(element)));
+      return std::nullopt;
+    }
+    dates.push_back(element.is_string() ? element.get<std::string>() : format_json(element));
+  }
+  return dates;
+}
+
+Result<Box> parse_box(const Json& object) {
+  JsonObjectReader reader(object, "box");
+  const auto read_bounds = [&](std::string_view key) {
+    return make_bounds(reader, key, reader.get_optional<std::vector<double>>(key));
+  };
+  Box box{.time = make_bounds(reader, "time", read_dates(reader)),
+          .level = read_bounds("level"),
+          .lat = read_bounds("lat"),
+          .lon = read_bounds("lon")};
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  return box;
+}
+
+std::vector<const Json*> read_filters(JsonObjectReader& reader) {
+  std::vector<const Json*> filters;
+  const Json* member = reader.find_member("filters");
+  if (member == nullptr) {
+    return filters;
+  }
+  if (!member->is_array()) {
+    reader.record_error(
+        fmt::format("'filters' is {:.80}; expected an array", format_json(*member)));
+  } else if (member->size() > kMaxFilterCount) {
+    reader.record_error(
+        fmt::format("'filters' has {} elements; the limit is {}", member->size(), kMaxFilterCount));
+  } else {
+    for (const Json& filter : *member) {
+      filters.push_back(&filter);
+    }
+  }
+  return filters;
+}
+
+}  // namespace
+
+Result<Query> parse_query(const Json& document) {
+  JsonObjectReader reader(document, "query");
+  Query query;
+  query.dataset_name = reader.get_required<std::string>("dataset");
+  query.dataset_version = reader.get_optional<std::int64_t>("version");
+  if (auto names = reader.get_optional<std::vector<std::string>>("variables")) {
+    if (names->empty() || names->size() > kMaxVariableCount) {
+      reader.record_error(fmt::format("'variables' has {} elements; expected 1 to {}",
+                                      names->size(), kMaxVariableCount));
+    }
+    query.variable_names = *std::move(names);
+  }
+  const Json* box = reader.find_member("box");
+  query.filters = read_filters(reader);
+  if (const auto type_name = reader.get_choice("dtype", {"float32", "float64"})) {
+    query.floating_point_type = *parse_data_type(*type_name);
+  }
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  if (box != nullptr) {
+    NEARCUT_ASSIGN_OR_RETURN(query.box, parse_box(*box));
+  }
+  return query;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/json.h"
+#include "grid/box.h"
+
+namespace nearcut {
+
+inline constexpr std::size_t kMaxQueryBytes = 4 * kMebibyte;
+inline constexpr std::size_t kMaxFilterCount = 32;
+inline constexpr std::size_t kMaxVariableCount = 256;
+
+/// A query's syntax, before any name is resolved.
+struct Query {
+  std::string dataset_name;
+  std::optional<std::int64_t> dataset_version;
+  /// Empty if the query omits them.
+  std::vector<std::string> variable_names;
+  Box box;
+  /// Refer to the parsed document.
+  std::vector<const Json*> filters;
+  std::optional<DataType> floating_point_type;
+};
+
+[[nodiscard]] Result<Query> parse_query(const Json& document);
+
+}  // namespace nearcut

@@ -1,0 +1,340 @@
+#include "plan/query_plan.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "base/hash.h"
+#include "base/text.h"
+#include "plan/query.h"
+#include "plan/sources.h"
+#include "plan/tiling.h"
+#include "stream/result_buffer.h"
+
+namespace nearcut {
+namespace {
+
+/// Increase this when a change to a filter, the tiling or the result frames can alter a result's
+/// bytes: cursors and nodes of different kernel versions then refuse each other.
+constexpr int kKernelVersion = 1;
+constexpr std::int64_t kMaxCopyCount = 10000;
+
+/// An element of the query's "filters".
+struct FilterRequest {
+  FilterDefinition definition;
+  JsonObjectReader parameters;
+  Placement placement = Placement::automatic;
+  std::int64_t copy_count = 0;
+  std::vector<std::string> referenced_names;
+};
+
+std::vector<std::string> get_variable_names(const Schema& schema) {
+  std::vector<std::string> names;
+  for (const StreamVariable& variable : schema.variables) {
+    names.push_back(variable.name);
+  }
+  return names;
+}
+
+Schema project_schema(const Schema& schema, const std::vector<std::size_t>& columns) {
+  Schema projected = schema;
+  projected.variables.clear();
+  for (const std::size_t column : columns) {
+    projected.variables.push_back(schema.variables[column]);
+  }
+  return projected;
+}
+
+/// Returns the columns that are outputs or that one of `consumers` mentions.
+std::vector<std::size_t> get_needed_columns(const Schema& schema,
+                                            std::span<const FilterRequest> consumers) {
+  const std::vector<std::string> names = get_variable_names(schema);
+  std::vector<bool> is_referenced(names.size());
+  for (const FilterRequest& consumer : consumers) {
+    for (const std::string& reference : consumer.referenced_names) {
+      for (const std::size_t column : find_referenced_variables(names, reference)) {
+        is_referenced[column] = true;
+      }
+    }
+  }
+  std::vector<std::size_t> columns;
+  for (std::size_t column = 0; column < names.size(); ++column) {
+    if (is_referenced[column] || schema.variables[column].is_output) {
+      columns.push_back(column);
+    }
+  }
+  return columns;
+}
+
+/// Saturates, since a chain may expand its input beyond 64 bits.
+std::uint64_t get_stream_bytes(const Schema& schema) {
+  auto byte_count = static_cast<double>(get_cell_bytes(schema));
+  for (const auto& axis : {schema.grid.time, schema.grid.level, schema.grid.lat, schema.grid.lon}) {
+    byte_count *= static_cast<double>(axis->size());
+  }
+  return static_cast<std::uint64_t>(std::min(byte_count, 0x1p63));
+}
+
+/// Data never returns from compute nodes to storage nodes.
+void order_placements(std::vector<Stage>& stages) {
+  const auto first_compute = std::ranges::find(stages, Placement::compute, &Stage::placement);
+  for (auto stage = first_compute; stage != stages.end(); ++stage) {
+    stage->placement = Placement::compute;
+  }
+  const auto last_storage =
+      std::ranges::find(stages.rbegin(), stages.rend(), Placement::storage, &Stage::placement);
+  for (auto stage = last_storage; stage != stages.rend(); ++stage) {
+    stage->placement = Placement::storage;
+  }
+}
+
+/// Passes the constraints of the filters that directly follow `decode` to the readers.
+void push_down_constraints(QueryPlan& plan) {
+  std::vector<std::pair<ScanRequest*, std::size_t>> scan_by_column;
+  for (Source& source : plan.sources) {
+    for (std::size_t index = 0; index < source.scan.variable_indices.size(); ++index) {
+      scan_by_column.emplace_back(&source.scan, index);
+    }
+  }
+  for (const Stage& stage : std::span(plan.stages).subspan(1)) {
+    const std::vector<ValueConstraint> constraints = stage.plan->get_value_constraints();
+    if (constraints.empty()) {
+      return;
+    }
+    for (ValueConstraint constraint : constraints) {
+      const std::string& name = stage.input_schema->variables[constraint.variable_index].name;
+      const auto [scan, index] =
+          scan_by_column[*find_variable(*plan.stages.front().input_schema, name)];
+      constraint.variable_index = index;
+      scan->constraints.push_back(constraint);
+    }
+  }
+}
+
+class Planner {
+ public:
+  Planner(const PlanCatalog& catalog, PinnedVersions requested_versions)
+      : catalog_(catalog), requested_versions_(std::move(requested_versions)) {}
+
+  Result<std::shared_ptr<const QueryPlan>> build_plan(Json document) {
+    NEARCUT_ASSIGN_OR_RETURN(const Query query, parse_query(document));
+    plan_.query_text = format_json(document);
+    if (query.dataset_version) {
+      requested_versions_["dataset/" + query.dataset_name] = *query.dataset_version;
+    }
+    NEARCUT_RETURN_IF_ERROR(read_filters(query));
+    NEARCUT_RETURN_IF_ERROR(plan_stages(query));
+    NEARCUT_RETURN_IF_ERROR(plan_result(query));
+    order_placements(plan_.stages);
+    push_down_constraints(plan_);
+    choose_tiling(plan_);
+    plan_.computation_id = compute_identity(document);
+    return std::make_shared<const QueryPlan>(std::move(plan_));
+  }
+
+ private:
+  std::optional<std::int64_t> get_requested_version(const std::string& key) const {
+    const auto entry = requested_versions_.find(key);
+    return entry == requested_versions_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  Result<std::shared_ptr<const Dataset>> resolve_dataset(const std::string& name) {
+    std::shared_ptr<const Dataset>& dataset = datasets_by_name_[name];
+    if (!dataset) {
+      const std::string key = "dataset/" + name;
+      NEARCUT_ASSIGN_OR_RETURN(dataset, catalog_.resolve_dataset(name, get_requested_version(key)));
+      plan_.pinned_versions[key] = dataset->version;
+      plan_.datasets.push_back(dataset);
+    }
+    return dataset;
+  }
+
+  Result<FilterDefinition> resolve_filter(const std::string& name, JsonObjectReader& parameters) {
+    std::vector<std::string> builtin_names;
+    for (const FilterDefinition& definition : get_builtin_filters()) {
+      if (definition.name == name) {
+        return definition;
+      }
+      builtin_names.push_back(definition.name);
+    }
+    std::string registry_message;
+    if (catalog_.resolve_filter) {
+      const std::string key = "filter/" + name;
+      const auto explicit_version = parameters.get_optional<std::int64_t>("version");
+      auto definition = catalog_.resolve_filter(
+          name, explicit_version ? explicit_version : get_requested_version(key));
+      if (definition && !explicit_version) {
+        requested_versions_[key] = plan_.pinned_versions[key] = definition->version;
+      }
+      if (definition || definition.error().code != ErrorCode::not_found) {
+        return definition;
+      }
+      registry_message = "; " + definition.error().message;
+    }
+    return make_error(ErrorCode::invalid_argument, "unknown filter '{}'; built-in filters: {}{}",
+                      name, join_names(builtin_names), registry_message);
+  }
+
+  Result<FilterRequest> read_filter(const Json& object) {
+    const auto written_name = JsonObjectReader(object, "filter").get_optional<std::string>("name");
+    if (!written_name) {
+      return make_error(ErrorCode::invalid_argument,
+                        "query: filter {:.80} must be an object with a string 'name'",
+                        format_json(object));
+    }
+    const std::string name = to_lower_case(trim_whitespace(*written_name));
+    FilterRequest request{.parameters = JsonObjectReader(object, fmt::format("filter '{}'", name))};
+    JsonObjectReader& parameters = request.parameters;
+    std::ignore = parameters.find_member("name");
+    NEARCUT_ASSIGN_OR_RETURN(request.definition, resolve_filter(name, parameters));
+    const auto placement = parameters.get_choice("placement", {"storage", "compute", "auto"});
+    if (placement && *placement != "auto") {
+      request.placement = *placement == "storage" ? Placement::storage : Placement::compute;
+    }
+    if (const auto copy_count = parameters.get_optional<std::int64_t>("copies")) {
+      if (*copy_count < 1 || *copy_count > kMaxCopyCount) {
+        parameters.record_error(
+            fmt::format("'copies' is {}; expected 1 to {}", *copy_count, kMaxCopyCount));
+      }
+      request.copy_count = *copy_count;
+    }
+    if (request.definition.get_referenced_variables) {
+      JsonObjectReader reader = parameters;
+      request.referenced_names = request.definition.get_referenced_variables(reader);
+    }
+    return request;
+  }
+
+  /// Puts exactly one `decode` first, since every other filter is defined on decoded values.
+  Status read_filters(const Query& query) {
+    static const Json implied_decode = {{"name", "decode"}};
+    NEARCUT_ASSIGN_OR_RETURN(FilterRequest decode, read_filter(implied_decode));
+    filters_.push_back(std::move(decode));
+    for (const Json* object : query.filters) {
+      NEARCUT_ASSIGN_OR_RETURN(FilterRequest request, read_filter(*object));
+      if (request.definition.name != "decode") {
+        filters_.push_back(std::move(request));
+      } else if (object == query.filters.front()) {
+        filters_.front() = std::move(request);
+      } else {
+        NEARCUT_RETURN_IF_ERROR(request.parameters.check_members());
+      }
+    }
+    return {};
+  }
+
+  Status plan_stages(const Query& query) {
+    const DatasetResolver resolver = [this](const std::string& name) {
+      return resolve_dataset(name);
+    };
+    SourceVariableRequest request;
+    for (const FilterRequest& filter : std::span(filters_).subspan(1)) {
+      std::ranges::copy(filter.referenced_names, std::back_inserter(request.referenced_names));
+      request.outputs_referenced_flags &= filter.definition.name == "mask";
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const Schema source_schema,
+                             plan_sources(query, request, resolver, plan_));
+    const Schema* schema = &source_schema;
+    for (std::size_t index = 0; index < filters_.size(); ++index) {
+      FilterRequest& filter = filters_[index];
+      Stage stage{.name = filter.definition.name,
+                  .placement = filter.placement,
+                  .copy_count = filter.copy_count};
+      stage.input_columns = get_needed_columns(*schema, std::span(filters_).subspan(index));
+      stage.input_schema =
+          std::make_shared<const Schema>(project_schema(*schema, stage.input_columns));
+      auto filter_plan =
+          filter.definition.create_plan({filter.parameters, *stage.input_schema, resolver});
+      if (!filter_plan) {
+        return tl::make_unexpected(add_dataset_variables(std::move(filter_plan.error())));
+      }
+      stage.plan = *std::move(filter_plan);
+      schema = &stage.plan->get_output_schema();
+      if (schema->variables.size() > kMaxVariableCount) {
+        return make_error(ErrorCode::invalid_argument,
+                          "filter '{}' outputs {} variables; the limit is {}", stage.name,
+                          schema->variables.size(), kMaxVariableCount);
+      }
+      plan_.stream_bytes.push_back(get_stream_bytes(*stage.input_schema));
+      plan_.stages.push_back(std::move(stage));
+    }
+    return {};
+  }
+
+  /// A stream holds only the variables that the query uses, so its list of choices is incomplete.
+  Error add_dataset_variables(Error error) const {
+    if (error.message.find("unknown variable") != std::string::npos) {
+      const Dataset& dataset = *plan_.datasets.front();
+      error.message += fmt::format("; dataset '{}' has: {}", dataset.name,
+                                   join_names(get_stored_variable_names(dataset)));
+    }
+    return error;
+  }
+
+  Status plan_result(const Query& query) {
+    const Schema& schema = plan_.stages.back().plan->get_output_schema();
+    for (const std::string& name : query.variable_names) {
+      if (std::ranges::none_of(plan_.stages, [&](const Stage& stage) {
+            return find_variable(stage.plan->get_output_schema(), name).has_value();
+          })) {
+        return tl::make_unexpected(add_dataset_variables(find_variable(schema, name).error()));
+      }
+    }
+    plan_.result_columns = get_needed_columns(schema, {});
+    if (plan_.result_columns.empty()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the query has no output variable; name one in 'variables'");
+    }
+    plan_.result_schema = project_schema(schema, plan_.result_columns);
+    for (StreamVariable& variable : plan_.result_schema.variables) {
+      if (std::ranges::count(plan_.result_schema.variables, variable.name, &StreamVariable::name) >
+          1) {
+        return make_error(ErrorCode::invalid_argument, "the query has two outputs named '{}'",
+                          variable.name);
+      }
+      if (is_floating_point(variable.output_type)) {
+        variable.output_type = query.floating_point_type.value_or(variable.output_type);
+      }
+      variable.column_type = variable.output_type;
+    }
+    plan_.stream_bytes.push_back(get_stream_bytes(plan_.result_schema));
+    return {};
+  }
+
+  std::string compute_identity(Json document) const {
+    for (Json& filter : document["filters"]) {
+      filter.erase("placement");
+      filter.erase("copies");
+    }
+    std::string identity = fmt::format("{} {} {} {}", kKernelVersion, kBufferCellCount,
+                                       kMaxFrameBytes, format_json(document));
+    for (const auto& dataset : plan_.datasets) {
+      identity += fmt::format(" {}@{}", dataset->uuid, dataset->version);
+    }
+    for (const FilterRequest& filter : filters_) {
+      identity += filter.definition.code_hash;
+    }
+    return compute_sha256(as_byte_span(identity)).substr(0, 32);
+  }
+
+  const PlanCatalog& catalog_;
+  PinnedVersions requested_versions_;
+  std::map<std::string, std::shared_ptr<const Dataset>> datasets_by_name_;
+  std::vector<FilterRequest> filters_;
+  QueryPlan plan_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<const QueryPlan>> plan_query(std::string_view query_text,
+                                                    const PlanCatalog& catalog,
+                                                    const PinnedVersions& pinned_versions) {
+  if (query_text.size() > kMaxQueryBytes) {
+    return make_error(ErrorCode::invalid_argument, "the query has {} bytes; the limit is {}",
+                      query_text.size(), kMaxQueryBytes);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(Json document, parse_json(query_text, "the query"));
+  return Planner(catalog, pinned_versions).build_plan(std::move(document));
+}
+
+}  // namespace nearcut

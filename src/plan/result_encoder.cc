@@ -1,0 +1,152 @@
+#include "plan/result_encoder.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <limits>
+
+#include "plan/work_regions.h"
+
+namespace nearcut {
+namespace {
+
+/// Bounds the open frames of a result with many variables.
+constexpr std::size_t kMaxOpenFrameBytes = 2 * kMaxFrameBytes;
+constexpr std::size_t kMinFrameBytes = 64 * kKibibyte;
+
+struct FrameShape {
+  std::int64_t step_count = 1;
+  std::int64_t row_count = 1;
+};
+
+FrameShape get_frame_shape(const Schema& schema, const StreamVariable& variable,
+                           const Region& region) {
+  const std::size_t frame_bytes = std::clamp(
+      std::bit_floor(kMaxOpenFrameBytes / schema.variables.size()), kMinFrameBytes, kMaxFrameBytes);
+  const auto row_count =
+      static_cast<std::int64_t>((frame_bytes - sizeof(ResultBufferHeader)) /
+                                (region.lon.size() * get_element_bytes(variable.output_type)));
+  return {std::clamp<std::int64_t>(row_count / region.lat.size(), 1, region.time.size()),
+          std::min(row_count, region.lat.size())};
+}
+
+std::size_t get_frame_bytes(const StreamVariable& variable, std::int64_t cell_count) {
+  return sizeof(ResultBufferHeader) + cell_count * get_element_bytes(variable.output_type);
+}
+
+template <typename Input, typename Output>
+void convert_cells(const Column& column, std::int64_t first_cell, Output missing_value,
+                   std::span<Output> output) {
+  const Input* values = static_cast<const Input*>(column.values) + first_cell;
+  const std::uint64_t* validity = column.validity + first_cell / kCellsPerValidityWord;
+  const double scale = column.scale;
+  const double offset = column.offset;
+  for (std::size_t index = 0; index < output.size(); ++index) {
+    if constexpr (std::is_integral_v<Output> && std::is_integral_v<Input>) {
+      output[index] = static_cast<Output>(values[index]);
+    } else if constexpr (std::is_integral_v<Output>) {
+      const bool is_valid = ((validity[index / 64] >> (index % 64)) & 1) != 0;
+      output[index] = is_valid ? static_cast<Output>(values[index]) : missing_value;
+    } else {
+      output[index] = static_cast<Output>(static_cast<double>(values[index]) * scale + offset);
+    }
+  }
+  for (std::size_t base = 0; base < output.size(); base += 64) {
+    for (std::uint64_t missing = ~validity[base / 64]; missing != 0; missing &= missing - 1) {
+      const std::size_t index = base + std::countr_zero(missing);
+      if (index >= output.size()) {
+        break;
+      }
+      output[index] = missing_value;
+    }
+  }
+}
+
+void convert_row(const Column& column, std::int64_t first_cell, std::int64_t cell_count,
+                 const StreamVariable& variable, std::byte* destination) {
+  visit_data_type(variable.output_type, [&]<typename Output>(Output) {
+    const Output missing_value = std::is_integral_v<Output>
+                                     ? static_cast<Output>(variable.fill_value.value_or(0))
+                                     : std::numeric_limits<Output>::quiet_NaN();
+    visit_data_type(column.type, [&]<typename Input>(Input) {
+      convert_cells<Input>(column, first_cell, missing_value,
+                           std::span(reinterpret_cast<Output*>(destination), cell_count));
+    });
+  });
+}
+
+}  // namespace
+
+ResultEncoder::ResultEncoder(const QueryPlan& plan, std::int64_t segment_id,
+                             FrameWriter write_frame)
+    : plan_(plan),
+      region_(plan.result_tiling.get_tile(segment_id)),
+      write_frame_(std::move(write_frame)),
+      header_{.segment_id = segment_id, .input_segments = get_input_segments(plan, region_)},
+      frames_(plan.result_schema.variables.size()) {
+  for (const StreamVariable& variable : plan.result_schema.variables) {
+    const FrameShape shape = get_frame_shape(plan.result_schema, variable, region_);
+    header_.buffer_count += divide_rounding_up(region_.time.size(), shape.step_count) *
+                            divide_rounding_up(region_.lat.size(), shape.row_count);
+  }
+}
+
+std::size_t ResultEncoder::get_memory_bytes(const QueryPlan& plan, const Region& result_region) {
+  std::size_t memory_bytes = 0;
+  for (const StreamVariable& variable : plan.result_schema.variables) {
+    const FrameShape shape = get_frame_shape(plan.result_schema, variable, result_region);
+    memory_bytes += get_block_capacity(
+        get_frame_bytes(variable, shape.step_count * shape.row_count * result_region.lon.size()));
+  }
+  return memory_bytes;
+}
+
+Status ResultEncoder::write_buffer(const Buffer& buffer) {
+  // With rows outermost, the order of frames does not depend on how rows are grouped in buffers.
+  for (std::int64_t row = 0; row < buffer.lat.size(); ++row) {
+    for (std::size_t variable_index = 0; variable_index < frames_.size(); ++variable_index) {
+      NEARCUT_RETURN_IF_ERROR(append_row(variable_index, buffer, row));
+    }
+  }
+  return {};
+}
+
+Status ResultEncoder::finish() const {
+  if (header_.sequence_number != header_.buffer_count) {
+    return make_error(ErrorCode::internal,
+                      "filter '{}' produced {} frames of segment_id={}; expected {}",
+                      plan_.stages.back().name, header_.sequence_number, header_.segment_id,
+                      header_.buffer_count);
+  }
+  return {};
+}
+
+Status ResultEncoder::append_row(std::size_t variable_index, const Buffer& buffer,
+                                 std::int64_t row) {
+  const StreamVariable& variable = plan_.result_schema.variables[variable_index];
+  OpenFrame& frame = frames_[variable_index];
+  if (frame.block.empty()) {
+    const FrameShape shape = get_frame_shape(plan_.result_schema, variable, region_);
+    const std::int64_t lat_index = buffer.lat.begin + row;
+    frame.region =
+        intersect_regions(region_, {{buffer.time_index, buffer.time_index + shape.step_count},
+                                    region_.level_index,
+                                    {lat_index, lat_index + shape.row_count},
+                                    region_.lon});
+    frame.block = Block(get_frame_bytes(variable, frame.region.get_cell_count()));
+    frame.offset = sizeof(ResultBufferHeader);
+  }
+  convert_row(buffer.columns[plan_.result_columns[variable_index]], row * buffer.get_row_stride(),
+              region_.lon.size(), variable, frame.block.data() + frame.offset);
+  frame.offset += region_.lon.size() * get_element_bytes(variable.output_type);
+  if (frame.offset < frame.block.size()) {
+    return {};
+  }
+  header_.variable_index = static_cast<std::int64_t>(variable_index);
+  header_.region = frame.region;
+  std::memcpy(frame.block.data(), &header_, sizeof(header_));
+  ++header_.sequence_number;
+  return write_frame_(std::exchange(frame.block, Block()));
+}
+
+}  // namespace nearcut

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "plan/executor.h"
+#include "stream/buffer_storage.h"
+
+namespace nearcut {
+
+/// Produces stream 0 of a plan from one reader per source.
+class SegmentSource : public BufferSource {
+ public:
+  /// `buffer_cell_count` is the largest get_max_buffer_cells() of the regions.
+  SegmentSource(const QueryPlan& plan, std::int64_t buffer_cell_count,
+                WorkEnvironment& environment);
+
+  Status stream_region(const Region& region, BufferSink& sink) override;
+
+ private:
+  const std::vector<Source>& sources_;
+  WorkEnvironment& environment_;
+  BufferStorage storage_;
+  std::vector<std::unique_ptr<RegionReader>> readers_;
+};
+
+}  // namespace nearcut

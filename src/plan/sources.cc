@@ -1,0 +1,271 @@
+#include "plan/sources.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/text.h"
+
+namespace nearcut {
+namespace {
+
+tl::unexpected<Error> make_unknown_variable_error(const Dataset& dataset, std::string_view name) {
+  return make_error(ErrorCode::invalid_argument,
+                    "unknown variable '{}' in dataset '{}'; valid variables: {}", name,
+                    dataset.name, join_names(get_stored_variable_names(dataset)));
+}
+
+std::vector<Boundary> make_boundaries(IndexRange range, const Axis& dataset_axis,
+                                      std::int64_t chunk_extent, std::int64_t segment_extent,
+                                      std::int64_t run_length) {
+  std::vector<Boundary> boundaries(range.size(), Boundary::none);
+  for (std::int64_t index = range.begin; index < range.end;) {
+    const std::int64_t stored_index = index % dataset_axis.size();
+    Boundary& boundary = boundaries[index - range.begin];
+    if (stored_index % (segment_extent * run_length) == 0) {
+      boundary = Boundary::run;
+    } else if (stored_index % segment_extent == 0) {
+      boundary = Boundary::segment;
+    } else if (stored_index % chunk_extent == 0) {
+      boundary = Boundary::chunk;
+    }
+    index +=
+        std::min(chunk_extent - stored_index % chunk_extent, dataset_axis.size() - stored_index);
+  }
+  return boundaries;
+}
+
+Schema make_source_schema(const Dataset& dataset, const Selection& selection) {
+  const auto& [segment, chunk, run_length] = dataset.layout;
+  const Grid& grid = dataset.grid;
+  return {.grid = selection.grid,
+          .time_boundaries =
+              make_boundaries(selection.time, *grid.time, chunk.time, segment.time, run_length),
+          .lat_boundaries = make_boundaries(selection.lat, *grid.lat, chunk.lat, segment.lat, 1),
+          .lon_boundaries = make_boundaries(selection.lon, *grid.lon, chunk.lon, segment.lon, 1)};
+}
+
+Source make_source(std::shared_ptr<const Dataset> dataset, const Selection& selection) {
+  return {{.dataset = std::move(dataset)},
+          selection.time.begin,
+          selection.level.begin,
+          selection.lat.begin,
+          selection.lon.begin};
+}
+
+void add_variable(Source& source, std::size_t variable_index, std::string name, bool is_output,
+                  Schema& schema) {
+  const DatasetVariable& stored = source.scan.dataset->variables[variable_index];
+  const bool keeps_type = stored.is_flag || stored.stored_type == DataType::float64;
+  source.scan.variable_indices.push_back(variable_index);
+  schema.variables.push_back({.name = std::move(name),
+                              .column_type = stored.stored_type,
+                              .output_type = keeps_type ? stored.stored_type : DataType::float32,
+                              .is_output = is_output,
+                              .attributes = stored.attributes,
+                              .stored_variable = &stored,
+                              .stored_time_offset = source.time_offset});
+}
+
+Status add_primary_variables(const Query& query, const SourceVariableRequest& request,
+                             Source& source, Schema& schema) {
+  const Dataset& dataset = *source.scan.dataset;
+  const std::vector<std::string> names = get_stored_variable_names(dataset);
+  const auto add_once = [&](std::size_t index, bool is_output) {
+    if (std::ranges::count(source.scan.variable_indices, index) == 0) {
+      add_variable(source, index, names[index], is_output, schema);
+    }
+  };
+  // A name that the dataset lacks may be created by a filter; the chain checks that.
+  for (const std::string& name : query.variable_names) {
+    if (const auto index = find_name(names, name)) {
+      add_once(*index, /*is_output=*/true);
+    }
+  }
+  std::vector<bool> is_referenced(names.size());
+  for (const std::string& reference : request.referenced_names) {
+    for (const std::size_t index : find_referenced_variables(names, reference)) {
+      is_referenced[index] = true;
+    }
+  }
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    const bool is_auxiliary = is_referenced[index] && dataset.variables[index].is_flag &&
+                              !request.outputs_referenced_flags && names.size() > 1;
+    if (query.variable_names.empty() || is_referenced[index]) {
+      add_once(index, query.variable_names.empty() && !is_auxiliary);
+    }
+  }
+  if (schema.variables.empty()) {
+    return make_unknown_variable_error(dataset, query.variable_names.front());
+  }
+  return {};
+}
+
+Status check_same_axis(const Axis& expected, const Axis& actual, double tolerance) {
+  if (expected.size() != actual.size()) {
+    return make_error(ErrorCode::invalid_argument, "the box has {} and {} cells along axis '{}'",
+                      expected.size(), actual.size(), expected.name);
+  }
+  for (std::int64_t index = 0; index < expected.size(); ++index) {
+    if (std::abs(expected.values[index] - actual.values[index]) > tolerance) {
+      return make_error(ErrorCode::invalid_argument,
+                        "index {} of axis '{}' has the coordinates {} and {}", index, expected.name,
+                        expected.values[index], actual.values[index]);
+    }
+  }
+  return {};
+}
+
+Status check_same_grid(const Grid& expected, const Grid& actual) {
+  // Above the rounding error of a float32 longitude, and below any real spacing.
+  constexpr double kCoordinateTolerance = 1e-4;
+  const auto is_gregorian = [](Calendar calendar) {
+    return calendar == Calendar::standard || calendar == Calendar::proleptic_gregorian;
+  };
+  if (expected.calendar != actual.calendar &&
+      !(is_gregorian(expected.calendar) && is_gregorian(actual.calendar))) {
+    return make_error(ErrorCode::invalid_argument, "the calendars are '{}' and '{}'",
+                      get_calendar_name(expected.calendar), get_calendar_name(actual.calendar));
+  }
+  NEARCUT_RETURN_IF_ERROR(check_same_axis(*expected.time, *actual.time, /*tolerance=*/0.5));
+  NEARCUT_RETURN_IF_ERROR(check_same_axis(*expected.level, *actual.level, kCoordinateTolerance));
+  NEARCUT_RETURN_IF_ERROR(check_same_axis(*expected.lat, *actual.lat, kCoordinateTolerance));
+  return check_same_axis(*expected.lon, *actual.lon, kCoordinateTolerance);
+}
+
+/// Adds the source of `reference`, which has the form "DATASET:VARIABLE".
+Status add_second_source(const std::string& reference, const Query& query,
+                         const DatasetResolver& resolve_dataset, QueryPlan& plan, Schema& schema) {
+  const std::size_t separator = reference.find(':');
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, resolve_dataset(reference.substr(0, separator)));
+  const std::string name = reference.substr(separator + 1);
+  const auto variable_index = find_name(get_stored_variable_names(*dataset), name);
+  if (!variable_index) {
+    return make_unknown_variable_error(*dataset, name);
+  }
+  Box box = query.box;
+  if (!box.lon) {
+    // Starts the selection at the same cell if the datasets differ in longitude convention.
+    const double west = schema.grid.lon->lower_bounds.front();
+    box.lon = {west, west + 360};
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset->grid, box));
+  if (const Status status = check_same_grid(schema.grid, selection.grid); !status) {
+    return make_error(ErrorCode::invalid_argument, "datasets '{}' and '{}' are not on one grid: {}",
+                      query.dataset_name, dataset->name, status.error().message);
+  }
+  add_variable(plan.sources.emplace_back(make_source(dataset, selection)), *variable_index,
+               reference,
+               /*is_output=*/false, schema);
+  return {};
+}
+
+void set_input_sizes(const Schema& schema, QueryPlan& plan) {
+  const Grid& grid = schema.grid;
+  const Region region{{0, grid.time->size()}, 0, {0, grid.lat->size()}, {0, grid.lon->size()}};
+  plan.selected_bytes = region.get_cell_count() * grid.level->size() * get_cell_bytes(schema);
+  plan.chunk_bytes = get_chunk_bytes(plan.sources, region) * grid.level->size();
+
+  const Dataset& dataset = *plan.sources.front().scan.dataset;
+  const BlockShape& shape = dataset.layout.segment_shape;
+  const Region segments =
+      get_touched_blocks(dataset, shape, to_dataset_region(plan.sources.front(), region));
+  // A selection that wraps may begin and end in the same segment.
+  const std::int64_t lon_count =
+      std::min(segments.lon.size(), divide_rounding_up(dataset.grid.lon->size(), shape.lon));
+  plan.input_segment_count =
+      segments.time.size() * grid.level->size() * segments.lat.size() * lon_count;
+}
+
+}  // namespace
+
+std::vector<std::string> get_stored_variable_names(const Dataset& dataset) {
+  std::vector<std::string> names;
+  for (const DatasetVariable& variable : dataset.variables) {
+    names.push_back(variable.name);
+  }
+  return names;
+}
+
+Result<Schema> plan_sources(const Query& query, const SourceVariableRequest& request,
+                            const DatasetResolver& resolve_dataset, QueryPlan& plan) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, resolve_dataset(query.dataset_name));
+  NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset->grid, query.box));
+  Schema schema = make_source_schema(*dataset, selection);
+  plan.sources.push_back(make_source(dataset, selection));
+  NEARCUT_RETURN_IF_ERROR(add_primary_variables(query, request, plan.sources.front(), schema));
+  for (const std::string& reference : request.referenced_names) {
+    if (reference.find(':') != std::string::npos &&
+        std::ranges::count(schema.variables, reference, &StreamVariable::name) == 0) {
+      NEARCUT_RETURN_IF_ERROR(add_second_source(reference, query, resolve_dataset, plan, schema));
+    }
+  }
+  set_input_sizes(schema, plan);
+  return schema;
+}
+
+std::vector<std::size_t> find_referenced_variables(const std::vector<std::string>& variable_names,
+                                                   const std::string& reference) {
+  if (const auto index = find_name(variable_names, reference)) {
+    return {*index};
+  }
+  std::vector<std::size_t> indices;
+  const std::string lower_case_reference = to_lower_case(reference);
+  for (std::size_t index = 0; index < variable_names.size(); ++index) {
+    if (lower_case_reference.starts_with(to_lower_case(variable_names[index]) + "_")) {
+      indices.push_back(index);
+    }
+  }
+  return indices;
+}
+
+Region to_dataset_region(const Source& source, const Region& stream_region) {
+  const auto shift_range = [](IndexRange range, std::int64_t offset) {
+    return IndexRange{range.begin + offset, range.end + offset};
+  };
+  const std::int64_t lon_begin = wrap_index(stream_region.lon.begin + source.lon_offset,
+                                            source.scan.dataset->grid.lon->size());
+  return {shift_range(stream_region.time, source.time_offset),
+          stream_region.level_index + source.level_offset,
+          shift_range(stream_region.lat, source.lat_offset),
+          {lon_begin, lon_begin + stream_region.lon.size()}};
+}
+
+Region get_touched_blocks(const Dataset& dataset, const BlockShape& shape,
+                          const Region& dataset_region) {
+  const auto get_blocks = [](IndexRange range, std::int64_t extent, const Axis& axis) {
+    const auto get_block = [&](std::int64_t index) {
+      return index / axis.size() * divide_rounding_up(axis.size(), extent) +
+             index % axis.size() / extent;
+    };
+    return IndexRange{get_block(range.begin), get_block(range.end - 1) + 1};
+  };
+  return {get_blocks(dataset_region.time, shape.time, *dataset.grid.time),
+          dataset_region.level_index, get_blocks(dataset_region.lat, shape.lat, *dataset.grid.lat),
+          get_blocks(dataset_region.lon, shape.lon, *dataset.grid.lon)};
+}
+
+std::uint64_t get_chunk_bytes(const std::vector<Source>& sources, const Region& stream_region) {
+  std::uint64_t byte_count = 0;
+  for (const Source& source : sources) {
+    const Dataset& dataset = *source.scan.dataset;
+    const BlockShape& shape = dataset.layout.chunk_shape;
+    const std::int64_t cell_count =
+        get_touched_blocks(dataset, shape, to_dataset_region(source, stream_region))
+            .get_cell_count() *
+        shape.time * shape.lat * shape.lon;
+    for (const std::size_t index : source.scan.variable_indices) {
+      byte_count += cell_count * get_element_bytes(dataset.variables[index].stored_type);
+    }
+  }
+  return byte_count;
+}
+
+std::size_t get_cell_bytes(const Schema& schema) {
+  std::size_t cell_bytes = 0;
+  for (const StreamVariable& variable : schema.variables) {
+    cell_bytes += get_element_bytes(variable.column_type);
+  }
+  return cell_bytes;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "plan/query_plan.h"
+
+namespace nearcut {
+
+/// Chooses the merge stage, result segments and tasks of `plan`, whose stages are complete. The
+/// choice depends only on the query and its datasets, never on the cluster, because it fixes the
+/// order of summation.
+void choose_tiling(QueryPlan& plan);
+
+}  // namespace nearcut

@@ -1,0 +1,146 @@
+#include "plan/work_regions.h"
+
+#include <algorithm>
+
+#include "plan/sources.h"
+
+namespace nearcut {
+namespace {
+
+/// Stands in for the input of work that needs none, so that it still has a task and a node.
+constexpr Region kFirstCell{{0, 1}, 0, {0, 1}, {0, 1}};
+
+Region get_input_bounds(const FilterPlan& filter, const Region& output_region) {
+  std::optional<Region> bounds;
+  for (const Region& region : filter.get_input_regions(output_region)) {
+    if (!region.empty()) {
+      bounds = extend_bounds(bounds, region);
+    }
+  }
+  return bounds.value_or(kFirstCell);
+}
+
+std::vector<std::int64_t> clip_edges(const std::vector<std::int64_t>& edges, IndexRange range) {
+  std::vector<std::int64_t> clipped_edges = {range.begin};
+  std::copy(std::ranges::upper_bound(edges, range.begin),
+            std::ranges::lower_bound(edges, range.end), std::back_inserter(clipped_edges));
+  clipped_edges.push_back(range.end);
+  return clipped_edges;
+}
+
+}  // namespace
+
+Region extend_bounds(const std::optional<Region>& bounds, const Region& region) {
+  if (!bounds) {
+    return region;
+  }
+  const auto extend_range = [](IndexRange left, IndexRange right) {
+    return IndexRange{std::min(left.begin, right.begin), std::max(left.end, right.end)};
+  };
+  return {extend_range(bounds->time, region.time), region.level_index,
+          extend_range(bounds->lat, region.lat), extend_range(bounds->lon, region.lon)};
+}
+
+std::optional<Pipeline> get_root_pipeline(const QueryPlan& plan, const Region& result_region) {
+  const auto stages = std::span(plan.stages).subspan(plan.get_task_stage_count());
+  if (stages.empty()) {
+    return std::nullopt;
+  }
+  return Pipeline{stages, result_region};
+}
+
+Pipeline get_segment_pipeline(const QueryPlan& plan, const Region& result_region) {
+  Pipeline pipeline{std::span(plan.stages).first(plan.get_task_stage_count()), result_region};
+  if (const auto root_pipeline = get_root_pipeline(plan, result_region)) {
+    std::optional<Region> bounds;
+    root_pipeline->visit_source_regions(
+        [&](const Region& region) { bounds = extend_bounds(bounds, region); });
+    pipeline.output_region = bounds.value_or(kFirstCell);
+  }
+  return pipeline;
+}
+
+Tiling get_task_windows(const QueryPlan& plan, const Pipeline& segment_pipeline) {
+  const Region bounds =
+      get_input_bounds(*segment_pipeline.stages.back().plan, segment_pipeline.output_region);
+  return {clip_edges(plan.task_tiling.time_edges, bounds.time),
+          {bounds.level_index, bounds.level_index + 1},
+          clip_edges(plan.task_tiling.lat_edges, bounds.lat),
+          clip_edges(plan.task_tiling.lon_edges, bounds.lon)};
+}
+
+Pipeline get_task_pipeline(const QueryPlan& plan, TaskId task) {
+  Pipeline pipeline = get_segment_pipeline(plan, plan.result_tiling.get_tile(task.segment_id));
+  if (plan.merge_stage_index) {
+    pipeline.input_window = get_task_windows(plan, pipeline).get_tile(task.task_index);
+  }
+  return pipeline;
+}
+
+Region get_input_segments(const QueryPlan& plan, const Region& result_region) {
+  Region region = result_region;
+  for (auto stage = plan.stages.rbegin(); stage != plan.stages.rend(); ++stage) {
+    region = get_input_bounds(*stage->plan, region);
+  }
+  const Source& source = plan.sources.front();
+  return get_touched_blocks(*source.scan.dataset, source.scan.dataset->layout.segment_shape,
+                            to_dataset_region(source, region));
+}
+
+std::int64_t Tiling::get_tile_count() const {
+  return (std::ssize(time_edges) - 1) * levels.size() * (std::ssize(lat_edges) - 1) *
+         (std::ssize(lon_edges) - 1);
+}
+
+Region Tiling::get_tile(std::int64_t tile_index) const {
+  const auto take_digit = [&](std::int64_t radix) {
+    return std::exchange(tile_index, tile_index / radix) % radix;
+  };
+  const auto take_range = [&](const std::vector<std::int64_t>& edges) {
+    const std::int64_t index = take_digit(std::ssize(edges) - 1);
+    return IndexRange{edges[index], edges[index + 1]};
+  };
+  Region tile;
+  tile.lon = take_range(lon_edges);
+  tile.lat = take_range(lat_edges);
+  tile.level_index = levels.begin + take_digit(levels.size());
+  tile.time = take_range(time_edges);
+  return tile;
+}
+
+std::int64_t QueryPlan::get_task_count(std::int64_t segment_id) const {
+  if (!merge_stage_index) {
+    return 1;
+  }
+  return get_task_windows(*this, get_segment_pipeline(*this, result_tiling.get_tile(segment_id)))
+      .get_tile_count();
+}
+
+TaskDescription QueryPlan::describe_task(TaskId task) const {
+  Region largest_region = kFirstCell;
+  std::int64_t cell_count = 0;
+  get_task_pipeline(*this, task).visit_source_regions([&](const Region& region) {
+    cell_count += region.get_cell_count();
+    if (region.get_cell_count() >= largest_region.get_cell_count()) {
+      largest_region = region;
+    }
+  });
+  const Dataset& dataset = *sources.front().scan.dataset;
+  const BlockShape& shape = dataset.layout.segment_shape;
+  const Region region = to_dataset_region(sources.front(), largest_region);
+  const auto get_centre = [](IndexRange range) { return range.begin + range.size() / 2; };
+  return {.primary_segment = {get_centre(region.time) / shape.time, region.level_index,
+                              get_centre(region.lat) / shape.lat,
+                              get_centre(region.lon) % dataset.grid.lon->size() / shape.lon},
+          .input_bytes = cell_count * get_cell_bytes(*stages.front().input_schema)};
+}
+
+std::size_t QueryPlan::get_partial_bytes(std::int64_t segment_id) const {
+  if (!merge_stage_index) {
+    return 0;
+  }
+  return stages[*merge_stage_index].plan->get_partial_bytes(
+      get_segment_pipeline(*this, result_tiling.get_tile(segment_id)).output_region);
+}
+
+}  // namespace nearcut
