@@ -1,0 +1,1 @@
+"""Local clusters, source files and the NumPy reference, for tests and benchmarks."""

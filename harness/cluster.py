@@ -1,0 +1,160 @@
+"""Drives a cluster of real processes through the command line."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psutil
+import xarray as xr
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
+SAMPLES_DIRECTORY = REPOSITORY_DIRECTORY.parent / "shared" / "samples"
+NEARCUT_BINARY = Path(
+    os.environ.get("NEARCUT_BINARY", REPOSITORY_DIRECTORY / "build/release/bin/nearcut")
+).resolve()
+
+JsonObject = dict[str, Any]
+T = TypeVar("T")
+
+
+def wait_until(condition: Callable[[], T], description: str, timeout_seconds: float = 120) -> T:
+    """Polls `condition` and returns its first true value."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out after {timeout_seconds} s waiting until {description}")
+        time.sleep(0.02)
+    return value
+
+
+def has_exited(pid: int) -> bool:
+    """Returns whether every thread of the process has ended, which releases its files."""
+    try:
+        process = psutil.Process(pid)
+        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+    except psutil.NoSuchProcess:
+        return True
+
+
+def get_peak_resident_bytes(pid: int) -> int:
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) * 1024
+
+
+class Cluster:
+    """The cluster of `nearcut cluster up --dir directory`. A node is its cluster.json entry."""
+
+    def __init__(
+        self, directory: Path, up_arguments: Sequence[object], environment: Mapping[str, str]
+    ) -> None:
+        self.directory = directory
+        self.config_path = directory / "cluster.json"
+        self.environment = {**os.environ, **environment, "NEARCUT_CONFIG": str(self.config_path)}
+        self._up_arguments = up_arguments
+
+    def start(self) -> None:
+        """Starts every process that is not running."""
+        self.run("cluster", "up", "--dir", self.directory, *self._up_arguments)
+
+    def stop(self) -> None:
+        self.run("cluster", "down", "--dir", self.directory, check=self.config_path.exists())
+
+    def read_config(self) -> JsonObject:
+        return json.loads(self.config_path.read_text())
+
+    def get_nodes(self, *roles: str) -> list[JsonObject]:
+        return [node for node in self.read_config()["nodes"] if not roles or node["role"] in roles]
+
+    def spawn(self, *arguments: object) -> subprocess.Popen[str]:
+        """Starts `nearcut` with `arguments`, capturing its output."""
+        return subprocess.Popen(
+            [NEARCUT_BINARY, *map(str, arguments)],
+            env=self.environment,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            errors="replace",
+        )
+
+    def run(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        with self.spawn(*arguments) as process:
+            try:
+                stdout, stderr = process.communicate()
+            finally:
+                process.kill()
+        if check and process.returncode != 0:
+            raise RuntimeError(f"{process.args!r} exited with {process.returncode}: {stderr}")
+        return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
+
+    def run_json(self, *arguments: object) -> Any:
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def query(self, query: JsonObject) -> xr.Dataset:
+        """Runs `nearcut query` and loads its NetCDF output, leaving times as numbers."""
+        return self.query_with_statistics(query)[0]
+
+    def query_with_statistics(self, query: JsonObject) -> tuple[xr.Dataset, JsonObject]:
+        with tempfile.TemporaryDirectory(dir=self.directory) as directory:
+            query_path, output_path, statistics_path = (
+                Path(directory, name) for name in ("query.json", "output.nc", "stats.json")
+            )
+            query_path.write_text(json.dumps(query))
+            self.run("query", query_path, "-o", output_path, "--stats", statistics_path)
+            result = xr.load_dataset(output_path, decode_times=False, decode_timedelta=False)
+            return result, json.loads(statistics_path.read_text())
+
+    def kill_node(self, node: JsonObject) -> None:
+        os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: has_exited(node["pid"]), f"node {node['id']} has exited")
+
+    @contextlib.contextmanager
+    def pause_node(self, node: JsonObject) -> Iterator[None]:
+        os.kill(node["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(node["pid"], signal.SIGCONT)
+
+    def get_cpu_seconds(self) -> float:
+        """Returns the CPU time that all processes, etcd included, have used so far."""
+        return sum(sum(psutil.Process(node["pid"]).cpu_times()[:4]) for node in self.get_nodes())
+
+    def get_peak_memory(self) -> dict[str, int]:
+        """Returns the peak resident bytes of each running storage and compute node."""
+        return {
+            node["id"]: get_peak_resident_bytes(node["pid"])
+            for node in self.get_nodes("storage", "compute")
+            if not has_exited(node["pid"])
+        }
+
+
+@contextlib.contextmanager
+def start_cluster(
+    storage_count: int = 3,
+    compute_count: int = 2,
+    memory: str = "512MiB",
+    settings: Mapping[str, object] | None = None,
+    arguments: Sequence[object] = (),
+    environment: Mapping[str, str] | None = None,
+) -> Iterator[Cluster]:
+    """Runs a cluster in a temporary directory. `settings` override keys of the node configs."""
+    directory = Path(tempfile.mkdtemp(prefix="nearcut-"))
+    up_arguments = ["--storage", storage_count, "--compute", compute_count, "--memory", memory]
+    for key, value in (settings or {}).items():
+        up_arguments += ["--set", f"{key}={value}"]
+    cluster = Cluster(directory, [*up_arguments, *arguments], environment or {})
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        cluster.stop()
+        shutil.rmtree(directory)
