@@ -48,8 +48,9 @@ struct HttpResponse {
 /// redirects. Thread-safe; copies share their connections.
 class HttpClient {
  public:
-  /// Without `tls.ca_file`, servers are verified against the system's authorities.
-  explicit HttpClient(TlsFiles tls = {});
+  /// Without `tls.ca_file`, servers are verified against the system's authorities. Connections
+  /// come from the IP address `source_host` if it is set.
+  explicit HttpClient(TlsFiles tls = {}, const std::string& source_host = {});
 
   /// Returns a complete response of any status. Returns ErrorCode::unavailable if the connection
   /// fails, stalls or ends early, and failed_precondition if the server's certificate is refused.

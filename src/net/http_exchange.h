@@ -60,6 +60,10 @@ class HttpExchange {
 
   /// Returns false once the client has disconnected or the server is stopping. Never blocks.
   [[nodiscard]] virtual bool is_client_connected() const = 0;
+
+ protected:
+  /// Holds `byte_count` bytes of the server's body memory until the handler returns.
+  [[nodiscard]] virtual Status reserve_request_memory(std::size_t byte_count) = 0;
 };
 
 }  // namespace nearcut

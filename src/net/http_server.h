@@ -6,7 +6,9 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "net/address.h"
@@ -27,6 +29,12 @@ using Authenticator = std::function<Result<User>(std::string_view token)>;
 
 /// The role of a route that needs no token.
 inline constexpr std::optional<Role> kPublicRoute;
+
+struct HttpRouteSummary {
+  std::string method;
+  std::string pattern;
+  std::optional<Role> required_role;
+};
 
 struct HttpServerOptions {
   Address listen_address;
@@ -68,6 +76,7 @@ class HttpServer {
 
   /// Returns a URL such as "http://127.0.0.1:7401".
   [[nodiscard]] virtual std::string get_url() const = 0;
+  [[nodiscard]] virtual std::vector<HttpRouteSummary> list_routes() const = 0;
   [[nodiscard]] virtual HttpServerStatistics get_statistics() const = 0;
 };
 

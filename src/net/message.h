@@ -19,7 +19,7 @@ inline constexpr std::size_t kMaxMessageHeaderBytes = 4 * kMebibyte;
 inline constexpr std::size_t kMaxMessagePayloadBytes = 256 * kMebibyte;
 
 /// The service that defines a message's code and header.
-enum class Channel : std::uint8_t { rpc, node, data, query, schedule };
+enum class Channel : std::uint8_t { transport, rpc, node, data, query, schedule };
 
 /// Example: constexpr MessageType kReadChunks{Channel::data, 1};
 struct MessageType {

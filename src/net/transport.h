@@ -25,7 +25,7 @@ struct TransportOptions {
   /// Bounds connecting and authenticating.
   std::chrono::milliseconds connect_timeout{3000};
   /// A connection is lost when the peer has accepted none of the pending bytes for this long.
-  std::chrono::milliseconds stall_timeout{10000};
+  std::chrono::milliseconds stall_timeout{5000};
   /// An unused connection is closed, without loss or notification, after this long.
   std::chrono::milliseconds idle_timeout{120000};
   /// Bounds the queued headers and their bookkeeping over all peers; beyond it, the connection with

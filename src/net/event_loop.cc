@@ -1,0 +1,161 @@
+#include "net/event_loop.h"
+
+#include <poll.h>
+
+#include <atomic>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <future>
+
+namespace nearcut {
+
+namespace asio = boost::asio;
+
+struct EventLoop::State {
+  asio::io_context context;
+  asio::executor_work_guard<asio::io_context::executor_type> work{context.get_executor()};
+  std::mutex mutex;
+  bool is_stopping = false;
+  std::thread thread;
+  std::atomic<bool> is_finished = false;
+
+  /// Leaves `function` unchanged and returns false if the loop is stopping.
+  bool try_post(std::function<void()>& function) {
+    const std::lock_guard lock(mutex);
+    if (!is_stopping) {
+      asio::post(context, std::move(function));
+    }
+    return !is_stopping;
+  }
+};
+
+EventLoop::EventLoop(std::string thread_name) : state_(std::make_unique<State>()) {
+  state_->thread = std::thread([this, name = std::move(thread_name)] {
+    set_thread_name(name);
+    state_->context.run();
+    state_->is_finished = true;
+    state_->is_finished.notify_all();
+  });
+}
+
+EventLoop::~EventLoop() { stop(); }
+
+void EventLoop::post_function(std::function<void()> function) { state_->try_post(function); }
+
+void EventLoop::run_and_wait(const std::function<void()>& function) {
+  if (is_current_thread()) {
+    function();
+    return;
+  }
+  std::packaged_task<void()> task(std::cref(function));
+  std::future<void> completion = task.get_future();
+  std::function<void()> posted_function = make_shared_function(std::move(task));
+  if (!state_->try_post(posted_function)) {
+    state_->is_finished.wait(false);
+    posted_function();
+  }
+  completion.get();
+}
+
+bool EventLoop::is_current_thread() const {
+  return state_->context.get_executor().running_in_this_thread();
+}
+
+void EventLoop::stop() {
+  {
+    const std::lock_guard lock(state_->mutex);
+    if (std::exchange(state_->is_stopping, true)) {
+      return;
+    }
+    asio::post(state_->context, [this] { state_->context.stop(); });
+  }
+  state_->thread.join();
+}
+
+struct Timer::State {
+  explicit State(asio::io_context& context) : timer(context) {}
+
+  /// Replacing `callback` cancels the wait, even if it has already expired.
+  void schedule_callback(std::chrono::nanoseconds delay, bool is_periodic) {
+    timer.expires_after(delay);
+    timer.async_wait([this, delay, is_periodic, weak_callback = std::weak_ptr(callback)](auto) {
+      if (const auto function = weak_callback.lock()) {
+        if (is_periodic) {
+          schedule_callback(delay, is_periodic);
+        } else {
+          callback.reset();
+        }
+        (*function)();
+      }
+    });
+  }
+
+  void set_callback(std::function<void()> function, std::chrono::nanoseconds delay,
+                    bool is_periodic) {
+    callback = std::make_shared<std::function<void()>>(std::move(function));
+    schedule_callback(delay, is_periodic);
+  }
+
+  asio::steady_timer timer;
+  std::shared_ptr<std::function<void()>> callback;
+};
+
+Timer::Timer(EventLoop& loop)
+    : loop_(loop), state_(std::make_shared<State>(loop.state_->context)) {}
+
+Timer::~Timer() {
+  loop_.run_and_wait([this] { state_.reset(); });
+}
+
+void Timer::run_after(std::chrono::nanoseconds delay, std::function<void()> callback) {
+  loop_.run_and_wait(
+      [&] { state_->set_callback(std::move(callback), delay, /*is_periodic=*/false); });
+}
+
+void Timer::run_every(std::chrono::nanoseconds interval, std::function<void()> callback) {
+  loop_.run_and_wait(
+      [&] { state_->set_callback(std::move(callback), interval, /*is_periodic=*/true); });
+}
+
+void Timer::cancel() {
+  loop_.run_and_wait([this] {
+    state_->timer.cancel();
+    state_->callback.reset();
+  });
+}
+
+struct DescriptorWatcher::State {
+  asio::posix::stream_descriptor descriptor;
+  std::function<void()> on_ready;
+  int watched_events = 0;
+};
+
+DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor,
+                                     std::function<void()> on_ready)
+    : state_(
+          std::make_shared<State>(State{{loop.state_->context, descriptor}, std::move(on_ready)})) {
+}
+
+DescriptorWatcher::~DescriptorWatcher() { state_->descriptor.release(); }
+
+void DescriptorWatcher::watch_events(int poll_events) {
+  using Descriptor = asio::posix::stream_descriptor;
+  for (const int event : {POLLIN, POLLOUT}) {
+    if ((poll_events & ~state_->watched_events & event) == 0) {
+      continue;
+    }
+    state_->watched_events |= event;
+    state_->descriptor.async_wait(event == POLLIN ? Descriptor::wait_read : Descriptor::wait_write,
+                                  [event, weak_state = std::weak_ptr(state_)](auto) {
+                                    if (const auto state = weak_state.lock()) {
+                                      state->watched_events &= ~event;
+                                      state->on_ready();
+                                    }
+                                  });
+  }
+}
+
+}  // namespace nearcut

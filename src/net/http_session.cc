@@ -1,0 +1,292 @@
+#include "net/http_session.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/parser.hpp>
+
+#include "base/text.h"
+
+namespace nearcut {
+namespace {
+
+namespace http = boost::beast::http;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t kMaxRequestHeaderBytes = 16 * kKibibyte;
+constexpr std::size_t kReadBufferBytes = 2 * kKibibyte;
+/// Bodies up to this size count as part of their connection's memory.
+constexpr std::size_t kMaxUnreservedBytes = 8 * kKibibyte;
+constexpr std::chrono::milliseconds kBodyMemoryTimeout{500};
+constexpr std::chrono::seconds kDiscardTimeout{2};
+constexpr std::string_view kLineEnd = "\r\n";
+
+tl::unexpected<Error> make_disconnection_error(std::string_view reason) {
+  return make_error(ErrorCode::cancelled, "lost the connection to the client: {}", reason);
+}
+
+}  // namespace
+
+Status HttpSession::read_request_header(std::chrono::milliseconds timeout) {
+  exchange_ = {.stall_timeout = options_.stall_timeout};
+  const Clock::time_point deadline = Clock::now() + timeout;
+  http::request_parser<http::empty_body> parser;
+  parser.header_limit(kMaxRequestHeaderBytes);
+  parser.body_limit(UINT64_MAX);
+  for (std::size_t header_bytes = 0; !parser.is_header_done();) {
+    boost::system::error_code error = http::error::need_more;
+    const std::size_t parsed_bytes =
+        input_.empty() ? 0 : parser.put(boost::asio::buffer(input_), error);
+    input_.erase(0, parsed_bytes);
+    // The parser applies its limit to each call, not to their sum.
+    header_bytes += parsed_bytes;
+    if (error == http::error::header_limit || header_bytes > kMaxRequestHeaderBytes) {
+      set_error_status(431);
+      return make_error(ErrorCode::invalid_argument, "the request header exceeds the limit of {}",
+                        format_byte_size(kMaxRequestHeaderBytes));
+    }
+    if (error == http::error::need_more) {
+      std::array<std::byte, kReadBufferBytes> buffer;
+      NEARCUT_ASSIGN_OR_RETURN(const std::size_t byte_count, read_some(buffer, deadline));
+      input_ += as_string_view({buffer.data(), byte_count});
+    } else if (error) {
+      return make_error(ErrorCode::invalid_argument, "malformed HTTP request: {}", error.message());
+    }
+  }
+  if (parser.get().count(http::field::transfer_encoding) > 0) {
+    set_error_status(411);
+    return make_error(ErrorCode::invalid_argument,
+                      "a request body needs Content-Length; Transfer-Encoding is not supported");
+  }
+  exchange_.method = parser.get().method_string();
+  exchange_.target = parser.get().target();
+  for (const auto& field : parser.get()) {
+    exchange_.request_headers.emplace(to_lower_case(field.name_string()), field.value());
+  }
+  exchange_.content_length = exchange_.unread_body_bytes = parser.content_length().value_or(0);
+  exchange_.is_http_1_0 = parser.get().version() < 11;
+  exchange_.is_keep_alive = parser.keep_alive() && !exchange_.is_http_1_0;
+  exchange_.is_continue_expected =
+      to_lower_case(find_header("expect").value_or("")) == "100-continue";
+  return {};
+}
+
+std::string_view HttpSession::get_path() const {
+  return std::string_view(exchange_.target).substr(0, exchange_.target.find('?'));
+}
+
+std::string_view HttpSession::get_query_string() const {
+  const std::string_view target = exchange_.target;
+  return target.substr(std::min(get_path().size() + 1, target.size()));
+}
+
+const std::string& HttpSession::get_path_parameter(std::string_view name) const {
+  return exchange_.path_parameters.at(std::string(name));
+}
+
+std::optional<std::string> HttpSession::find_header(std::string_view name) const {
+  const auto header = exchange_.request_headers.find(to_lower_case(name));
+  return header == exchange_.request_headers.end() ? std::nullopt : std::optional(header->second);
+}
+
+Result<std::size_t> HttpSession::read_some(MutableByteSpan destination,
+                                           Clock::time_point deadline) {
+  while (true) {
+    const Result<Transfer> transfer = socket_.read_some(destination);
+    if (!transfer) {
+      return make_disconnection_error(transfer.error().message);
+    }
+    if (transfer->byte_count > 0) {
+      return transfer->byte_count;
+    }
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    if (!socket_.wait_for_events(transfer->awaited_events, timeout)) {
+      return make_disconnection_error("timeout while receiving the request");
+    }
+  }
+}
+
+Status HttpSession::read_body(MutableByteSpan destination) {
+  if (destination.size() > exchange_.unread_body_bytes) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the request body is too short: {} more bytes expected, {} left",
+                      destination.size(), exchange_.unread_body_bytes);
+  }
+  if (std::exchange(exchange_.is_continue_expected, false) && !exchange_.is_response_started) {
+    NEARCUT_RETURN_IF_ERROR(write_all({as_byte_span("HTTP/1.1 100 Continue\r\n\r\n")}));
+  }
+  std::size_t offset = input_.copy(reinterpret_cast<char*>(destination.data()), destination.size());
+  input_.erase(0, offset);
+  while (offset < destination.size()) {
+    NEARCUT_ASSIGN_OR_RETURN(
+        const std::size_t byte_count,
+        read_some(destination.subspan(offset), Clock::now() + exchange_.stall_timeout));
+    offset += byte_count;
+  }
+  exchange_.unread_body_bytes -= destination.size();
+  return {};
+}
+
+Result<std::string> HttpSession::read_text(std::size_t max_bytes) {
+  if (exchange_.unread_body_bytes > max_bytes) {
+    set_error_status(413);
+    return make_error(ErrorCode::invalid_argument,
+                      "the request body of {} bytes exceeds the limit of {} bytes",
+                      exchange_.unread_body_bytes, max_bytes);
+  }
+  NEARCUT_RETURN_IF_ERROR(reserve_request_memory(exchange_.unread_body_bytes));
+  std::string text(exchange_.unread_body_bytes, '\0');
+  NEARCUT_RETURN_IF_ERROR(read_body(std::as_writable_bytes(std::span(text))));
+  return text;
+}
+
+Status HttpSession::reserve_request_memory(std::size_t byte_count) {
+  if (options_.body_memory != nullptr && byte_count > kMaxUnreservedBytes) {
+    NEARCUT_ASSIGN_OR_RETURN(exchange_.reservations.emplace_back(),
+                             options_.body_memory->reserve_bytes(byte_count, kBodyMemoryTimeout));
+  }
+  return {};
+}
+
+void HttpSession::set_header(std::string_view name, std::string_view value) {
+  std::string& stored_value = exchange_.response_headers[std::string(name)] = value;
+  std::ranges::replace_if(
+      stored_value, [](unsigned char character) { return std::iscntrl(character) != 0; }, ' ');
+}
+
+Status HttpSession::write_all(std::vector<ByteSpan> parts) {
+  if (std::exchange(has_write_failed_, true)) {
+    return make_disconnection_error("an earlier write failed");
+  }
+  std::span<ByteSpan> pending_parts = parts;
+  for (consume_bytes(pending_parts, 0); !pending_parts.empty();) {
+    const Result<Transfer> transfer = socket_.write_some(pending_parts);
+    if (!transfer) {
+      return make_disconnection_error(transfer.error().message);
+    }
+    consume_bytes(pending_parts, transfer->byte_count);
+    if (transfer->awaited_events != 0 &&
+        !socket_.wait_for_events(transfer->awaited_events, exchange_.stall_timeout)) {
+      return make_disconnection_error(
+          fmt::format("it accepted no data for {} ms", exchange_.stall_timeout.count()));
+    }
+  }
+  has_write_failed_ = false;
+  return {};
+}
+
+/// Returns the text of the response's header.
+Result<std::string> HttpSession::start_response(int http_status, std::string_view content_type,
+                                                std::optional<std::uint64_t> content_length) {
+  if (std::exchange(exchange_.is_response_started, true)) {
+    return make_error(ErrorCode::internal, "the response to {} has already started", get_path());
+  }
+  exchange_.is_chunked = !content_length;
+  if (!content_type.empty()) {
+    set_header("Content-Type", content_type);
+    set_header("X-Content-Type-Options", "nosniff");
+  }
+  if (exchange_.is_chunked) {
+    set_header("Transfer-Encoding", "chunked");
+  } else if (http_status != 204) {
+    set_header("Content-Length", std::to_string(*content_length));
+  }
+  exchange_.is_keep_alive &= exchange_.unread_body_bytes == 0;
+  if (!exchange_.is_keep_alive) {
+    set_header("Connection", "close");
+  }
+  exchange_.response_headers.emplace("Cache-Control", "no-store");
+  const std::string_view reason = http::obsolete_reason(http::int_to_status(http_status));
+  std::string text = fmt::format("HTTP/1.1 {} {}{}", http_status, reason, kLineEnd);
+  for (const auto& [name, value] : exchange_.response_headers) {
+    text += fmt::format("{}: {}{}", name, value, kLineEnd);
+  }
+  return text += kLineEnd;
+}
+
+Status HttpSession::send_response(std::string_view content_type, std::string_view body,
+                                  int http_status) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::string header,
+                           start_response(http_status, content_type, body.size()));
+  return write_all({as_byte_span(header), as_byte_span(get_method() == "HEAD" ? "" : body)});
+}
+
+Status HttpSession::begin_stream(std::string_view content_type,
+                                 std::optional<std::uint64_t> content_length) {
+  if (exchange_.is_http_1_0 && !content_length) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} needs HTTP/1.1: HTTP/1.0 cannot mark the end of a streamed response",
+                      get_path());
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const std::string header,
+                           start_response(200, content_type, content_length));
+  exchange_.unsent_body_bytes = content_length.value_or(0);
+  return write_all({as_byte_span(header)});
+}
+
+Status HttpSession::write_stream(std::initializer_list<ByteSpan> parts) {
+  std::size_t byte_count = 0;
+  for (const ByteSpan part : parts) {
+    byte_count += part.size();
+  }
+  if (get_method() == "HEAD") {
+    return make_error(ErrorCode::cancelled, "the response to a HEAD request has no body");
+  }
+  if (byte_count == 0) {
+    return {};
+  }
+  if (exchange_.is_chunked) {
+    const std::string chunk_header = fmt::format("{:x}{}", byte_count, kLineEnd);
+    std::vector<ByteSpan> chunk = {as_byte_span(chunk_header)};
+    std::ranges::copy(parts, std::back_inserter(chunk));
+    chunk.push_back(as_byte_span(kLineEnd));
+    return write_all(std::move(chunk));
+  }
+  if (byte_count > exchange_.unsent_body_bytes) {
+    return make_error(ErrorCode::internal, "the response to {} exceeds its length by {} bytes",
+                      get_path(), byte_count - exchange_.unsent_body_bytes);
+  }
+  exchange_.unsent_body_bytes -= byte_count;
+  return write_all(parts);
+}
+
+bool HttpSession::is_client_connected() const {
+  return !socket_.wait_for_events(POLLRDHUP, std::chrono::milliseconds(0));
+}
+
+Status HttpSession::end_response(const Status& status) {
+  if (exchange_.is_response_started) {
+    const bool needs_last_chunk = status && exchange_.is_chunked && get_method() != "HEAD";
+    return needs_last_chunk ? write_all({as_byte_span("0\r\n\r\n")}) : status;
+  }
+  if (status) {
+    return send_response({}, {}, 204);
+  }
+  return send_response(kJsonContentType, format_error_body(status.error()),
+                       exchange_.error_status.value_or(get_http_status(status.error().code)));
+}
+
+bool HttpSession::finish_exchange(const Status& status) {
+  exchange_.reservations.clear();
+  if (!end_response(status) || has_write_failed_ || exchange_.unsent_body_bytes > 0) {
+    return false;
+  }
+  if (!exchange_.is_keep_alive) {
+    discard_input();
+  }
+  return exchange_.is_keep_alive;
+}
+
+/// Closing a socket with unread input resets it, which can destroy the response in transit.
+void HttpSession::discard_input() {
+  socket_.shut_down(SHUT_WR);
+  const Clock::time_point deadline = Clock::now() + kDiscardTimeout;
+  std::vector<std::byte> buffer(kMaxRequestHeaderBytes);
+  while (Clock::now() < deadline && read_some(buffer, deadline)) {
+  }
+}
+
+}  // namespace nearcut

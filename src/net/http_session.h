@@ -1,0 +1,97 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/http_exchange.h"
+#include "net/http_server.h"
+#include "net/socket.h"
+#include "stream/memory_budget.h"
+
+namespace nearcut {
+
+using PathParameters = std::map<std::string, std::string, std::less<>>;
+
+/// The server's side of HTTP/1.1 on one connection, one exchange at a time.
+class HttpSession final : public HttpExchange {
+ public:
+  /// Both arguments must outlive the session.
+  HttpSession(Socket& socket, const HttpServerOptions& options)
+      : socket_(socket), options_(options) {}
+
+  /// Starts the next exchange. Returns ErrorCode::cancelled if no request arrives in time.
+  [[nodiscard]] Status read_request_header(std::chrono::milliseconds timeout);
+
+  /// Completes the response according to the handler's `status`. Returns whether the connection
+  /// can carry another request.
+  [[nodiscard]] bool finish_exchange(const Status& status);
+
+  [[nodiscard]] const std::string& get_method() const { return exchange_.method; }
+  [[nodiscard]] std::string_view get_path() const;
+  void set_user(User user) { exchange_.user = std::move(user); }
+  void set_path_parameters(PathParameters values) { exchange_.path_parameters = std::move(values); }
+  /// Overrides the HTTP status that follows from the code of the exchange's error.
+  void set_error_status(int http_status) { exchange_.error_status = http_status; }
+
+  const User& get_user() const override { return exchange_.user; }
+  const std::string& get_path_parameter(std::string_view name) const override;
+  std::string_view get_query_string() const override;
+  std::optional<std::string> find_header(std::string_view name) const override;
+  std::uint64_t get_content_length() const override { return exchange_.content_length; }
+  Status read_body(MutableByteSpan destination) override;
+  Result<std::string> read_text(std::size_t max_bytes) override;
+  void set_header(std::string_view name, std::string_view value) override;
+  void set_stall_timeout(std::chrono::milliseconds timeout) override {
+    exchange_.stall_timeout = timeout;
+  }
+  Status send_response(std::string_view content_type, std::string_view body,
+                       int http_status) override;
+  Status begin_stream(std::string_view content_type,
+                      std::optional<std::uint64_t> content_length) override;
+  Status write_stream(std::initializer_list<ByteSpan> parts) override;
+  bool is_client_connected() const override;
+
+ private:
+  struct ExchangeState {
+    std::chrono::milliseconds stall_timeout{};
+    std::string method;
+    std::string target;
+    HttpHeaders request_headers;
+    std::uint64_t content_length = 0;
+    std::uint64_t unread_body_bytes = 0;
+    bool is_http_1_0 = false;
+    bool is_keep_alive = false;
+    bool is_continue_expected = false;
+    User user;
+    PathParameters path_parameters;
+    std::vector<Reservation> reservations;
+
+    HttpHeaders response_headers;
+    std::optional<int> error_status;
+    bool is_response_started = false;
+    bool is_chunked = false;
+    std::uint64_t unsent_body_bytes = 0;
+  };
+
+  Status reserve_request_memory(std::size_t byte_count) override;
+  Result<std::size_t> read_some(MutableByteSpan destination,
+                                std::chrono::steady_clock::time_point deadline);
+  Status write_all(std::vector<ByteSpan> parts);
+  Result<std::string> start_response(int http_status, std::string_view content_type,
+                                     std::optional<std::uint64_t> content_length);
+  Status end_response(const Status& status);
+  void discard_input();
+
+  Socket& socket_;
+  const HttpServerOptions& options_;
+  /// Received bytes that are not consumed yet.
+  std::string input_;
+  bool has_write_failed_ = false;
+  ExchangeState exchange_;
+};
+
+}  // namespace nearcut
