@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "formats/result/buffer_view.h"
+#include "formats/result/cursor.h"
+#include "formats/result/description.h"
+#include "formats/result/messages.h"
+#include "stream/block_pool.h"
+
+namespace nearcut {
+
+/// Receives the verified frames of a result stream. An error ends the stream.
+class ResultConsumer {
+ public:
+  virtual ~ResultConsumer() = default;
+  /// Is called once per response, before its buffers.
+  [[nodiscard]] virtual Status accept_description(const ResultDescription& description) = 0;
+  [[nodiscard]] virtual Status accept_progress(const QueryProgress& progress) = 0;
+  /// `buffer` points into `frame`. The cursor already includes it.
+  [[nodiscard]] virtual Status accept_buffer(const ResultBufferView& buffer, Block frame) = 0;
+};
+
+/// Parses and verifies one response, without I/O. Not thread-safe.
+class ResultStreamDecoder {
+ public:
+  /// `cursor` is that of the request. The decoder creates it from the description if it is absent,
+  /// and advances it. Both arguments must outlive the decoder.
+  ResultStreamDecoder(std::optional<Cursor>& cursor, ResultConsumer& consumer)
+      : cursor_(cursor), consumer_(consumer) {}
+
+  /// Consumes the next bytes of the response, split anywhere. Must not be called after an error.
+  [[nodiscard]] Status decode_bytes(ByteSpan bytes);
+
+  /// Is set once the manifest has confirmed that the cursor holds the whole result.
+  [[nodiscard]] const std::optional<ResultManifest>& get_manifest() const { return manifest_; }
+  [[nodiscard]] const std::optional<QueryFailure>& get_failure() const { return failure_; }
+
+ private:
+  [[nodiscard]] Status begin_frame();
+  [[nodiscard]] Status finish_frame();
+  [[nodiscard]] Status decode_description(ByteSpan payload);
+  [[nodiscard]] Status decode_buffer(Block payload);
+  [[nodiscard]] Status decode_manifest(std::string_view payload);
+
+  std::optional<Cursor>& cursor_;
+  ResultConsumer& consumer_;
+  ResultFrameHeader header_;
+  Block payload_;
+  bool is_reading_payload_ = false;
+  /// The received part of the header or of the payload.
+  std::size_t filled_bytes_ = 0;
+  std::int64_t buffer_count_ = 0;
+  std::optional<ResultDescription> description_;
+  std::optional<ResultManifest> manifest_;
+  std::optional<QueryFailure> failure_;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,108 @@
+#include "formats/result/stream_encoder.h"
+
+#include "base/hash.h"
+#include "formats/result/buffer_view.h"
+
+namespace nearcut {
+
+Status check_cursor(const Cursor& cursor, const ResultDescription& description) {
+  if (cursor.computation_id != description.origin.computation_id) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the cursor belongs to another computation: its computation_id={} differs "
+                      "from {}, so the query, a dataset, a filter or the kernel version changed",
+                      cursor.computation_id, description.origin.computation_id);
+  }
+  const std::int64_t segment_count = description.get_segment_count();
+  if ((!cursor.complete_segments.empty() && cursor.complete_segments.back().end > segment_count) ||
+      cursor.partial_segments.lower_bound(segment_count) != cursor.partial_segments.end()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the cursor names a result segment beyond result_segment_count={}",
+                      segment_count);
+  }
+  return {};
+}
+
+Status ResultStreamEncoder::write_description(const ResultDescription& description,
+                                              const std::optional<Cursor>& cursor) {
+  cursor_ = cursor.value_or(Cursor{.computation_id = description.origin.computation_id,
+                                   .pinned_versions = description.origin.pinned_versions});
+  NEARCUT_RETURN_IF_ERROR(check_cursor(cursor_, description));
+  segment_count_ = description.get_segment_count();
+  for (const auto& [segment_id, prefix] : cursor_.partial_segments) {
+    resumed_prefixes_[segment_id].expected = prefix;
+  }
+  return write_message(ResultFrameType::description, serialize_description(description));
+}
+
+Status ResultStreamEncoder::write_progress(const QueryProgress& progress) {
+  return write_message(ResultFrameType::progress, format_progress(progress));
+}
+
+Status ResultStreamEncoder::write_buffer(ByteSpan frame) {
+  NEARCUT_ASSIGN_OR_RETURN(const ResultBufferView buffer, parse_result_buffer(frame));
+  const ResultBufferHeader& header = buffer.header;
+  if (resumed_prefixes_.contains(header.segment_id)) {
+    return verify_resumed_buffer(header, frame);
+  }
+  const auto prefix = cursor_.partial_segments.find(header.segment_id);
+  if (prefix == cursor_.partial_segments.end()
+          ? cursor_.is_segment_complete(header.segment_id)
+          : header.sequence_number < prefix->second.buffer_count) {
+    return {};
+  }
+  const std::uint32_t checksum = compute_crc32c(frame);
+  NEARCUT_RETURN_IF_ERROR(cursor_.add_buffer(header, checksum, buffer.values.size()));
+  ++sent_buffer_count_;
+  return write_frame(ResultFrameType::buffer, frame, checksum);
+}
+
+Status ResultStreamEncoder::write_manifest(const Json& statistics) {
+  if (cursor_.get_complete_segment_count() != segment_count_) {
+    return make_error(ErrorCode::internal, "only {} of {} result segments were delivered",
+                      cursor_.get_complete_segment_count(), segment_count_);
+  }
+  return write_message(ResultFrameType::manifest,
+                       format_manifest({cursor_.computation_id, segment_count_, sent_buffer_count_,
+                                        format_json(statistics)}));
+}
+
+Status ResultStreamEncoder::write_failure(const QueryFailure& failure) {
+  return write_message(ResultFrameType::failure, format_failure(failure));
+}
+
+Status ResultStreamEncoder::write_frame(ResultFrameType type, ByteSpan payload,
+                                        std::uint32_t checksum) {
+  const ResultFrameHeader header{.type = type,
+                                 .payload_bytes = static_cast<std::uint32_t>(payload.size()),
+                                 .checksum = checksum};
+  return sink_({std::as_bytes(std::span(&header, 1)), payload});
+}
+
+Status ResultStreamEncoder::write_message(ResultFrameType type, std::string_view payload) {
+  return write_frame(type, as_byte_span(payload), compute_crc32c(as_byte_span(payload)));
+}
+
+Status ResultStreamEncoder::verify_resumed_buffer(const ResultBufferHeader& header,
+                                                  ByteSpan frame) {
+  auto& [expected, recomputed] = resumed_prefixes_.at(header.segment_id);
+  if (header.sequence_number < recomputed.buffer_count) {
+    return {};
+  }
+  if (header.sequence_number > recomputed.buffer_count) {
+    return make_error(ErrorCode::internal,
+                      "result segment {} continues at sequence_number={}; expected {}",
+                      header.segment_id, header.sequence_number, recomputed.buffer_count);
+  }
+  recomputed.add_buffer(compute_crc32c(frame));
+  if (recomputed == expected) {
+    resumed_prefixes_.erase(header.segment_id);
+  } else if (recomputed.buffer_count == expected.buffer_count) {
+    return make_error(ErrorCode::failed_precondition,
+                      "cannot resume: the first {} buffers of result segment {} differ from those "
+                      "in the cursor, so a filter is not deterministic or the cursor is corrupt",
+                      expected.buffer_count, header.segment_id);
+  }
+  return {};
+}
+
+}  // namespace nearcut
