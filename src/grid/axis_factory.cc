@@ -44,6 +44,22 @@ Axis make_absent_axis(std::string name) {
   return {.name = std::move(name), .is_dimension = false, .values = {0}};
 }
 
+Axis make_reduced_axis(const Axis& axis) {
+  if (!axis.is_dimension) {
+    return axis;
+  }
+  const double lower =
+      std::ranges::min(axis.lower_bounds.empty() ? axis.values : axis.lower_bounds);
+  const double upper =
+      std::ranges::max(axis.upper_bounds.empty() ? axis.values : axis.upper_bounds);
+  return {.name = axis.name,
+          .is_dimension = false,
+          .values = {(lower + upper) / 2},
+          .lower_bounds = {lower},
+          .upper_bounds = {upper},
+          .attributes = axis.attributes};
+}
+
 Axis make_latitude_axis(Axis axis) {
   complete_horizontal_axis(axis, "lat", "latitude", "degrees_north");
   for (std::vector<double>* bounds : {&axis.lower_bounds, &axis.upper_bounds}) {

@@ -10,6 +10,9 @@ namespace nearcut {
 /// Returns an axis that is no dimension, with the single value 0.
 [[nodiscard]] Axis make_absent_axis(std::string name);
 
+/// Returns an axis that is no dimension, with one cell that spans all cells of `axis`.
+[[nodiscard]] Axis make_reduced_axis(const Axis& axis);
+
 /// Each function completes `axis`, of which only `values` (increasing, not empty) is required:
 /// it sets the name, CF attributes and `overlap_tolerance`. Absent bounds become the midpoints
 /// between centres, extended by half a spacing at both ends; a single cell is 0.01 degrees wide.

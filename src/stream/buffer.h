@@ -35,7 +35,8 @@ inline constexpr std::int64_t kCellsPerValidityWord = 64;
 /// One variable's cells in a buffer. Cell (row, x) has the index row * row_stride + x.
 struct Column {
   /// Values stay packed until a filter needs them unpacked: a cell's value is
-  /// double(values[index]) * scale + offset, without fusing the two operations.
+  /// double(values[index]) * scale + offset, without fusing the two operations. All buffers of one
+  /// time step have the same scale and offset.
   DataType type = DataType::float64;
   double scale = 1;
   double offset = 0;

@@ -1,0 +1,50 @@
+#include "filters/common/axis_mapping.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace nearcut {
+
+void AxisMapping::append_target(std::span<const Tap> taps) {
+  taps_.insert(taps_.end(), taps.begin(), taps.end());
+  tap_offsets_.push_back(static_cast<std::uint32_t>(taps_.size()));
+}
+
+IndexRange AxisMapping::get_source_range(IndexRange targets) const {
+  using Limits = std::numeric_limits<std::int64_t>;
+  IndexRange range{Limits::max(), Limits::min()};
+  visit_targets(targets, [&](std::span<const Tap> taps, std::int64_t shift) {
+    if (!taps.empty()) {
+      range = {std::min(range.begin, taps.front().source_index + shift),
+               std::max(range.end, taps.back().source_index + shift + 1)};
+    }
+  });
+  return range.empty() ? IndexRange{0, 1} : range;
+}
+
+std::vector<Boundary> AxisMapping::map_source_boundaries(
+    std::span<const Boundary> source_boundaries) const {
+  std::vector<std::int64_t> source_indices;
+  std::int64_t source_index = 0;
+  visit_targets({0, get_target_count()}, [&](std::span<const Tap> taps, std::int64_t) {
+    if (!taps.empty()) {
+      source_index = taps[(taps.size() - 1) / 2].source_index;
+    }
+    source_indices.push_back(wrap_index(source_index, std::ssize(source_boundaries)));
+  });
+  return map_boundaries(source_boundaries, source_indices);
+}
+
+Status check_horizontal_axes(const Grid& grid, std::string_view filter_name) {
+  if (grid.lat->name == "lat" && grid.lat->is_dimension && grid.lon->name == "lon" &&
+      grid.lon->is_dimension) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::invalid_argument,
+      "filter '{}' needs the dimensions lat and lon, but an earlier filter has reduced "
+      "or replaced one of them",
+      filter_name);
+}
+
+}  // namespace nearcut

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <span>
+
+#include "stream/arena.h"
+#include "stream/buffer.h"
+
+namespace nearcut {
+
+/// Inclusive bounds. NaN is in no range.
+struct ValueRange {
+  double inclusive_min = -std::numeric_limits<double>::infinity();
+  double inclusive_max = std::numeric_limits<double>::infinity();
+
+  [[nodiscard]] bool contains(double value) const {
+    return inclusive_min <= value && value <= inclusive_max;
+  }
+};
+
+inline constexpr ValueRange kFiniteValues{std::numeric_limits<double>::lowest(),
+                                          std::numeric_limits<double>::max()};
+
+/// Writable cells with the layout of a Column.
+struct MutableColumn {
+  void* values = nullptr;
+  std::uint64_t* validity = nullptr;
+};
+
+[[nodiscard]] inline bool get_bit(const std::uint64_t* bitmap, std::int64_t index) {
+  return ((bitmap[index >> 6] >> (index & 63)) & 1) != 0;
+}
+
+[[nodiscard]] constexpr std::int64_t get_row_word_count(std::int64_t width) {
+  return divide_rounding_up(width, kCellsPerValidityWord);
+}
+
+/// Returns the length of each validity bitmap of `buffer`.
+[[nodiscard]] inline std::int64_t get_word_count(const Buffer& buffer) {
+  return buffer.get_padded_cell_count() / kCellsPerValidityWord;
+}
+
+/// Returns a bitmap that is large enough for any buffer of `region`.
+[[nodiscard]] inline std::span<std::uint64_t> allocate_bitmap(const Region& region, Arena& arena) {
+  return arena.allocate_array<std::uint64_t>(get_max_buffer_cells(region) / kCellsPerValidityWord);
+}
+
+/// Sets the bits of all cells and clears the padding. `bitmap` holds whole rows of `width` cells.
+void set_all_valid(std::int64_t width, std::span<std::uint64_t> bitmap);
+
+/// Returns the cells of `column` from `first_cell` on, a multiple of kCellsPerValidityWord.
+[[nodiscard]] Column slice_column(const Column& column, std::int64_t first_cell);
+
+/// Returns exactly the stored values for which stored * scale + offset is in `decoded_range`.
+[[nodiscard]] ValueRange find_stored_range(ValueRange decoded_range, double scale, double offset);
+
+}  // namespace nearcut

@@ -1,0 +1,81 @@
+// Vector access to columns and bitmaps. Highway includes this file once per instruction set, after
+// <hwy/foreach_target.h>, so the include guard toggles.
+#if defined(NEARCUT_FILTERS_COMMON_SIMD_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEARCUT_FILTERS_COMMON_SIMD_INL_H
+#undef NEARCUT_FILTERS_COMMON_SIMD_INL_H
+#else
+#define NEARCUT_FILTERS_COMMON_SIMD_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <cstdint>
+#include <type_traits>
+
+#include "stream/buffer.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearcut::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+/// Vectors have at most 64 bytes, the alignment of columns.
+template <typename T>
+using VectorTag = hn::CappedTag<T, 64 / sizeof(T)>;
+using DoubleTag = VectorTag<double>;
+using DoubleVector = hn::Vec<DoubleTag>;
+using DoubleMask = hn::Mask<DoubleTag>;
+
+inline constexpr DoubleTag kDoubles;
+inline constexpr std::int64_t kDoubleLaneCount = hn::MaxLanes(kDoubles);
+
+/// Loads one vector of stored values as float64, without scale and offset.
+template <typename T>
+HWY_INLINE DoubleVector load_as_doubles(const T* values) {
+  const auto stored = hn::LoadU(hn::Rebind<T, DoubleTag>(), values);
+  if constexpr (std::is_same_v<T, double>) {
+    return stored;
+  } else if constexpr (std::is_same_v<T, std::int64_t>) {
+    return hn::ConvertTo(kDoubles, stored);
+  } else if constexpr (std::is_same_v<T, std::uint32_t>) {
+    const auto widened = hn::PromoteTo(hn::RebindToUnsigned<DoubleTag>(), stored);
+    return hn::ConvertTo(kDoubles, hn::BitCast(hn::RebindToSigned<DoubleTag>(), widened));
+  } else if constexpr (sizeof(T) == 4) {
+    return hn::PromoteTo(kDoubles, stored);
+  } else {
+    return hn::PromoteTo(kDoubles, hn::PromoteTo(hn::Rebind<std::int32_t, DoubleTag>(), stored));
+  }
+}
+
+HWY_INLINE DoubleVector apply_packing(DoubleVector stored, double scale, double offset) {
+  return hn::Add(hn::Mul(stored, hn::Set(kDoubles, scale)), hn::Set(kDoubles, offset));
+}
+
+/// Returns the mask whose lane i is bit i of `bits`.
+HWY_INLINE DoubleMask convert_bits_to_mask(std::uint64_t bits) {
+  return hn::LoadMaskBits(kDoubles, reinterpret_cast<const std::uint8_t*>(&bits));
+}
+
+template <typename Tag>
+HWY_INLINE std::uint64_t convert_mask_to_bits(Tag tag, hn::Mask<Tag> mask) {
+  std::uint64_t bits = 0;
+  hn::StoreMaskBits(tag, mask, reinterpret_cast<std::uint8_t*>(&bits));
+  return bits;
+}
+
+/// Returns one bitmap word from the masks `compute_mask(first_cell)` of its vectors.
+template <typename Tag, typename Function>
+HWY_INLINE std::uint64_t compute_bitmap_word(Tag tag, const Function& compute_mask) {
+  constexpr std::int64_t kLaneCount = hn::MaxLanes(Tag());
+  std::uint64_t word = 0;
+#pragma GCC unroll 8
+  for (std::int64_t cell = 0; cell < kCellsPerValidityWord; cell += kLaneCount) {
+    word |= convert_mask_to_bits(tag, compute_mask(cell)) << cell;
+  }
+  return word;
+}
+
+}  // namespace nearcut::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

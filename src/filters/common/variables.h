@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "stream/schema.h"
+
+// The types and CF attributes of the variables that filters produce.
+
+namespace nearcut {
+
+/// Returns true for flags and counts, whose values are integers whatever the column's type.
+[[nodiscard]] inline bool is_integer_variable(const StreamVariable& variable) {
+  return !is_floating_point(variable.output_type);
+}
+
+/// These return an empty value if the attribute is absent or has the other type.
+[[nodiscard]] std::string get_text_attribute(const StreamVariable& variable, std::string_view name);
+[[nodiscard]] std::span<const double> get_numeric_attribute(const StreamVariable& variable,
+                                                            std::string_view name);
+
+/// Describes floating-point values computed from `source`: a float64 column, without the attributes
+/// that describe particular values, such as flag_masks and actual_range.
+[[nodiscard]] StreamVariable make_computed_variable(const StreamVariable& source);
+
+/// Prepares `variable` for missing cells. An integer variable without a fill value gets a wider
+/// output type, and a fill value outside the range of its former type.
+void ensure_fill_value(StreamVariable& variable);
+
+/// Appends an entry such as "time: mean" to the attribute cell_methods.
+void append_cell_method(StreamVariable& variable, std::string_view method);
+
+/// Returns `units` in a form that UDUNITS accepts as a factor or as the base of a power.
+[[nodiscard]] std::string parenthesize_units(const std::string& units);
+
+}  // namespace nearcut

@@ -1,0 +1,132 @@
+// The filter `decode`. Values stay packed: it computes validity bitmaps and sets scale and offset.
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "filters/common/column_kernels.h"
+#include "filters/common/simd_target.h"
+#include "filters/common/variables.h"
+#include "filters/registry.h"
+
+namespace nearcut {
+namespace {
+
+class DecodeFilter final : public Filter {
+ public:
+  explicit DecodeFilter(const Schema& input_schema)
+      : variables_(input_schema.variables), bitmaps_(variables_.size()) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    all_cells_ = allocate_bitmap(output_region, arena);
+    for (std::span<std::uint64_t>& bitmap : bitmaps_) {
+      bitmap = allocate_bitmap(output_region, arena);
+    }
+  }
+
+  Status init(const Region& output_region) override {
+    set_all_valid(output_region.lon.size(), all_cells_);
+    return {};
+  }
+
+  Status process(std::size_t, const Buffer& input, BufferSink& output) override {
+    columns_.assign(input.columns.begin(), input.columns.end());
+    for (std::size_t index = 0; index < columns_.size(); ++index) {
+      const StreamVariable& variable = variables_[index];
+      if (variable.stored_variable == nullptr) {
+        continue;  // An earlier `decode` has decoded it.
+      }
+      const Packing& packing =
+          variable.stored_variable->get_packing(variable.stored_time_offset + input.time_index);
+      Column& column = columns_[index];
+      column = {column.type, packing.scale, packing.offset, column.values, all_cells_.data()};
+      select_stored_range(column, {packing.valid_min, packing.valid_max}, packing.missing_values,
+                          bitmaps_[index].first(get_word_count(input)));
+      column.validity = bitmaps_[index].data();
+    }
+    return output.write_buffer({input.time_index, input.lat, input.lon, columns_});
+  }
+
+ private:
+  const std::vector<StreamVariable>& variables_;
+  std::span<std::uint64_t> all_cells_;
+  std::vector<std::span<std::uint64_t>> bitmaps_;
+  std::vector<Column> columns_;
+};
+
+class DecodePlan final : public FilterPlan {
+ public:
+  DecodePlan(const Schema& input_schema, Schema output_schema)
+      : FilterPlan(std::move(output_schema)), input_schema_(input_schema) {}
+
+  std::unique_ptr<Filter> create_filter() const override {
+    return std::make_unique<DecodeFilter>(input_schema_);
+  }
+
+  double get_nanoseconds_per_input_cell() const override {
+    return 0.02 * static_cast<double>(input_schema_.variables.size());
+  }
+
+ private:
+  const Schema& input_schema_;
+};
+
+bool is_missing_value(const Packing& packing, double stored_value) {
+  return !ValueRange{packing.valid_min, packing.valid_max}.contains(stored_value) ||
+         std::ranges::count(packing.missing_values, stored_value) != 0;
+}
+
+/// Chooses a fill value that no time step uses for a valid cell, if any cell can be missing.
+void choose_flag_fill_value(const DatasetVariable& stored, StreamVariable& variable) {
+  const ValueRange type_range = visit_data_type(stored.stored_type, []<typename T>(T) {
+    return ValueRange{static_cast<double>(std::numeric_limits<T>::lowest()),
+                      static_cast<double>(std::numeric_limits<T>::max())};
+  });
+  std::vector<double> candidates = stored.packings.front().missing_values;
+  candidates.push_back(type_range.inclusive_min);
+  candidates.push_back(type_range.inclusive_max);
+  for (const double candidate : candidates) {
+    const auto is_missing = [&](const Packing& packing) {
+      return is_missing_value(packing, candidate);
+    };
+    if (type_range.contains(candidate) && candidate < 0x1p63 &&
+        std::floor(candidate) == candidate && std::ranges::all_of(stored.packings, is_missing)) {
+      variable.fill_value = static_cast<std::int64_t>(candidate);
+      return;
+    }
+  }
+  if (std::ranges::any_of(stored.packings, [&](const Packing& packing) {
+        return !packing.missing_values.empty() || packing.valid_min > type_range.inclusive_min ||
+               packing.valid_max < type_range.inclusive_max;
+      })) {
+    ensure_fill_value(variable);
+  }
+}
+
+void describe_decoded_variable(StreamVariable& variable) {
+  const DatasetVariable& stored = *variable.stored_variable;
+  variable.stored_variable = nullptr;
+  variable.stored_time_offset = 0;
+  if (stored.is_flag) {
+    choose_flag_fill_value(stored, variable);
+  }
+}
+
+Result<std::unique_ptr<FilterPlan>> create_decode_plan(const FilterArguments& arguments) {
+  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+  // Every chain starts with `decode`, so this precedes the first call of any kernel.
+  NEARCUT_RETURN_IF_ERROR(initialize_simd_target());
+  Schema schema = arguments.input_schema;
+  for (StreamVariable& variable : schema.variables) {
+    if (variable.stored_variable != nullptr) {
+      describe_decoded_variable(variable);
+    }
+  }
+  return std::make_unique<DecodePlan>(arguments.input_schema, std::move(schema));
+}
+
+}  // namespace
+
+FilterDefinition define_decode_filter() { return {"decode", create_decode_plan}; }
+
+}  // namespace nearcut

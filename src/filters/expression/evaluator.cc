@@ -1,0 +1,105 @@
+#include "filters/expression/evaluator.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "filters/common/column_kernels.h"
+
+namespace nearcut {
+namespace {
+
+/// The number of 64-bit elements in a stack slot: values, or words of a bitmap.
+constexpr std::size_t kSlotSize = 512;
+
+}  // namespace
+
+ExpressionEvaluator::ExpressionEvaluator(const ExpressionProgram& program)
+    : program_(program),
+      variable_indices_(program.list_variable_indices()),
+      block_word_count_(program.count_numeric_instructions() == 0
+                            ? kSlotSize
+                            : kSlotSize / kCellsPerValidityWord) {
+  for (const Instruction& instruction : program.instructions) {
+    stored_ranges_.push_back({.range = instruction.range});
+  }
+}
+
+void ExpressionEvaluator::allocate_scratch(Arena& arena) {
+  stack_ = arena.allocate_array<std::uint64_t>(program_.get_max_stack_depth() * kSlotSize);
+}
+
+void ExpressionEvaluator::evaluate_condition(const Buffer& input, std::uint64_t* output) {
+  run_program(input, 1, output);
+  clear_missing_operands(input, std::span(output, get_word_count(input)));
+}
+
+void ExpressionEvaluator::evaluate_values(const Buffer& input, MutableColumn output) {
+  run_program(input, kCellsPerValidityWord, output.values);
+  const std::span validity(output.validity, get_word_count(input));
+  set_all_valid(input.lon.size(), validity);
+  clear_missing_operands(input, validity);
+  if (program_.result_type == ExpressionType::real) {
+    select_stored_range({.values = output.values, .validity = output.validity}, kFiniteValues, {},
+                        validity);
+  }
+}
+
+void ExpressionEvaluator::run_program(const Buffer& input, std::size_t elements_per_word,
+                                      void* output) {
+  const std::size_t total_word_count = get_word_count(input);
+  for (std::size_t first_word = 0; first_word < total_word_count; first_word += block_word_count_) {
+    const std::size_t word_count = std::min(block_word_count_, total_word_count - first_word);
+    std::size_t depth = 0;
+    for (std::size_t index = 0; index < program_.instructions.size(); ++index, ++depth) {
+      depth -= get_operand_count(program_.instructions[index].opcode);
+      run_instruction(index, input, first_word,
+                      {&stack_[depth * kSlotSize], kSlotSize, word_count});
+    }
+    std::memcpy(static_cast<std::uint64_t*>(output) + first_word * elements_per_word, stack_.data(),
+                word_count * elements_per_word * sizeof(std::uint64_t));
+  }
+}
+
+void ExpressionEvaluator::run_instruction(std::size_t index, const Buffer& input,
+                                          std::size_t first_word, OperandSlots slots) {
+  const Instruction& instruction = program_.instructions[index];
+  if (get_operand_count(instruction.opcode) != 0) {
+    return apply_operation(instruction.opcode, instruction.type, slots);
+  }
+  if (instruction.opcode == Opcode::load_constant) {
+    return fill_slot(instruction.type, instruction.constant_bits, slots);
+  }
+  const Column column =
+      slice_column(input.columns[instruction.variable_index], first_word * kCellsPerValidityWord);
+  const std::span bitmap(slots.first, slots.word_count);
+  const std::size_t cell_count = slots.word_count * kCellsPerValidityWord;
+  if (instruction.opcode == Opcode::test_range) {
+    select_stored_range(column, get_stored_range(index, column), {}, bitmap);
+  } else if (instruction.opcode == Opcode::test_bits) {
+    select_bit_pattern(column, instruction.bit_mask, instruction.constant_bits, bitmap);
+  } else if (instruction.type == ExpressionType::integer) {
+    unpack_integer_column(column, {reinterpret_cast<std::int64_t*>(slots.first), cell_count});
+  } else {
+    unpack_column(column, {reinterpret_cast<double*>(slots.first), cell_count});
+  }
+}
+
+ValueRange ExpressionEvaluator::get_stored_range(std::size_t instruction_index,
+                                                 const Column& column) {
+  StoredRange& cached = stored_ranges_[instruction_index];
+  if (cached.scale != column.scale || cached.offset != column.offset) {
+    const ValueRange decoded_range = program_.instructions[instruction_index].range;
+    cached = {column.scale, column.offset,
+              find_stored_range(decoded_range, column.scale, column.offset)};
+  }
+  return cached.range;
+}
+
+void ExpressionEvaluator::clear_missing_operands(const Buffer& input,
+                                                 std::span<std::uint64_t> bitmap) const {
+  for (const std::size_t variable_index : variable_indices_) {
+    intersect_bitmaps(bitmap.data(), input.columns[variable_index].validity, bitmap);
+  }
+}
+
+}  // namespace nearcut

@@ -1,0 +1,90 @@
+// The filter `mask`. It replaces validity bitmaps and passes values on by pointer.
+
+#include "filters/common/column_kernels.h"
+#include "filters/common/variables.h"
+#include "filters/expression/compiler.h"
+#include "filters/expression/evaluator.h"
+#include "filters/expression/parser.h"
+#include "filters/registry.h"
+
+namespace nearcut {
+namespace {
+
+class MaskFilter final : public Filter {
+ public:
+  MaskFilter(const ExpressionProgram& condition, std::size_t variable_count)
+      : evaluator_(condition), bitmaps_(variable_count) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    evaluator_.allocate_scratch(arena);
+    kept_cells_ = allocate_bitmap(output_region, arena);
+    for (std::span<std::uint64_t>& bitmap : bitmaps_) {
+      bitmap = allocate_bitmap(output_region, arena);
+    }
+  }
+
+  Status process(std::size_t, const Buffer& input, BufferSink& output) override {
+    evaluator_.evaluate_condition(input, kept_cells_.data());
+    columns_.assign(input.columns.begin(), input.columns.end());
+    for (std::size_t index = 0; index < columns_.size(); ++index) {
+      intersect_bitmaps(columns_[index].validity, kept_cells_.data(),
+                        bitmaps_[index].first(get_word_count(input)));
+      columns_[index].validity = bitmaps_[index].data();
+    }
+    return output.write_buffer({input.time_index, input.lat, input.lon, columns_});
+  }
+
+ private:
+  ExpressionEvaluator evaluator_;
+  std::span<std::uint64_t> kept_cells_;
+  std::vector<std::span<std::uint64_t>> bitmaps_;
+  std::vector<Column> columns_;
+};
+
+class MaskPlan final : public FilterPlan {
+ public:
+  MaskPlan(Schema output_schema, ExpressionProgram condition)
+      : FilterPlan(std::move(output_schema)), condition_(std::move(condition)) {}
+
+  std::unique_ptr<Filter> create_filter() const override {
+    return std::make_unique<MaskFilter>(condition_, get_output_schema().variables.size());
+  }
+
+  double get_nanoseconds_per_input_cell() const override {
+    return condition_.estimate_nanoseconds_per_cell();
+  }
+
+  std::vector<ValueConstraint> get_value_constraints() const override {
+    std::vector<ValueConstraint> constraints;
+    for (const std::size_t variable_index : condition_.list_variable_indices()) {
+      const ValueRange range = condition_.get_implied_range(variable_index);
+      constraints.push_back({variable_index, range.inclusive_min, range.inclusive_max});
+    }
+    return constraints;
+  }
+
+ private:
+  ExpressionProgram condition_;
+};
+
+Result<std::unique_ptr<FilterPlan>> create_mask_plan(const FilterArguments& arguments) {
+  const auto text = arguments.parameters.get_required<std::string>("keep");
+  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+  NEARCUT_ASSIGN_OR_RETURN(ExpressionProgram condition,
+                           compile_condition(text, arguments.input_schema));
+  Schema schema = arguments.input_schema;
+  for (StreamVariable& variable : schema.variables) {
+    ensure_fill_value(variable);
+  }
+  return std::make_unique<MaskPlan>(std::move(schema), std::move(condition));
+}
+
+std::vector<std::string> list_mask_variables(JsonObjectReader& parameters) {
+  return list_expression_variables(parameters.get_required<std::string>("keep"));
+}
+
+}  // namespace
+
+FilterDefinition define_mask_filter() { return {"mask", create_mask_plan, list_mask_variables}; }
+
+}  // namespace nearcut

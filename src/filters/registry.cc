@@ -1,0 +1,23 @@
+#include "filters/registry.h"
+
+namespace nearcut {
+
+// Each function is defined in the source file of its filter.
+FilterDefinition define_decode_filter();
+FilterDefinition define_mask_filter();
+FilterDefinition define_reduce_time_filter();
+FilterDefinition define_regrid_filter();
+
+std::span<const FilterDefinition> get_builtin_filters() {
+  // clang-format off
+  static const std::vector<FilterDefinition> definitions = {
+      define_decode_filter(),
+      define_mask_filter(),
+      define_reduce_time_filter(),
+      define_regrid_filter(),
+  };
+  // clang-format on
+  return definitions;
+}
+
+}  // namespace nearcut

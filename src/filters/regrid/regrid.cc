@@ -1,0 +1,113 @@
+// The filter `regrid`: its parameters and its output schema.
+
+#include "filters/common/gather.h"
+#include "filters/common/variables.h"
+#include "filters/registry.h"
+#include "filters/regrid/axis_weights.h"
+#include "filters/regrid/target_grid.h"
+#include "filters/regrid/weighted_mean.h"
+
+namespace nearcut {
+namespace {
+
+constexpr double kValidFractionTolerance = 1e-9;
+
+struct RegridParameters {
+  RegridMethod method = RegridMethod::conservative;
+  /// Exactly one of these two is set.
+  std::optional<double> resolution;
+  std::optional<std::string> dataset_name;
+  bool is_cropped = false;
+  double min_valid_fraction = 0;
+};
+
+Result<RegridParameters> read_parameters(JsonObjectReader& reader) {
+  RegridParameters parameters;
+  const auto method = reader.get_choice("method", {"conservative", "bilinear", "nearest"});
+  if (method == "bilinear") {
+    parameters.method = RegridMethod::bilinear;
+  } else if (method == "nearest") {
+    parameters.method = RegridMethod::nearest;
+  }
+  parameters.resolution = reader.get_optional<double>("resolution");
+  parameters.dataset_name = reader.get_optional<std::string>("grid");
+  parameters.is_cropped = reader.get_optional<bool>("crop").value_or(false);
+  parameters.min_valid_fraction =
+      reader.get_optional<double>("min_valid_fraction").value_or(method == "bilinear" ? 1 : 0);
+  if (parameters.resolution.has_value() == parameters.dataset_name.has_value()) {
+    reader.record_error("exactly one of 'resolution' and 'grid' is required");
+  }
+  if (!(parameters.min_valid_fraction >= 0 && parameters.min_valid_fraction <= 1)) {
+    reader.record_error(fmt::format("min_valid_fraction={} must be between 0 and 1",
+                                    parameters.min_valid_fraction));
+  }
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  return parameters;
+}
+
+Result<Grid> make_target_grid(const FilterArguments& arguments,
+                              const RegridParameters& parameters) {
+  const Grid& source = arguments.input_schema.grid;
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(source, "regrid"));
+  NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*source.lat));
+  NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*source.lon));
+  if (parameters.resolution) {
+    return make_regular_target_grid(source, *parameters.resolution);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, arguments.resolve_dataset(*parameters.dataset_name));
+  NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lat));
+  NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lon));
+  return make_dataset_target_grid(source, dataset->grid, parameters.is_cropped);
+}
+
+/// Returns `fraction` of the weight that each target cell has when valid input covers it.
+std::vector<double> compute_cell_weights(const Axis& target, RegridMethod method, double fraction) {
+  std::vector<double> weights(target.size(), fraction);
+  for (std::size_t index = 0; index < weights.size() && method == RegridMethod::conservative;
+       ++index) {
+    weights[index] *=
+        compute_interval_weight(target, target.lower_bounds[index], target.upper_bounds[index]);
+  }
+  return weights;
+}
+
+void describe_regridded_variable(StreamVariable& variable, RegridMethod method) {
+  if (method == RegridMethod::nearest) {
+    ensure_fill_value(variable);
+    return;
+  }
+  variable = make_computed_variable(variable);
+  if (method == RegridMethod::conservative &&
+      !get_text_attribute(variable, "cell_methods").ends_with("area: mean")) {
+    append_cell_method(variable, "area: mean");
+  }
+}
+
+Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto parameters, read_parameters(arguments.parameters));
+  const RegridMethod method = parameters.method;
+  const Grid& source = arguments.input_schema.grid;
+  Schema schema = arguments.input_schema;
+  NEARCUT_ASSIGN_OR_RETURN(schema.grid, make_target_grid(arguments, parameters));
+  for (StreamVariable& variable : schema.variables) {
+    describe_regridded_variable(variable, method);
+  }
+  HorizontalMapping mapping{
+      compute_axis_weights(*source.lat, *schema.grid.lat, method, /*is_modular=*/false),
+      compute_axis_weights(*source.lon, *schema.grid.lon, method,
+                           /*is_modular=*/parameters.dataset_name.has_value())};
+  if (method == RegridMethod::nearest) {
+    return create_gather_plan(std::move(schema), {.horizontal = std::move(mapping)});
+  }
+  const double min_fraction = parameters.min_valid_fraction - kValidFractionTolerance;
+  RegridWeights weights{std::move(mapping),
+                        compute_cell_weights(*schema.grid.lat, method, min_fraction),
+                        compute_cell_weights(*schema.grid.lon, method, 1)};
+  return create_weighted_mean_plan(std::move(schema), std::move(weights));
+}
+
+}  // namespace
+
+FilterDefinition define_regrid_filter() { return {"regrid", create_regrid_plan}; }
+
+}  // namespace nearcut

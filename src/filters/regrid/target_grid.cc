@@ -1,0 +1,127 @@
+#include "filters/regrid/target_grid.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "filters/regrid/axis_weights.h"
+#include "grid/axis_factory.h"
+#include "grid/box.h"
+
+namespace nearcut {
+namespace {
+
+/// Keeps the edge numbers exact in float64.
+constexpr double kMinResolution = 1e-6;
+constexpr double kDivisibilityTolerance = 1e-9;
+
+/// A uniform axis whose cell k spans [k, k + 1] * resolution.
+struct RegularCells {
+  double resolution = 0;
+  IndexRange cell_numbers;
+};
+
+RegularCells find_covering_cells(const Axis& source, double resolution) {
+  return {resolution,
+          {static_cast<std::int64_t>(std::floor(source.lower_bounds.front() / resolution)),
+           static_cast<std::int64_t>(std::ceil(source.upper_bounds.back() / resolution))}};
+}
+
+/// Starts with the first cell whose centre is east of the source's western edge.
+Result<RegularCells> find_whole_circle_cells(const Axis& source, double resolution) {
+  const double cell_count = std::round(360 / resolution);
+  if (std::abs(cell_count * resolution / 360 - 1) > kDivisibilityTolerance) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "filter 'regrid': resolution={} must divide 360, because the selection covers "
+        "all longitudes; the nearest valid resolution is {}",
+        resolution, 360 / cell_count);
+  }
+  const double exact_resolution = 360 / cell_count;
+  const double west = source.lower_bounds.front();
+  const auto first = static_cast<std::int64_t>(
+      std::floor((west + source.overlap_tolerance) / exact_resolution + 0.5));
+  return RegularCells{exact_resolution, {first, first + static_cast<std::int64_t>(cell_count)}};
+}
+
+/// Keeps the cells that overlap `source`, after clipping their edges to +-`edge_limit`.
+Result<Axis> make_overlapping_cells(const Axis& source, const RegularCells& cells,
+                                    double edge_limit) {
+  const SourceAxis source_axis(source, source.overlap_tolerance, source.is_periodic);
+  const auto get_edge = [&](std::int64_t number) {
+    return std::clamp(static_cast<double>(number) * cells.resolution, -edge_limit, edge_limit);
+  };
+  Axis axis;
+  for (std::int64_t number = cells.cell_numbers.begin; number < cells.cell_numbers.end; ++number) {
+    const double lower = get_edge(number);
+    const double upper = get_edge(number + 1);
+    if (!source_axis.compute_overlap_taps(lower, upper).empty()) {
+      axis.values.push_back((lower + upper) / 2);
+      axis.lower_bounds.push_back(lower);
+      axis.upper_bounds.push_back(upper);
+    }
+  }
+  if (axis.values.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'regrid': at resolution={}, no target cell overlaps a source cell on "
+                      "axis '{}' by the {} degrees that its coordinates resolve",
+                      cells.resolution, source.name, source.overlap_tolerance);
+  }
+  return axis;
+}
+
+Status check_target_size(double resolution, std::int64_t row_count, std::int64_t column_count) {
+  if (std::max(row_count, column_count) > kMaxTargetAxisSize ||
+      row_count * column_count > kMaxTargetCellCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'regrid': resolution={} gives a target grid of {} x {} cells; the "
+                      "limits are {} cells per axis and {} in all",
+                      resolution, row_count, column_count, kMaxTargetAxisSize, kMaxTargetCellCount);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Grid> make_regular_target_grid(const Grid& source, double resolution) {
+  if (!(resolution >= kMinResolution && resolution <= 360)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'regrid': resolution={} must be between {} and 360 degrees",
+                      resolution, kMinResolution);
+  }
+  const RegularCells rows = find_covering_cells(*source.lat, resolution);
+  RegularCells columns = find_covering_cells(*source.lon, resolution);
+  if (source.lon->is_periodic) {
+    NEARCUT_ASSIGN_OR_RETURN(columns, find_whole_circle_cells(*source.lon, resolution));
+  }
+  NEARCUT_RETURN_IF_ERROR(
+      check_target_size(resolution, rows.cell_numbers.size(), columns.cell_numbers.size()));
+  NEARCUT_ASSIGN_OR_RETURN(Axis lat, make_overlapping_cells(*source.lat, rows, 90));
+  NEARCUT_ASSIGN_OR_RETURN(Axis lon, make_overlapping_cells(*source.lon, columns, HUGE_VAL));
+  lon = make_longitude_axis(std::move(lon));
+  // The cells that cover a regional source can extend beyond one turn, or omit a gap.
+  lon.is_periodic =
+      lon.is_periodic && std::abs(static_cast<double>(lon.size()) * columns.resolution / 360 - 1) <=
+                             kDivisibilityTolerance;
+  Grid grid = source;
+  grid.lat = std::make_shared<Axis>(make_latitude_axis(std::move(lat)));
+  grid.lon = std::make_shared<Axis>(std::move(lon));
+  return grid;
+}
+
+Result<Grid> make_dataset_target_grid(const Grid& source, const Grid& target, bool is_cropped) {
+  Box box;
+  if (is_cropped) {
+    const double west = source.lon->lower_bounds.front();
+    box.lat = {source.lat->lower_bounds.front(), source.lat->upper_bounds.back()};
+    box.lon = {west, source.lon->is_periodic ? west + 360 : source.lon->upper_bounds.back()};
+  }
+  const Result<Selection> selection = select_box(target, box);
+  if (!selection) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'regrid': cannot crop the target grid: {}",
+                      selection.error().message);
+  }
+  return Grid{source.calendar, source.time, source.level, selection->grid.lat, selection->grid.lon};
+}
+
+}  // namespace nearcut
