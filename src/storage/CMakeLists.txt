@@ -1,1 +1,2 @@
 add_nearcut_module(storage nearcut_stream)
+link_pkg_config_packages(storage blosc)

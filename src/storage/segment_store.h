@@ -87,6 +87,18 @@ class SegmentStore {
  private:
   explicit SegmentStore(SegmentStoreOptions options);
 
+  /// Returns the disk on which attempt `probe_index` looks for the shard.
+  [[nodiscard]] std::size_t get_disk_index(const ShardKey& key, std::size_t probe_index) const;
+  [[nodiscard]] std::size_t choose_disk(const ShardKey& key) const;
+  [[nodiscard]] std::string get_shard_path(const ShardKey& key, std::size_t disk_index) const;
+  [[nodiscard]] Status sync_files(std::span<const StagedShard> shards) const;
+  [[nodiscard]] Status rename_files(std::span<StagedShard> shards);
+  [[nodiscard]] Status delete_path(const std::string& path);
+  /// `relative_path` is below the shard directory of every disk.
+  [[nodiscard]] Status delete_on_all_disks(const std::string& relative_path);
+  [[nodiscard]] Result<std::vector<std::string>> list_identifiers(
+      const std::string& relative_path) const;
+
   const SegmentStoreOptions options_;
   ReadMeter read_meter_;
   std::unique_ptr<ShardCache> cache_;

@@ -12,6 +12,15 @@ namespace nearcut {
 /// An open shard with its validated header and index. Thread-safe.
 class ShardFile {
  public:
+  /// Reads the metadata of `file`. `read_meter` must outlive the result.
+  [[nodiscard]] static Result<std::shared_ptr<const ShardFile>> open(File file,
+                                                                     ReadMeter& read_meter);
+
+  /// Returns the memory of an open shard, with an allowance for its descriptor and path.
+  [[nodiscard]] static std::size_t get_memory_bytes(std::size_t chunk_count) {
+    return kKibibyte + chunk_count * sizeof(ChunkEntry);
+  }
+
   [[nodiscard]] const ShardMetadata& get_metadata() const { return metadata_; }
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
 
@@ -23,6 +32,9 @@ class ShardFile {
   [[nodiscard]] ShardInput get_input() const;
 
  private:
+  ShardFile(File file, std::uint64_t size, ReadMeter& read_meter)
+      : file_(std::move(file)), size_(size), read_meter_(&read_meter) {}
+
   File file_;
   std::uint64_t size_;
   ReadMeter* read_meter_;

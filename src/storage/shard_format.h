@@ -59,6 +59,14 @@ struct ShardMetadata {
 /// ErrorCode::data_loss.
 [[nodiscard]] Result<ByteSpan> verify_chunk(const ChunkEntry& entry, ByteSpan stored);
 
+/// Returns the largest ChunkEntry::stored_bytes of a valid shard.
+[[nodiscard]] std::size_t get_max_stored_chunk_bytes(const ShardDescriptor& descriptor);
+
+/// Returns the most memory that reading or writing the metadata of a shard takes, the
+/// ShardMetadata included.
+[[nodiscard]] std::size_t get_metadata_memory_bytes(const BlockShape& segment_shape,
+                                                    const BlockShape& chunk_shape);
+
 /// Returns the offset of the first chunk.
 [[nodiscard]] std::size_t get_shard_header_bytes(const ShardDescriptor& descriptor);
 

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/result.h"
+#include "storage/chunk_grid.h"
 #include "storage/shard_format.h"
 
 namespace nearcut {
@@ -44,7 +45,15 @@ class ShardWriter {
  private:
   ShardWriter(ShardDescriptor descriptor, ShardOutput output);
 
+  /// `values` holds `cells`, which are those of one chunk within the shard, dense and row-major.
+  [[nodiscard]] Status compress_chunk(const ChunkPosition& position, const Region& cells,
+                                      ByteSpan values);
+  /// `stored` is a Blosc frame followed by its checksum.
+  [[nodiscard]] Status append_chunk(const ChunkPosition& position, ByteSpan stored,
+                                    const ChunkStatistics& statistics);
+
   ShardMetadata metadata_;
+  ChunkGrid grid_;
   ShardOutput output_;
   std::uint64_t next_offset_;
 };

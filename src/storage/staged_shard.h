@@ -32,6 +32,14 @@ class StagedShard {
   struct State;
   explicit StagedShard(std::unique_ptr<State> state);
 
+  /// Creates a file in `staging_directory`, which is on the store's disk `disk_index`.
+  [[nodiscard]] static Result<StagedShard> create(const ShardKey& key,
+                                                  const std::string& staging_directory,
+                                                  std::size_t disk_index);
+  [[nodiscard]] std::size_t get_disk_index() const;
+  [[nodiscard]] Status sync_file() const;
+  [[nodiscard]] Status rename_file(const std::string& final_path);
+
   std::unique_ptr<State> state_;
 };
 

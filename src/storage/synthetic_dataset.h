@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "grid/dataset.h"
 #include "storage/shard_writer.h"
+#include "storage/synthetic_field.h"
 
 namespace nearcut {
 
@@ -17,17 +18,6 @@ namespace nearcut {
 [[nodiscard]] Result<Dataset> describe_synthetic_dataset(
     std::int64_t day_count, double resolution, std::uint64_t seed,
     std::optional<BlockShape> segment_shape = std::nullopt);
-
-/// All that determines the value of a synthetic cell, besides its indices.
-struct SyntheticField {
-  std::uint64_t seed = 0;
-  /// The size of the latitude axis. The longitude axis is twice as long.
-  std::int64_t lat_count = 0;
-};
-
-/// Writes the cells of `region`, dense and row-major. The values are the same on every processor.
-void generate_synthetic_cells(const SyntheticField& field, const Region& region, std::int16_t* sst,
-                              std::int8_t* quality_level);
 
 /// Adds all cells to the writers of the two shards of one segment, a chunk at a time, and finishes
 /// both. Holds less than 1 MiB besides the writers' memory.

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "storage/chunk_grid.h"
+#include "storage/read_service.h"
+#include "storage/read_statistics.h"
+#include "storage/segment_scan.h"
+#include "storage/shard_file.h"
+
+namespace nearcut {
+
+/// Consecutive chunks along the longitude axis of one variable of a SegmentScan.
+struct ChunkRow {
+  /// An index into SegmentScan::shards.
+  std::size_t shard_index = 0;
+  ChunkPosition first;
+  std::int64_t chunk_count = 1;
+};
+
+/// Receives chunk `index` of a ChunkRow. The bytes are valid only during the call.
+using ChunkConsumer = std::function<Status(std::int64_t index, const EncodedChunk& chunk)>;
+
+/// The open shards of a SegmentScan on this node.
+class LocalSegment {
+ public:
+  /// `scan` must outlive the result. Calls `report_bad_shard` before it returns an error.
+  [[nodiscard]] static Result<LocalSegment> open(SegmentStore& store, const SegmentScan& scan,
+                                                 const BadShardHandler& report_bad_shard);
+
+  /// Returns the size of the EncodedChunk that read_chunks() delivers for the first chunk of `row`.
+  [[nodiscard]] std::size_t get_encoded_bytes(const ChunkRow& row) const;
+
+  /// Delivers the chunks of `row` in order. A chunk that is constant or excluded by a constraint is
+  /// not read. Others are verified, and read with as few system calls as `buffer` allows. `buffer`
+  /// holds at least get_max_stored_chunk_bytes(), and kCodecPaddingBytes are readable after it.
+  [[nodiscard]] Status read_chunks(const ChunkRow& row, MutableByteSpan buffer,
+                                   ReadStatistics& statistics, const ChunkConsumer& consume) const;
+
+ private:
+  explicit LocalSegment(const SegmentScan& scan);
+
+  [[nodiscard]] const ChunkEntry& get_chunk(std::size_t shard_index,
+                                            std::int64_t chunk_index) const {
+    return files_[shard_index]->get_metadata().chunks[chunk_index];
+  }
+  [[nodiscard]] bool is_excluded(std::int64_t chunk_index) const;
+  [[nodiscard]] bool is_skipped(std::size_t shard_index, std::int64_t chunk_index) const;
+  /// Returns the length, up to `max_bytes`, of the leading `chunks` that one read can cover.
+  [[nodiscard]] std::size_t get_contiguous_bytes(std::size_t shard_index, IndexRange chunks,
+                                                 std::size_t max_bytes) const;
+
+  const SegmentScan* scan_;
+  ChunkGrid grid_;
+  std::vector<std::shared_ptr<const ShardFile>> files_;
+};
+
+}  // namespace nearcut

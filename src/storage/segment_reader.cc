@@ -1,0 +1,312 @@
+#include "storage/segment_reader.h"
+
+#include <algorithm>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "base/blocking_scope.h"
+#include "storage/chunk_codec.h"
+#include "storage/local_segment.h"
+#include "storage/read_layout.h"
+#include "storage/read_protocol.h"
+#include "stream/buffer.h"
+
+namespace nearcut {
+namespace {
+
+/// Holds one decompressed chunk of one variable.
+struct ChunkSlot {
+  /// Has the size of a chunk, and kCodecPaddingBytes follow it.
+  MutableByteSpan storage;
+  ChunkValues values;
+  /// The cells that `values` spans, and those among them that were loaded.
+  Region region;
+  Region loaded_region;
+
+  /// `requested_region` contains the cells that a cropped chunk holds.
+  Status load_chunk(const EncodedChunk& chunk, const ShardDescriptor& shard,
+                    const Region& chunk_region, const Region& requested_region) {
+    const std::size_t element_bytes = get_element_bytes(shard.type);
+    const bool is_cropped = chunk.form == ChunkForm::cropped;
+    loaded_region = {};
+    region = is_cropped ? intersect_regions(chunk_region, requested_region) : chunk_region;
+    if (chunk.form == ChunkForm::compressed) {
+      NEARCUT_ASSIGN_OR_RETURN(values, decode_chunk(chunk.bytes, element_bytes, storage));
+    } else {
+      const std::size_t expected_bytes = (is_cropped ? region.get_cell_count() : 1) * element_bytes;
+      if (chunk.bytes.size() != expected_bytes) {
+        return make_error(ErrorCode::data_loss, "received a chunk of {} bytes, expected {}",
+                          chunk.bytes.size(), expected_bytes);
+      }
+      std::memcpy(storage.data(), chunk.bytes.data(), expected_bytes);
+      values = {is_cropped ? ValueLayout::plain : ValueLayout::constant, element_bytes,
+                storage.first(expected_bytes)};
+    }
+    loaded_region = intersect_regions(region, shard.region);
+    return {};
+  }
+};
+
+/// The unread items of the last reply for one tile.
+struct RemoteCursor {
+  /// The region of the request.
+  Region region;
+  std::int64_t next_item_index = 0;
+  ReadReply reply;
+};
+
+static_assert(sizeof(ChunkSlot) <= ReadLayout::kSlotOverheadBytes);
+static_assert(sizeof(RemoteCursor) <= ReadLayout::kTileOverheadBytes);
+
+struct OpenSegment {
+  SegmentScan scan;
+  /// Absent if the segment is read remotely.
+  std::optional<LocalSegment> local;
+};
+
+class SegmentReader final : public RegionReader {
+ public:
+  SegmentReader(ScanRequest scan, std::shared_ptr<ReplicaAccess> replicas,
+                ReadStatistics* statistics)
+      : scan_(std::move(scan)),
+        dataset_(*scan_.dataset),
+        replicas_(std::move(replicas)),
+        statistics_(statistics != nullptr ? *statistics : unobserved_statistics_) {}
+
+  Status open_region(const Region& region) override {
+    NEARCUT_RETURN_IF_ERROR(validate_region(region));
+    layout_ = compute_read_layout(scan_, region);
+    cursors_ = std::vector<RemoteCursor>();
+    evict_segments(layout_.max_open_segment_count);
+    // Slots of the same size are kept with their contents, so that consecutive small regions within
+    // the same chunks decompress them once.
+    if (slot_storage_.size() != layout_.slot_storage_bytes) {
+      allocate_slots();
+    }
+    return {};
+  }
+
+  Status read_rows(std::int64_t time_index, IndexRange lat,
+                   std::span<std::byte* const> destinations) override {
+    if (!layout_.region.time.contains(time_index) ||
+        intersect_ranges(lat, layout_.region.lat) != lat) {
+      return make_error(ErrorCode::internal,
+                        "rows time_index={} lat={}:{} are outside the open region", time_index,
+                        lat.begin, lat.end);
+    }
+    const std::int64_t chunk_height = dataset_.layout.chunk_shape.lat;
+    for (std::int64_t row = lat.begin; row < lat.end;) {
+      const IndexRange rows{row, std::min(lat.end, round_up(row + 1, chunk_height))};
+      const std::int64_t row_offset = (row - lat.begin) * get_row_stride(layout_.region.lon.size());
+      for (const TileSpan& span : layout_.spans) {
+        for (std::size_t shard_index = 0; shard_index < scan_.variable_indices.size();
+             ++shard_index) {
+          NEARCUT_RETURN_IF_ERROR(read_span(shard_index, time_index, rows, span,
+                                            destinations[shard_index], row_offset));
+        }
+      }
+      row = rows.end;
+    }
+    return {};
+  }
+
+ private:
+  [[nodiscard]] Status validate_region(const Region& region) const {
+    const std::int64_t time_count = dataset_.extents.empty() ? 0 : dataset_.extents.back().time.end;
+    const Region bounds{
+        {0, time_count}, region.level_index, {0, dataset_.grid.lat->size()}, region.lon};
+    if (region.empty() ||
+        (contains_region(bounds, region) &&
+         IndexRange{0, dataset_.grid.level->size()}.contains(region.level_index))) {
+      return {};
+    }
+    return make_error(ErrorCode::invalid_argument,
+                      "region time={}:{} level={} lat={}:{} is outside dataset '{}'",
+                      region.time.begin, region.time.end, region.level_index, region.lat.begin,
+                      region.lat.end, dataset_.name);
+  }
+
+  void allocate_slots() {
+    // The old storage is freed first, so that both are never held at once.
+    slots_ = std::vector<ChunkSlot>();
+    slot_storage_ = Block();
+    slot_storage_ = Block(layout_.slot_storage_bytes);
+    const std::int64_t slots_per_variable = layout_.slot_row_count * layout_.slot_column_count;
+    slots_.reserve(slots_per_variable * scan_.variable_indices.size());
+    std::byte* storage = slot_storage_.data();
+    for (const std::size_t variable_index : scan_.variable_indices) {
+      const std::size_t chunk_bytes =
+          get_cell_count(dataset_.layout.chunk_shape) *
+          get_element_bytes(dataset_.variables[variable_index].stored_type);
+      for (std::int64_t index = 0; index < slots_per_variable; ++index) {
+        slots_.push_back({.storage = {storage, chunk_bytes}});
+        storage += get_slot_bytes(dataset_, variable_index);
+      }
+    }
+  }
+
+  /// Returns the slots of one variable for the chunks of `span` in chunk row `chunk_row`.
+  std::span<ChunkSlot> get_slots(std::size_t shard_index, std::int64_t chunk_row,
+                                 const TileSpan& span) {
+    const std::size_t slot_row = shard_index * layout_.slot_row_count +
+                                 (chunk_row - layout_.chunk_rows.begin) % layout_.slot_row_count;
+    return std::span(slots_).subspan(slot_row * layout_.slot_column_count + span.chunk_offset,
+                                     span.chunks.size());
+  }
+
+  /// Copies `rows`, which lie in one chunk row, of one variable and tile. The first of them starts
+  /// at element `row_offset` of `destination`.
+  Status read_span(std::size_t shard_index, std::int64_t time_index, IndexRange rows,
+                   const TileSpan& span, std::byte* destination, std::int64_t row_offset) {
+    const BlockShape& chunk_shape = dataset_.layout.chunk_shape;
+    ChunkPosition position{time_index / chunk_shape.time, rows.begin / chunk_shape.lat,
+                           span.chunks.begin};
+    for (ChunkSlot& slot : get_slots(shard_index, position.lat, span)) {
+      const Region cells{
+          {time_index, time_index + 1},
+          layout_.region.level_index,
+          rows,
+          intersect_ranges(span.lon, get_block_cells(position.lon, chunk_shape.lon))};
+      if (!contains_region(slot.loaded_region, cells)) {
+        const ChunkRow row{shard_index, position, span.chunks.end - position.lon};
+        NEARCUT_RETURN_IF_ERROR(load_chunks(open_segment(cells), row, span, &slot));
+      }
+      const std::int64_t cell_offset =
+          row_offset + span.cell_offset + (cells.lon.begin - span.lon.begin);
+      copy_cells(slot.values, slot.region, cells,
+                 destination + cell_offset * slot.values.element_bytes,
+                 get_row_stride(layout_.region.lon.size()));
+      ++position.lon;
+    }
+    return {};
+  }
+
+  /// Returns the segment, in the generation that holds `cells`.
+  OpenSegment& open_segment(const Region& cells) {
+    const auto match = std::ranges::find_if(segments_, [&](const OpenSegment& segment) {
+      return contains_region(segment.scan.shards.front().region, cells);
+    });
+    if (match != segments_.end()) {
+      segments_.splice(segments_.begin(), segments_, match);
+      return *match;
+    }
+    evict_segments(layout_.max_open_segment_count - 1);
+    const BlockShape& shape = dataset_.layout.segment_shape;
+    const SegmentPosition position{cells.time.begin / shape.time, cells.level_index,
+                                   cells.lat.begin / shape.lat, cells.lon.begin / shape.lon};
+    OpenSegment& segment = segments_.emplace_front();
+    segment.scan =
+        describe_segment_scan(scan_, position, find_extents(dataset_, cells.time).front());
+    if (SegmentStore* store = replicas_->find_local_store(position)) {
+      if (auto local = LocalSegment::open(
+              *store, segment.scan,
+              std::bind_front(&ReplicaAccess::report_bad_shard, replicas_.get()))) {
+        segment.local = *std::move(local);
+      }
+    }
+    return segment;
+  }
+
+  void evict_segments(std::size_t max_count) {
+    while (segments_.size() > max_count) {
+      segments_.pop_back();
+    }
+  }
+
+  /// Loads the chunks of `row` into the slots from `first_slot` on.
+  Status load_chunks(OpenSegment& segment, const ChunkRow& row, const TileSpan& span,
+                     ChunkSlot* first_slot) {
+    const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
+    Region requested = intersect_regions(shard.region, layout_.region);
+    requested.lon = span.lon;
+    const ChunkGrid grid(requested, shard.chunk_shape);
+    const auto load_slot = [&](std::int64_t index, const EncodedChunk& chunk) {
+      if (chunk.form == ChunkForm::compressed) {
+        statistics_.decompressed_bytes += shard.get_chunk_bytes();
+      }
+      const ChunkPosition position{row.first.time, row.first.lat, row.first.lon + index};
+      return first_slot[index].load_chunk(chunk, shard, grid.get_chunk_region(position), requested);
+    };
+    if (segment.local) {
+      if (read_buffer_.empty()) {
+        read_buffer_ = allocate_padded_block(layout_.read_buffer_bytes);
+      }
+      const Status status = segment.local->read_chunks(row, read_buffer_.get_bytes(), statistics_,
+                                                       std::cref(load_slot));
+      if (status) {
+        return {};
+      }
+      replicas_->report_bad_shard(shard, status.error());
+      segment.local.reset();
+    }
+    return read_remote_chunks(segment.scan, requested, row, span, std::cref(load_slot));
+  }
+
+  Status read_remote_chunks(const SegmentScan& scan, const Region& requested, const ChunkRow& row,
+                            const TileSpan& span, const ChunkConsumer& consume) {
+    const std::int64_t tile_row = scan.shards.front().key.position.lat;
+    cursors_.resize(layout_.get_tile_count());
+    RemoteCursor& cursor = cursors_[(tile_row - layout_.tile_rows.begin) * layout_.spans.size() +
+                                    (&span - layout_.spans.data())];
+    const std::int64_t first_index =
+        ReadItemOrder(scan, requested).get_index({row.shard_index, row.first});
+    if (cursor.region != requested || cursor.next_item_index > first_index) {
+      cursor = {requested, first_index};
+    }
+    while (cursor.next_item_index < first_index + row.chunk_count) {
+      if (!cursor.reply.has_item()) {
+        cursor = {requested, std::max(cursor.next_item_index, first_index)};
+        NEARCUT_ASSIGN_OR_RETURN(
+            cursor.reply, fetch_reply({scan, requested, cursor.next_item_index,
+                                       get_max_reply_bytes(scan_, layout_, tile_row, span)}));
+      }
+      const std::int64_t index = cursor.next_item_index++ - first_index;
+      NEARCUT_ASSIGN_OR_RETURN(const EncodedChunk chunk, cursor.reply.read_item());
+      if (index >= 0) {
+        NEARCUT_RETURN_IF_ERROR(consume(index, chunk));
+      }
+    }
+    return {};
+  }
+
+  Result<ReadReply> fetch_reply(const ReadRequest& request) {
+    const std::string request_bytes = encode_read_request(request);
+    const BlockingScope blocking;
+    NEARCUT_ASSIGN_OR_RETURN(Block reply,
+                             replicas_->read_remote(request.scan.shards.front().key.position,
+                                                    as_byte_span(request_bytes)));
+    statistics_.network_bytes += request_bytes.size() + reply.size();
+    return ReadReply::open(std::move(reply), statistics_);
+  }
+
+  const ScanRequest scan_;
+  const Dataset& dataset_;
+  const std::shared_ptr<ReplicaAccess> replicas_;
+  ReadStatistics unobserved_statistics_;
+  ReadStatistics& statistics_;
+
+  ReadLayout layout_;
+  Block read_buffer_;
+  Block slot_storage_;
+  /// Ordered by variable, slot row and column.
+  std::vector<ChunkSlot> slots_;
+  /// Most recently used first.
+  std::list<OpenSegment> segments_;
+  /// One per tile, once a remote read has occurred.
+  std::vector<RemoteCursor> cursors_;
+};
+
+}  // namespace
+
+std::unique_ptr<RegionReader> create_segment_reader(ScanRequest scan,
+                                                    std::shared_ptr<ReplicaAccess> replicas,
+                                                    ReadStatistics* statistics) {
+  return std::make_unique<SegmentReader>(std::move(scan), std::move(replicas), statistics);
+}
+
+std::size_t get_reader_memory_bytes(const ScanRequest& scan, const Region& region) {
+  return compute_reader_memory_bytes(scan, compute_read_layout(scan, region));
+}
+
+}  // namespace nearcut

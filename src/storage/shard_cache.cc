@@ -1,0 +1,76 @@
+#include "storage/shard_cache.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace nearcut {
+
+std::size_t ShardCache::Entry::get_memory_bytes() const {
+  return ShardFile::get_memory_bytes(file->get_metadata().chunks.size());
+}
+
+Result<std::shared_ptr<const ShardFile>> ShardCache::open_file(const std::string& path) {
+  struct stat status = {};
+  if (::stat(path.c_str(), &status) != 0) {
+    auto error = make_errno_error("open shard", path);
+    evict_files(path);
+    return error;
+  }
+  // If the file changes after stat(), this version is outdated and the next call opens it again.
+  const FileVersion version = {static_cast<std::int64_t>(status.st_ino), status.st_size,
+                               status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  if (auto cached_file = find_file(path, version)) {
+    return cached_file;
+  }
+  NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path, O_RDONLY));
+  auto shard = ShardFile::open(std::move(file), read_meter_);
+  if (!shard) {
+    return make_error(shard.error().code, "'{}': {}", path, shard.error().message);
+  }
+  insert_entry({path, version, *shard});
+  return shard;
+}
+
+void ShardCache::evict_files(std::string_view path_prefix) {
+  const std::lock_guard lock(mutex_);
+  auto match = entries_by_path_.lower_bound(path_prefix);
+  while (match != entries_by_path_.end() && match->first.starts_with(path_prefix)) {
+    erase_entry((match++)->second);
+  }
+}
+
+std::shared_ptr<const ShardFile> ShardCache::find_file(std::string_view path,
+                                                       const FileVersion& version) {
+  const std::lock_guard lock(mutex_);
+  const auto match = entries_by_path_.find(path);
+  if (match == entries_by_path_.end()) {
+    return nullptr;
+  }
+  if (match->second->version != version) {
+    erase_entry(match->second);
+    return nullptr;
+  }
+  entries_.splice(entries_.end(), entries_, match->second);
+  return match->second->file;
+}
+
+void ShardCache::insert_entry(Entry entry) {
+  const std::lock_guard lock(mutex_);
+  if (entry.get_memory_bytes() > limit_bytes_ || entries_by_path_.contains(entry.path)) {
+    return;
+  }
+  cached_bytes_ += entry.get_memory_bytes();
+  const auto inserted = entries_.insert(entries_.end(), std::move(entry));
+  entries_by_path_.emplace(inserted->path, inserted);
+  while (cached_bytes_ > limit_bytes_ || entries_.size() > max_file_count_) {
+    erase_entry(entries_.begin());
+  }
+}
+
+void ShardCache::erase_entry(std::list<Entry>::iterator entry) {
+  cached_bytes_ -= entry->get_memory_bytes();
+  entries_by_path_.erase(entry->path);
+  entries_.erase(entry);
+}
+
+}  // namespace nearcut

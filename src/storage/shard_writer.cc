@@ -1,0 +1,223 @@
+#include "storage/shard_writer.h"
+
+#include <cstring>
+#include <utility>
+#include <vector>
+
+#include "base/hash.h"
+#include "storage/chunk_codec.h"
+#include "stream/block_pool.h"
+
+namespace nearcut {
+namespace {
+
+/// Copies `cells` from `source`, which holds `source_region`, into `destination`, which holds
+/// `destination_region` dense and row-major.
+void copy_rows(const CellView& source, const Region& source_region, const Region& cells,
+               std::size_t element_bytes, const Region& destination_region,
+               std::byte* destination) {
+  for (std::int64_t time = cells.time.begin; time < cells.time.end; ++time) {
+    for (std::int64_t lat = cells.lat.begin; lat < cells.lat.end; ++lat) {
+      const Region row{{time, time + 1}, cells.level_index, {lat, lat + 1}, cells.lon};
+      const std::int64_t source_index = (time - source_region.time.begin) * source.time_stride +
+                                        (lat - source_region.lat.begin) * source.row_stride +
+                                        (cells.lon.begin - source_region.lon.begin);
+      std::memcpy(destination + get_first_cell_index(destination_region, row) * element_bytes,
+                  static_cast<const std::byte*>(source.data) +
+                      source_index * static_cast<std::int64_t>(element_bytes),
+                  cells.lon.size() * element_bytes);
+    }
+  }
+}
+
+/// One of the shards that ShardWriter::add_shards() merges.
+struct MergeInput {
+  const ShardInput* input;
+  ShardMetadata metadata;
+
+  [[nodiscard]] const ChunkEntry& get_chunk(const ChunkPosition& position) const {
+    const ChunkGrid grid(metadata.descriptor.region, metadata.descriptor.chunk_shape);
+    return metadata.chunks[grid.get_index(position)];
+  }
+
+  /// Returns the verified stored bytes of a chunk, which are at the start of `buffer`.
+  [[nodiscard]] Result<ByteSpan> read_chunk(const ChunkPosition& position,
+                                            const Block& buffer) const {
+    const ChunkEntry& chunk = get_chunk(position);
+    const MutableByteSpan stored = buffer.get_bytes().first(chunk.stored_bytes);
+    NEARCUT_RETURN_IF_ERROR(input->read_at(chunk.offset, stored));
+    NEARCUT_RETURN_IF_ERROR(verify_chunk(chunk, stored));
+    return stored;
+  }
+};
+
+Result<std::vector<MergeInput>> open_merge_inputs(std::span<const ShardInput> inputs,
+                                                  const ShardDescriptor& merged) {
+  std::vector<MergeInput> merge_inputs;
+  std::int64_t time_end = merged.region.time.begin;
+  for (const ShardInput& input : inputs) {
+    NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_shard_metadata(input));
+    ShardDescriptor expected = merged;
+    expected.key.generation = metadata.descriptor.key.generation;
+    expected.region.time = {time_end, metadata.descriptor.region.time.end};
+    NEARCUT_RETURN_IF_ERROR(check_shard_identity(metadata.descriptor, expected));
+    time_end = expected.region.time.end;
+    merge_inputs.push_back({&input, std::move(metadata)});
+  }
+  if (time_end != merged.region.time.end) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the inputs of shard [{}] end at time_index={}, expected {}",
+                      format_shard_key(merged.key), time_end, merged.region.time.end);
+  }
+  return merge_inputs;
+}
+
+/// Returns `cells`, dense and row-major, of the chunk that spans `chunk_region`.
+Result<Block> assemble_chunk(std::span<const MergeInput> inputs, const ChunkPosition& position,
+                             const Region& chunk_region, const Region& cells, const Block& buffer) {
+  const ShardDescriptor& descriptor = inputs.front().metadata.descriptor;
+  const std::size_t element_bytes = get_element_bytes(descriptor.type);
+  Block values(cells.get_cell_count() * element_bytes);
+  const Block storage = allocate_padded_block(descriptor.get_chunk_bytes());
+  for (const MergeInput& input : inputs) {
+    const Region part = intersect_regions(cells, input.metadata.descriptor.region);
+    if (part.empty()) {
+      break;
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const ByteSpan stored, input.read_chunk(position, buffer));
+    NEARCUT_ASSIGN_OR_RETURN(const ChunkValues decoded,
+                             decode_chunk(stored.first(stored.size() - kChecksumBytes),
+                                          element_bytes, storage.get_bytes()));
+    copy_cells(decoded, chunk_region, part,
+               values.data() + get_first_cell_index(cells, part) * element_bytes, cells.lon.size());
+  }
+  return values;
+}
+
+}  // namespace
+
+Result<ShardWriter> ShardWriter::create(ShardDescriptor descriptor, ShardOutput output) {
+  NEARCUT_RETURN_IF_ERROR(validate_shard_descriptor(descriptor));
+  return ShardWriter(std::move(descriptor), std::move(output));
+}
+
+ShardWriter::ShardWriter(ShardDescriptor descriptor, ShardOutput output)
+    : metadata_{std::move(descriptor)},
+      grid_(get_descriptor().region, get_descriptor().chunk_shape),
+      output_(std::move(output)),
+      next_offset_(get_shard_header_bytes(get_descriptor())) {
+  metadata_.chunks.resize(grid_.get_chunk_count());
+}
+
+Status ShardWriter::add_cells(const Region& region, const CellView& cells) {
+  const ShardDescriptor& descriptor = get_descriptor();
+  const auto make_region_error = [&] {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "cells time={}:{} level={} lat={}:{} lon={}:{} are not whole chunks of shard [{}]",
+        region.time.begin, region.time.end, region.level_index, region.lat.begin, region.lat.end,
+        region.lon.begin, region.lon.end, format_shard_key(descriptor.key));
+  };
+  if (region.empty() || !contains_region(descriptor.region, region)) {
+    return make_region_error();
+  }
+  const std::size_t element_bytes = get_element_bytes(descriptor.type);
+  const Block values(descriptor.get_chunk_bytes());
+  const ChunkGrid added_chunks(region, descriptor.chunk_shape);
+  for (std::int64_t index = 0; index < added_chunks.get_chunk_count(); ++index) {
+    const ChunkPosition position = added_chunks.get_position(index);
+    const Region chunk = intersect_regions(grid_.get_chunk_region(position), descriptor.region);
+    if (!contains_region(region, chunk)) {
+      return make_region_error();
+    }
+    copy_rows(cells, region, chunk, element_bytes, chunk, values.data());
+    NEARCUT_RETURN_IF_ERROR(compress_chunk(
+        position, chunk, values.get_bytes().first(chunk.get_cell_count() * element_bytes)));
+  }
+  return {};
+}
+
+Status ShardWriter::add_shards(std::span<const ShardInput> inputs) {
+  const ShardDescriptor& descriptor = get_descriptor();
+  NEARCUT_ASSIGN_OR_RETURN(const auto merge_inputs, open_merge_inputs(inputs, descriptor));
+  const Block buffer = allocate_padded_block(get_max_stored_chunk_bytes(descriptor));
+  auto input = merge_inputs.begin();
+  for (std::int64_t index = 0; index < grid_.get_chunk_count(); ++index) {
+    const ChunkPosition position = grid_.get_position(index);
+    const Region chunk_region = grid_.get_chunk_region(position);
+    const Region cells = intersect_regions(chunk_region, descriptor.region);
+    while (input->metadata.descriptor.region.time.end <= cells.time.begin) {
+      ++input;
+    }
+    if (contains_region(input->metadata.descriptor.region, cells)) {
+      NEARCUT_ASSIGN_OR_RETURN(const ByteSpan stored, input->read_chunk(position, buffer));
+      NEARCUT_RETURN_IF_ERROR(
+          append_chunk(position, stored, input->get_chunk(position).statistics));
+    } else {
+      NEARCUT_ASSIGN_OR_RETURN(
+          const Block values,
+          assemble_chunk({input, merge_inputs.end()}, position, chunk_region, cells, buffer));
+      NEARCUT_RETURN_IF_ERROR(compress_chunk(position, cells, values.get_bytes()));
+    }
+  }
+  return {};
+}
+
+Result<std::uint64_t> ShardWriter::finish() {
+  const auto missing_count = std::ranges::count(metadata_.chunks, 0U, &ChunkEntry::stored_bytes);
+  if (missing_count > 0) {
+    return make_error(ErrorCode::failed_precondition, "shard [{}] lacks {} of its {} chunks",
+                      format_shard_key(get_descriptor().key), missing_count,
+                      metadata_.chunks.size());
+  }
+  return write_shard_metadata(metadata_, output_);
+}
+
+Status ShardWriter::compress_chunk(const ChunkPosition& position, const Region& cells,
+                                   ByteSpan values) {
+  const ShardDescriptor& descriptor = get_descriptor();
+  const std::size_t element_bytes = get_element_bytes(descriptor.type);
+  const ChunkStatistics statistics = compute_chunk_statistics(descriptor.type, values);
+  Block padded_values;
+  if (values.size() < descriptor.get_chunk_bytes()) {
+    padded_values = Block(descriptor.get_chunk_bytes());
+    std::memset(padded_values.data(), 0, padded_values.size());
+    copy_rows({values.data(), cells.lon.size(), cells.lat.size() * cells.lon.size()}, cells, cells,
+              element_bytes, grid_.get_chunk_region(position), padded_values.data());
+    values = padded_values.get_bytes();
+  }
+  const Block stored(get_max_stored_chunk_bytes(descriptor));
+  const std::size_t frame_bytes =
+      encode_chunk(values, element_bytes, stored.get_bytes().first(stored.size() - kChecksumBytes));
+  const std::uint32_t checksum = compute_crc32c(stored.get_bytes().first(frame_bytes));
+  std::memcpy(stored.data() + frame_bytes, &checksum, kChecksumBytes);
+  return append_chunk(position, stored.get_bytes().first(frame_bytes + kChecksumBytes), statistics);
+}
+
+Status ShardWriter::append_chunk(const ChunkPosition& position, ByteSpan stored,
+                                 const ChunkStatistics& statistics) {
+  ChunkEntry& chunk = metadata_.chunks[grid_.get_index(position)];
+  if (chunk.stored_bytes != 0) {
+    return make_error(ErrorCode::already_exists, "chunk {},{},{} of shard [{}] was added twice",
+                      position.time, position.lat, position.lon,
+                      format_shard_key(get_descriptor().key));
+  }
+  NEARCUT_RETURN_IF_ERROR(output_(next_offset_, stored));
+  chunk = {.offset = next_offset_,
+           .stored_bytes = static_cast<std::uint32_t>(stored.size()),
+           .statistics = statistics};
+  std::memcpy(&chunk.checksum, stored.last(kChecksumBytes).data(), kChecksumBytes);
+  next_offset_ += stored.size();
+  return {};
+}
+
+std::size_t get_writer_memory_bytes(const ShardDescriptor& descriptor) {
+  // A merge holds an input chunk and the dense, padded, shuffled and compressed forms of its
+  // output, and the metadata of both sides.
+  constexpr std::size_t kChunkBufferCount = 5;
+  return kChunkBufferCount *
+             get_block_capacity(get_max_stored_chunk_bytes(descriptor) + kCodecPaddingBytes) +
+         2 * get_metadata_memory_bytes(descriptor.segment_shape, descriptor.chunk_shape);
+}
+
+}  // namespace nearcut

@@ -1,0 +1,106 @@
+#include "storage/zarr_metadata.h"
+
+#include <charconv>
+#include <cmath>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "base/json.h"
+#include "storage/shard_descriptor.h"
+
+namespace nearcut {
+namespace {
+
+Json describe_extension(std::string_view name, Json configuration) {
+  return {{"name", name}, {"configuration", std::move(configuration)}};
+}
+
+Json describe_shape(const BlockShape& shape) { return {shape.time, 1, shape.lat, shape.lon}; }
+
+/// Zarr returns this value for shards that are on another node or disk.
+Json choose_fill_value(DataType type, const Packing& packing) {
+  return visit_data_type(type, [&]<typename T>(T) -> Json {
+    if constexpr (std::is_floating_point_v<T>) {
+      return "NaN";
+    } else {
+      for (const double value : packing.missing_values) {
+        if (value >= std::numeric_limits<T>::lowest() &&
+            value < std::ldexp(1, std::numeric_limits<T>::digits)) {
+          return static_cast<T>(value);
+        }
+      }
+      return 0;
+    }
+  });
+}
+
+Json describe_sharding_codec(DataType type, const BlockShape& chunk_shape) {
+  const Json bytes = describe_extension("bytes", {{"endian", "little"}});
+  const Json checksum = {{"name", "crc32c"}};
+  const Json blosc = describe_extension("blosc", {{"cname", "lz4"},
+                                                  {"clevel", 5},
+                                                  {"shuffle", "shuffle"},
+                                                  {"typesize", get_element_bytes(type)},
+                                                  {"blocksize", 0}});
+  return describe_extension("sharding_indexed", {{"chunk_shape", describe_shape(chunk_shape)},
+                                                 {"codecs", {bytes, blosc, checksum}},
+                                                 {"index_codecs", {bytes, checksum}},
+                                                 {"index_location", "end"}});
+}
+
+Json describe_packings(const DatasetVariable& variable, IndexRange time) {
+  Json packings = Json::array();
+  for (const Packing& packing : find_packings(variable.packings, time)) {
+    packings.push_back({{"time_begin", std::max(packing.time_begin, time.begin)},
+                        {"scale_factor", packing.scale},
+                        {"add_offset", packing.offset},
+                        {"missing_values", packing.missing_values},
+                        {"valid_min", packing.valid_min},
+                        {"valid_max", packing.valid_max}});
+  }
+  return packings;
+}
+
+}  // namespace
+
+std::string format_zarr_chunk_key(const SegmentPosition& position) {
+  return fmt::format("c.{}.{}.{}.{}", position.time, position.level, position.lat, position.lon);
+}
+
+std::optional<SegmentPosition> parse_zarr_chunk_key(std::string_view name) {
+  SegmentPosition position;
+  std::string_view remaining = name;
+  for (std::int64_t* index : {&position.time, &position.level, &position.lat, &position.lon}) {
+    remaining.remove_prefix(remaining.find('.') + 1);
+    std::from_chars(remaining.data(), remaining.data() + remaining.size(), *index);
+  }
+  return name == format_zarr_chunk_key(position) ? std::optional(position) : std::nullopt;
+}
+
+std::string format_shard_array_metadata(const Dataset& dataset, std::size_t variable_index,
+                                        const TimeExtent& extent) {
+  const DatasetVariable& variable = dataset.variables[variable_index];
+  const Grid& grid = dataset.grid;
+  const SegmentLayout& layout = dataset.layout;
+  const Json attributes = {{"dataset", dataset.name},
+                           {"variable", variable.name},
+                           {"time_begin", extent.time.begin},
+                           {"time_end", extent.time.end},
+                           {"packings", describe_packings(variable, extent.time)}};
+  const Json metadata = {
+      {"zarr_format", 3},
+      {"node_type", "array"},
+      {"shape", {extent.time.end, grid.level->size(), grid.lat->size(), grid.lon->size()}},
+      {"dimension_names", {"time", "level", "lat", "lon"}},
+      {"data_type", get_data_type_name(variable.stored_type)},
+      {"fill_value",
+       choose_fill_value(variable.stored_type, variable.get_packing(extent.time.begin))},
+      {"chunk_grid",
+       describe_extension("regular", {{"chunk_shape", describe_shape(layout.segment_shape)}})},
+      {"chunk_key_encoding", describe_extension("default", {{"separator", "."}})},
+      {"codecs", Json::array({describe_sharding_codec(variable.stored_type, layout.chunk_shape)})},
+      {"attributes", attributes}};
+  return format_json(metadata, /*indent=*/2);
+}
+
+}  // namespace nearcut
