@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -46,6 +47,8 @@ class HttpExchange {
   virtual void set_header(std::string_view name, std::string_view value) = 0;
   /// Changes how long a read or write may make no progress.
   virtual void set_stall_timeout(std::chrono::milliseconds timeout) = 0;
+  /// While a write is blocked, `check` is called every 100 ms; its error ends the response.
+  virtual void set_interruption_check(std::function<Status()> check) = 0;
 
   [[nodiscard]] virtual Status send_response(std::string_view content_type, std::string_view body,
                                              int http_status = 200) = 0;

@@ -21,6 +21,7 @@ constexpr std::size_t kReadBufferBytes = 2 * kKibibyte;
 /// Bodies up to this size count as part of their connection's memory.
 constexpr std::size_t kMaxUnreservedBytes = 8 * kKibibyte;
 constexpr std::chrono::milliseconds kBodyMemoryTimeout{500};
+constexpr std::chrono::milliseconds kInterruptionCheckInterval{100};
 constexpr std::chrono::seconds kDiscardTimeout{2};
 constexpr std::string_view kLineEnd = "\r\n";
 
@@ -157,6 +158,20 @@ void HttpSession::set_header(std::string_view name, std::string_view value) {
       stored_value, [](unsigned char character) { return std::iscntrl(character) != 0; }, ' ');
 }
 
+Status HttpSession::wait_until_writable(int poll_events) {
+  const Clock::time_point deadline = Clock::now() + exchange_.stall_timeout;
+  do {
+    if (exchange_.check_interruption) {
+      NEARCUT_RETURN_IF_ERROR(exchange_.check_interruption());
+    }
+    if (socket_.wait_for_events(poll_events, kInterruptionCheckInterval)) {
+      return {};
+    }
+  } while (Clock::now() < deadline);
+  return make_disconnection_error(
+      fmt::format("it accepted no data for {} ms", exchange_.stall_timeout.count()));
+}
+
 Status HttpSession::write_all(std::vector<ByteSpan> parts) {
   if (std::exchange(has_write_failed_, true)) {
     return make_disconnection_error("an earlier write failed");
@@ -168,10 +183,8 @@ Status HttpSession::write_all(std::vector<ByteSpan> parts) {
       return make_disconnection_error(transfer.error().message);
     }
     consume_bytes(pending_parts, transfer->byte_count);
-    if (transfer->awaited_events != 0 &&
-        !socket_.wait_for_events(transfer->awaited_events, exchange_.stall_timeout)) {
-      return make_disconnection_error(
-          fmt::format("it accepted no data for {} ms", exchange_.stall_timeout.count()));
+    if (transfer->awaited_events != 0) {
+      NEARCUT_RETURN_IF_ERROR(wait_until_writable(transfer->awaited_events));
     }
   }
   has_write_failed_ = false;

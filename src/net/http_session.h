@@ -45,6 +45,9 @@ class HttpSession final : public HttpExchange {
   Status read_body(MutableByteSpan destination) override;
   Result<std::string> read_text(std::size_t max_bytes) override;
   void set_header(std::string_view name, std::string_view value) override;
+  void set_interruption_check(std::function<Status()> check) override {
+    exchange_.check_interruption = std::move(check);
+  }
   void set_stall_timeout(std::chrono::milliseconds timeout) override {
     exchange_.stall_timeout = timeout;
   }
@@ -57,6 +60,7 @@ class HttpSession final : public HttpExchange {
 
  private:
   struct ExchangeState {
+    std::function<Status()> check_interruption;
     std::chrono::milliseconds stall_timeout{};
     std::string method;
     std::string target;
