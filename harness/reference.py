@@ -146,7 +146,7 @@ def compute_overlaps(
     """Returns the fraction of each target cell that each source cell covers, and the targets."""
     span = (axis.upper_edges - axis.lower_edges).sum()
     is_whole_circle = is_longitude and abs(span - 360) < 1e-3
-    first_index = np.floor((axis.lower_edges[0] + axis.overlap_tolerance) / resolution)
+    first_index = np.floor((axis.lower_edges[0] + axis.overlap_tolerance) / resolution + 0.5)
     if is_whole_circle:
         indices = first_index + np.arange(round(360 / resolution))
     else:

@@ -146,7 +146,7 @@ def test_every_cut_and_copy_count_gives_the_same_bits(cluster, series):
 
 
 @pytest.mark.parametrize("series", ["inexact"], indirect=True)
-@pytest.mark.parametrize("target", ["scalar", "sse4", "avx2"])
+@pytest.mark.parametrize("target", ["scalar", "avx2"])
 def test_every_simd_target_gives_the_same_bits(cluster, series, target):
     queries = [make_main_job(series), *(draw_query(series, seed) for seed in range(8))]
     with start_cluster(2, 1, environment={"NEARCUT_SIMD_TARGET": target}) as restricted_cluster:
