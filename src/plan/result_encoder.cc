@@ -1,10 +1,12 @@
 #include "plan/result_encoder.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <limits>
 
+#include "filters/common/column_kernels.h"
 #include "plan/work_regions.h"
 
 namespace nearcut {
@@ -34,44 +36,53 @@ std::size_t get_frame_bytes(const StreamVariable& variable, std::int64_t cell_co
   return sizeof(ResultBufferHeader) + cell_count * get_element_bytes(variable.output_type);
 }
 
-template <typename Input, typename Output>
-void convert_cells(const Column& column, std::int64_t first_cell, Output missing_value,
-                   std::span<Output> output) {
-  const Input* values = static_cast<const Input*>(column.values) + first_cell;
-  const std::uint64_t* validity = column.validity + first_cell / kCellsPerValidityWord;
-  const double scale = column.scale;
-  const double offset = column.offset;
-  for (std::size_t index = 0; index < output.size(); ++index) {
-    if constexpr (std::is_integral_v<Output> && std::is_integral_v<Input>) {
-      output[index] = static_cast<Output>(values[index]);
-    } else if constexpr (std::is_integral_v<Output>) {
-      const bool is_valid = ((validity[index / 64] >> (index % 64)) & 1) != 0;
-      output[index] = is_valid ? static_cast<Output>(values[index]) : missing_value;
-    } else {
-      output[index] = static_cast<Output>(static_cast<double>(values[index]) * scale + offset);
+/// Cells are widened to 64 bits in batches that stay in the L1 cache.
+constexpr std::size_t kBatchCellCount = 512;
+
+template <typename Wide, typename Output>
+void narrow_cells(const Wide* __restrict input, Output* __restrict output, std::size_t cell_count) {
+  // A constant trip count lets the compiler vectorize.
+  constexpr std::size_t kGroupSize = 16;
+  std::size_t index = 0;
+  for (; index + kGroupSize <= cell_count; index += kGroupSize) {
+    for (std::size_t lane = 0; lane < kGroupSize; ++lane) {
+      output[index + lane] = static_cast<Output>(input[index + lane]);
     }
   }
-  for (std::size_t base = 0; base < output.size(); base += 64) {
-    for (std::uint64_t missing = ~validity[base / 64]; missing != 0; missing &= missing - 1) {
-      const std::size_t index = base + std::countr_zero(missing);
-      if (index >= output.size()) {
-        break;
-      }
-      output[index] = missing_value;
-    }
-  }
+  std::copy(input + index, input + cell_count, output + index);
 }
 
-void convert_row(const Column& column, std::int64_t first_cell, std::int64_t cell_count,
+template <typename Output>
+void convert_batch(const Column& column, const StreamVariable& variable, std::span<Output> output) {
+  const std::size_t padded_count = round_up(output.size(), kCellsPerValidityWord);
+  alignas(Arena::kAlignment)
+      std::array<std::conditional_t<std::is_integral_v<Output>, std::int64_t, double>,
+                 kBatchCellCount>
+          wide;
+  if constexpr (std::is_integral_v<Output>) {
+    unpack_integer_column(column, std::span(wide).first(padded_count));
+    const std::int64_t fill_value = variable.fill_value.value_or(0);
+    for (std::size_t base = 0; base < padded_count; base += kCellsPerValidityWord) {
+      for (auto missing = ~column.validity[base / kCellsPerValidityWord]; missing != 0;
+           missing &= missing - 1) {
+        wide[base + std::countr_zero(missing)] = fill_value;
+      }
+    }
+  } else {
+    unpack_column_with_fill(column, std::numeric_limits<double>::quiet_NaN(),
+                            std::span(wide).first(padded_count));
+  }
+  narrow_cells(wide.data(), output.data(), output.size());
+}
+
+void convert_row(const Column& column, std::int64_t first_cell, std::size_t cell_count,
                  const StreamVariable& variable, std::byte* destination) {
   visit_data_type(variable.output_type, [&]<typename Output>(Output) {
-    const Output missing_value = std::is_integral_v<Output>
-                                     ? static_cast<Output>(variable.fill_value.value_or(0))
-                                     : std::numeric_limits<Output>::quiet_NaN();
-    visit_data_type(column.type, [&]<typename Input>(Input) {
-      convert_cells<Input>(column, first_cell, missing_value,
-                           std::span(reinterpret_cast<Output*>(destination), cell_count));
-    });
+    const std::span output(reinterpret_cast<Output*>(destination), cell_count);
+    for (std::size_t index = 0; index < cell_count; index += kBatchCellCount) {
+      convert_batch(slice_column(column, first_cell + index), variable,
+                    output.subspan(index, std::min(kBatchCellCount, cell_count - index)));
+    }
   });
 }
 
