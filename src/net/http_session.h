@@ -84,6 +84,7 @@ class HttpSession final : public HttpExchange {
   Status reserve_request_memory(std::size_t byte_count) override;
   Result<std::size_t> read_some(MutableByteSpan destination,
                                 std::chrono::steady_clock::time_point deadline);
+  Status wait_until_writable(int poll_events);
   Status write_all(std::vector<ByteSpan> parts);
   Result<std::string> start_response(int http_status, std::string_view content_type,
                                      std::optional<std::uint64_t> content_length);
