@@ -3,18 +3,28 @@
 namespace nearcut {
 
 // Each function is defined in the source file of its filter.
+FilterDefinition define_convert_units_filter();
 FilterDefinition define_decode_filter();
+FilterDefinition define_derive_filter();
+FilterDefinition define_gradient_filter();
+FilterDefinition define_levels_filter();
 FilterDefinition define_mask_filter();
 FilterDefinition define_reduce_time_filter();
 FilterDefinition define_regrid_filter();
+FilterDefinition define_stride_filter();
 
 std::span<const FilterDefinition> get_builtin_filters() {
   // clang-format off
   static const std::vector<FilterDefinition> definitions = {
+      define_convert_units_filter(),
       define_decode_filter(),
+      define_derive_filter(),
+      define_gradient_filter(),
+      define_levels_filter(),
       define_mask_filter(),
       define_reduce_time_filter(),
       define_regrid_filter(),
+      define_stride_filter(),
   };
   // clang-format on
   return definitions;

@@ -1,28 +1,18 @@
 #include "stream/buffer_storage.h"
 
-#include "stream/arena.h"
-
 namespace nearcut {
-namespace {
 
-struct ColumnMemory {
-  std::byte* values;
-  std::uint64_t* validity;
-};
-
-ColumnMemory allocate_column(DataType type, std::int64_t cell_count, Arena& arena) {
+MutableColumn allocate_column(DataType type, std::int64_t cell_count, Arena& arena) {
   return {arena.allocate_array<std::byte>(cell_count * get_element_bytes(type)).data(),
           arena.allocate_array<std::uint64_t>(cell_count / kCellsPerValidityWord).data()};
 }
-
-}  // namespace
 
 BufferStorage::BufferStorage(const Schema& schema, std::int64_t cell_count)
     : memory_(get_memory_bytes(schema, cell_count)) {
   Arena arena(memory_.get_bytes());
   for (const StreamVariable& variable : schema.variables) {
-    const ColumnMemory memory = allocate_column(variable.column_type, cell_count, arena);
-    values.push_back(memory.values);
+    const MutableColumn memory = allocate_column(variable.column_type, cell_count, arena);
+    values.push_back(static_cast<std::byte*>(memory.values));
     validity.push_back(memory.validity);
     columns.push_back(
         {.type = variable.column_type, .values = memory.values, .validity = memory.validity});

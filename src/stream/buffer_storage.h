@@ -4,11 +4,21 @@
 #include <cstdint>
 #include <vector>
 
+#include "stream/arena.h"
 #include "stream/block_pool.h"
 #include "stream/buffer.h"
 #include "stream/schema.h"
 
 namespace nearcut {
+
+/// Writable cells with the layout of a Column.
+struct MutableColumn {
+  void* values = nullptr;
+  std::uint64_t* validity = nullptr;
+};
+
+/// `cell_count` is a multiple of kCellsPerValidityWord.
+MutableColumn allocate_column(DataType type, std::int64_t cell_count, Arena& arena);
 
 /// Owns the columns of the buffers that a source produces.
 class BufferStorage {

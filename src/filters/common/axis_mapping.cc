@@ -35,6 +35,22 @@ std::vector<Boundary> AxisMapping::map_source_boundaries(
   return map_boundaries(source_boundaries, source_indices);
 }
 
+bool is_adjacent_to_next(const Axis& axis, std::int64_t index) {
+  const std::int64_t next = wrap_index(index + 1, axis.size());
+  if (next == 0) {
+    return axis.is_periodic;
+  }
+  // A smaller gap comes from rounded bounds.
+  return axis.lower_bounds[next] - axis.upper_bounds[next - 1] <=
+         get_distance_to_next(axis, index) / 4;
+}
+
+double get_distance_to_next(const Axis& axis, std::int64_t index) {
+  const std::int64_t next = wrap_index(index + 1, axis.size());
+  return next == 0 ? axis.values.front() + 360 - axis.values.back()
+                   : axis.values[next] - axis.values[next - 1];
+}
+
 Status check_horizontal_axes(const Grid& grid, std::string_view filter_name) {
   if (grid.lat->name == "lat" && grid.lat->is_dimension && grid.lon->name == "lon" &&
       grid.lon->is_dimension) {

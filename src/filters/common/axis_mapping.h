@@ -79,6 +79,14 @@ struct HorizontalMapping {
   }
 };
 
+/// Returns whether cell `index` borders on cell `index` + 1, with no gap or end of the axis between
+/// them. Indices are taken modulo the axis size.
+[[nodiscard]] bool is_adjacent_to_next(const Axis& axis, std::int64_t index);
+
+/// Returns the distance from the centre of cell `index` to that of the next cell, which for the
+/// last cell is the first one, 360 degrees on. Indices are taken modulo the axis size.
+[[nodiscard]] double get_distance_to_next(const Axis& axis, std::int64_t index);
+
 /// Returns ErrorCode::invalid_argument unless the stream still has the dimensions lat and lon.
 [[nodiscard]] Status check_horizontal_axes(const Grid& grid, std::string_view filter_name);
 

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "stream/arena.h"
-#include "stream/buffer.h"
+#include "stream/buffer_storage.h"
 
 namespace nearcut {
 
@@ -21,12 +21,6 @@ struct ValueRange {
 
 inline constexpr ValueRange kFiniteValues{std::numeric_limits<double>::lowest(),
                                           std::numeric_limits<double>::max()};
-
-/// Writable cells with the layout of a Column.
-struct MutableColumn {
-  void* values = nullptr;
-  std::uint64_t* validity = nullptr;
-};
 
 [[nodiscard]] inline bool get_bit(const std::uint64_t* bitmap, std::int64_t index) {
   return ((bitmap[index >> 6] >> (index & 63)) & 1) != 0;
@@ -51,6 +45,13 @@ void set_all_valid(std::int64_t width, std::span<std::uint64_t> bitmap);
 
 /// Returns the cells of `column` from `first_cell` on, a multiple of kCellsPerValidityWord.
 [[nodiscard]] Column slice_column(const Column& column, std::int64_t first_cell);
+
+/// Returns the cells of one variable from the row with latitude index `lat_index` on.
+[[nodiscard]] inline Column get_buffer_row(const Buffer& buffer, std::size_t variable_index,
+                                           std::int64_t lat_index) {
+  return slice_column(buffer.columns[variable_index],
+                      (lat_index - buffer.lat.begin) * buffer.get_row_stride());
+}
 
 /// Returns exactly the stored values for which stored * scale + offset is in `decoded_range`.
 [[nodiscard]] ValueRange find_stored_range(ValueRange decoded_range, double scale, double offset);

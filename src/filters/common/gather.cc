@@ -92,8 +92,7 @@ class GatherFilter final : public Filter {
         std::fill_n(target.validity, get_row_word_count(region_.lon.size()), 0);
         continue;
       }
-      const Column source =
-          slice_column(column, (taps[0].source_index - input.lat.begin) * input.get_row_stride());
+      const Column source = get_buffer_row(input, index, taps[0].source_index);
       visit_data_type(column.type,
                       [&]<typename T>(T) { gather_row<T>(source, source_offsets_, target); });
     }

@@ -16,12 +16,9 @@ void OutputBuffer::allocate_rows(const Region& region, Arena& arena, std::int64_
   row_capacity_ = max_rows == region.lat.size() || max_rows < row_multiple
                       ? round_up(max_rows, row_multiple)
                       : max_rows - max_rows % row_multiple;
-  const std::size_t cell_count = row_capacity_ * get_row_stride(region.lon.size());
+  const std::int64_t cell_count = row_capacity_ * get_row_stride(region.lon.size());
   for (std::size_t index = 0; index < columns_.size(); ++index) {
-    const std::size_t value_bytes = cell_count * get_element_bytes(columns_[index].type);
-    memory_[index] = {
-        arena.allocate_array<std::byte>(value_bytes).data(),
-        arena.allocate_array<std::uint64_t>(cell_count / kCellsPerValidityWord).data()};
+    memory_[index] = allocate_column(columns_[index].type, cell_count, arena);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <limits>
+#include <set>
 
 namespace nearcut {
 namespace {
@@ -24,6 +25,30 @@ std::span<const double> get_numeric_attribute(const StreamVariable& variable,
                                               std::string_view name) {
   const auto* values = find_attribute<std::vector<double>>(variable, name);
   return values == nullptr ? std::span<const double>() : *values;
+}
+
+Result<std::vector<std::size_t>> select_variables(const Schema& schema,
+                                                  std::span<const std::string> names) {
+  std::set<std::size_t> indices;
+  for (const std::string& name : names) {
+    NEARCUT_ASSIGN_OR_RETURN(const std::size_t index, find_variable(schema, name));
+    indices.insert(index);
+  }
+  const bool has_real_output = std::ranges::any_of(schema.variables, [](const auto& variable) {
+    return variable.is_output && !is_integer_variable(variable);
+  });
+  for (std::size_t index = 0; index < schema.variables.size() && names.empty(); ++index) {
+    const StreamVariable& variable = schema.variables[index];
+    if (variable.is_output && is_integer_variable(variable) != has_real_output) {
+      indices.insert(index);
+    }
+  }
+  return std::vector(indices.begin(), indices.end());
+}
+
+std::vector<std::string> read_variable_names(JsonObjectReader& parameters) {
+  return parameters.get_optional<std::vector<std::string>>("variables")
+      .value_or(std::vector<std::string>());
 }
 
 StreamVariable make_computed_variable(const StreamVariable& source) {

@@ -3,7 +3,9 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "base/json.h"
 #include "stream/schema.h"
 
 // The types and CF attributes of the variables that filters produce.
@@ -19,6 +21,14 @@ namespace nearcut {
 [[nodiscard]] std::string get_text_attribute(const StreamVariable& variable, std::string_view name);
 [[nodiscard]] std::span<const double> get_numeric_attribute(const StreamVariable& variable,
                                                             std::string_view name);
+
+/// Returns the indices of the variables `names`, ascending and distinct. Without names, returns the
+/// floating-point outputs, or all outputs if none is floating-point.
+[[nodiscard]] Result<std::vector<std::size_t>> select_variables(const Schema& schema,
+                                                                std::span<const std::string> names);
+
+/// Returns the optional member "variables".
+[[nodiscard]] std::vector<std::string> read_variable_names(JsonObjectReader& parameters);
 
 /// Describes floating-point values computed from `source`: a float64 column, without the attributes
 /// that describe particular values, such as flag_masks and actual_range.

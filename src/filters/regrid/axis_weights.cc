@@ -77,16 +77,11 @@ std::vector<Tap> SourceAxis::compute_linear_taps(double centre) const {
   if (above.centre - centre < tolerance) {
     return {{index, 1}};
   }
-  if (index == indices_.begin) {
+  if (index == indices_.begin || !is_adjacent_to_next(axis_, index - 1)) {
     return {};
   }
   const Cell below = get_cell(index - 1);
   const double spacing = above.centre - below.centre;
-  const bool is_across_gap = above.lower - below.upper > spacing / 4;
-  const bool is_across_ends = !axis_.is_periodic && wrap_index(index, axis_.size()) == 0;
-  if (is_across_gap || is_across_ends) {
-    return {};
-  }
   return {{index - 1, (above.centre - centre) / spacing},
           {index, (centre - below.centre) / spacing}};
 }

@@ -1,0 +1,129 @@
+// The filter `convert_units`: linear conversion of decoded values.
+
+#include "filters/common/column_kernels.h"
+#include "filters/common/variables.h"
+#include "filters/registry.h"
+#include "grid/units.h"
+
+namespace nearcut {
+namespace {
+
+struct VariableConversion {
+  std::size_t variable_index = 0;
+  UnitConversion conversion;
+};
+
+class ConvertUnitsFilter final : public Filter {
+ public:
+  explicit ConvertUnitsFilter(std::span<const VariableConversion> conversions)
+      : conversions_(conversions), decoded_values_(conversions.size()) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    for (std::span<double>& values : decoded_values_) {
+      values = arena.allocate_array<double>(get_max_buffer_cells(output_region));
+    }
+  }
+
+  Status process(std::size_t, const Buffer& input, BufferSink& output) override {
+    columns_.assign(input.columns.begin(), input.columns.end());
+    for (std::size_t index = 0; index < conversions_.size(); ++index) {
+      const auto& [variable_index, conversion] = conversions_[index];
+      Column& column = columns_[variable_index];
+      // Folding the conversion into the packing would round differently from converting decoded
+      // values, and so move cells across the threshold of a later mask.
+      unpack_column(column, decoded_values_[index].first(input.get_padded_cell_count()));
+      column = {DataType::float64, conversion.scale, conversion.offset,
+                decoded_values_[index].data(), column.validity};
+    }
+    return output.write_buffer({input.time_index, input.lat, input.lon, columns_});
+  }
+
+ private:
+  std::span<const VariableConversion> conversions_;
+  std::vector<std::span<double>> decoded_values_;
+  std::vector<Column> columns_;
+};
+
+class ConvertUnitsPlan final : public FilterPlan {
+ public:
+  ConvertUnitsPlan(Schema output_schema, std::vector<VariableConversion> conversions)
+      : FilterPlan(std::move(output_schema)), conversions_(std::move(conversions)) {}
+
+  std::unique_ptr<Filter> create_filter() const override {
+    return std::make_unique<ConvertUnitsFilter>(conversions_);
+  }
+
+  double get_nanoseconds_per_input_cell() const override {
+    return 0.1 * static_cast<double>(conversions_.size());
+  }
+
+ private:
+  std::vector<VariableConversion> conversions_;
+};
+
+struct ConversionParameters {
+  std::string target_units;
+  std::optional<std::string> source_units;
+  std::optional<bool> is_difference;
+};
+
+bool has_cell_method(const StreamVariable& variable, const std::string& method) {
+  return get_text_attribute(variable, "cell_methods").find(": " + method) != std::string::npos;
+}
+
+bool is_difference_variable(const StreamVariable& variable) {
+  return has_cell_method(variable, "standard_deviation") ||
+         get_text_attribute(variable, "units_metadata") == "temperature: difference";
+}
+
+Result<UnitConversion> find_variable_conversion(const StreamVariable& variable,
+                                                const ConversionParameters& parameters) {
+  const std::string units = parameters.source_units.value_or(get_text_attribute(variable, "units"));
+  if (units.empty()) {
+    return make_error(ErrorCode::invalid_argument, "it has no units; state them with 'from'");
+  }
+  NEARCUT_ASSIGN_OR_RETURN(auto conversion, find_unit_conversion(units, parameters.target_units));
+  if (parameters.is_difference.value_or(is_difference_variable(variable))) {
+    conversion.offset = 0;
+  }
+  if (conversion.offset != 0 && has_cell_method(variable, "sum")) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the conversion from '{}' to '{}' has an offset, so it must precede the sum",
+                      units, parameters.target_units);
+  }
+  return conversion;
+}
+
+Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArguments& arguments) {
+  JsonObjectReader& reader = arguments.parameters;
+  const ConversionParameters parameters{reader.get_required<std::string>("units"),
+                                        reader.get_optional<std::string>("from"),
+                                        reader.get_optional<bool>("difference")};
+  const std::vector<std::string> names = read_variable_names(reader);
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+
+  Schema schema = arguments.input_schema;
+  NEARCUT_ASSIGN_OR_RETURN(const auto variable_indices, select_variables(schema, names));
+  std::vector<VariableConversion> conversions;
+  for (const std::size_t index : variable_indices) {
+    StreamVariable& variable = schema.variables[index];
+    const Result<UnitConversion> conversion = find_variable_conversion(variable, parameters);
+    if (!conversion) {
+      return make_error(conversion.error().code,
+                        "filter 'convert_units' cannot convert variable '{}': {}", variable.name,
+                        conversion.error().message);
+    }
+    conversions.push_back({index, *conversion});
+    variable = make_computed_variable(variable);
+    variable.attributes["units"] = parameters.target_units;
+  }
+  return std::make_unique<ConvertUnitsPlan>(std::move(schema), std::move(conversions));
+}
+
+}  // namespace
+
+FilterDefinition define_convert_units_filter() {
+  return {"convert_units", create_convert_units_plan, read_variable_names};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,243 @@
+// The filter `gradient`: the magnitude of the horizontal gradient on the sphere, per kilometre.
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "filters/common/axis_mapping.h"
+#include "filters/common/column_kernels.h"
+#include "filters/common/deterministic_math.h"
+#include "filters/common/output_buffer.h"
+#include "filters/common/variables.h"
+#include "filters/gradient/gradient_kernel.h"
+#include "filters/registry.h"
+
+namespace nearcut {
+namespace {
+
+constexpr double kEarthRadiusKilometres = 6371;
+constexpr double kKilometresPerDegree = kEarthRadiusKilometres * kRadiansPerDegree;
+constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
+constexpr std::int64_t kStencilRowCount = 3;
+
+Region add_halo(Region region, const Grid& grid) {
+  const auto widen_range = [](IndexRange range, const Axis& axis) {
+    const IndexRange widened{range.begin - 1, range.end + 1};
+    return axis.is_periodic ? widened : intersect_ranges(widened, {0, axis.size()});
+  };
+  region.lat = widen_range(region.lat, *grid.lat);
+  region.lon = widen_range(region.lon, *grid.lon);
+  return region;
+}
+
+/// The cells of a finite difference along one axis.
+struct Stencil {
+  bool has_previous = false;
+  bool has_next = false;
+  double span_degrees = 0;
+};
+
+Stencil find_stencil(const Axis& axis, std::int64_t index) {
+  Stencil stencil{is_adjacent_to_next(axis, index - 1), is_adjacent_to_next(axis, index)};
+  stencil.span_degrees = (stencil.has_previous ? get_distance_to_next(axis, index - 1) : 0) +
+                         (stencil.has_next ? get_distance_to_next(axis, index) : 0);
+  return stencil;
+}
+
+/// Copies `cells` of a row of `source_width` cells. Requires cells.begin < 64.
+void copy_row_cells(const Column& source, std::int64_t source_width, IndexRange cells,
+                    MutableColumn target) {
+  const std::size_t element_bytes = get_element_bytes(source.type);
+  std::memcpy(target.values,
+              static_cast<const std::byte*>(source.values) + cells.begin * element_bytes,
+              cells.size() * element_bytes);
+  const std::span validity(target.validity, get_row_word_count(cells.size()));
+  set_all_valid(cells.size(), validity);
+  for (std::int64_t word = 0; word < std::ssize(validity); ++word) {
+    const bool has_next_word = cells.begin != 0 && word + 1 < get_row_word_count(source_width);
+    validity[word] &= (source.validity[word] >> cells.begin) |
+                      (has_next_word ? source.validity[word + 1] << (64 - cells.begin) : 0);
+  }
+}
+
+/// Its output is the input variables, without the halo, followed by the gradients.
+class GradientFilter final : public Filter {
+ public:
+  GradientFilter(const Schema& output_schema, std::span<const std::size_t> variable_indices)
+      : grid_(output_schema.grid),
+        variable_indices_(variable_indices),
+        input_variable_count_(output_schema.variables.size() - variable_indices.size()),
+        output_buffer_(output_schema) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    region_ = output_region;
+    source_region_ = add_halo(output_region, grid_);
+    const std::int64_t width = output_region.lon.size();
+    has_western_neighbour_ = arena.allocate_array<std::uint64_t>(get_row_word_count(width));
+    has_eastern_neighbour_ = arena.allocate_array<std::uint64_t>(get_row_word_count(width));
+    inverse_zonal_degrees_ = arena.allocate_array<double>(get_row_stride(width));
+    decoded_rows_ = arena.allocate_array<double>(variable_indices_.size() * kStencilRowCount *
+                                                     get_row_stride(source_region_.lon.size()) +
+                                                 2 * kMarginCellCount);
+    output_buffer_.allocate_rows(output_region, arena);
+  }
+
+  Status init(const Region& output_region) override {
+    std::ranges::fill(has_western_neighbour_, 0);
+    std::ranges::fill(has_eastern_neighbour_, 0);
+    std::ranges::fill(inverse_zonal_degrees_, kNan);
+    std::ranges::fill(decoded_rows_, kNan);
+    for (std::int64_t x = 0; x < output_region.lon.size(); ++x) {
+      const Stencil stencil = find_stencil(*grid_.lon, output_region.lon.begin + x);
+      has_western_neighbour_[x / 64] |= std::uint64_t{stencil.has_previous} << (x % 64);
+      has_eastern_neighbour_[x / 64] |= std::uint64_t{stencil.has_next} << (x % 64);
+      inverse_zonal_degrees_[x] = 1 / stencil.span_degrees;
+    }
+    return {};
+  }
+
+  Status process(std::size_t, const Buffer& input, BufferSink& output) override {
+    if (input.lat.begin == source_region_.lat.begin) {
+      first_buffered_row_ = region_.lat.begin;
+    }
+    for (std::int64_t row = input.lat.begin; row < input.lat.end; ++row) {
+      decode_row(input, row);
+      if (region_.lat.contains(row - 1)) {
+        NEARCUT_RETURN_IF_ERROR(finish_row(input.time_index, row - 1, output));
+      }
+      if (region_.lat.contains(row)) {
+        copy_input_row(input, row);
+        if (row + 1 == source_region_.lat.end) {
+          NEARCUT_RETURN_IF_ERROR(finish_row(input.time_index, row, output));
+        }
+      }
+    }
+    return {};
+  }
+
+ private:
+  /// Makes the cells beside the first and last decoded row readable, and keeps rows aligned.
+  static constexpr std::size_t kMarginCellCount = Arena::kAlignment / sizeof(double);
+
+  std::span<double> get_decoded_row(std::size_t gradient_index, std::int64_t row) const {
+    const std::size_t stride = get_row_stride(source_region_.lon.size());
+    const std::size_t slot = gradient_index * kStencilRowCount + row % kStencilRowCount;
+    return decoded_rows_.subspan(kMarginCellCount + slot * stride, stride);
+  }
+
+  void decode_row(const Buffer& input, std::int64_t row) {
+    for (std::size_t index = 0; index < variable_indices_.size(); ++index) {
+      unpack_column_with_fill(get_buffer_row(input, variable_indices_[index], row), kNan,
+                              get_decoded_row(index, row));
+    }
+  }
+
+  void copy_input_row(const Buffer& input, std::int64_t row) {
+    const IndexRange cells{region_.lon.begin - input.lon.begin, region_.lon.end - input.lon.begin};
+    for (std::size_t index = 0; index < input.columns.size(); ++index) {
+      copy_row_cells(get_buffer_row(input, index, row), input.lon.size(), cells,
+                     output_buffer_.get_column(index, row - first_buffered_row_));
+    }
+  }
+
+  Status finish_row(std::int64_t time_index, std::int64_t row, BufferSink& output) {
+    const Stencil stencil = find_stencil(*grid_.lat, row);
+    const std::int64_t halo_width = region_.lon.begin - source_region_.lon.begin;
+    const double colatitude = (90 - std::abs(grid_.lat->values[row])) * kRadiansPerDegree;
+    for (std::size_t index = 0; index < variable_indices_.size(); ++index) {
+      compute_gradient_row(
+          {.width = region_.lon.size(),
+           .south = &get_decoded_row(index, stencil.has_previous ? row - 1 : row)[halo_width],
+           .centre = &get_decoded_row(index, row)[halo_width],
+           .north = &get_decoded_row(index, stencil.has_next ? row + 1 : row)[halo_width],
+           .has_western_neighbour = has_western_neighbour_.data(),
+           .has_eastern_neighbour = has_eastern_neighbour_.data(),
+           .inverse_zonal_degrees = inverse_zonal_degrees_.data(),
+           .zonal_degrees_per_kilometre = 1 / (kKilometresPerDegree * compute_sine(colatitude)),
+           .inverse_meridional_kilometres = 1 / (kKilometresPerDegree * stencil.span_degrees)},
+          output_buffer_.get_column(input_variable_count_ + index, row - first_buffered_row_));
+    }
+    const IndexRange rows{first_buffered_row_, row + 1};
+    if (rows.size() < output_buffer_.get_row_capacity() && rows.end < region_.lat.end) {
+      return {};
+    }
+    first_buffered_row_ = rows.end;
+    return output_buffer_.write_rows(time_index, rows, output);
+  }
+
+  const Grid& grid_;
+  std::span<const std::size_t> variable_indices_;
+  std::size_t input_variable_count_;
+  OutputBuffer output_buffer_;
+  Region region_;
+  Region source_region_;
+  std::span<std::uint64_t> has_western_neighbour_;
+  std::span<std::uint64_t> has_eastern_neighbour_;
+  std::span<double> inverse_zonal_degrees_;
+  /// For each gradient, a ring of the last kStencilRowCount input rows.
+  std::span<double> decoded_rows_;
+  std::int64_t first_buffered_row_ = 0;
+};
+
+class GradientPlan final : public FilterPlan {
+ public:
+  GradientPlan(Schema output_schema, std::vector<std::size_t> variable_indices)
+      : FilterPlan(std::move(output_schema)), variable_indices_(std::move(variable_indices)) {}
+
+  std::vector<Region> get_input_regions(const Region& output_region) const override {
+    return {add_halo(output_region, get_output_schema().grid)};
+  }
+
+  std::unique_ptr<Filter> create_filter() const override {
+    return std::make_unique<GradientFilter>(get_output_schema(), variable_indices_);
+  }
+
+  double get_nanoseconds_per_input_cell() const override {
+    return 0.7 * static_cast<double>(variable_indices_.size());
+  }
+
+ private:
+  std::vector<std::size_t> variable_indices_;
+};
+
+StreamVariable describe_gradient(const StreamVariable& source) {
+  StreamVariable variable = make_computed_variable(source);
+  variable.name += "_gradient";
+  variable.attributes = {
+      {"long_name", fmt::format("magnitude of the horizontal gradient of {}", source.name)}};
+  if (const std::string units = get_text_attribute(source, "units"); !units.empty()) {
+    variable.attributes["units"] = units == "1" ? "km-1" : parenthesize_units(units) + " km-1";
+  }
+  return variable;
+}
+
+Result<std::unique_ptr<FilterPlan>> create_gradient_plan(const FilterArguments& arguments) {
+  const std::vector<std::string> names = read_variable_names(arguments.parameters);
+  const std::string outputs =
+      arguments.parameters.get_choice("outputs", {"gradient", "input", "both"})
+          .value_or("gradient");
+  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+
+  Schema schema = arguments.input_schema;
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(schema.grid, "gradient"));
+  if (schema.grid.lat->size() < 2 || schema.grid.lon->size() < 2) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'gradient' needs at least 2 x 2 cells, but its input has {} x {}",
+                      schema.grid.lat->size(), schema.grid.lon->size());
+  }
+  NEARCUT_ASSIGN_OR_RETURN(auto variable_indices, select_variables(schema, names));
+  for (const std::size_t index : variable_indices) {
+    schema.variables.push_back(describe_gradient(schema.variables[index]));
+    schema.variables.back().is_output = outputs != "input";
+    schema.variables[index].is_output = outputs != "gradient";
+  }
+  return std::make_unique<GradientPlan>(std::move(schema), std::move(variable_indices));
+}
+
+}  // namespace
+
+FilterDefinition define_gradient_filter() {
+  return {"gradient", create_gradient_plan, read_variable_names};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,216 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "filters/common/variables.h"
+#include "filters/testing/test_chain.h"
+#include "grid/axis_factory.h"
+
+namespace nearcut {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string format_regrid(const std::string& members) {
+  return fmt::format(R"({{"name": "regrid", {}}})", members);
+}
+
+TestDataset make_row(std::vector<double> lon, std::vector<double> values) {
+  return TestDataset(1, {1}, std::move(lon))
+      .add_variable("v", DataType::float32, std::move(values));
+}
+
+double compute_overlap(const Axis& source, std::int64_t source_index, const Axis& target,
+                       std::int64_t target_index) {
+  constexpr long double kRadians = std::numbers::pi_v<long double> / 180;
+  long double total = 0;
+  for (const double shift : {-360, 0, 360}) {
+    const double lower =
+        std::max(source.lower_bounds[source_index] + shift, target.lower_bounds[target_index]);
+    const double upper =
+        std::min(source.upper_bounds[source_index] + shift, target.upper_bounds[target_index]);
+    if (upper - lower > 1e-9 && (shift == 0 || source.is_periodic)) {
+      total += source.name == "lon" ? upper - lower
+                                    : std::sin(upper * kRadians) - std::sin(lower * kRadians);
+    }
+  }
+  return static_cast<double>(total);
+}
+
+/// Sums over all source cells of one time step for each target cell.
+std::vector<double> compute_dense_regrid(const Grid& source, const std::vector<double>& values,
+                                         const Grid& target) {
+  std::vector<double> means;
+  for (std::int64_t row = 0; row < target.lat->size(); ++row) {
+    for (std::int64_t column = 0; column < target.lon->size(); ++column) {
+      double sum = 0;
+      double area = 0;
+      for (std::int64_t y = 0; y < source.lat->size(); ++y) {
+        const double height = compute_overlap(*source.lat, y, *target.lat, row);
+        for (std::int64_t x = 0; x < source.lon->size() && height > 0; ++x) {
+          if (const double value = values[y * source.lon->size() + x]; !std::isnan(value)) {
+            const double weight = height * compute_overlap(*source.lon, x, *target.lon, column);
+            sum += weight * value;
+            area += weight;
+          }
+        }
+      }
+      means.push_back(area > 0 ? sum / area : kMissing);
+    }
+  }
+  return means;
+}
+
+TEST(RegridTest, MatchesDenseSumForEveryTypeResolutionAndSeam) {
+  const Box boxes[] = {{}, {.lat = {{40, 90}}, .lon = {{-50, 130}}}, {.lon = {{-180, 180}}}};
+  const double resolutions[] = {1.5, 4, 7.2, 8, 10, 22.5, 72, 360, 3};
+  for (int type = 0; type <= static_cast<int>(DataType::float64); ++type) {
+    const TestDataset data = TestDataset(1, make_sequence(-90, 4, 46), make_sequence(0, 4, 90))
+                                 .add_random_variable("v", static_cast<DataType>(type), type);
+    for (const Box& box : boxes) {
+      SCOPED_TRACE(fmt::format("type {} box {}", type, &box - boxes));
+      const TestChain input = plan_chain(data, "[]", box);
+      const TestChain chain = plan_chain(
+          data, format_regrid(fmt::format(R"("resolution": {})", resolutions[type])), box);
+      const auto expected = compute_dense_regrid(input.get_schema().grid, input.run().at("v"),
+                                                 chain.get_schema().grid);
+      for_each_simd_target([&] { expect_values_near(chain.run().at("v"), expected, 1e-11); });
+    }
+  }
+}
+
+TEST(RegridTest, ComparesValidFractionOfTheWholeCellWithThreshold) {
+  const TestDataset data =
+      TestDataset(1, {2.5, 7.5}, {1.25, 3.75, 6.25, 8.75})
+          .add_variable("v", DataType::float32, {10, 20, 30, kMissing, 10, 20, 30, kMissing});
+  const auto regrid_with_fraction = [&](double fraction, const Box& box) {
+    const auto members = fmt::format(R"("resolution": 10, "min_valid_fraction": {})", fraction);
+    return plan_chain(data, format_regrid(members), box).run().at("v");
+  };
+
+  expect_values_near(regrid_with_fraction(0.75, {}), {20}, 1e-13);
+  expect_values_near(regrid_with_fraction(0.7500001, {}), {kMissing});
+  expect_values_near(regrid_with_fraction(0.75, {.lon = {{0, 5}}}), {kMissing});
+}
+
+TEST(RegridTest, IgnoresOverlapsFromFloat32Rounding) {
+  std::vector<double> lon = make_sequence(99.05, 0.1, 60);
+  std::vector<double> values;
+  for (double& centre : lon) {
+    centre = static_cast<float>(centre);
+    values.push_back(values.size() / 3 % 2 == 0 ? 1 : kMissing);
+  }
+  TestDataset data = make_row(lon, values);
+  data.dataset.grid.lon = std::make_shared<Axis>(
+      make_longitude_axis({.values = lon, .stored_type = DataType::float32}));
+
+  const auto result = plan_chain(data, format_regrid(R"("resolution": 0.3)")).run().at("v");
+
+  ASSERT_EQ(result.size(), 20U);
+  EXPECT_EQ(std::ranges::count(result, 1.0), 10);
+}
+
+TEST(RegridTest, KeepsAConstantPackedFieldExactly) {
+  const TestDataset data =
+      TestDataset(1, make_sequence(50, 0.1, 40), make_sequence(0, 0.1, 40))
+          .add_variable("v", DataType::int16, std::vector<double>(1600, -32760), {0, 0.125, 4095});
+
+  EXPECT_THAT(plan_chain(data, format_regrid(R"("resolution": 0.7)")).run().at("v"), Each(0.0));
+}
+
+TEST(RegridTest, OmitsTargetCellsInALongitudeGap) {
+  const TestDataset data = make_row(make_sequence(5, 10, 30), make_sequence(1, 1, 30));
+
+  const TestChain chain =
+      plan_chain(data, format_regrid(R"("resolution": 20)"), {.lon = {{280, 20}}});
+
+  EXPECT_THAT(chain.get_schema().grid.lon->values, ElementsAre(290, 370));
+  expect_values_near(chain.run().at("v"), {29.5, 1.5}, 1e-13);
+}
+
+TEST(RegridTest, DescribesTargetGridBoundariesAndVariables) {
+  const TestDataset data = TestDataset(1, {-60, 0, 60}, make_sequence(0, 30, 12))
+                               .add_variable("v", DataType::int8, std::vector<double>(36), {},
+                                             {{"flag_meanings", "land"}});
+
+  const TestChain chain = plan_chain(data, format_regrid(R"("resolution": 72)"));
+
+  const Grid& grid = chain.get_schema().grid;
+  EXPECT_THAT(grid.lat->lower_bounds, ElementsAre(-90, -72, 0, 72));
+  EXPECT_THAT(grid.lat->values, ElementsAre(-81, -36, 36, 81));
+  EXPECT_THAT(grid.lon->values, ElementsAre(36, 108, 180, 252, 324));
+  EXPECT_TRUE(grid.lon->is_periodic);
+  using enum Boundary;
+  EXPECT_THAT(chain.get_schema().lon_boundaries, ElementsAre(none, none, run, none, none));
+  EXPECT_EQ(chain.get_variable("v").output_type, DataType::float32);
+  EXPECT_EQ(chain.get_variable("v").attributes, (Attributes{{"cell_methods", "area: mean"}}));
+}
+
+TEST(RegridTest, RejectsInvalidParameters) {
+  const TestDataset data = make_row({45, 135, 225, 315}, {1, 2, 3, 4});
+  const std::pair<const char*, const char*> cases[] = {
+      {R"("resolution": 7)", "resolution=7 must divide 360"},
+      {R"("resolution": 0)", "resolution=0 must be between"},
+      {R"("resolution": 1e-300)", "must be between"},
+      {R"("resolution": 1e-6)", "x 360000000 cells"},
+      {R"("method": "bilinear")", "exactly one of 'resolution' and 'grid'"},
+      {R"("resolution": 1, "method": "cubic")", "conservative, bilinear, nearest"},
+      {R"("resolution": 1, "min_valid_fraction": 50)", "min_valid_fraction=50"}};
+  for (const auto& [members, message] : cases) {
+    EXPECT_THAT(get_plan_error(data, format_regrid(members)), HasSubstr(message));
+  }
+}
+
+std::vector<double> regrid_row(const TestDataset& data, const std::string& members,
+                               std::vector<double> target_lon) {
+  const TestDataset target(1, {1}, std::move(target_lon));
+  return plan_chain(data, format_regrid(R"("grid": "other", )" + members), {}, &target)
+      .run()
+      .at("v");
+}
+
+TEST(RegridTest, TargetCellsOutsideTheSourceAreMissing) {
+  const TestDataset data = make_row({2.5, 7.5}, {290, 290});
+  for (const char* method : {"conservative", "bilinear", "nearest"}) {
+    const std::string members = fmt::format(R"("method": "{}")", method);
+    expect_values_near(regrid_row(data, members, {5, 15}), {290, kMissing}, 1e-12);
+    expect_values_near(regrid_row(data, members, {355, 365}), {kMissing, 290}, 1e-12);
+    expect_values_near(regrid_row(data, members + R"(, "crop": true)", {5, 15}), {290}, 1e-12);
+  }
+}
+
+TEST(RegridTest, BilinearWrapsOnlyOnTheWholeCircle) {
+  const std::string members = R"("method": "bilinear")";
+
+  expect_values_near(regrid_row(make_row({45, 135, 225, 315}, {1, 2, 3, 4}), members, {0, 67.5}),
+                     {2.5, 1.25});
+  expect_values_near(regrid_row(make_row({45, 135, 225}, {1, 2, 3}), members, {0, 45, 225, 315}),
+                     {kMissing, 1, 3, kMissing});
+}
+
+TEST(RegridTest, BilinearNeedsAllNeighboursUnlessTheFractionIsLowered) {
+  const TestDataset data = make_row({0, 10, 20}, {1, 2, kMissing});
+
+  expect_values_near(regrid_row(data, R"("method": "bilinear")", {10, 12, 18}),
+                     {2, kMissing, kMissing});
+  expect_values_near(
+      regrid_row(data, R"("method": "bilinear", "min_valid_fraction": 0.5)", {10, 12, 18}),
+      {2, 2, kMissing});
+}
+
+TEST(RegridTest, NearestKeepsFlagsAndResolvesTiesEastward) {
+  const TestDataset data = TestDataset(1, {1}, {45, 135, 225, 315})
+                               .add_variable("v", DataType::int16, {1, 2, 4, 8}, {0, 1, 0, {4}});
+
+  expect_values_near(regrid_row(data, R"("method": "nearest")", {-100, -1, 0, 89, 90}),
+                     {kMissing, 8, 1, 1, 2});
+  const TestChain chain =
+      plan_chain(data, format_regrid(R"("method": "nearest", "resolution": 2)"));
+  EXPECT_TRUE(is_integer_variable(chain.get_variable("v")));
+}
+
+}  // namespace
+}  // namespace nearcut

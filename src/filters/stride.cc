@@ -1,0 +1,95 @@
+// The filter `stride`: every n-th cell of each axis.
+
+#include "filters/common/gather.h"
+#include "filters/registry.h"
+#include "grid/axis_factory.h"
+
+namespace nearcut {
+namespace {
+
+std::int64_t read_step(JsonObjectReader& parameters, std::string_view axis_name) {
+  const auto step = parameters.get_optional<std::int64_t>(axis_name).value_or(1);
+  if (step < 1) {
+    parameters.record_error(fmt::format("{}={} must be at least 1", axis_name, step));
+  }
+  return step;
+}
+
+std::vector<std::int64_t> list_kept_indices(const Axis& axis, std::int64_t step) {
+  std::vector<std::int64_t> indices((axis.size() - 1) / step + 1);
+  for (std::int64_t index = 0; index < std::ssize(indices); ++index) {
+    indices[index] = index * step;
+  }
+  return indices;
+}
+
+/// Replaces a time or level axis. Returns the kept indices, or none if all are kept.
+std::vector<std::int64_t> subsample_axis(std::shared_ptr<const Axis>& axis, std::int64_t step) {
+  if (step == 1) {
+    return {};
+  }
+  std::vector<std::int64_t> indices = list_kept_indices(*axis, step);
+  axis = std::make_shared<Axis>(gather_axis(*axis, indices));
+  return indices;
+}
+
+/// Extends the cells `indices` of `source` to the midpoints between them, except across gaps.
+Axis make_coarse_axis(const Axis& source, std::span<const std::int64_t> indices) {
+  Axis axis = gather_axis(source, indices);
+  if (axis.size() == source.size() || (axis.size() == 1 && !axis.is_periodic)) {
+    return axis;
+  }
+  const auto complete_axis = source.name == "lat" ? make_latitude_axis : make_longitude_axis;
+  const Axis midpoint_axis = complete_axis({.values = axis.values});
+  axis.lower_bounds = midpoint_axis.lower_bounds;
+  axis.upper_bounds = midpoint_axis.upper_bounds;
+  for (std::size_t cell = 1; cell < indices.size(); ++cell) {
+    for (std::int64_t index = indices[cell - 1]; index < indices[cell]; ++index) {
+      if (!is_adjacent_to_next(source, index)) {
+        axis.upper_bounds[cell - 1] = source.upper_bounds[index];
+        axis.lower_bounds[cell] = source.lower_bounds[index + 1];
+      }
+    }
+  }
+  if (axis.is_periodic) {
+    axis.upper_bounds.back() = axis.values.back() + get_distance_to_next(axis, -1) / 2;
+    axis.lower_bounds.front() = axis.upper_bounds.back() - 360;
+  }
+  return axis;
+}
+
+/// Replaces a latitude or longitude axis.
+AxisMapping subsample_horizontal_axis(std::shared_ptr<const Axis>& axis, std::int64_t step) {
+  const std::vector<std::int64_t> indices = list_kept_indices(*axis, step);
+  AxisMapping mapping(*axis);
+  for (const std::int64_t index : indices) {
+    const Tap tap{index};
+    mapping.append_target({&tap, 1});
+  }
+  axis = std::make_shared<Axis>(make_coarse_axis(*axis, indices));
+  return mapping;
+}
+
+Result<std::unique_ptr<FilterPlan>> create_stride_plan(const FilterArguments& arguments) {
+  const std::int64_t time_step = read_step(arguments.parameters, "time");
+  const std::int64_t level_step = read_step(arguments.parameters, "level");
+  const std::int64_t lat_step = read_step(arguments.parameters, "lat");
+  const std::int64_t lon_step = read_step(arguments.parameters, "lon");
+  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+
+  Schema schema = arguments.input_schema;
+  GatherIndices indices{subsample_axis(schema.grid.time, time_step),
+                        subsample_axis(schema.grid.level, level_step)};
+  if (lat_step > 1 || lon_step > 1) {
+    NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(schema.grid, "stride"));
+    indices.horizontal = {subsample_horizontal_axis(schema.grid.lat, lat_step),
+                          subsample_horizontal_axis(schema.grid.lon, lon_step)};
+  }
+  return create_gather_plan(std::move(schema), std::move(indices));
+}
+
+}  // namespace
+
+FilterDefinition define_stride_filter() { return {"stride", create_stride_plan}; }
+
+}  // namespace nearcut
