@@ -52,9 +52,12 @@ std::int64_t choose_tile_extent(const Axis& axis, double target_extent) {
   for (auto extent = static_cast<std::int64_t>(std::ceil(target_extent / kTolerance));
        extent <= kTolerance * target_extent; ++extent) {
     const bool has_partial_tile = axis.size() % extent != 0;
-    const bool has_few_divisors = extent % 20 != 0 && extent % 12 != 0;
+    // Chunks must divide the tile.
+    const double divisor_cost = extent % 20 == 0 || extent % 12 == 0 ? 0
+                                : extent % 4 == 0                    ? 0.15
+                                                                     : 1;
     const double cost = get_ratio_cost(extent, target_extent) + get_roundness_cost(axis, extent) +
-                        (has_partial_tile ? 0.1 : 0) + (has_few_divisors ? 0.15 : 0);
+                        (has_partial_tile ? 0.1 : 0) + divisor_cost;
     if (cost < best_cost) {
       best_cost = cost;
       best_extent = extent;

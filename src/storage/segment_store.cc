@@ -93,6 +93,21 @@ DiskUsage measure_disk(const fs::path& directory) {
   return {status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
 }
 
+/// Also syncs the generation, dataset and shard directories above each one, because another thread
+/// may have created a directory and not synced its parent yet.
+Status sync_variable_directories(const std::set<std::string>& directories) {
+  constexpr int kDirectoryDepth = 4;
+  std::set<std::string> synced_directories;
+  for (std::string directory : directories) {
+    for (int depth = 0; depth < kDirectoryDepth && synced_directories.insert(directory).second;
+         ++depth) {
+      NEARCUT_RETURN_IF_ERROR(sync_directory(directory));
+      directory.resize(directory.rfind('/'));
+    }
+  }
+  return {};
+}
+
 Status sync_file_system(const fs::path& directory) {
   NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(directory, O_RDONLY | O_DIRECTORY));
   if (::syncfs(file.get_descriptor()) != 0) {
@@ -155,6 +170,18 @@ Status SegmentStore::commit_shards(std::span<StagedShard> shards) {
     }
   }
   return {};
+}
+
+Status SegmentStore::sync_generation(const std::string& dataset_uuid,
+                                     const std::string& generation) const {
+  std::set<std::string> directories;
+  const auto add_directory = [&](std::size_t, const fs::path& directory) {
+    directories.insert(directory);
+    return Status();
+  };
+  NEARCUT_RETURN_IF_ERROR(
+      visit_variable_directories(options_.directories, dataset_uuid, generation, add_directory));
+  return sync_variable_directories(directories);
 }
 
 Result<std::shared_ptr<const ShardFile>> SegmentStore::open_shard(const ShardKey& key) {
@@ -285,26 +312,17 @@ Status SegmentStore::sync_files(std::span<const StagedShard> shards) const {
 }
 
 Status SegmentStore::rename_files(std::span<StagedShard> shards) {
-  // The variable, generation, dataset and shard directories. All are synced each time, because
-  // another thread may have created one and not synced its parent yet.
-  constexpr int kDirectoryDepth = 4;
   std::set<std::string> directories;
   for (StagedShard& shard : shards) {
     const std::string path = get_shard_path(shard.get_key(), shard.get_disk_index());
-    if (std::string directory = path.substr(0, path.rfind('/')); !directories.contains(directory)) {
-      NEARCUT_RETURN_IF_ERROR(create_directory_tree(directory));
-      for (int depth = 0; depth < kDirectoryDepth; ++depth) {
-        directories.insert(directory);
-        directory.resize(directory.rfind('/'));
-      }
+    if (const auto [directory, is_new] = directories.insert(path.substr(0, path.rfind('/')));
+        is_new) {
+      NEARCUT_RETURN_IF_ERROR(create_directory_tree(*directory));
     }
     NEARCUT_RETURN_IF_ERROR(shard.rename_file(path));
     cache_->evict_files(path);
   }
-  for (const std::string& directory : directories) {
-    NEARCUT_RETURN_IF_ERROR(sync_directory(directory));
-  }
-  return {};
+  return sync_variable_directories(directories);
 }
 
 Status SegmentStore::delete_path(const std::string& path) {

@@ -51,6 +51,11 @@ class SegmentStore {
   /// batch needs far fewer syncs per shard. After an error, each shard is either whole or absent.
   [[nodiscard]] Status commit_shards(std::span<StagedShard> shards);
 
+  /// Makes every shard of the generation that contains_shard() finds durable, including those of a
+  /// commit that was interrupted or is still running. A file's bytes are synced before it is named.
+  [[nodiscard]] Status sync_generation(const std::string& dataset_uuid,
+                                       const std::string& generation) const;
+
   /// Returns the current file, through the cache. Returns ErrorCode::not_found if there is none,
   /// and ErrorCode::data_loss if its header or index is corrupt or states another key. The store
   /// must outlive the result.
