@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -114,6 +115,18 @@ Status sync_directory(const std::filesystem::path& directory) {
   return file.sync();
 }
 
+Status create_private_directories(const std::filesystem::path& path) {
+  std::error_code error;
+  if (path.empty() || std::filesystem::is_directory(path, error)) {
+    return {};
+  }
+  NEARCUT_RETURN_IF_ERROR(create_private_directories(path.parent_path()));
+  if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return make_errno_error("create the directory", path);
+  }
+  return sync_directory(path.parent_path());
+}
+
 Status write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                              mode_t mode) {
   const std::string temporary_path =
@@ -129,6 +142,13 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
     return status;
   }
   return sync_directory(path.parent_path());
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace nearcut

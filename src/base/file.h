@@ -50,9 +50,15 @@ class File {
 /// directory.
 [[nodiscard]] Status sync_directory(const std::filesystem::path& directory);
 
+/// Creates the missing directories of `path` durably, accessible only to their owner.
+[[nodiscard]] Status create_private_directories(const std::filesystem::path& path);
+
 /// Replaces `path` durably: after a crash it holds either its old contents or `contents`.
 [[nodiscard]] Status write_file_atomically(const std::filesystem::path& path,
                                            std::string_view contents,
                                            mode_t mode = kDefaultFileMode);
+
+/// Raises the process's limit on open descriptors to its hard limit.
+void raise_open_file_limit();
 
 }  // namespace nearcut

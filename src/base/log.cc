@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <cctype>
-#include <string>
+
+#include "base/text.h"
 
 namespace nearcut {
 
@@ -13,15 +13,7 @@ void write_log(LogLevel level, std::string_view message) {
   static constexpr std::array kLevels = {spdlog::level::info, spdlog::level::warn,
                                          spdlog::level::err};
   static const auto logger = spdlog::stderr_logger_mt("nearcut");
-  std::string escaped;
-  for (const char character : message) {
-    if (std::iscntrl(static_cast<unsigned char>(character)) != 0) {
-      escaped += fmt::format("\\x{:02x}", static_cast<int>(character));
-    } else {
-      escaped += character;
-    }
-  }
-  logger->log(kLevels.at(static_cast<std::size_t>(level)), escaped);
+  logger->log(kLevels.at(static_cast<std::size_t>(level)), escape_control_characters(message));
 }
 
 }  // namespace nearcut

@@ -38,4 +38,31 @@ std::string join_names(const std::vector<std::string>& names) {
   return names.empty() ? "(none)" : fmt::format("{}", fmt::join(names, ", "));
 }
 
+std::string escape_control_characters(std::string_view text) {
+  std::string escaped;
+  for (const char character : text) {
+    if (std::iscntrl(static_cast<unsigned char>(character)) != 0) {
+      escaped += fmt::format("\\x{:02x}", static_cast<int>(character));
+    } else {
+      escaped += character;
+    }
+  }
+  return escaped;
+}
+
+Status check_portable_name(std::string_view name, std::string_view description) {
+  constexpr std::size_t kMaxLength = 64;
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_' || character == '-' || character == '.';
+  };
+  if (name.empty() || name.size() > kMaxLength || name.front() == '.' || name.front() == '-' ||
+      !std::ranges::all_of(name, is_allowed)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "invalid {} '{}': expected 1 to {} letters, digits, '_', '-' or '.', not "
+                      "starting with '-' or '.'",
+                      description, name.substr(0, 2 * kMaxLength), kMaxLength);
+  }
+  return {};
+}
+
 }  // namespace nearcut

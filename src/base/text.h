@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/result.h"
+
 namespace nearcut {
 
 [[nodiscard]] std::string to_lower_case(std::string_view text);
@@ -17,5 +19,12 @@ namespace nearcut {
 
 /// Joins `names` with commas, for the list of valid choices in an error message.
 [[nodiscard]] std::string join_names(const std::vector<std::string>& names);
+
+/// Replaces control characters with \xNN, so that `text` stays on its line of a log or terminal.
+[[nodiscard]] std::string escape_control_characters(std::string_view text);
+
+/// Accepts a name that needs no quoting in a path, URL, key or command. `description` is a phrase
+/// such as "node id".
+[[nodiscard]] Status check_portable_name(std::string_view name, std::string_view description);
 
 }  // namespace nearcut

@@ -21,6 +21,10 @@ namespace nearcut {
 /// that are large or change often belong under another prefix.
 inline constexpr std::string_view kCatalogPrefix = "catalog/";
 
+/// Holds a random value from the catalog's creation, so that nodes do not mistake an emptied etcd
+/// for a cluster whose datasets were deleted.
+inline constexpr std::string_view kCatalogIdentityKey = "catalog/identity";
+
 /// A copy of the keys below kCatalogPrefix at one etcd revision. One watch keeps it current. It
 /// keeps serving while etcd is unavailable, and is saved to a file so that a node can restart
 /// without etcd. Thread-safe; only start() and the refresh methods block.
@@ -33,7 +37,8 @@ class CatalogCache {
   ~CatalogCache();
 
   /// Loads the keys from etcd, or else from the snapshot, and starts watching. Returns
-  /// ErrorCode::unavailable if neither can be read; it may then be called again.
+  /// ErrorCode::unavailable if neither can be read; it may then be called again. Returns
+  /// failed_precondition, as refreshes do, if etcd has lost the catalog of the snapshot.
   [[nodiscard]] Status start();
   void stop();
 
@@ -64,9 +69,31 @@ class CatalogCache {
     std::function<void()> on_change;
   };
 
+  Status refresh_within(std::string_view prefix, std::optional<std::chrono::milliseconds> timeout);
+  Status record_contact(Status status);
+  Status await_changes(std::string_view prefix, std::optional<std::chrono::milliseconds> timeout);
+  std::int64_t count_entries(std::string_view prefix) const;
+  Status reload_entries(std::optional<std::chrono::milliseconds> timeout);
+  void apply_events(std::vector<WatchEvent> events, std::int64_t revision);
+  void watch_changes(const std::stop_token& stop_token);
+  void save_snapshots(const std::stop_token& stop_token);
+
   EtcdClient& etcd_;
   const std::filesystem::path snapshot_path_;
   std::atomic<bool> is_synchronized_ = false;
+
+  /// Serializes changes and their notifications. Taken before `mutex_`.
+  std::mutex update_mutex_;
+  std::vector<Subscription> subscriptions_;
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Entry, std::less<>> entries_;
+  std::int64_t revision_ = 0;
+  bool has_unsaved_changes_ = false;
+  std::condition_variable_any entries_changed_;
+
+  std::jthread watch_thread_;
+  std::jthread snapshot_thread_;
 };
 
 }  // namespace nearcut

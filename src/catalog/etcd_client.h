@@ -2,10 +2,11 @@
 
 #include <atomic>
 #include <chrono>
+#include <condition_variable>
 #include <cstdint>
 #include <functional>
+#include <mutex>
 #include <optional>
-#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,6 +24,8 @@ struct KeyValue {
   std::int64_t mod_revision = 0;
   /// 0 for a key without a lease.
   std::int64_t lease_id = 0;
+
+  bool operator==(const KeyValue&) const = default;
 };
 
 struct RangeOptions {
@@ -39,8 +42,6 @@ struct RangeResult {
   /// Includes the keys that `min_mod_revision` omits.
   std::int64_t key_count = 0;
   std::int64_t revision = 0;
-  /// Revisions of different etcd clusters are unrelated.
-  std::string cluster_id;
 };
 
 /// Applies all writes if all conditions hold. etcd allows 128 operations and 1.5 MiB, and one write
@@ -79,6 +80,8 @@ struct EtcdOptions {
   TlsFiles tls;
   /// Bounds one call over all its attempts. The default outlasts a leader election.
   std::chrono::milliseconds timeout{8000};
+  /// The source IP address of connections, if it is set.
+  std::string source_host;
 };
 
 /// A blocking client of etcd's JSON gateway. Reads are linearizable. A call tries the members in
@@ -105,23 +108,33 @@ class EtcdClient {
                                     std::optional<std::chrono::milliseconds> timeout = {});
 
   /// Passes the changes below `prefix` from `start_revision` on to `on_events`, in order and in
-  /// whole revisions. Returns the reason when the watch breaks or a stop is requested.
+  /// whole revisions. Returns the reason when the watch breaks or `is_cancelled` holds.
   [[nodiscard]] Error watch_prefix(std::string_view prefix, std::int64_t start_revision,
                                    const std::function<void(std::vector<WatchEvent>)>& on_events,
-                                   const std::stop_token& stop_token);
+                                   const std::function<bool()>& is_cancelled);
 
   /// Calls any method of the gateway, such as "cluster/member/list".
   [[nodiscard]] Result<Json> call_method(std::string_view method, const Json& request,
                                          std::optional<std::chrono::milliseconds> timeout = {});
 
+  /// Makes one attempt at the member whose client URL is `endpoint`.
+  [[nodiscard]] Result<Json> call_member(const std::string& endpoint, std::string_view method,
+                                         const Json& request, std::chrono::milliseconds timeout);
+
   /// Fails the running calls and all later ones.
   void stop() { is_stopped_ = true; }
 
  private:
+  Result<HttpResponse> send_attempt(const HttpRequest& request);
+  void skip_endpoint(std::size_t failed_index);
+
   const EtcdOptions options_;
   const HttpClient http_client_;
   std::atomic<std::size_t> endpoint_index_;
   std::atomic<bool> is_stopped_ = false;
+  std::mutex mutex_;
+  std::condition_variable attempt_finished_;
+  int running_attempt_count_ = 0;
 };
 
 }  // namespace nearcut

@@ -48,6 +48,11 @@ struct Member : NodeRecord {
 
 [[nodiscard]] Json convert_to_json(const NodeRecord& record);
 
+/// Returns the value of the record's etcd key.
+[[nodiscard]] std::string serialize_node_record(const NodeRecord& record);
+
+[[nodiscard]] std::vector<NodeId> list_node_ids(const std::vector<Member>& members);
+
 /// The etcd keys of a node's record and of its liveness lease.
 [[nodiscard]] std::string get_node_record_key(const NodeId& id);
 [[nodiscard]] std::string get_node_liveness_key(const NodeId& id);
@@ -55,9 +60,8 @@ struct Member : NodeRecord {
 /// The cluster's nodes according to a CatalogCache. Thread-safe; never blocks.
 class Membership {
  public:
-  /// `cache` must be stopped before the membership is destroyed. Subscribers that are added to it
-  /// later see the updated members.
-  explicit Membership(CatalogCache& cache);
+  /// `cache` must outlive the membership.
+  explicit Membership(const CatalogCache& cache) : cache_(cache) {}
 
   /// Returns an immutable list, sorted by id. The pointer changes only when the members do.
   [[nodiscard]] std::shared_ptr<const std::vector<Member>> get_members() const;
@@ -68,8 +72,11 @@ class Membership {
  private:
   const CatalogCache& cache_;
   mutable std::mutex mutex_;
-  mutable std::shared_ptr<const std::vector<Member>> members_;
-  mutable bool is_outdated_ = true;
+  mutable std::shared_ptr<const std::vector<Member>> members_ =
+      std::make_shared<std::vector<Member>>();
+  mutable std::int64_t checked_revision_ = -1;
+  /// The entries from which `members_` derives.
+  mutable std::vector<CatalogCache::Entry> entries_;
 };
 
 }  // namespace nearcut

@@ -5,10 +5,11 @@ namespace nearcut {
 Command make_root_command() {
   Command root{.name = "nearcut",
                .summary = "Subset and reduce gridded archives next to the disks that hold them"};
-  root.subcommands = {
-      make_cluster_command(),
-      make_node_command(),
-  };
+  root.subcommands.push_back(make_cluster_command());
+  root.subcommands.push_back(make_node_command());
+  root.subcommands.push_back(make_user_command());
+  root.subcommands.push_back(make_catalog_command());
+  root.subcommands.push_back(make_completion_command());
   return root;
 }
 

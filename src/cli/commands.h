@@ -8,7 +8,10 @@ namespace nearcut {
 [[nodiscard]] Command make_root_command();
 
 // Each subcommand is defined in <name>_command.cc and listed in commands.cc.
+[[nodiscard]] Command make_catalog_command();
 [[nodiscard]] Command make_cluster_command();
+[[nodiscard]] Command make_completion_command();
 [[nodiscard]] Command make_node_command();
+[[nodiscard]] Command make_user_command();
 
 }  // namespace nearcut

@@ -26,6 +26,9 @@ struct ClientConfig {
 /// Reads a file such as cluster.json. A relative "ca_file" starts at the file's directory.
 [[nodiscard]] Result<ClientConfig> load_client_config(const std::filesystem::path& path);
 
+/// The inverse of load_client_config().
+[[nodiscard]] Json convert_to_json(const ClientConfig& config);
+
 /// A client's access to a cluster. Thread-safe; copies share their state.
 class Connection {
  public:

@@ -30,6 +30,10 @@ std::string format_address(const Address& address) {
              : fmt::format("[{}]:{}", address.host, address.port);
 }
 
+bool is_ip_address(const std::string& host) {
+  return parse_address(format_address({.host = host})).has_value();
+}
+
 bool is_loopback_host(const std::string& host) { return host.starts_with("127.") || host == "::1"; }
 
 }  // namespace nearcut

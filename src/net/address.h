@@ -22,6 +22,9 @@ struct Address {
 
 [[nodiscard]] std::string format_address(const Address& address);
 
+[[nodiscard]] bool is_ip_address(const std::string& host);
+
+/// Requires an IP address.
 [[nodiscard]] bool is_loopback_host(const std::string& host);
 
 }  // namespace nearcut

@@ -28,7 +28,8 @@ struct NodeConfig {
   Address http_address{.port = 7401};
   std::vector<std::string> etcd_endpoints;
 
-  /// The contents of `cluster_secret_file`.
+  std::filesystem::path cluster_secret_file;
+  /// The contents of `cluster_secret_file`, which only load_node_config() reads.
   std::string cluster_secret;
   std::string root_token_sha256;
   /// Always used for etcd; for the transport and HTTP if `is_tls_enabled`.
@@ -40,6 +41,8 @@ struct NodeConfig {
   /// Defaults to the number of usable processors.
   std::int64_t worker_threads = 1;
   std::int64_t user_requests_per_second = 200;
+  /// How long running HTTP requests may continue after SIGTERM.
+  std::chrono::milliseconds shutdown_grace_period{3000};
 };
 
 /// Relative paths in `toml_text` start at `base_directory`.
@@ -47,5 +50,7 @@ struct NodeConfig {
                                                    const std::filesystem::path& base_directory);
 
 [[nodiscard]] Result<NodeConfig> load_node_config(const std::filesystem::path& path);
+
+[[nodiscard]] EtcdOptions make_etcd_options(const NodeConfig& config);
 
 }  // namespace nearcut

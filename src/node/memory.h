@@ -2,6 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <stop_token>
+#include <string>
+#include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "catalog/membership.h"
@@ -23,6 +27,10 @@ struct MemoryLayout {
   std::size_t read_bytes = 0;
   std::size_t ingest_bytes = 0;
   std::size_t request_bytes = 0;
+
+  /// The limits that keep connections within `overhead_bytes`.
+  std::size_t max_http_connection_count = 0;
+  std::size_t max_send_queue_bytes = 0;
 };
 
 /// A pure function, so any node can derive another's pools from its NodeRecord. Requires
@@ -44,12 +52,19 @@ struct NodeMemory {
   MemoryBudget ingest;
   /// The bodies that HttpExchange::read_text() and read_json() return.
   MemoryBudget request;
+
+  [[nodiscard]] std::vector<std::pair<std::string, const MemoryBudget*>> list_pools() const;
 };
 
 /// Makes malloc and the block pool return free memory, so that resident memory follows use. Call it
 /// before starting threads.
 void configure_allocators(const MemoryLayout& layout);
 
+/// Returns the heap's free pages to the operating system whenever resident memory nears
+/// `memory_bytes`, until a stop is requested.
+void trim_heap_periodically(const std::stop_token& stop_token, std::uint64_t memory_bytes);
+
 [[nodiscard]] std::uint64_t get_resident_bytes();
+[[nodiscard]] std::uint64_t get_peak_resident_bytes();
 
 }  // namespace nearcut

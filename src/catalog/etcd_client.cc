@@ -1,0 +1,271 @@
+#include "catalog/etcd_client.h"
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <thread>
+
+#include "base/base64.h"
+
+namespace nearcut {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+/// A member that does not answer a first attempt within these times is skipped. They double with
+/// each round over the members.
+constexpr milliseconds kReadAttemptTimeout{350};
+constexpr milliseconds kWriteAttemptTimeout{1500};
+constexpr milliseconds kRoundDelay{50};
+/// Bounds the memory of the TLS connections.
+constexpr int kMaxRunningAttemptCount = 8;
+/// Longer than the interval of the members' progress notifications.
+constexpr milliseconds kWatchStallTimeout{5000};
+
+/// The gateway omits zeros and writes 64-bit integers as strings.
+std::int64_t get_integer(const Json& object, const char* key) {
+  const std::string text = object.value(key, "0");
+  std::int64_t value = 0;
+  std::from_chars(text.data(), text.data() + text.size(), value);
+  return value;
+}
+
+const Json& get_member(const Json& object, const char* key) {
+  static const Json kEmptyObject = Json::object();
+  const auto member = object.find(key);
+  return member == object.end() ? kEmptyObject : *member;
+}
+
+std::int64_t get_revision(const Json& response) {
+  return get_integer(get_member(response, "header"), "revision");
+}
+
+Result<KeyValue> parse_key_value(const Json& object) {
+  KeyValue entry{.mod_revision = get_integer(object, "mod_revision"),
+                 .lease_id = get_integer(object, "lease")};
+  NEARCUT_ASSIGN_OR_RETURN(entry.key, decode_base64(object.value("key", "")));
+  NEARCUT_ASSIGN_OR_RETURN(entry.value, decode_base64(object.value("value", "")));
+  return entry;
+}
+
+Result<RangeResult> parse_range(const Json& response) {
+  RangeResult result{.key_count = get_integer(response, "count"),
+                     .revision = get_revision(response)};
+  for (const Json& object : get_member(response, "kvs")) {
+    NEARCUT_ASSIGN_OR_RETURN(result.entries.emplace_back(), parse_key_value(object));
+  }
+  return result;
+}
+
+Json select_key(std::string_view key) { return {{"key", encode_base64(key)}}; }
+
+/// Keys are text, so the last byte of `prefix` can be incremented. etcd takes a zero byte at both
+/// ends to mean all keys.
+Json select_prefix(std::string_view prefix) {
+  const std::string begin = prefix.empty() ? std::string(1, '\0') : std::string(prefix);
+  std::string end = begin;
+  end.back() += prefix.empty() ? 0 : 1;
+  return {{"key", encode_base64(begin)}, {"range_end", encode_base64(end)}};
+}
+
+/// Streaming methods wrap each response in "result" or "error".
+Result<Json> parse_response(int http_status, std::string_view body) {
+  Result<Json> response = parse_json(body, "the response of etcd");
+  if (http_status == 200 && response && response->is_object() && !response->contains("error")) {
+    return std::move(response->contains("result") ? response->at("result") : *response);
+  }
+  const Error error = parse_error_body(http_status, body);
+  return make_error(error.code == ErrorCode::internal ? ErrorCode::unavailable : error.code,
+                    "etcd answered with {}", error.message);
+}
+
+Result<std::vector<WatchEvent>> parse_watch_response(std::string_view line) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json response, parse_response(200, line));
+  if (response.value("canceled", false)) {
+    return make_error(ErrorCode::unavailable, "etcd cancelled the watch: compact_revision={}",
+                      get_integer(response, "compact_revision"));
+  }
+  std::vector<WatchEvent> events;
+  for (const Json& event : get_member(response, "events")) {
+    NEARCUT_ASSIGN_OR_RETURN(KeyValue entry, parse_key_value(get_member(event, "kv")));
+    events.push_back({std::move(entry), event.value("type", "PUT") == "DELETE"});
+  }
+  return events;
+}
+
+HttpRequest make_request(const std::string& endpoint, std::string_view method,
+                         const std::string& body, milliseconds timeout) {
+  // With this header a member without a leader fails the call at once.
+  return {.method = "POST",
+          .url = fmt::format("{}/v3/{}", endpoint, method),
+          .headers = {{"Grpc-Metadata-Hasleader", "true"}},
+          .body = as_byte_span(body),
+          .connect_timeout = timeout,
+          .stall_timeout = timeout};
+}
+
+}  // namespace
+
+EtcdClient::EtcdClient(EtcdOptions options)
+    : options_(std::move(options)),
+      http_client_(options_.tls, options_.source_host),
+      endpoint_index_(std::random_device()() % options_.endpoints.size()) {}
+
+Result<std::optional<KeyValue>> EtcdClient::get_key(std::string_view key) {
+  NEARCUT_ASSIGN_OR_RETURN(RangeResult range,
+                           call_method("kv/range", select_key(key)).and_then(parse_range));
+  return range.entries.empty() ? std::nullopt : std::optional(std::move(range.entries.front()));
+}
+
+Result<RangeResult> EtcdClient::get_prefix(std::string_view prefix, const RangeOptions& options) {
+  Json request = select_prefix(prefix);
+  request["keys_only"] = options.is_keys_only;
+  request["min_mod_revision"] = std::to_string(options.min_mod_revision);
+  return call_method("kv/range", request, options.timeout).and_then(parse_range);
+}
+
+Status EtcdClient::put_key(std::string key, std::string value, std::int64_t lease_id) {
+  return commit_transaction({.puts = {{std::move(key), std::move(value), lease_id}}})
+      .map([](const TransactionResult&) {});
+}
+
+Status EtcdClient::delete_key(std::string key) {
+  return commit_transaction({.deleted_keys = {std::move(key)}}).map([](const TransactionResult&) {
+  });
+}
+
+Result<TransactionResult> EtcdClient::commit_transaction(const Transaction& transaction) {
+  Json request = Json::object();
+  for (const auto& [key, mod_revision] : transaction.conditions) {
+    request["compare"].push_back({{"key", encode_base64(key)},
+                                  {"target", "MOD"},
+                                  {"mod_revision", std::to_string(mod_revision)}});
+  }
+  Json& writes = request["success"] = Json::array();
+  for (const std::string& key : transaction.deleted_keys) {
+    writes.emplace_back()["request_delete_range"] = select_key(key);
+  }
+  for (const std::string& prefix : transaction.deleted_prefixes) {
+    writes.emplace_back()["request_delete_range"] = select_prefix(prefix);
+  }
+  for (const auto& [key, value, lease_id] : transaction.puts) {
+    writes.emplace_back()["request_put"] = {{"key", encode_base64(key)},
+                                            {"value", encode_base64(value)},
+                                            {"lease", std::to_string(lease_id)}};
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Json response, call_method("kv/txn", request));
+  return TransactionResult{response.value("succeeded", false), get_revision(response)};
+}
+
+Result<std::int64_t> EtcdClient::grant_lease(std::chrono::seconds time_to_live) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json response,
+                           call_method("lease/grant", {{"TTL", time_to_live.count()}}));
+  return get_integer(response, "ID");
+}
+
+Status EtcdClient::renew_lease(std::int64_t lease_id) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json response,
+                           call_method("lease/keepalive", {{"ID", std::to_string(lease_id)}}));
+  if (get_integer(response, "TTL") <= 0) {
+    return make_error(ErrorCode::not_found, "the etcd lease {:x} has expired", lease_id);
+  }
+  return {};
+}
+
+Status EtcdClient::revoke_lease(std::int64_t lease_id, std::optional<milliseconds> timeout) {
+  return call_method("lease/revoke", {{"ID", std::to_string(lease_id)}}, timeout)
+      .map([](const Json&) {});
+}
+
+Error EtcdClient::watch_prefix(std::string_view prefix, std::int64_t start_revision,
+                               const std::function<void(std::vector<WatchEvent>)>& on_events,
+                               const std::function<bool()>& is_cancelled) {
+  Json watch = select_prefix(prefix);
+  watch["start_revision"] = std::to_string(start_revision);
+  watch["progress_notify"] = true;
+  const std::string body = format_json({{"create_request", watch}});
+  const std::size_t index = endpoint_index_;
+  HttpRequest request = make_request(options_.endpoints[index], "watch", body, kWatchStallTimeout);
+  request.is_cancelled = [&] { return is_stopped_ || is_cancelled(); };
+  std::string text;
+  request.on_body = [&](ByteSpan bytes) -> Status {
+    text += as_string_view(bytes);
+    for (std::size_t end = text.find('\n'); end != std::string::npos; end = text.find('\n')) {
+      NEARCUT_ASSIGN_OR_RETURN(auto events, parse_watch_response({text.data(), end}));
+      text.erase(0, end + 1);
+      if (!events.empty()) {
+        on_events(std::move(events));
+      }
+    }
+    return {};
+  };
+  const Status status = http_client_.send_request(request).and_then(check_response);
+  const Error error =
+      status ? Error{ErrorCode::unavailable, "etcd ended the watch"} : status.error();
+  if (error.code != ErrorCode::cancelled) {
+    skip_endpoint(index);
+  }
+  return error;
+}
+
+Result<Json> EtcdClient::call_method(std::string_view method, const Json& request,
+                                     std::optional<milliseconds> timeout) {
+  const milliseconds total_timeout = timeout.value_or(options_.timeout);
+  const Clock::time_point deadline = Clock::now() + total_timeout;
+  milliseconds attempt_timeout = method == "kv/range" ? kReadAttemptTimeout : kWriteAttemptTimeout;
+  for (std::size_t attempt_count = 1;; ++attempt_count) {
+    const std::size_t index = endpoint_index_;
+    const auto remaining_time = std::chrono::ceil<milliseconds>(deadline - Clock::now());
+    Result<Json> response = call_member(options_.endpoints[index], method, request,
+                                        std::clamp(remaining_time, kRoundDelay, attempt_timeout));
+    if (!response && is_stopped_) {
+      return make_error(ErrorCode::unavailable, "this node is stopping");
+    }
+    if (response || response.error().code != ErrorCode::unavailable) {
+      return response;
+    }
+    skip_endpoint(index);
+    if (Clock::now() >= deadline) {
+      return make_error(ErrorCode::unavailable, "the catalog (etcd) was unavailable for {} ms: {}",
+                        total_timeout.count(), response.error().message);
+    }
+    if (attempt_count % options_.endpoints.size() == 0) {
+      attempt_timeout = std::min(2 * attempt_timeout, options_.timeout / 2);
+      std::this_thread::sleep_for(kRoundDelay);
+    }
+  }
+}
+
+Result<Json> EtcdClient::call_member(const std::string& endpoint, std::string_view method,
+                                     const Json& request, milliseconds timeout) {
+  const std::string body = format_json(request);
+  HttpRequest http_request = make_request(endpoint, method, body, timeout);
+  http_request.is_cancelled = [this] { return is_stopped_.load(); };
+  NEARCUT_ASSIGN_OR_RETURN(const HttpResponse response, send_attempt(http_request));
+  return parse_response(response.status, response.body);
+}
+
+Result<HttpResponse> EtcdClient::send_attempt(const HttpRequest& request) {
+  std::unique_lock lock(mutex_);
+  if (!attempt_finished_.wait_for(lock, request.stall_timeout, [this] {
+        return running_attempt_count_ < kMaxRunningAttemptCount;
+      })) {
+    return make_error(ErrorCode::unavailable, "{} earlier requests are still waiting",
+                      running_attempt_count_);
+  }
+  ++running_attempt_count_;
+  lock.unlock();
+  Result<HttpResponse> response = http_client_.send_request(request);
+  lock.lock();
+  --running_attempt_count_;
+  attempt_finished_.notify_one();
+  return response;
+}
+
+void EtcdClient::skip_endpoint(std::size_t failed_index) {
+  endpoint_index_.compare_exchange_strong(failed_index,
+                                          (failed_index + 1) % options_.endpoints.size());
+}
+
+}  // namespace nearcut

@@ -1,0 +1,64 @@
+#include "catalog/registration.h"
+
+#include "base/log.h"
+#include "base/thread.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::chrono::seconds kLeaseTimeToLive{5};
+constexpr std::chrono::milliseconds kRenewalInterval{1500};
+constexpr std::chrono::milliseconds kRetryDelay{200};
+constexpr std::chrono::milliseconds kRevocationTimeout{300};
+
+}  // namespace
+
+NodeRegistration::NodeRegistration(EtcdOptions etcd_options, const CatalogCache& catalog,
+                                   const Membership& membership, const NodeRecord& record)
+    : etcd_(std::move(etcd_options)),
+      catalog_(catalog),
+      membership_(membership),
+      record_(record),
+      thread_(std::bind_front(&NodeRegistration::maintain_lease, this)) {}
+
+NodeRegistration::~NodeRegistration() {
+  thread_.request_stop();
+  if (lease_id_ != 0) {
+    std::ignore = etcd_.revoke_lease(lease_id_, kRevocationTimeout);
+  }
+  etcd_.stop();
+}
+
+void NodeRegistration::maintain_lease(const std::stop_token& stop_token) {
+  set_thread_name("lease");
+  Status status;
+  do {
+    const bool was_successful = status.has_value();
+    status = lease_id_ != 0 ? etcd_.renew_lease(lease_id_) : publish_record();
+    if (!status && status.error().code == ErrorCode::not_found) {
+      lease_id_ = 0;
+    }
+    if (!status && was_successful && !stop_token.stop_requested()) {
+      log_warning("cannot announce this node as live: {}", status.error().message);
+    }
+  } while (sleep_unless_stopped(stop_token, status ? kRenewalInterval : kRetryDelay));
+}
+
+Status NodeRegistration::publish_record() {
+  if (!catalog_.is_synchronized()) {
+    return make_error(ErrorCode::unavailable, "the catalog (etcd) is unavailable");
+  }
+  const auto existing = membership_.find_member(record_.id);
+  if (existing && existing->is_live && existing->transport_address != record_.transport_address) {
+    return make_error(ErrorCode::already_exists, "a live node at {} already has the id '{}'",
+                      format_address(existing->transport_address), record_.id);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
+  NEARCUT_RETURN_IF_ERROR(etcd_.commit_transaction(
+      {.puts = {{get_node_record_key(record_.id), serialize_node_record(record_)},
+                {get_node_liveness_key(record_.id), "", lease_id}}}));
+  lease_id_ = lease_id;
+  return {};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <thread>
+
+#include "catalog/membership.h"
+
+namespace nearcut {
+
+/// Publishes a node's record and renews its liveness lease in the background, until destruction
+/// revokes the lease. The referenced objects must outlive it.
+class NodeRegistration {
+ public:
+  NodeRegistration(EtcdOptions etcd_options, const CatalogCache& catalog,
+                   const Membership& membership, const NodeRecord& record);
+  ~NodeRegistration();
+
+ private:
+  void maintain_lease(const std::stop_token& stop_token);
+  Status publish_record();
+
+  /// A client of its own keeps renewals from waiting behind other calls.
+  EtcdClient etcd_;
+  const CatalogCache& catalog_;
+  const Membership& membership_;
+  const NodeRecord& record_;
+  /// 0 until the record is published.
+  std::atomic<std::int64_t> lease_id_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace nearcut

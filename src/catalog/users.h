@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/json.h"
+#include "catalog/catalog_cache.h"
+#include "net/user.h"
+
+namespace nearcut {
+
+inline constexpr std::string_view kUsersPrefix = "catalog/users/";
+/// The user of the token in cluster.json. It has no record.
+inline constexpr std::string_view kRootUserName = "root";
+
+struct UserRecord {
+  User user;
+  /// Empty while the token is revoked.
+  std::string token_sha256;
+};
+
+/// Returns `name` in lower case, or an error that states the rules for names.
+[[nodiscard]] Result<std::string> normalize_user_name(std::string_view name);
+
+/// Returns the user's name, a dot, and 256 random bits.
+[[nodiscard]] std::string generate_token(std::string_view user_name);
+[[nodiscard]] std::string hash_token(std::string_view token);
+
+/// Returns the record without the token's hash.
+[[nodiscard]] Json describe_user(const UserRecord& record);
+
+/// Applies the members "roles", "token_sha256" and the limits that are present in `changes`. The
+/// limit "default" removes a limit.
+[[nodiscard]] Status apply_user_changes(const Json& changes, UserRecord& record);
+
+[[nodiscard]] std::string get_user_key(std::string_view name);
+[[nodiscard]] std::string serialize_user_record(const UserRecord& record);
+[[nodiscard]] Result<UserRecord> parse_user_record(const KeyValue& entry);
+
+}  // namespace nearcut

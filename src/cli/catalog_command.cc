@@ -1,0 +1,102 @@
+#include "catalog/backup.h"
+#include "catalog/etcd_members.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "node/config.h"
+
+namespace nearcut {
+namespace {
+
+using EtcdAction = Status (*)(EtcdClient&, const Arguments&);
+
+/// These commands use a node's certificate, not a gateway, so they work while no node runs.
+Command make_etcd_command(Command command, EtcdAction action) {
+  command.parameters.push_back({.name = "--config",
+                                .help = "The configuration of any storage or compute node",
+                                .value_name = "FILE",
+                                .is_required = true});
+  command.run = [action](const Arguments& arguments) -> Status {
+    NEARCUT_ASSIGN_OR_RETURN(const NodeConfig config,
+                             load_node_config(arguments.get_text("--config")));
+    EtcdClient etcd({.endpoints = config.etcd_endpoints, .tls = config.tls_files});
+    return action(etcd, arguments);
+  };
+  return command;
+}
+
+Status run_backup(EtcdClient& etcd, const Arguments& arguments) {
+  return back_up_catalog(etcd, arguments.get_text("BACKUP"));
+}
+
+Status run_restore(EtcdClient& etcd, const Arguments& arguments) {
+  return restore_catalog(etcd, arguments.get_text("BACKUP"), arguments.has_value("--replace"));
+}
+
+Status list_members(EtcdClient& etcd, const Arguments& /*arguments*/) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::vector<EtcdMember> members, list_etcd_members(etcd));
+  std::vector<std::vector<std::string>> rows = {{"ID", "PEER URL", "CLIENT URL"}};
+  for (const EtcdMember& member : members) {
+    rows.push_back(
+        {member.name.empty() ? "(not started)" : member.name, member.peer_url, member.client_url});
+  }
+  print_table(rows);
+  return {};
+}
+
+Status add_member(EtcdClient& etcd, const Arguments& arguments) {
+  NEARCUT_RETURN_IF_ERROR(add_etcd_member(etcd, arguments.get_text("PEER_URL")));
+  return list_members(etcd, arguments);
+}
+
+Status remove_member(EtcdClient& etcd, const Arguments& arguments) {
+  NEARCUT_RETURN_IF_ERROR(remove_etcd_member(etcd, arguments.get_text("MEMBER")));
+  return list_members(etcd, arguments);
+}
+
+}  // namespace
+
+Command make_catalog_command() {
+  const Parameter backup{.name = "BACKUP", .help = "The backup file", .is_required = true};
+  return {
+      .name = "catalog",
+      .summary = "Back up and restore the catalog, and change the members of etcd",
+      .subcommands = {
+          make_etcd_command(
+              {.name = "backup",
+               .summary = "Save a consistent copy of the catalog",
+               .examples = {"nearcut catalog backup catalog.backup --config node.toml"},
+               .parameters = {backup}},
+              run_backup),
+          make_etcd_command(
+              {.name = "restore",
+               .summary = "Load a backup into etcd while the storage and compute nodes are stopped",
+               .examples = {"nearcut catalog restore catalog.backup --config node.toml"},
+               .parameters = {backup,
+                              {.name = "--replace",
+                               .help = "Discard the catalog that etcd holds now",
+                               .type = ValueType::flag}}},
+              run_restore),
+          make_etcd_command({.name = "list-members",
+                             .summary = "List the members of etcd",
+                             .examples = {"nearcut catalog list-members --config node.toml"}},
+                            list_members),
+          make_etcd_command(
+              {.name = "add-member",
+               .summary = "Let a new etcd member join, replacing a failed one at the same URL",
+               .examples = {"nearcut catalog add-member https://10.0.0.3:2380 --config node.toml"},
+               .parameters = {{.name = "PEER_URL",
+                               .help = "The new member's peer URL",
+                               .is_required = true}}},
+              add_member),
+          make_etcd_command(
+              {.name = "remove-member",
+               .summary = "Remove a member from etcd",
+               .examples = {"nearcut catalog remove-member metadata-2 --config node.toml"},
+               .parameters = {{.name = "MEMBER",
+                               .help = "The member's id or peer URL",
+                               .is_required = true}}},
+              remove_member),
+      }};
+}
+
+}  // namespace nearcut

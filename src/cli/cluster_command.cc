@@ -1,0 +1,166 @@
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/deploy/cluster_files.h"
+#include "cli/deploy/local_cluster.h"
+#include "cli/deploy/rolling_restart.h"
+#include "cli/output.h"
+
+namespace nearcut {
+namespace {
+
+std::filesystem::path get_client_config_path(const Arguments& arguments) {
+  return std::filesystem::absolute(arguments.get_text("--dir")) / "cluster.json";
+}
+
+Status run_up(const Arguments& arguments) {
+  LocalClusterOptions options{arguments.find_integer("--storage"),
+                              arguments.find_integer("--compute")};
+  for (const auto& [option, key] : std::map<std::string, std::string>{
+           {"--memory", "memory"}, {"--threads", "worker_threads"}, {"--tls", "tls"}}) {
+    if (const auto text = arguments.find_text(option)) {
+      options.settings[key] = convert_to_toml_value(*text);
+    }
+  }
+  for (const std::string& assignment : arguments.get_texts("--set")) {
+    const std::size_t equals = assignment.find('=');
+    if (equals == std::string::npos) {
+      return make_error(ErrorCode::invalid_argument, "--set '{}': expected KEY=VALUE", assignment);
+    }
+    options.settings[std::string(trim_whitespace(assignment.substr(0, equals)))] =
+        convert_to_toml_value(assignment.substr(equals + 1));
+  }
+  NEARCUT_RETURN_IF_ERROR(start_local_cluster(arguments.get_text("--dir"), options));
+  fmt::print(stderr, "The cluster is serving. Set NEARCUT_CONFIG to {}\n",
+             get_client_config_path(arguments).string());
+  return {};
+}
+
+Status run_down(const Arguments& arguments) {
+  return stop_local_cluster(arguments.get_text("--dir"));
+}
+
+std::string describe_memory(const Json& node) {
+  return node.contains("resident_bytes")
+             ? fmt::format("{} of {}", format_byte_size(node.at("resident_bytes")),
+                           format_byte_size(node.at("memory_bytes")))
+             : "";
+}
+
+Status run_status(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const Json cluster, connection.request_json("GET", "/v1/cluster"));
+  if (arguments.has_value("--json")) {
+    print_json(cluster);
+    return {};
+  }
+  std::vector<std::vector<std::string>> rows = {
+      {"ID", "ROLE", "STATE", "URL", "MEMORY", "DETAILS"}};
+  for (const Json& node : cluster.at("nodes")) {
+    rows.push_back({node.at("id"), node.at("role"), node.at("state"), node.at("http_url"),
+                    describe_memory(node),
+                    node.value("reason", node.value("is_leader", false) ? "leader" : "")});
+  }
+  print_table(rows);
+  return {};
+}
+
+Status run_init(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Inventory inventory,
+                           load_inventory(arguments.get_text("INVENTORY")));
+  NEARCUT_RETURN_IF_ERROR(check_node_configs(inventory));
+  NEARCUT_ASSIGN_OR_RETURN(const ClusterFiles files,
+                           ClusterFiles::open(arguments.get_text("--dir")));
+  NEARCUT_RETURN_IF_ERROR(files.write_deployment(inventory));
+  fmt::print(stderr, "Wrote the files of {} nodes. Copy each {}/nodes/ID to {}/ID on its host.\n",
+             inventory.nodes.size(), arguments.get_text("--dir"), inventory.config_directory);
+  return {};
+}
+
+Status run_restart(const Arguments& arguments) {
+  const std::chrono::seconds timeout(*arguments.find_integer("--timeout"));
+  if (arguments.has_value("--dir") == arguments.has_value("--command")) {
+    return make_error(ErrorCode::invalid_argument, "give either --dir or --command");
+  }
+  if (const auto command = arguments.find_text("--command")) {
+    NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+    return restart_nodes_in_turn(connection, std::bind_front(run_restart_command, *command),
+                                 timeout);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(ClientConfig config,
+                           load_client_config(get_client_config_path(arguments)));
+  const auto restart_node = [&](const std::string& node_id, const std::string& /*host*/) {
+    return restart_local_node(arguments.get_text("--dir"), node_id);
+  };
+  return restart_nodes_in_turn(Connection(std::move(config)), restart_node, timeout);
+}
+
+Parameter make_directory_option() {
+  return {
+      .name = "--dir", .help = "The cluster's directory", .value_name = "DIR", .is_required = true};
+}
+
+Command make_up_command() {
+  return {
+      .name = "up",
+      .summary = "Start a cluster on this machine, or those of its processes that are not running",
+      .examples = {"nearcut cluster up --dir ~/cluster --storage 4 --compute 3 --memory 512MiB",
+                   "export NEARCUT_CONFIG=~/cluster/cluster.json"},
+      .parameters = {make_directory_option(),
+                     {"--storage", "Storage nodes (4 in a new cluster)", ValueType::integer, "N"},
+                     {"--compute", "Compute nodes (3 in a new cluster)", ValueType::integer, "N"},
+                     {"--memory", "Each node's memory budget (512MiB in a new cluster)",
+                      ValueType::text, "SIZE"},
+                     {"--threads", "Each node's worker threads", ValueType::integer, "N"},
+                     {"--tls", "Use TLS for clients and between nodes", ValueType::flag},
+                     {.name = "--set",
+                      .help = "Set a key of the node configuration; repeatable",
+                      .value_name = "KEY=VALUE",
+                      .is_repeated = true}},
+      .run = run_up};
+}
+
+Command make_restart_command() {
+  return {
+      .name = "restart",
+      .summary = "Restart all nodes one at a time, while queries continue",
+      .examples = {"nearcut cluster restart --dir ~/cluster",
+                   "nearcut cluster restart --command "
+                   "'ssh $NEARCUT_NODE_HOST sudo systemctl restart nearcut-$NEARCUT_NODE_ID'"},
+      .parameters = {{"--dir", "The directory of a local cluster", ValueType::text, "DIR"},
+                     {"--command", "The shell command that restarts one node of a deployed cluster",
+                      ValueType::text, "COMMAND"},
+                     {"--timeout", "How long to wait for all nodes to be ready", ValueType::integer,
+                      "SECONDS", "300"}},
+      .run = run_restart};
+}
+
+}  // namespace
+
+Command make_cluster_command() {
+  Command cluster{.name = "cluster", .summary = "Start, stop, deploy and inspect a cluster"};
+  cluster.subcommands.push_back(make_up_command());
+  cluster.subcommands.push_back({.name = "down",
+                                 .summary = "Stop a local cluster and keep its data",
+                                 .examples = {"nearcut cluster down --dir ~/cluster"},
+                                 .parameters = {make_directory_option()},
+                                 .run = run_down});
+  cluster.subcommands.push_back({.name = "status",
+                                 .summary = "Show the state of every node",
+                                 .examples = {"nearcut cluster status --json"},
+                                 .parameters = {make_json_flag()},
+                                 .run = run_status});
+  cluster.subcommands.push_back(
+      {.name = "init",
+       .summary =
+           "Write the configurations, certificates and systemd units of a multi-host cluster",
+       .examples = {"nearcut cluster init inventory.toml --dir deployment"},
+       .parameters = {{.name = "INVENTORY", .help = "The inventory file", .is_required = true},
+                      make_directory_option()},
+       .run = run_init});
+  cluster.subcommands.push_back(make_restart_command());
+  return cluster;
+}
+
+}  // namespace nearcut

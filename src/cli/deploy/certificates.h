@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace nearcut {
+
+/// Both in PEM format.
+struct CertifiedKey {
+  std::string certificate;
+  std::string private_key;
+};
+
+[[nodiscard]] Result<CertifiedKey> create_certificate_authority();
+
+/// Returns a certificate for both ends of TLS. `hosts` are IP addresses or DNS names.
+[[nodiscard]] Result<CertifiedKey> issue_certificate(const CertifiedKey& authority,
+                                                     const std::string& common_name,
+                                                     const std::vector<std::string>& hosts);
+
+}  // namespace nearcut

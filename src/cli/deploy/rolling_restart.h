@@ -1,0 +1,24 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <string>
+
+#include "client/connection.h"
+
+namespace nearcut {
+
+/// Restarts the process of one node. `host` is its IP address.
+using NodeRestarter = std::function<Status(const std::string& node_id, const std::string& host)>;
+
+/// Restarts every node and etcd member, one at a time, and each only while all are ready. Stops if
+/// the cluster is not healthy within `timeout`.
+[[nodiscard]] Status restart_nodes_in_turn(const Connection& connection,
+                                           const NodeRestarter& restart_node,
+                                           std::chrono::seconds timeout);
+
+/// Runs the shell command `command` with NEARCUT_NODE_ID and NEARCUT_NODE_HOST in its environment.
+[[nodiscard]] Status run_restart_command(const std::string& command, const std::string& node_id,
+                                         const std::string& host);
+
+}  // namespace nearcut

@@ -1,0 +1,19 @@
+#include "cli/commands.h"
+#include "node/node.h"
+
+namespace nearcut {
+
+Command make_node_command() {
+  return {.name = "node",
+          .summary = "Run one storage or compute node in the foreground",
+          .examples = {"nearcut node --config /etc/nearcut/storage-0/node.toml"},
+          .parameters = {{.name = "--config",
+                          .help = "The node's TOML configuration",
+                          .value_name = "FILE",
+                          .is_required = true}},
+          .run = [](const Arguments& arguments) {
+            return load_node_config(arguments.get_text("--config")).and_then(run_node);
+          }};
+}
+
+}  // namespace nearcut

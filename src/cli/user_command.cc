@@ -1,0 +1,159 @@
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "base/file.h"
+#include "base/text.h"
+#include "catalog/users.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "client/connection.h"
+
+namespace nearcut {
+namespace {
+
+struct LimitOption {
+  const char* name;
+  const char* key;
+  const char* help;
+};
+
+constexpr auto kLimitOptions = std::to_array<LimitOption>({
+    {"--max-running-queries", "max_running_queries", "Large queries that run at once"},
+    {"--max-queued-queries", "max_queued_queries", "Large queries that wait"},
+    {"--max-requests-per-second", "max_requests_per_second", "HTTP requests to each gateway"},
+});
+
+Result<Json> send_user_request(const Connection& connection, std::string_view method,
+                               const Arguments& arguments, const Json& body) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::string name, normalize_user_name(arguments.get_text("NAME")));
+  return connection.request_json(method, "/v1/users/" + name, body);
+}
+
+Status change_user(std::string_view method, const Json& body, const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_RETURN_IF_ERROR(send_user_request(connection, method, arguments, body));
+  return {};
+}
+
+Json collect_settings(const Arguments& arguments) {
+  Json settings = Json::object();
+  if (const auto roles = arguments.find_text("--roles")) {
+    settings["roles"] = Json::array();
+    for (const auto role : std::views::split(*roles, ',')) {
+      settings["roles"].push_back(std::string(role.begin(), role.end()));
+    }
+  }
+  for (const LimitOption& option : kLimitOptions) {
+    if (const auto limit = arguments.find_integer(option.name)) {
+      settings[option.key] = *limit;
+    } else if (const auto text = arguments.find_text(option.name)) {
+      settings[option.key] = to_lower_case(*text);
+    }
+  }
+  return settings;
+}
+
+/// Only the hash of the new token reaches the cluster.
+Status issue_token(std::string_view method, const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const std::string name, normalize_user_name(arguments.get_text("NAME")));
+  const auto output_path = arguments.find_text("--output");
+  if (output_path &&
+      ::access(std::filesystem::absolute(*output_path).parent_path().c_str(), W_OK) != 0) {
+    return make_errno_error("write", *output_path);
+  }
+  ClientConfig config = connection.get_config();
+  config.token = generate_token(name);
+  Json settings = collect_settings(arguments);
+  settings["token_sha256"] = hash_token(config.token);
+  NEARCUT_RETURN_IF_ERROR(send_user_request(connection, method, arguments, settings));
+  if (output_path) {
+    return write_file_atomically(*output_path, format_json(convert_to_json(config), 2) + "\n",
+                                 kOwnerOnlyMode);
+  }
+  print_json(convert_to_json(config));
+  return {};
+}
+
+Status list_users(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const Json response, connection.request_json("GET", "/v1/users"));
+  if (arguments.has_value("--json")) {
+    print_json(response);
+    return {};
+  }
+  std::vector<std::vector<std::string>> rows = {
+      {"NAME", "ROLES", "TOKEN", "MAX RUNNING", "MAX QUEUED", "MAX REQUESTS/S"}};
+  for (const Json& user : response.at("users")) {
+    rows.push_back({user.at("name"), join_names(user.at("roles")),
+                    user.at("is_revoked") ? "revoked" : "valid"});
+    for (const LimitOption& option : kLimitOptions) {
+      rows.back().push_back(user.contains(option.key) ? format_json(user[option.key]) : "default");
+    }
+  }
+  print_table(rows);
+  return {};
+}
+
+}  // namespace
+
+Command make_user_command() {
+  const Parameter name{.name = "NAME", .help = "The user's name", .is_required = true};
+  const Parameter output{
+      .name = "-o,--output",
+      .help = "Write the user's NEARCUT_CONFIG file here, not to standard output",
+      .value_name = "FILE"};
+  std::vector<Parameter> settings = {
+      name,
+      {.name = "--roles",
+       .help = "Any of read, ingest, register and admin; a new user has read",
+       .value_name = "A,B"}};
+  for (const LimitOption& option : kLimitOptions) {
+    settings.push_back({.name = option.name, .help = option.help, .value_name = "N|default"});
+  }
+  std::vector<Parameter> new_user_settings = settings;
+  new_user_settings.push_back(output);
+  return {.name = "user",
+          .summary = "Manage users, their tokens, roles and limits",
+          .subcommands = {
+              {.name = "add",
+               .summary = "Create a user and a client configuration with the user's token",
+               .examples = {"nearcut user add alice --roles read,ingest -o alice.json"},
+               .parameters = new_user_settings,
+               .run = std::bind_front(issue_token, "PUT")},
+              {.name = "list",
+               .summary = "List the users",
+               .examples = {"nearcut user list --json"},
+               .parameters = {make_json_flag()},
+               .run = list_users},
+              {.name = "update",
+               .summary = "Change a user's roles or limits",
+               .examples = {"nearcut user update alice --max-running-queries 8"},
+               .parameters = settings,
+               .run =
+                   [](const Arguments& arguments) {
+                     return change_user("PATCH", collect_settings(arguments), arguments);
+                   }},
+              {.name = "rotate",
+               .summary = "Replace a user's token with a new one",
+               .examples = {"nearcut user rotate alice -o alice.json"},
+               .parameters = {name, output},
+               .run = std::bind_front(issue_token, "PATCH")},
+              {.name = "revoke",
+               .summary = "Invalidate a user's token, keeping the roles and limits",
+               .examples = {"nearcut user revoke alice"},
+               .parameters = {name},
+               .run = std::bind_front(change_user, "PATCH", Json::object({{"token_sha256", ""}}))},
+              {.name = "delete",
+               .summary = "Delete a user",
+               .examples = {"nearcut user delete alice"},
+               .parameters = {name},
+               .run = std::bind_front(change_user, "DELETE", Json::object())},
+          }};
+}
+
+}  // namespace nearcut

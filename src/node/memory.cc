@@ -1,0 +1,107 @@
+#include "node/memory.h"
+
+#include <malloc.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/file.h"
+#include "base/thread.h"
+#include "stream/block_pool.h"
+
+namespace nearcut {
+namespace {
+
+/// The resident code and libraries of a busy node.
+constexpr std::size_t kFixedOverheadBytes = 32 * kMebibyte;
+constexpr std::size_t kThreadStackBytes = kMebibyte;
+
+/// Percentages of the memory that remains after the overhead.
+struct PoolShares {
+  std::size_t block_cache, work, combine, delivery, read, ingest, request;
+};
+
+constexpr PoolShares kStorageShares{.block_cache = 7,
+                                    .work = 39,
+                                    .combine = 23,
+                                    .delivery = 7,
+                                    .read = 10,
+                                    .ingest = 13,
+                                    .request = 1};
+constexpr PoolShares kComputeShares{.block_cache = 7,
+                                    .work = 33,
+                                    .combine = 23,
+                                    .delivery = 26,
+                                    .read = 4,
+                                    .ingest = 2,
+                                    .request = 5};
+
+std::uint64_t read_process_memory_field(std::string_view name) {
+  const std::string status = read_file("/proc/self/status").value_or("");
+  const std::size_t offset = status.find(name);
+  return offset == std::string::npos
+             ? 0
+             : std::strtoull(&status[offset + name.size()], nullptr, 10) * kKibibyte;
+}
+
+}  // namespace
+
+MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes) {
+  const std::size_t connection_bytes = std::min(memory_bytes / 8, kGibibyte);
+  const std::size_t percent = (memory_bytes - kFixedOverheadBytes - connection_bytes) / 100;
+  const PoolShares& shares = role == NodeRole::storage ? kStorageShares : kComputeShares;
+  return {.overhead_bytes = memory_bytes - 100 * percent,
+          .block_cache_bytes = shares.block_cache * percent,
+          .work_bytes = shares.work * percent,
+          .combine_bytes = shares.combine * percent,
+          .delivery_bytes = shares.delivery * percent,
+          .read_bytes = shares.read * percent,
+          .ingest_bytes = shares.ingest * percent,
+          .request_bytes = shares.request * percent,
+          .max_http_connection_count = connection_bytes / (64 * kKibibyte),
+          .max_send_queue_bytes = kMaxMessageHeaderBytes + connection_bytes / 8};
+}
+
+NodeMemory::NodeMemory(const MemoryLayout& layout)
+    : work("work", layout.work_bytes),
+      combine("combine", layout.combine_bytes),
+      delivery("delivery", layout.delivery_bytes),
+      read("read", layout.read_bytes),
+      ingest("ingest", layout.ingest_bytes),
+      request("request", layout.request_bytes) {}
+
+std::vector<std::pair<std::string, const MemoryBudget*>> NodeMemory::list_pools() const {
+  return {{"work", &work}, {"combine", &combine}, {"delivery", &delivery},
+          {"read", &read}, {"ingest", &ingest},   {"request", &request}};
+}
+
+void configure_allocators(const MemoryLayout& layout) {
+  set_block_cache_limit(layout.block_cache_bytes);
+  // Each arena keeps its own free memory, and glibc raises unset thresholds to 32 MiB and more.
+  mallopt(M_ARENA_MAX, static_cast<int>(layout.overhead_bytes / (16 * kMebibyte)));
+  mallopt(M_MMAP_THRESHOLD, kMebibyte);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMebibyte);
+
+  // A stack below the size of a huge page is resident only as far as it is used.
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kThreadStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
+void trim_heap_periodically(const std::stop_token& stop_token, std::uint64_t memory_bytes) {
+  set_thread_name("heap-trim");
+  while (sleep_unless_stopped(stop_token, std::chrono::milliseconds(500))) {
+    if (get_resident_bytes() > memory_bytes / 3 * 2) {
+      malloc_trim(0);
+    }
+  }
+}
+
+std::uint64_t get_resident_bytes() { return read_process_memory_field("VmRSS:"); }
+
+std::uint64_t get_peak_resident_bytes() { return read_process_memory_field("VmHWM:"); }
+
+}  // namespace nearcut

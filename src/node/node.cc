@@ -1,0 +1,177 @@
+#include "node/node.h"
+
+#include <csignal>
+
+#include "base/hash.h"
+#include "base/log.h"
+#include "catalog/registration.h"
+#include "node/authenticator.h"
+#include "node/data_directories.h"
+#include "node/services.h"
+#include "node/status_service.h"
+#include "node/user_service.h"
+
+namespace nearcut {
+namespace {
+
+/// Blocks SIGTERM and SIGINT in this thread and in those that it starts.
+class ShutdownSignals {
+ public:
+  ShutdownSignals() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGTERM);
+    sigaddset(&signals_, SIGINT);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  bool has_signal() const {
+    const timespec no_wait{};
+    return sigtimedwait(&signals_, nullptr, &no_wait) > 0;
+  }
+
+  void wait_for_signal() const {
+    int signal_number = 0;
+    sigwait(&signals_, &signal_number);
+  }
+
+ private:
+  sigset_t signals_;
+};
+
+class Node {
+ public:
+  Node(const NodeConfig& config, const MemoryLayout& layout, std::string disk_id)
+      : config_(config),
+        layout_(layout),
+        record_{.id = config.id,
+                .role = config.role,
+                .rack = config.rack,
+                .disk_id = std::move(disk_id),
+                .incarnation = generate_random_hex(8),
+                .memory_bytes = config.memory_bytes,
+                .worker_threads = config.worker_threads} {}
+  ~Node();
+
+  Status serve_until_signal(const ShutdownSignals& signals);
+
+ private:
+  Status open_listeners();
+  Status start_services();
+
+  const NodeConfig& config_;
+  const MemoryLayout layout_;
+  NodeRecord record_;
+  NodeMemory memory_{layout_};
+  std::jthread heap_thread_{trim_heap_periodically, config_.memory_bytes};
+  EventLoop loop_{"network"};
+  EtcdClient etcd_{make_etcd_options(config_)};
+  CatalogCache catalog_{etcd_, config_.data_directories.front() / "catalog.snapshot"};
+  Membership membership_{catalog_};
+  TokenAuthenticator authenticator_{config_, catalog_};
+  MetricsRegistry metrics_;
+  std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<Transport> transport_;
+  std::optional<Rpc> rpc_;
+  std::optional<NodeContext> context_;
+  ServiceList services_;
+};
+
+Status Node::serve_until_signal(const ShutdownSignals& signals) {
+  for (Status status; !(status = catalog_.start());) {
+    if (status.error().code != ErrorCode::unavailable) {
+      return status;
+    }
+    log_warning("waiting for the catalog: {}", status.error().message);
+    if (signals.has_signal()) {
+      return {};
+    }
+  }
+  NEARCUT_RETURN_IF_ERROR(open_listeners());
+  NEARCUT_RETURN_IF_ERROR(start_services());
+  const NodeRegistration registration(make_etcd_options(config_), catalog_, membership_, record_);
+  log_info("node '{}' serves at {}: transport_address={} memory={} worker_threads={}", record_.id,
+           record_.http_url, format_address(record_.transport_address),
+           format_byte_size(record_.memory_bytes), record_.worker_threads);
+  signals.wait_for_signal();
+  log_info("node '{}' is stopping", record_.id);
+  return {};
+}
+
+Status Node::open_listeners() {
+  TlsContext transport_tls;
+  TlsContext http_tls;
+  if (config_.is_tls_enabled) {
+    const TlsFiles& files = config_.tls_files;
+    NEARCUT_ASSIGN_OR_RETURN(transport_tls, load_tls_context(files));
+    NEARCUT_ASSIGN_OR_RETURN(http_tls, load_tls_context({.certificate_file = files.certificate_file,
+                                                         .key_file = files.key_file}));
+  }
+  NEARCUT_ASSIGN_OR_RETURN(
+      http_server_, HttpServer::create({.listen_address = config_.http_address,
+                                        .tls = http_tls,
+                                        .max_connection_count = layout_.max_http_connection_count,
+                                        .body_memory = &memory_.request}));
+  NEARCUT_ASSIGN_OR_RETURN(
+      transport_, Transport::create(loop_, {.node_id = config_.id,
+                                            .listen_address = config_.transport_address,
+                                            .cluster_secret = config_.cluster_secret,
+                                            .tls = transport_tls,
+                                            .max_queued_bytes = layout_.max_send_queue_bytes}));
+  record_.transport_address = transport_->get_listen_address();
+  record_.http_url = http_server_->get_url();
+  return {};
+}
+
+Status Node::start_services() {
+  rpc_.emplace(loop_, *transport_);
+  context_.emplace(NodeContext{config_, record_, memory_, loop_, *transport_, *rpc_, *http_server_,
+                               etcd_, catalog_, membership_, metrics_});
+  services_.push_back(create_status_service(*context_, services_));
+  services_.push_back(create_user_service(*context_));
+  NEARCUT_RETURN_IF_ERROR(create_services(*context_, services_));
+  for (const auto& service : services_) {
+    NEARCUT_RETURN_IF_ERROR(service->start());
+  }
+  transport_->start([this](const NodeId& id) {
+    const auto member = membership_.find_member(id);
+    return member ? std::optional(member->transport_address) : std::nullopt;
+  });
+  http_server_->start(std::bind_front(&TokenAuthenticator::authenticate_token, &authenticator_));
+  return {};
+}
+
+Node::~Node() {
+  if (context_) {
+    http_server_->close_connections(config_.shutdown_grace_period);
+    rpc_->stop();
+    transport_->stop();
+  }
+  etcd_.stop();
+  catalog_.stop();
+  for (auto service = services_.rbegin(); service != services_.rend(); ++service) {
+    (*service)->stop();
+  }
+  if (context_) {
+    http_server_->stop();
+  }
+  loop_.stop();
+  while (!services_.empty()) {
+    services_.pop_back();
+  }
+}
+
+}  // namespace
+
+Status run_node(const NodeConfig& config) {
+  const ShutdownSignals signals;
+  // A closed socket and a file size limit must fail the write, not end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  raise_open_file_limit();
+  const MemoryLayout layout = compute_memory_layout(config.role, config.memory_bytes);
+  configure_allocators(layout);
+  NEARCUT_ASSIGN_OR_RETURN(const DataDirectoryLocks locks, lock_data_directories(config));
+  return Node(config, layout, locks.disk_id).serve_until_signal(signals);
+}
+
+}  // namespace nearcut

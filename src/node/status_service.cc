@@ -1,0 +1,187 @@
+#include "node/status_service.h"
+
+#include <ctime>
+#include <nlohmann/json.hpp>
+
+#include "catalog/etcd_members.h"
+
+namespace nearcut {
+namespace {
+
+constexpr MessageType kDescribeNode{Channel::node, 0};
+constexpr std::chrono::milliseconds kStatusTimeout{1500};
+constexpr std::string_view kMetricsContentType = "text/plain; version=0.0.4; charset=utf-8";
+
+void add_process_metrics(NodeContext& context) {
+  MetricsRegistry& metrics = context.metrics;
+  metrics.add_counter("process_cpu_seconds_total", "User and system CPU time",
+                      [] { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; });
+  metrics.add_gauge("process_resident_memory_bytes", "Resident memory", get_resident_bytes);
+  metrics.add_gauge("nearcut_memory_budget_bytes", "The bound on resident memory",
+                    [&] { return context.config.memory_bytes; });
+  for (const auto& [name, pool] : context.memory.list_pools()) {
+    metrics.add_gauge("nearcut_memory_pool_limit_bytes", "The size of a memory pool",
+                      std::bind_front(&MemoryBudget::get_limit_bytes, pool), {{"pool", name}});
+    metrics.add_gauge("nearcut_memory_pool_available_bytes", "The unreserved part of a memory pool",
+                      std::bind_front(&MemoryBudget::get_available_bytes, pool), {{"pool", name}});
+  }
+}
+
+void add_network_metrics(NodeContext& context) {
+  MetricsRegistry& metrics = context.metrics;
+  metrics.add_counter("nearcut_transport_sent_bytes_total", "Bytes sent to other nodes",
+                      [&] { return context.transport.get_statistics().sent_bytes; });
+  metrics.add_counter("nearcut_transport_received_bytes_total", "Bytes received from other nodes",
+                      [&] { return context.transport.get_statistics().received_bytes; });
+  metrics.add_gauge("nearcut_transport_connections", "Open connections to other nodes",
+                    [&] { return context.transport.get_statistics().connection_count; });
+  metrics.add_gauge("nearcut_http_connections", "Open connections of clients",
+                    [&] { return context.http_server.get_statistics().connection_count; });
+  metrics.add_counter("nearcut_http_requests_total", "HTTP requests",
+                      [&] { return context.http_server.get_statistics().request_count; });
+  metrics.add_counter("nearcut_http_failed_requests_total", "HTTP requests that ended in an error",
+                      [&] { return context.http_server.get_statistics().failed_request_count; });
+  metrics.add_gauge("nearcut_catalog_synchronized", "0 while the node serves without etcd, else 1",
+                    [&] { return context.catalog.is_synchronized(); });
+  for (const bool is_live : {true, false}) {
+    metrics.add_gauge("nearcut_members", "Storage and compute nodes that this node knows",
+                      [&context, is_live] {
+                        return std::ranges::count(*context.membership.get_members(), is_live,
+                                                  &Member::is_live);
+                      },
+                      {{"state", is_live ? "live" : "down"}});
+  }
+}
+
+class StatusService final : public Service {
+ public:
+  StatusService(NodeContext& context, const ServiceList& services)
+      : context_(context), services_(services) {
+    add_process_metrics(context);
+    add_network_metrics(context);
+    context.metrics.add_gauge("nearcut_ready", "1 if every service of the node is ready, else 0",
+                              [this] { return check_services().has_value(); });
+    context.rpc.set_handler(kDescribeNode, [this](IncomingMessage, const Rpc::Responder& respond) {
+      respond(RpcResponse{format_json(describe_node())});
+    });
+
+    HttpServer& server = context.http_server;
+    server.add_route("GET", "/health", kPublicRoute, [](HttpExchange& exchange) {
+      return exchange.send_json({{"state", "alive"}});
+    });
+    server.add_route("GET", "/ready", kPublicRoute, [this](HttpExchange& exchange) {
+      return check_services() ? exchange.send_json({{"state", "ready"}})
+                              : make_error(ErrorCode::unavailable,
+                                           "the node is not ready; GET /v1/node gives the reason");
+    });
+    server.add_route("GET", "/metrics", Role::read, [this](HttpExchange& exchange) {
+      return exchange.send_response(kMetricsContentType, context_.metrics.format_metrics());
+    });
+    server.add_route("GET", "/v1/node", Role::read, [this](HttpExchange& exchange) {
+      return exchange.send_json(describe_node());
+    });
+    server.add_route("GET", "/v1/routes", Role::read, [this](HttpExchange& exchange) {
+      return exchange.send_json(describe_routes());
+    });
+    server.add_route("GET", "/v1/cluster", Role::read, [this](HttpExchange& exchange) {
+      return exchange.send_response(kJsonContentType, *get_cluster_description());
+    });
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Status check_services() const {
+    for (const auto& service : services_) {
+      NEARCUT_RETURN_IF_ERROR(service->check_ready());
+    }
+    return {};
+  }
+
+  Json describe_node() const {
+    Json status = convert_to_json(context_.self);
+    const Status readiness = check_services();
+    status["state"] = readiness ? "ready" : "starting";
+    if (!readiness) {
+      status["reason"] = readiness.error().message;
+    }
+    const auto member = context_.membership.find_member(context_.self.id);
+    if (member && member->is_live && member->incarnation == context_.self.incarnation) {
+      status["registration_revision"] = member->revision;
+    }
+    status["version"] = NEARCUT_VERSION;
+    status["catalog_revision"] = context_.catalog.get_revision();
+    status["is_catalog_synchronized"] = context_.catalog.is_synchronized();
+    status["resident_bytes"] = get_resident_bytes();
+    status["peak_resident_bytes"] = get_peak_resident_bytes();
+    for (const auto& [name, pool] : context_.memory.list_pools()) {
+      status["pools"][name] = {
+          {"limit_bytes", pool->get_limit_bytes()},
+          {"reserved_bytes", pool->get_limit_bytes() - pool->get_available_bytes()}};
+    }
+    for (const auto& service : services_) {
+      service->describe_status(status);
+    }
+    return status;
+  }
+
+  Json describe_routes() const {
+    Json routes;
+    for (const auto& [method, pattern, role] : context_.http_server.list_routes()) {
+      routes.push_back({{"method", method},
+                        {"path", pattern},
+                        {"role", role ? Json(get_role_name(*role)) : Json()}});
+    }
+    return {{"routes", routes}};
+  }
+
+  Json describe_cluster() const {
+    const auto members = context_.membership.get_members();
+    const auto responses =
+        context_.rpc.call_all_and_wait(list_node_ids(*members), kDescribeNode, {}, kStatusTimeout);
+    Json nodes = Json::array();
+    for (std::size_t index = 0; index < responses.size(); ++index) {
+      const Result<Json> status = responses[index].and_then([](const IncomingMessage& response) {
+        return parse_json(response.header, "the status");
+      });
+      Json& node = nodes.emplace_back(status ? *status : convert_to_json((*members)[index]));
+      node["is_live"] = (*members)[index].is_live;
+      if (!status) {
+        node.update({{"state", "unreachable"}, {"reason", status.error().message}});
+      }
+    }
+    for (Json& member : describe_etcd_members(context_.etcd, context_.config.etcd_endpoints)) {
+      nodes.push_back(std::move(member));
+    }
+    const bool is_healthy = std::all_of(
+        nodes.begin(), nodes.end(), [](const Json& node) { return node.at("state") == "ready"; });
+    return {{"is_healthy", is_healthy}, {"nodes", std::move(nodes)}};
+  }
+
+  /// Concurrent requests share one round of calls that started after they arrived, which bounds
+  /// memory and traffic in a large cluster.
+  std::shared_ptr<const std::string> get_cluster_description() {
+    const Clock::time_point arrival_time = Clock::now();
+    const std::lock_guard lock(description_mutex_);
+    if (description_time_ < arrival_time) {
+      const Clock::time_point start_time = Clock::now();
+      description_ = std::make_shared<std::string>(format_json(describe_cluster()));
+      description_time_ = start_time;
+    }
+    return description_;
+  }
+
+  NodeContext& context_;
+  const ServiceList& services_;
+  std::mutex description_mutex_;
+  std::shared_ptr<const std::string> description_;
+  Clock::time_point description_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> create_status_service(NodeContext& context, const ServiceList& services) {
+  return std::make_unique<StatusService>(context, services);
+}
+
+}  // namespace nearcut
