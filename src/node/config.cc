@@ -84,6 +84,13 @@ void read_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_address("http_address", config.http_address);
   reader.read_byte_size("memory", config.memory_bytes);
   reader.read_count("worker_threads", config.worker_threads);
+  reader.read_count("worker_cpu_percent", config.worker_cpu_percent);
+  reader.read_count("query_slots", config.query_slots);
+  reader.read_count("query_queue_length", config.query_queue_length, /*minimum=*/0);
+  reader.read_count("user_running_queries", config.user_running_queries);
+  reader.read_count("user_queued_queries", config.user_queued_queries, /*minimum=*/0);
+  reader.read_seconds("client_stall_timeout_seconds", config.client_stall_timeout);
+  reader.read_seconds("unreadable_timeout_seconds", config.unreadable_timeout);
   reader.read_count("user_requests_per_second", config.user_requests_per_second);
   reader.read_seconds("shutdown_grace_seconds", config.shutdown_grace_period);
 }

@@ -40,6 +40,16 @@ struct NodeConfig {
   std::uint64_t memory_bytes = 512 * kMebibyte;
   /// Defaults to the number of usable processors.
   std::int64_t worker_threads = 1;
+  /// The share of a processor that each worker thread may use.
+  std::int64_t worker_cpu_percent = 100;
+  /// The large queries that the cluster runs and queues with one gateway lost, memory permitting.
+  std::int64_t query_slots = 64;
+  std::int64_t query_queue_length = 256;
+  /// The defaults of UserLimits.
+  std::int64_t user_running_queries = 16;
+  std::int64_t user_queued_queries = 64;
+  std::chrono::milliseconds client_stall_timeout{60'000};
+  std::chrono::milliseconds unreadable_timeout{30'000};
   std::int64_t user_requests_per_second = 200;
   /// How long running HTTP requests may continue after SIGTERM.
   std::chrono::milliseconds shutdown_grace_period{3000};
