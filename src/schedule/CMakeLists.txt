@@ -1,1 +1,2 @@
 add_nearcut_module(schedule nearcut_plan)
+add_protobuf_sources(schedule messages.proto)

@@ -89,8 +89,8 @@ struct WorkRequest {
 };
 
 struct WorkOutcome {
-  /// unavailable, data_loss, unreadable_segments, not_found and io_error are retried on other
-  /// nodes. Any other error fails the job, unless the work was cancelled.
+  /// unavailable, data_loss, unreadable_segments, not_found, io_error and cancelled are retried on
+  /// other nodes. Any other error fails the job.
   Result<WorkStatistics> statistics;
   /// Stored bytes that the work read, even if it failed, and the part that other nodes sent.
   std::uint64_t read_bytes = 0;
@@ -132,7 +132,7 @@ struct JobStatistics {
   std::uint64_t network_bytes = 0;
   /// The size of the delivered frames, headers included.
   std::uint64_t result_bytes = 0;
-  /// TaskDescription::input_bytes of the finished tasks.
+  /// The finished part of ChainProfile::input_bytes, estimated, with that of earlier coordinators.
   std::uint64_t completed_input_bytes = 0;
   /// Result segments that are delivered or were in the cursor.
   std::int64_t completed_segment_count = 0;
@@ -154,6 +154,8 @@ struct JobOutcome {
 struct SendToken {
   WorkId work_id = 0;
   std::size_t memory_bytes = 0;
+  /// JobIdentity::is_small. Such a payload may overtake those of large queries.
+  bool is_small = false;
 };
 
 /// The actions of a Scheduler. No method may block or call the Scheduler before it returns.

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "schedule/coordinator/result_receiver.h"
+#include "schedule/coordinator/session_table.h"
+
+namespace nearcut::schedule {
+
+/// The nodes of an attempt.
+struct Route {
+  /// The node that writes the attempt's output. It is started first.
+  Session* node = nullptr;
+  /// The node that sends to `node` once that has reserved its memory, or nullptr.
+  Session* source = nullptr;
+  std::size_t cut_index = 0;
+};
+
+/// Where a partial goes. Without a combiner, a task writes result frames.
+struct PartialDestination {
+  Session* combiner = nullptr;
+  std::uint64_t segment_epoch = 0;
+};
+
+enum class AttemptKind : std::uint8_t {
+  task,
+  /// Looks for the unreadable input of a task.
+  probe,
+  /// Turns the root of a merge tree into result frames.
+  finalization,
+  /// Copies a combiner's partial to a second node.
+  checkpoint,
+  /// Copies a saved partial to the combiner.
+  restoration,
+};
+
+struct Attempt {
+  AttemptId attempt_id = 0;
+  AttemptKind kind = AttemptKind::task;
+  Subtree subtree;
+  Route route;
+  std::uint64_t input_bytes = 0;
+  bool writes_result = false;
+  /// The time of dispatch, then of the start.
+  Time start_time{};
+  bool is_started = false;
+  /// True once a result frame exists: its speed may then be the client's.
+  bool has_output = false;
+  bool is_source_finished = false;
+  /// Set when the work on `route.node` has finished.
+  std::optional<std::int64_t> frame_count;
+  std::unique_ptr<wire::StartAttempt> source_command;
+};
+
+/// Starts and ends the attempts of one coordinator, and counts them for each node.
+class AttemptTable {
+ public:
+  AttemptTable(NodeContext& context, SessionTable& sessions, ResultReceiver& results)
+      : context_(context), sessions_(sessions), results_(results) {}
+
+  /// `attempt` needs its kind, subtree, route and input bytes. `first_frame_index` applies if it
+  /// writes result frames.
+  AttemptId start_attempt(Attempt attempt, const PartialDestination& destination = {},
+                          std::int64_t first_frame_index = 0);
+  /// Records that the work on `attempt.route.node` runs, and starts the source.
+  void mark_started(Attempt& attempt);
+  /// Cancels and frees the attempt on its nodes. Ignores an unknown `attempt_id`.
+  void release_attempt(AttemptId attempt_id);
+  /// Ends a task's attempt. Returns the node on which it continues as an orphan, or nullptr.
+  [[nodiscard]] Session* detach_attempt(AttemptId attempt_id);
+
+  [[nodiscard]] Attempt* find_attempt(AttemptId attempt_id);
+  [[nodiscard]] std::vector<AttemptId> list_attempts(const Session& session) const;
+
+ private:
+  void count_queued(const Attempt& attempt, int change);
+  void erase_attempt(const Attempt& attempt);
+
+  NodeContext& context_;
+  SessionTable& sessions_;
+  ResultReceiver& results_;
+  std::map<AttemptId, Attempt> attempts_;
+  AttemptId last_attempt_id_ = 0;
+};
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,323 @@
+#include "schedule/coordinator/coordinator.h"
+
+#include <algorithm>
+
+#include "schedule/coordinator/statistics.h"
+
+namespace nearcut::schedule {
+namespace {
+
+constexpr int kMaxExclusionDoublings = 8;
+
+bool is_retriable(ErrorCode code) {
+  return code == ErrorCode::unavailable || code == ErrorCode::data_loss ||
+         code == ErrorCode::unreadable_segments || code == ErrorCode::not_found ||
+         code == ErrorCode::io_error || code == ErrorCode::cancelled;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(NodeContext& context, JobRequest request, ResultPool& result_pool)
+    : job_(context, std::move(request), result_pool), segments_(job_) {
+  const ChainProfile& profile = job_.description.get_chain_profile();
+  job_.statistics.stages.resize(profile.stage_nanoseconds.size());
+  job_.statistics.task_counts_by_cut.resize(profile.task_stage_count + 1);
+  if (job_.request.is_resumed) {
+    phase_ = Phase::discovering;
+    for (const auto* node_ids : {&job_.request.storage_node_ids, &job_.request.compute_node_ids}) {
+      for (const std::string& node_id : *node_ids) {
+        if (Session& session = job_.sessions.get_session(node_id);
+            job_.sessions.is_usable(session)) {
+          job_.sessions.open_session(session);
+        } else {
+          session.was_opened = true;
+        }
+      }
+    }
+  }
+}
+
+void Coordinator::handle_report(const std::string& node_id, const wire::Report& report) {
+  Session* session = job_.sessions.find_session(node_id);
+  if (session == nullptr || session->session_id == 0 ||
+      session->session_id != report.session_id()) {
+    return;
+  }
+  has_input_ = true;
+  if (report.session_state() == wire::Report::SUPERSEDED && phase_ != Phase::delivered) {
+    finish_job(
+        {make_error(ErrorCode::unavailable, "job '{}' was resumed through another connection",
+                    job_.request.identity.job_id)});
+    return;
+  }
+  if (report.session_state() != wire::Report::OPEN) {
+    session->excluded_until = job_.node.now + job_.node.options.tick_interval;
+    drop_session(*session);
+    return;
+  }
+  session->is_confirmed = true;
+  job_.statistics.network_bytes += report.received_bytes();
+  for (const wire::Event& event : report.events()) {
+    if (session->session_id == report.session_id()) {
+      handle_event(*session, event);
+    }
+  }
+  get_dispatcher().handle_demand(*session);
+}
+
+void Coordinator::handle_result_frame(const std::string& node_id, const wire::Frame& header,
+                                      Block frame) {
+  job_.statistics.network_bytes += node_id == job_.node.options.node_id ? 0 : frame.size();
+  Attempt* attempt = job_.attempts.find_attempt(header.attempt_id());
+  if (phase_ != Phase::running || attempt == nullptr) {
+    return;
+  }
+  has_input_ = true;
+  if (!segments_.handle_result_frame(*attempt, header.frame_index(), std::move(frame))) {
+    drop_session(*attempt->route.node);
+  }
+}
+
+void Coordinator::handle_result_frame_released() {
+  has_input_ = true;
+  job_.results.release_frame();
+}
+
+void Coordinator::handle_disconnect(const std::string& node_id) {
+  if (Session* session = job_.sessions.find_session(node_id)) {
+    drop_session(*session);
+  }
+}
+
+void Coordinator::handle_tick() {
+  if (phase_ == Phase::failed) {
+    return;
+  }
+  has_input_ = true;
+  for (auto& [node_id, session] : job_.sessions.get_sessions()) {
+    if (session.peer->suspected_since) {
+      drop_session(session);
+    }
+  }
+  job_.sessions.handle_tick();
+  if (phase_ == Phase::surveying) {
+    survey_->get_dispatcher().handle_tick();
+  } else if (phase_ == Phase::running && check_isolation()) {
+    finish_job({make_error(ErrorCode::unavailable, "gateway '{}' cannot reach any other node",
+                           job_.node.options.node_id)});
+  } else if (phase_ == Phase::running) {
+    segments_.handle_tick();
+  }
+}
+
+void Coordinator::advance_job() {
+  if (!std::exchange(has_input_, false)) {
+    return;
+  }
+  if (phase_ == Phase::discovering &&
+      std::ranges::all_of(job_.sessions.get_sessions(), [](const auto& entry) {
+        return entry.second.session_id == 0 || entry.second.is_confirmed;
+      })) {
+    phase_ = Phase::running;
+  }
+  if (phase_ == Phase::running) {
+    const auto is_complete = [&] {
+      return job_.statistics.completed_segment_count == job_.description.get_segment_count();
+    };
+    if (!is_complete()) {
+      segments_.advance_segments();
+    }
+    if (is_complete()) {
+      finish_job({});
+    }
+  } else if (phase_ == Phase::surveying) {
+    if (std::optional<JobOutcome> outcome = survey_->advance_survey()) {
+      finish_job(*std::move(outcome));
+    }
+  }
+}
+
+void Coordinator::close_sessions(StopMode mode) {
+  for (auto& [node_id, session] : job_.sessions.get_sessions()) {
+    job_.sessions.close_session(session, mode);
+  }
+}
+
+JobStatistics Coordinator::get_statistics() const {
+  JobStatistics statistics = job_.statistics;
+  const double completed_count =
+      static_cast<double>(statistics.completed_segment_count) + segments_.get_partial_progress();
+  statistics.completed_input_bytes = static_cast<std::uint64_t>(
+      job_.description.get_chain_profile().input_bytes *
+      (completed_count / static_cast<double>(job_.description.get_segment_count())));
+  return statistics;
+}
+
+void Coordinator::handle_event(Session& session, const wire::Event& event) {
+  switch (event.kind_case()) {
+    case wire::Event::kStartedAttemptId:
+      if (Attempt* attempt = job_.attempts.find_attempt(event.started_attempt_id());
+          attempt != nullptr && attempt->route.node == &session) {
+        job_.attempts.mark_started(*attempt);
+      }
+      break;
+    case wire::Event::kCreditRequest:
+      job_.results.add_request(event.credit_request().attempt_id(),
+                               event.credit_request().total_bytes());
+      break;
+    case wire::Event::kAttemptFinished:
+      handle_attempt_finished(session, event.attempt_finished());
+      break;
+    case wire::Event::kAttemptFailed:
+      handle_attempt_failed(session, event.attempt_failed());
+      break;
+    case wire::Event::kMeasurement:
+      add_to_statistics(job_.description.get_chain_profile(), event.measurement(),
+                        session.is_compute_node, job_.statistics);
+      job_.model.add_measurement(event.measurement(), session.is_compute_node);
+      break;
+    case wire::Event::kSegmentOpened:
+      segments_.handle_segment_opened(event.segment_opened());
+      break;
+    case wire::Event::kHeldPartial:
+      segments_.handle_held_partial(event.held_partial());
+      break;
+    case wire::Event::kSavedPartial:
+      segments_.handle_retained_partial(
+          {decode_subtree(event.saved_partial()), &session, /*is_saved=*/true});
+      break;
+    case wire::Event::kOrphan:
+      segments_.handle_retained_partial({decode_subtree(event.orphan()), &session});
+      break;
+    case wire::Event::kJobFailed:
+      if (phase_ != Phase::delivered) {
+        finish_job({tl::make_unexpected(decode_error(event.job_failed()))});
+      }
+      break;
+    case wire::Event::KIND_NOT_SET:
+      break;
+  }
+}
+
+void Coordinator::handle_attempt_finished(const Session& session,
+                                          const wire::AttemptFinished& event) {
+  Attempt* attempt = job_.attempts.find_attempt(event.attempt_id());
+  if (attempt == nullptr) {
+    return;
+  }
+  if (attempt->kind == AttemptKind::probe) {
+    survey_->finish_probe(*attempt, event);
+    return;
+  }
+  if (attempt->route.node == &session) {
+    attempt->frame_count = event.frame_count();
+  } else {
+    attempt->is_source_finished = true;
+  }
+  segments_.handle_attempt_progress(*attempt);
+}
+
+void Coordinator::handle_attempt_failed(Session& session, const wire::AttemptFailed& event) {
+  const Attempt* attempt = job_.attempts.find_attempt(event.attempt_id());
+  if (attempt == nullptr) {
+    return;
+  }
+  if (event.has_error()) {
+    const Error error = decode_error(event.error());
+    is_retriable(error.code) ? fail_attempt(*attempt, &session, error)
+                             : finish_job({tl::make_unexpected(error)});
+  } else if (Session* unreachable = job_.sessions.find_session(event.unreachable_node_id())) {
+    fail_attempt(*attempt, unreachable,
+                 {ErrorCode::unavailable, fmt::format("node '{}' cannot reach node '{}'",
+                                                      session.node_id, unreachable->node_id)});
+    handle_link_failure(session, *unreachable);
+  } else {
+    fail_attempt(*attempt, nullptr, {});
+  }
+}
+
+void Coordinator::fail_attempt(const Attempt& attempt, const Session* failed_node,
+                               const Error& cause) {
+  if (attempt.kind == AttemptKind::probe) {
+    survey_->fail_probe(attempt, failed_node);
+  } else if (!segments_.fail_attempt(attempt, failed_node)) {
+    phase_ = Phase::surveying;
+    survey_.emplace(job_, segments_.close_segments(), segments_.get_next_segment_id(), cause);
+  }
+}
+
+void Coordinator::handle_link_failure(Session& reporter, Session& unreachable) {
+  if (unreachable.session_id == 0) {
+    return;
+  }
+  // A faulty node is an end of every broken link, so it soon has the most failures.
+  Session& suspect =
+      ++reporter.link_failure_count > ++unreachable.link_failure_count ? reporter : unreachable;
+  if (excluded_session_ != nullptr) {
+    excluded_session_->excluded_until = {};
+  }
+  excluded_session_ = &suspect;
+  suspect.excluded_until =
+      job_.node.now + job_.node.options.silence_timeout *
+                          (8 << std::min(suspect.link_failure_count, kMaxExclusionDoublings));
+  drop_session(suspect);
+}
+
+void Coordinator::drop_session(Session& session) {
+  if (session.session_id == 0) {
+    return;
+  }
+  has_input_ = true;
+  job_.sessions.close_session(session, StopMode::keep_partials);
+  segments_.handle_node_lost(session);
+  const Error cause{ErrorCode::unavailable,
+                    fmt::format("node '{}' is unreachable", session.node_id)};
+  for (const AttemptId attempt_id : job_.attempts.list_attempts(session)) {
+    if (const Attempt* attempt = job_.attempts.find_attempt(attempt_id)) {
+      fail_attempt(*attempt, &session, cause);
+    }
+  }
+}
+
+bool Coordinator::check_isolation() {
+  const Time deadline = job_.node.now - job_.node.options.silence_timeout;
+  Session& gateway = job_.sessions.get_session(job_.node.options.node_id);
+  const auto is_isolated_from = [&](bool is_compute) {
+    bool has_peer = false;
+    for (const auto& [node_id, session] : job_.sessions.get_sessions()) {
+      if (session.is_compute_node == is_compute && &session != &gateway) {
+        has_peer = true;
+        if (session.peer->suspected_since.value_or(job_.node.now) >=
+            (is_compute ? job_.node.now : deadline)) {
+          return false;
+        }
+      }
+    }
+    return has_peer;
+  };
+  if (!is_isolated_from(/*is_compute=*/false)) {
+    return false;
+  }
+  // If other gateways answer, the storage nodes have failed, and this node has not.
+  for (const std::string& node_id : job_.request.compute_node_ids) {
+    std::ignore = job_.sessions.get_session(node_id);
+  }
+  return is_isolated_from(/*is_compute=*/true);
+}
+
+Dispatcher& Coordinator::get_dispatcher() {
+  return survey_ ? survey_->get_dispatcher() : segments_.get_dispatcher();
+}
+
+void Coordinator::finish_job(JobOutcome outcome) {
+  phase_ = outcome.status ? Phase::delivered : Phase::failed;
+  if (!outcome.status) {
+    close_sessions(outcome.status.error().code == ErrorCode::unavailable
+                       ? StopMode::keep_partials
+                       : StopMode::discard_partials);
+  }
+  outcome.statistics = get_statistics();
+  job_.node.host.finish_job(job_.request.coordinator_id, std::move(outcome));
+}
+
+}  // namespace nearcut::schedule

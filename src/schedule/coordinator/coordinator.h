@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "schedule/coordinator/input_survey.h"
+#include "schedule/coordinator/segment_table.h"
+
+namespace nearcut::schedule {
+
+/// Runs one job from its gateway: passes the workers' events to the job's components, drops nodes
+/// that fail, and ends the job.
+class Coordinator {
+ public:
+  Coordinator(NodeContext& context, JobRequest request, ResultPool& result_pool);
+
+  void handle_report(const std::string& node_id, const wire::Report& report);
+  void handle_result_frame(const std::string& node_id, const wire::Frame& header, Block frame);
+  void handle_result_frame_released();
+  void handle_disconnect(const std::string& node_id);
+  void handle_tick();
+  /// Acts on the inputs since the last call. The commands wait for SessionTable::flush().
+  void advance_job();
+  void close_sessions(StopMode mode);
+
+  [[nodiscard]] JobContext& get_context() { return job_; }
+  [[nodiscard]] bool is_failed() const { return phase_ == Phase::failed; }
+  [[nodiscard]] JobStatistics get_statistics() const;
+
+ private:
+  enum class Phase : std::uint8_t {
+    /// A resumed job waits until each node has listed its partials or is suspected.
+    discovering,
+    running,
+    surveying,
+    /// The last partials stay until the host stops the job, since the client may still lack them.
+    delivered,
+    failed,
+  };
+
+  void handle_event(Session& session, const wire::Event& event);
+  void handle_attempt_finished(const Session& session, const wire::AttemptFinished& event);
+  void handle_attempt_failed(Session& session, const wire::AttemptFailed& event);
+  void fail_attempt(const Attempt& attempt, const Session* failed_node, const Error& cause);
+  /// Excludes one end of a broken link between two nodes that both answer the coordinator.
+  void handle_link_failure(Session& reporter, Session& unreachable);
+  void drop_session(Session& session);
+  /// Returns true if this node reaches no storage node and no other gateway.
+  [[nodiscard]] bool check_isolation();
+  [[nodiscard]] Dispatcher& get_dispatcher();
+  void finish_job(JobOutcome outcome);
+
+  JobContext job_;
+  SegmentTable segments_;
+  std::optional<InputSurvey> survey_;
+  Phase phase_ = Phase::running;
+  bool has_input_ = true;
+  Session* excluded_session_ = nullptr;
+};
+
+}  // namespace nearcut::schedule

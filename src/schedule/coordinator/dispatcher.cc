@@ -1,0 +1,345 @@
+#include "schedule/coordinator/dispatcher.h"
+
+#include <algorithm>
+#include <queue>
+#include <tuple>
+
+namespace nearcut::schedule {
+namespace {
+
+// journal/dispatch.md explains these values.
+
+constexpr std::int64_t kWaitingTasksPerNode = 8;
+constexpr std::int64_t kMinWaitingTaskCount = 32;
+/// Short tasks need a longer queue to cover a round trip to the coordinator.
+constexpr std::size_t kMaxQueuedCount = 16;
+constexpr std::uint64_t kMinQueuedBytes = 4 * kMebibyte;
+
+constexpr int kImmediateRetryCount = 2;
+constexpr Time kRetryDelayStep = std::chrono::milliseconds(100);
+constexpr int kMaxRetryDelaySteps = 10;
+/// Two unrelated faults, far apart, do not fail a job.
+constexpr int kMinFatalFailureCount = 4;
+
+/// An idle node duplicates a task that has run this multiple of the time that it would need.
+constexpr double kHedgeDurationFactor = 2.5;
+/// The budget of such duplicates: a few, and one for so many finished tasks.
+constexpr std::int64_t kMinHedgeBudget = 2;
+constexpr std::int64_t kFinishedTasksPerHedge = 50;
+/// A task is overdue, and is hedged whatever the budget and load, after this multiple of both its
+/// expected duration and SchedulerOptions::silence_timeout.
+constexpr int kOverdueFactor = 10;
+constexpr double kDefaultNanosecondsPerByte = 100;
+constexpr double kDurationSampleWeight = 1.0 / 16;
+/// Beyond this many tasks, they are examined only at ticks.
+constexpr std::size_t kMaxEagerRebalanceCount = 256;
+
+bool has_demand(const Session& node) {
+  const std::size_t running_count = node.attempt_count - node.queued_count;
+  return node.queued_count < kMaxQueuedCount &&
+         (node.queued_count < 2 + running_count / 4 || node.queued_input_bytes < kMinQueuedBytes);
+}
+
+bool is_idle(const Session& node) { return node.queued_count == 0 && node.peer->has_free_slot; }
+
+}  // namespace
+
+Dispatcher::Dispatcher(JobContext& job, TaskOwner& owner)
+    : job_(job),
+      owner_(owner),
+      capacity_(std::max<std::int64_t>(
+          kMinWaitingTaskCount, kWaitingTasksPerNode * std::ssize(job.request.storage_node_ids))) {}
+
+std::int64_t Dispatcher::get_free_capacity() const {
+  return capacity_ - waiting_count_ - failing_count_;
+}
+
+std::vector<TaskId> Dispatcher::list_tasks() const {
+  std::vector<TaskId> task_ids;
+  for (const auto& [task_id, task] : tasks_) {
+    task_ids.push_back(task_id);
+  }
+  return task_ids;
+}
+
+void Dispatcher::add_task(TaskId task_id) {
+  const TaskLocation location = job_.description.locate_task(task_id);
+  Task& task = tasks_[task_id] = {.id = task_id, .input_bytes = location.input_bytes};
+  for (const std::string& node_id : location.replica_node_ids) {
+    task.replicas.push_back(&job_.sessions.get_session(node_id));
+  }
+  enqueue_task(task);
+}
+
+bool Dispatcher::adopt_orphan(TaskId task_id, Session& node) {
+  Task& task = tasks_.at(task_id);
+  if (std::ranges::any_of(task.attempt_ids, [&](AttemptId attempt_id) {
+        return job_.attempts.find_attempt(attempt_id)->is_started;
+      })) {
+    return false;
+  }
+  release_attempts(task);
+  task.is_adopted = true;
+  start_attempt(task, job_.router.get_local_route(node));
+  return true;
+}
+
+void Dispatcher::finish_task(TaskId task_id) {
+  const auto entry = tasks_.find(task_id);
+  if (entry == tasks_.end()) {
+    return;
+  }
+  Task& task = entry->second;
+  if (task.attempt_ids.size() == 1 && !task.is_adopted) {
+    record_duration(*job_.attempts.find_attempt(task.attempt_ids.front()));
+  }
+  ++finished_count_;
+  release_attempts(task);
+  erase_task(task);
+}
+
+std::vector<Session*> Dispatcher::detach_task(TaskId task_id) {
+  std::vector<Session*> nodes;
+  if (const auto entry = tasks_.find(task_id); entry != tasks_.end()) {
+    for (const AttemptId attempt_id : entry->second.attempt_ids) {
+      if (Session* node = job_.attempts.detach_attempt(attempt_id)) {
+        nodes.push_back(node);
+      }
+    }
+    erase_task(entry->second);
+  }
+  return nodes;
+}
+
+bool Dispatcher::fail_attempt(const Attempt& attempt, const Session* failed_node) {
+  Task& task = tasks_.at(attempt.subtree.get_first_task());
+  std::erase(task.attempt_ids, attempt.attempt_id);
+  job_.attempts.release_attempt(attempt.attempt_id);
+  if (!task.attempt_ids.empty()) {
+    return true;
+  }
+  if (failed_node == nullptr) {
+    enqueue_task(task);
+    return true;
+  }
+  ++job_.statistics.retried_task_count;
+  schedule_retry(task, failed_node);
+  return task.failure_count < kMinFatalFailureCount ||
+         job_.node.now - task.first_failure_time < job_.node.options.unreadable_timeout;
+}
+
+void Dispatcher::handle_demand(Session& node) {
+  if (!has_demand(node)) {
+    return;
+  }
+  mark_dispatchable(node);
+  for (Session* source : std::exchange(node.waiting_sources, {})) {
+    mark_dispatchable(*source);
+  }
+  should_rebalance_ |=
+      waiting_count_ == 0 && tasks_.size() <= kMaxEagerRebalanceCount && is_idle(node);
+}
+
+void Dispatcher::handle_tick() {
+  for (auto& [node_id, node] : job_.sessions.get_sessions()) {
+    mark_dispatchable(node);
+  }
+  should_rebalance_ = true;
+}
+
+bool Dispatcher::dispatch_tasks() {
+  retry_due_tasks();
+  // The oldest task goes first, since the merge trees and the client wait for it.
+  using Entry = std::tuple<TaskId, std::string_view, Session*>;
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> candidates;
+  const auto add_candidate = [&](Session* node) {
+    if (!node->waiting_tasks.empty()) {
+      candidates.emplace(*node->waiting_tasks.begin(), node->node_id, node);
+    }
+  };
+  for (Session* node : std::exchange(dispatchable_nodes_, {})) {
+    node->may_dispatch = false;
+    add_candidate(node);
+  }
+  const std::int64_t initial_waiting_count = waiting_count_;
+  while (!candidates.empty()) {
+    const auto [task_id, node_id, node] = candidates.top();
+    candidates.pop();
+    if (!node->waiting_tasks.contains(task_id) || dispatch_first_task(*node)) {
+      add_candidate(node);
+    }
+  }
+  if (waiting_count_ < initial_waiting_count) {
+    return true;
+  }
+  if (std::exchange(should_rebalance_, false)) {
+    for (auto& [task_id, task] : tasks_) {
+      if (task.attempt_ids.size() == 1) {
+        const Attempt& attempt = *job_.attempts.find_attempt(task.attempt_ids.front());
+        attempt.is_started ? hedge_running_task(task, attempt) : move_queued_task(task, attempt);
+      }
+    }
+  }
+  return false;
+}
+
+void Dispatcher::enqueue_task(Task& task) {
+  if (task.replicas.empty()) {
+    schedule_retry(task, nullptr);
+    return;
+  }
+  task.is_waiting = true;
+  ++waiting_count_;
+  for (Session* replica : task.replicas) {
+    replica->waiting_tasks.insert(task.id);
+    if (*replica->waiting_tasks.begin() == task.id) {
+      mark_dispatchable(*replica);
+    }
+  }
+}
+
+void Dispatcher::dequeue_task(Task& task) {
+  retry_schedule_.erase({task.retry_time, task.id});
+  if (std::exchange(task.is_waiting, false)) {
+    --waiting_count_;
+    for (Session* replica : task.replicas) {
+      replica->waiting_tasks.erase(task.id);
+    }
+  }
+}
+
+void Dispatcher::erase_task(Task& task) {
+  dequeue_task(task);
+  failing_count_ -= task.failure_count > 0 ? 1 : 0;
+  tasks_.erase(TaskId(task.id));
+}
+
+void Dispatcher::start_attempt(Task& task, const Route& route) {
+  dequeue_task(task);
+  task.attempt_ids.push_back(owner_.start_task(task.id, route, task.input_bytes));
+}
+
+void Dispatcher::release_attempts(Task& task) {
+  for (const AttemptId attempt_id : std::exchange(task.attempt_ids, {})) {
+    Session& node = *job_.attempts.find_attempt(attempt_id)->route.node;
+    job_.attempts.release_attempt(attempt_id);
+    handle_demand(node);
+  }
+}
+
+void Dispatcher::schedule_retry(Task& task, const Session* failed_node) {
+  dequeue_task(task);
+  if (task.failure_count++ == 0) {
+    task.first_failure_time = job_.node.now;
+    ++failing_count_;
+  }
+  task.failed_node = failed_node;
+  task.retry_time =
+      job_.node.now + kRetryDelayStep * std::clamp(task.failure_count - kImmediateRetryCount, 0,
+                                                   kMaxRetryDelaySteps);
+  retry_schedule_.emplace(task.retry_time, task.id);
+}
+
+void Dispatcher::retry_due_tasks() {
+  while (!retry_schedule_.empty() && retry_schedule_.begin()->first <= job_.node.now) {
+    Task& task = tasks_.at(retry_schedule_.begin()->second);
+    if (const auto route = job_.router.find_retry_route(task.replicas, task.failed_node)) {
+      start_attempt(task, *route);
+    } else {
+      schedule_retry(task, nullptr);
+    }
+  }
+}
+
+void Dispatcher::mark_dispatchable(Session& node) {
+  if (!node.waiting_tasks.empty() && !std::exchange(node.may_dispatch, true)) {
+    dispatchable_nodes_.push_back(&node);
+  }
+}
+
+bool Dispatcher::dispatch_first_task(Session& storage_node) {
+  Task& task = tasks_.at(*storage_node.waiting_tasks.begin());
+  if (std::ranges::none_of(task.replicas,
+                           [&](Session* node) { return job_.sessions.is_usable(*node); })) {
+    schedule_retry(task, nullptr);
+    return true;
+  }
+  const std::optional<Route> route = job_.router.find_route(task.replicas, [&](Session& node) {
+    if (has_demand(node)) {
+      return true;
+    }
+    if (node.is_compute_node && std::ranges::count(node.waiting_sources, &storage_node) == 0) {
+      node.waiting_sources.push_back(&storage_node);
+    }
+    return false;
+  });
+  if (route) {
+    start_attempt(task, *route);
+  }
+  return route.has_value();
+}
+
+void Dispatcher::record_duration(const Attempt& attempt) {
+  if (!attempt.is_started || attempt.input_bytes == 0) {
+    return;
+  }
+  const double sample = static_cast<double>((job_.node.now - attempt.start_time).count()) /
+                        static_cast<double>(attempt.input_bytes);
+  for (double* average : {&attempt.route.node->nanoseconds_per_byte, &nanoseconds_per_byte_}) {
+    // The first tasks to finish are the cheapest, so the average rises faster than it falls.
+    *average += (sample - *average) * (*average == 0       ? 1
+                                       : sample > *average ? 0.5
+                                                           : kDurationSampleWeight);
+  }
+}
+
+Time Dispatcher::get_expected_duration(const Task& task, const Session& node) const {
+  double rate = node.nanoseconds_per_byte > 0 ? node.nanoseconds_per_byte : nanoseconds_per_byte_;
+  rate = rate > 0 ? rate : kDefaultNanosecondsPerByte;
+  return Time(static_cast<Time::rep>(rate * static_cast<double>(task.input_bytes)));
+}
+
+void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
+  const Time age = job_.node.now - attempt.start_time;
+  if (attempt.route.node->peer->has_free_slot && age < job_.node.options.silence_timeout) {
+    return;
+  }
+  // A task that is being retried or adopted is on its node for a reason.
+  const bool is_overdue = age > kOverdueFactor * job_.node.options.silence_timeout;
+  if ((task.failure_count > 0 || task.is_adopted) && !is_overdue) {
+    return;
+  }
+  const std::optional<Route> route = job_.router.find_route(task.replicas, [&](Session& node) {
+    return is_overdue ? node.queued_count == 0 : is_idle(node);
+  });
+  if (route) {
+    release_attempts(task);
+    start_attempt(task, *route);
+  }
+}
+
+void Dispatcher::hedge_running_task(Task& task, const Attempt& attempt) {
+  const Time silence_timeout = job_.node.options.silence_timeout;
+  const Time age = job_.node.now - std::max(attempt.start_time, task.hedge_time);
+  if (age < silence_timeout || (attempt.writes_result && job_.results.has_requests())) {
+    return;
+  }
+  const bool has_budget =
+      !attempt.has_output && job_.statistics.hedged_task_count <
+                                 kMinHedgeBudget + finished_count_ / kFinishedTasksPerHedge;
+  const auto accepts = [&](Session& node) {
+    const Time expected = get_expected_duration(task, node);
+    return &node != attempt.route.node &&
+           ((has_budget && is_idle(node) && age > kHedgeDurationFactor * expected) ||
+            (has_demand(node) && age > kOverdueFactor * std::max(expected, silence_timeout)));
+  };
+  const auto route =
+      job_.router.find_route(task.replicas, std::cref(accepts), attempt.route.source);
+  if (route && owner_.reserve_hedge(task.id)) {
+    ++job_.statistics.hedged_task_count;
+    task.hedge_time = job_.node.now;
+    start_attempt(task, *route);
+  }
+}
+
+}  // namespace nearcut::schedule

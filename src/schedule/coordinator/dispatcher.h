@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "schedule/coordinator/job_context.h"
+
+namespace nearcut::schedule {
+
+/// Starts the attempts that a Dispatcher decides on.
+class TaskOwner {
+ public:
+  virtual ~TaskOwner() = default;
+  [[nodiscard]] virtual AttemptId start_task(TaskId task, const Route& route,
+                                             std::uint64_t input_bytes) = 0;
+  /// Returns true if the destination has memory for the output of a second attempt.
+  [[nodiscard]] virtual bool reserve_hedge(TaskId task) = 0;
+};
+
+/// Assigns a bounded set of tasks to nodes by demand: a node gets a task only when few of the job's
+/// tasks are queued there, so a slow node takes fewer. Also retries, moves and hedges them.
+class Dispatcher {
+ public:
+  Dispatcher(JobContext& job, TaskOwner& owner);
+
+  /// Returns how many more tasks may be added. Dispatching makes room.
+  [[nodiscard]] std::int64_t get_free_capacity() const;
+  [[nodiscard]] std::int64_t get_capacity() const { return capacity_; }
+  [[nodiscard]] bool has_task(TaskId task_id) const { return tasks_.contains(task_id); }
+  [[nodiscard]] std::vector<TaskId> list_tasks() const;
+
+  void add_task(TaskId task_id);
+  /// Assigns the task to `node`, which has an orphan of it. Returns false if it already runs.
+  bool adopt_orphan(TaskId task_id, Session& node);
+  /// Removes a task that succeeded or is no longer needed. Ignores an unknown one.
+  void finish_task(TaskId task_id);
+  /// Removes a task, if known, and returns the nodes on which it continues as an orphan.
+  [[nodiscard]] std::vector<Session*> detach_task(TaskId task_id);
+
+  /// Ends an attempt and arranges the next. `failed_node` is null if the attempt was only evicted.
+  /// Returns false if the task has been failing for SchedulerOptions::unreadable_timeout.
+  [[nodiscard]] bool fail_attempt(const Attempt& attempt, const Session* failed_node);
+
+  /// Notes that the node's queue or load has changed.
+  void handle_demand(Session& node);
+  void handle_tick();
+  /// Returns true if it dispatched a task.
+  bool dispatch_tasks();
+
+ private:
+  struct Task {
+    TaskId id;
+    std::vector<Session*> replicas;
+    std::uint64_t input_bytes = 0;
+    std::vector<AttemptId> attempt_ids;
+    bool is_waiting = false;
+    bool is_adopted = false;
+    Time hedge_time{};
+    int failure_count = 0;
+    const Session* failed_node = nullptr;
+    Time first_failure_time{};
+    Time retry_time{};
+  };
+
+  void enqueue_task(Task& task);
+  /// Removes the task from the waiting sets and the retry schedule.
+  void dequeue_task(Task& task);
+  void erase_task(Task& task);
+  void start_attempt(Task& task, const Route& route);
+  void release_attempts(Task& task);
+  void schedule_retry(Task& task, const Session* failed_node);
+  void retry_due_tasks();
+  void mark_dispatchable(Session& node);
+  [[nodiscard]] bool dispatch_first_task(Session& storage_node);
+  void record_duration(const Attempt& attempt);
+  [[nodiscard]] Time get_expected_duration(const Task& task, const Session& node) const;
+  void move_queued_task(Task& task, const Attempt& attempt);
+  void hedge_running_task(Task& task, const Attempt& attempt);
+
+  JobContext& job_;
+  TaskOwner& owner_;
+  /// Bounds the waiting and the failing tasks.
+  std::int64_t capacity_;
+  std::map<TaskId, Task> tasks_;
+  std::int64_t waiting_count_ = 0;
+  std::int64_t failing_count_ = 0;
+  std::int64_t finished_count_ = 0;
+  std::set<std::pair<Time, TaskId>> retry_schedule_;
+  std::vector<Session*> dispatchable_nodes_;
+  bool should_rebalance_ = false;
+  /// Session::nanoseconds_per_byte over all nodes.
+  double nanoseconds_per_byte_ = 0;
+};
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <vector>
+
+#include "schedule/coordinator/dispatcher.h"
+
+namespace nearcut::schedule {
+
+/// Finds all unreadable input of a job that is about to fail, by probing every task of its
+/// undelivered result segments. After half of SchedulerOptions::unreadable_timeout, the remaining
+/// tasks are judged only by whether a replica is reachable.
+class InputSurvey : private TaskOwner {
+ public:
+  /// Covers `open_segment_ids` and the segments from `next_segment_id` on.
+  InputSurvey(JobContext& job, const std::vector<std::int64_t>& open_segment_ids,
+              std::int64_t next_segment_id, Error cause);
+
+  void finish_probe(const Attempt& attempt, const wire::AttemptFinished& event);
+  void fail_probe(const Attempt& attempt, const Session* failed_node);
+  /// Returns the job's outcome once the survey is complete.
+  [[nodiscard]] std::optional<JobOutcome> advance_survey();
+
+  [[nodiscard]] Dispatcher& get_dispatcher() { return dispatcher_; }
+
+ private:
+  AttemptId start_task(TaskId task, const Route& route, std::uint64_t input_bytes) override;
+  bool reserve_hedge(TaskId /*task*/) override { return false; }
+
+  [[nodiscard]] std::optional<TaskId> take_next_task();
+  void check_replicas(TaskId task);
+  [[nodiscard]] JobOutcome build_outcome() const;
+
+  JobContext& job_;
+  Dispatcher dispatcher_;
+  Error cause_;
+  Time deadline_;
+  std::deque<std::int64_t> open_segment_ids_;
+  std::int64_t next_segment_id_;
+  /// The remaining tasks of the current segment.
+  Subtree remaining_;
+  std::int64_t probe_count_ = 0;
+  std::int64_t unprobed_count_ = 0;
+  std::set<std::int64_t> unreadable_ids_;
+};
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "schedule/coordinator/attempt_table.h"
+#include "schedule/coordinator/router.h"
+
+namespace nearcut::schedule {
+
+/// The parts of a coordinator that its components share.
+struct JobContext {
+  JobContext(NodeContext& node_context, JobRequest job_request, ResultPool& result_pool)
+      : node(node_context),
+        request(std::move(job_request)),
+        description(*request.description),
+        sessions(node, request),
+        results(node, request, sessions, result_pool),
+        attempts(node, sessions, results),
+        model(description),
+        router(node, request, sessions, model) {}
+
+  /// Returns nothing if the client's cursor holds the whole result segment.
+  [[nodiscard]] std::optional<std::int64_t> find_first_missing_frame(
+      std::int64_t segment_id) const {
+    return request.find_first_missing_frame ? request.find_first_missing_frame(segment_id) : 0;
+  }
+
+  NodeContext& node;
+  const JobRequest request;
+  const JobDescription& description;
+  SessionTable sessions;
+  ResultReceiver results;
+  AttemptTable attempts;
+  PlacementModel model;
+  Router router;
+  JobStatistics statistics;
+};
+
+}  // namespace nearcut::schedule

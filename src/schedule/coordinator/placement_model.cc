@@ -1,0 +1,150 @@
+#include "schedule/coordinator/placement_model.h"
+
+#include <algorithm>
+
+#include "schedule/coordinator/statistics.h"
+
+namespace nearcut::schedule {
+namespace {
+
+// journal/placement.md explains these values.
+
+constexpr double kEstimateDecay = 0.7;
+/// An earlier cut must save this factor of link bytes.
+constexpr double kMinLinkSaving = 1.05;
+/// An earlier cut is not trusted to be smaller than this. A few tasks that read almost nothing must
+/// not move a strongly reducing chain behind the link.
+constexpr double kMinTrustedLinkBytes = 0.03;
+constexpr double kMinOverflowLinkBytes = 0.1;
+/// The CPU time that one more byte on the link must save: 1 Gb/s is worth two cores.
+constexpr double kLinkByteNanoseconds = 16;
+/// The part of a task's CPU time that moving the task does not save.
+constexpr double kFixedTaskNanoseconds = 1e6;
+
+}  // namespace
+
+void PlacementModel::Estimate::add_sample(double value, double input_bytes) {
+  value_ = kEstimateDecay * value_ + value;
+  input_bytes_ = kEstimateDecay * input_bytes_ + input_bytes;
+}
+
+PlacementModel::PlacementModel(const JobDescription& job)
+    : profile_(job.get_chain_profile()), stages_(profile_.task_stage_count) {
+  const std::int64_t segment_id = job.get_segment_count() / 2;
+  const double task_count = static_cast<double>(job.get_segment_count()) *
+                            static_cast<double>(job.get_task_count(segment_id));
+  task_input_bytes_ = profile_.input_bytes / task_count;
+  partial_bytes_ =
+      static_cast<double>(job.get_partial_memory_bytes(segment_id)) / task_input_bytes_;
+  rank_cuts();
+}
+
+void PlacementModel::add_measurement(const wire::Measurement& measurement, bool is_compute_node) {
+  const auto input = static_cast<WorkInput>(measurement.input());
+  const auto output = static_cast<WorkOutput>(measurement.output());
+  const StageRange range = get_measured_stages(profile_, measurement);
+  if (range.begin >= range.end || input == WorkInput::root_partial) {
+    return;
+  }
+  const auto input_bytes = static_cast<double>(measurement.task_input_bytes());
+  const auto cpu_nanoseconds = static_cast<double>(measurement.cpu_nanoseconds());
+  // Busy times are elapsed times, which include preemption.
+  double busy_nanoseconds = 1;
+  for (const wire::StageMeasurement& stage : measurement.stages()) {
+    busy_nanoseconds += static_cast<double>(stage.busy_nanoseconds());
+  }
+  const double busy_scale = std::min(1.0, cpu_nanoseconds / busy_nanoseconds);
+  for (std::size_t index = range.begin; index < std::min(range.end, stages_.size()); ++index) {
+    const wire::StageMeasurement& stage = measurement.stages(static_cast<int>(index));
+    const double read_nanoseconds =
+        index == 0 ? cpu_nanoseconds - busy_scale * busy_nanoseconds : 0;
+    StageEstimates& estimates = stages_[index];
+    (is_compute_node ? estimates.compute_nanoseconds : estimates.storage_nanoseconds)
+        .add_sample(busy_scale * static_cast<double>(stage.busy_nanoseconds()) + read_nanoseconds,
+                    input_bytes);
+    estimates.cut_bytes.add_sample(
+        static_cast<double>(index == 0 ? measurement.read_bytes() : stage.input_bytes()),
+        input_bytes);
+  }
+  if (output == WorkOutput::result) {
+    result_bytes_.add_sample(static_cast<double>(measurement.output_bytes()), input_bytes);
+  }
+  rank_cuts();
+}
+
+bool PlacementModel::combines_on_compute() const {
+  if (profile_.combiner_placement != Placement::automatic) {
+    return profile_.combiner_placement == Placement::compute;
+  }
+  return preferred_cut_ < stages_.size() || partial_bytes_ * kMinLinkSaving < get_result_bytes();
+}
+
+bool PlacementModel::is_expanding(std::size_t cut_index) const {
+  return get_result_bytes() > get_link_bytes(cut_index);
+}
+
+double PlacementModel::get_link_bytes(std::size_t cut_index) const {
+  if (cut_index < stages_.size()) {
+    return stages_[cut_index].cut_bytes.get_value_or(profile_.cut_bytes[cut_index] /
+                                                     profile_.input_bytes);
+  }
+  if (partial_bytes_ == 0 || profile_.combiner_placement == Placement::storage) {
+    return get_result_bytes();
+  }
+  return profile_.combiner_placement == Placement::compute
+             ? partial_bytes_
+             : std::min(partial_bytes_, get_result_bytes());
+}
+
+double PlacementModel::get_nanoseconds(std::size_t begin_cut_index, std::size_t end_cut_index,
+                                       bool is_compute_node) const {
+  double nanoseconds = 0;
+  for (std::size_t index = begin_cut_index; index < end_cut_index; ++index) {
+    const double declared =
+        (profile_.stage_nanoseconds[index] + (index == 0 ? profile_.read_nanoseconds : 0)) /
+        profile_.input_bytes;
+    const auto& [cut_bytes, storage, compute] = stages_[index];
+    nanoseconds += is_compute_node ? compute.get_value_or(storage.get_value_or(declared))
+                                   : storage.get_value_or(compute.get_value_or(declared));
+  }
+  return nanoseconds;
+}
+
+double PlacementModel::get_result_bytes() const {
+  return result_bytes_.get_value_or(profile_.result_bytes / profile_.input_bytes);
+}
+
+double PlacementModel::get_overflow_benefit(std::size_t cut_index) const {
+  const double saved_nanoseconds =
+      get_nanoseconds(std::min(cut_index, preferred_cut_), std::max(cut_index, preferred_cut_),
+                      /*is_compute_node=*/cut_index > preferred_cut_);
+  const double added_bytes =
+      std::max(get_link_bytes(cut_index), kMinOverflowLinkBytes) - get_link_bytes(preferred_cut_);
+  return saved_nanoseconds - kFixedTaskNanoseconds / task_input_bytes_ -
+         kLinkByteNanoseconds * added_bytes;
+}
+
+void PlacementModel::rank_cuts() {
+  preferred_cut_ = profile_.max_cut_index;
+  double least_bytes = get_link_bytes(preferred_cut_);
+  for (std::size_t cut_index = profile_.max_cut_index; cut_index-- > profile_.min_cut_index;) {
+    const double link_bytes = get_link_bytes(cut_index);
+    if (std::max(kMinLinkSaving * link_bytes, kMinTrustedLinkBytes) < least_bytes) {
+      preferred_cut_ = cut_index;
+      least_bytes = link_bytes;
+    }
+  }
+  compute_overflow_cut_.reset();
+  double best_benefit = 0;
+  for (std::size_t cut_index = profile_.min_cut_index; cut_index < preferred_cut_; ++cut_index) {
+    if (const double benefit = get_overflow_benefit(cut_index); benefit > best_benefit) {
+      compute_overflow_cut_ = cut_index;
+      best_benefit = benefit;
+    }
+  }
+  can_overflow_to_storage_ = preferred_cut_ < stages_.size() &&
+                             profile_.max_cut_index == stages_.size() &&
+                             get_overflow_benefit(stages_.size()) > 0;
+}
+
+}  // namespace nearcut::schedule

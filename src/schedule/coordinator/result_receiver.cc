@@ -1,0 +1,123 @@
+#include "schedule/coordinator/result_receiver.h"
+
+#include <algorithm>
+
+namespace nearcut::schedule {
+namespace {
+
+/// A user holds at most this much, and at most this fraction of what remains free. Each stalled
+/// client thus leaves most of the rest to the others.
+constexpr std::size_t kMaxUserBytes = 32 * kMebibyte;
+constexpr std::size_t kFreeShareDivisor = 4;
+/// The frames per result segment that an initial credit covers even if they are tiny.
+constexpr std::size_t kInitialFrameCount = 4;
+
+}  // namespace
+
+ResultReceiver::ResultReceiver(NodeContext& context, const JobRequest& request,
+                               SessionTable& sessions, ResultPool& pool)
+    : context_(context), request_(request), sessions_(sessions), pool_(pool) {
+  ++pool_.job_counts_by_user[request_.identity.user];
+}
+
+ResultReceiver::~ResultReceiver() {
+  release_bytes(reserved_bytes_);
+  if (--pool_.job_counts_by_user[request_.identity.user] == 0) {
+    pool_.job_counts_by_user.erase(request_.identity.user);
+  }
+}
+
+std::uint64_t ResultReceiver::open_stream(AttemptId attempt_id, Session& sender) {
+  const JobDescription& job = *request_.description;
+  const double segment_bytes =
+      job.get_chain_profile().result_bytes / static_cast<double>(job.get_segment_count());
+  auto byte_count = static_cast<std::size_t>(std::min<double>(
+      1.25 * segment_bytes + kInitialFrameCount * kMinFrameCreditBytes, kStreamWindowBytes));
+  // Credit that may stay unused must leave room for frames that exist.
+  if (!request_.identity.is_small ||
+      pool_.memory.get_used_bytes() + byte_count > pool_.memory.get_limit_bytes() / 2) {
+    byte_count = 0;
+  }
+  reserve_bytes(byte_count);
+  initial_bytes_ += byte_count;
+  streams_[attempt_id] = {&sender, byte_count, byte_count};
+  return byte_count;
+}
+
+void ResultReceiver::close_stream(AttemptId attempt_id) {
+  if (const auto node = streams_.extract(attempt_id)) {
+    release_bytes(node.mapped().granted_bytes - node.mapped().received_bytes);
+    initial_bytes_ -= node.mapped().initial_bytes;
+    requests_.erase(requests_.lower_bound({attempt_id, 0}),
+                    requests_.lower_bound({attempt_id + 1, 0}));
+  }
+}
+
+void ResultReceiver::add_request(AttemptId attempt_id, std::uint64_t total_bytes) {
+  const auto stream = streams_.find(attempt_id);
+  if (stream != streams_.end() && total_bytes > stream->second.granted_bytes) {
+    requests_.emplace(attempt_id, total_bytes);
+  }
+}
+
+bool ResultReceiver::receive_frame(AttemptId attempt_id, Block frame, bool is_duplicate) {
+  const std::size_t byte_count = get_credit_bytes(*request_.description, frame);
+  const auto stream = streams_.find(attempt_id);
+  if (stream == streams_.end() ||
+      stream->second.received_bytes + byte_count > stream->second.granted_bytes) {
+    return false;
+  }
+  stream->second.received_bytes += byte_count;
+  if (is_duplicate) {
+    release_bytes(byte_count);
+  } else {
+    delivered_frame_bytes_.push_back(byte_count);
+    context_.host.deliver_result_frame(request_.coordinator_id, std::move(frame));
+  }
+  return true;
+}
+
+void ResultReceiver::release_frame() {
+  release_bytes(delivered_frame_bytes_.front());
+  delivered_frame_bytes_.pop_front();
+  ++released_count_;
+}
+
+void ResultReceiver::grant_credit() {
+  while (!requests_.empty()) {
+    const auto [attempt_id, total_bytes] = *requests_.begin();
+    Stream& stream = streams_.at(attempt_id);
+    if (!can_grant(total_bytes - stream.granted_bytes)) {
+      return;
+    }
+    reserve_bytes(total_bytes - stream.granted_bytes);
+    stream.granted_bytes = total_bytes;
+    grant_time_ = context_.now;
+    requests_.erase(requests_.begin());
+    wire::Credit& credit = *sessions_.add_command(*stream.sender).mutable_credit();
+    credit.set_attempt_id(attempt_id);
+    credit.set_total_bytes(total_bytes);
+  }
+}
+
+bool ResultReceiver::can_grant(std::size_t byte_count) const {
+  const std::size_t available_bytes = pool_.memory.get_available_bytes(request_.identity.is_small);
+  const std::size_t share_bytes = std::min(kMaxUserBytes, available_bytes / kFreeShareDivisor) /
+                                  pool_.job_counts_by_user.at(request_.identity.user);
+  const std::size_t requested_bytes = reserved_bytes_ - std::min(reserved_bytes_, initial_bytes_);
+  return byte_count <= available_bytes &&
+         (requested_bytes == 0 ||
+          requested_bytes + byte_count <= std::max(share_bytes, kMaxFrameBytes / 4));
+}
+
+void ResultReceiver::reserve_bytes(std::size_t byte_count) {
+  pool_.memory.reserve_bytes(byte_count, request_.identity.is_small);
+  reserved_bytes_ += byte_count;
+}
+
+void ResultReceiver::release_bytes(std::size_t byte_count) {
+  pool_.memory.release_bytes(byte_count, request_.identity.is_small);
+  reserved_bytes_ -= byte_count;
+}
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "schedule/coordinator/session_table.h"
+#include "schedule/memory_pool.h"
+
+namespace nearcut::schedule {
+
+/// The result memory of a gateway, shared by its coordinators.
+struct ResultPool {
+  MemoryPool memory;
+  std::map<std::string, std::size_t> job_counts_by_user;
+};
+
+/// Grants credit for the result frames of one job. Senders announce each frame, and the credit is
+/// backed by the result pool until the host has passed the frame to the client.
+class ResultReceiver {
+ public:
+  ResultReceiver(NodeContext& context, const JobRequest& request, SessionTable& sessions,
+                 ResultPool& pool);
+  ResultReceiver(const ResultReceiver&) = delete;
+  ~ResultReceiver();
+
+  /// Returns the initial credit, which saves a small query a round trip.
+  [[nodiscard]] std::uint64_t open_stream(AttemptId attempt_id, Session& sender);
+  /// These ignore an unknown `attempt_id`.
+  void close_stream(AttemptId attempt_id);
+  void add_request(AttemptId attempt_id, std::uint64_t total_bytes);
+
+  /// Passes `frame` to the host, unless it `is_duplicate`. Returns false if it exceeds the credit.
+  [[nodiscard]] bool receive_frame(AttemptId attempt_id, Block frame, bool is_duplicate);
+  void release_frame();
+
+  /// Serves the requests of the oldest attempts first, within the job's share of the pool.
+  void grant_credit();
+
+  [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
+  [[nodiscard]] Time get_grant_time() const { return grant_time_; }
+  [[nodiscard]] std::uint64_t get_released_count() const { return released_count_; }
+  [[nodiscard]] std::uint64_t get_delivered_count() const {
+    return released_count_ + delivered_frame_bytes_.size();
+  }
+
+ private:
+  struct Stream {
+    Session* sender = nullptr;
+    std::uint64_t initial_bytes = 0;
+    std::uint64_t granted_bytes = 0;
+    std::uint64_t received_bytes = 0;
+  };
+
+  [[nodiscard]] bool can_grant(std::size_t byte_count) const;
+  void reserve_bytes(std::size_t byte_count);
+  void release_bytes(std::size_t byte_count);
+
+  NodeContext& context_;
+  const JobRequest& request_;
+  SessionTable& sessions_;
+  ResultPool& pool_;
+  std::map<AttemptId, Stream> streams_;
+  std::set<std::pair<AttemptId, std::uint64_t>> requests_;
+  std::deque<std::size_t> delivered_frame_bytes_;
+  std::uint64_t released_count_ = 0;
+  std::size_t reserved_bytes_ = 0;
+  /// The sum of Stream::initial_bytes.
+  std::size_t initial_bytes_ = 0;
+  Time grant_time_{};
+};
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,197 @@
+#include "schedule/coordinator/router.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/hash.h"
+
+namespace nearcut::schedule {
+namespace {
+
+constexpr std::size_t kMinCopyHostCount = 8;
+/// A job uses a combiner for this many storage nodes, which bounds the connections between them.
+constexpr std::size_t kStorageNodesPerCombiner = 16;
+constexpr std::size_t kMinCombinerCount = 8;
+
+std::size_t find_index(const std::vector<std::string>& node_ids, const std::string& node_id) {
+  return std::ranges::lower_bound(node_ids, node_id) - node_ids.begin();
+}
+
+}  // namespace
+
+Router::Router(const NodeContext& context, const JobRequest& request, SessionTable& sessions,
+               const PlacementModel& model)
+    : request_(request),
+      profile_(request.description->get_chain_profile()),
+      sessions_(sessions),
+      model_(model),
+      gateway_(&sessions.get_session(context.options.node_id)),
+      job_hash_(compute_crc32c(as_byte_span(request.identity.job_id))) {}
+
+std::optional<Route> Router::find_route(Replicas replicas, const NodePredicate& accepts,
+                                        const Session* avoided_source) {
+  const std::optional<Route> preferred =
+      find_cut_route(model_.get_preferred_cut(), replicas, accepts, avoided_source);
+  const std::optional<std::size_t> overflow_cut = model_.get_compute_overflow_cut();
+  const bool has_idle_copy =
+      preferred && preferred->source != nullptr && !preferred->node->peer->is_cpu_saturated;
+  if (overflow_cut && (!preferred || has_idle_copy) && are_saturated(replicas)) {
+    if (auto overflow = find_cut_route(*overflow_cut, replicas, accepts, avoided_source)) {
+      return overflow;
+    }
+  }
+  if (!preferred && model_.can_overflow_to_storage() && !replicas.empty() &&
+      are_saturated(get_copy_hosts(*replicas.front()))) {
+    return find_storage_route(replicas, accepts);
+  }
+  return preferred;
+}
+
+std::optional<Route> Router::find_retry_route(Replicas replicas, const Session* avoided) {
+  std::size_t cut_index = model_.get_preferred_cut();
+  Session* substitute = nullptr;
+  if (std::ranges::none_of(replicas, [&](Session* node) { return sessions_.is_usable(*node); })) {
+    if (cut_index > 0) {
+      substitute = sessions_.find_usable(request_.storage_node_ids, ++fallback_index_, avoided);
+    }
+    if (substitute == nullptr) {
+      Session* node = sessions_.find_usable(request_.compute_node_ids, ++fallback_index_);
+      return node != nullptr ? std::optional(get_local_route(*node)) : std::nullopt;
+    }
+    replicas = {&substitute, 1};
+  }
+  const std::optional<Route> route = find_cut_route(
+      cut_index, replicas, [&](const Session& node) { return &node != avoided; }, avoided);
+  return route ? route
+               : find_cut_route(cut_index, replicas, [](const Session&) { return true; }, avoided);
+}
+
+std::optional<Route> Router::find_storage_route(Replicas replicas,
+                                                const NodePredicate& accepts) const {
+  Session* node = select_least_loaded(replicas, accepts);
+  return node != nullptr ? std::optional(get_local_route(*node)) : std::nullopt;
+}
+
+Route Router::get_local_route(Session& node) const {
+  return {.node = &node, .cut_index = node.is_compute_node ? 0 : profile_.task_stage_count};
+}
+
+Session* Router::select_combiner(std::int64_t segment_id) {
+  const bool is_compute = model_.combines_on_compute();
+  const std::vector<std::string>& node_ids = get_node_ids(is_compute);
+  std::size_t first_index = is_compute ? find_index(node_ids, gateway_->node_id) : job_hash_;
+  std::size_t count =
+      std::max(kMinCombinerCount, request_.storage_node_ids.size() / kStorageNodesPerCombiner);
+  if (is_compute && profile_.copy_count > 0) {
+    count = std::min(count, profile_.copy_count);
+  }
+  if (request_.identity.is_small) {
+    // Involve no further node.
+    count = 1;
+    if (!is_compute) {
+      const TaskLocation location = request_.description->locate_task({segment_id, 0});
+      if (!location.replica_node_ids.empty()) {
+        first_index = find_index(node_ids, location.replica_node_ids.front());
+      }
+    }
+  }
+  Session* selected = nullptr;
+  for (std::size_t offset = 0; offset < std::min(count, node_ids.size()); ++offset) {
+    Session* node = sessions_.find_usable(node_ids, first_index + offset);
+    if (selected == nullptr || node->combined_segment_count < selected->combined_segment_count) {
+      selected = node;
+    }
+  }
+  return selected != nullptr ? selected
+                             : sessions_.find_usable(get_node_ids(!is_compute), job_hash_);
+}
+
+Session* Router::select_checkpoint_node(const Session& combiner, std::int64_t segment_id) {
+  constexpr std::size_t kCandidateCount = 3;
+  const std::vector<std::string>& node_ids = get_node_ids(combiner.is_compute_node);
+  Session* node = sessions_.find_usable(
+      node_ids, find_index(node_ids, combiner.node_id) + 1 + segment_id % kCandidateCount,
+      &combiner);
+  return node != nullptr
+             ? node
+             : sessions_.find_usable(get_node_ids(!combiner.is_compute_node), job_hash_);
+}
+
+Session* Router::select_least_loaded(Replicas nodes, const NodePredicate& accepts) const {
+  const auto get_backlog = [](const Session* node) {
+    return std::tuple(node->queued_count, !node->peer->has_free_slot, node->attempt_count);
+  };
+  Session* selected = nullptr;
+  for (Session* node : nodes) {
+    if (sessions_.is_usable(*node) && accepts(*node) &&
+        (selected == nullptr || get_backlog(node) < get_backlog(selected))) {
+      selected = node;
+    }
+  }
+  return selected;
+}
+
+std::optional<Route> Router::find_cut_route(std::size_t cut_index, Replicas replicas,
+                                            const NodePredicate& accepts,
+                                            const Session* avoided_source) {
+  if (cut_index == profile_.task_stage_count) {
+    return find_storage_route(replicas, accepts);
+  }
+  const bool uses_gateway_only = profile_.copy_count == 0 && model_.is_expanding(cut_index) &&
+                                 sessions_.is_usable(*gateway_) &&
+                                 !gateway_->peer->is_cpu_saturated;
+  std::vector<Session*> sources(replicas.begin(), replicas.end());
+  std::erase_if(sources, [&](const Session* node) { return !sessions_.is_usable(*node); });
+  std::ranges::stable_sort(sources, {}, [&](const Session* node) {
+    return std::pair(node == avoided_source, node->attempt_count);
+  });
+  for (Session* source : sources) {
+    const Replicas hosts = uses_gateway_only ? Replicas(&gateway_, 1) : get_copy_hosts(*source);
+    if (Session* host = select_least_loaded(hosts, accepts)) {
+      return Route{host, cut_index == 0 ? nullptr : source, cut_index};
+    }
+  }
+  return std::nullopt;
+}
+
+Router::Replicas Router::get_copy_hosts(Session& storage_node) {
+  const std::vector<std::string>& node_ids = request_.compute_node_ids;
+  std::vector<Session*>& hosts = storage_node.copy_hosts;
+  const std::size_t total_count =
+      profile_.copy_count == 0 ? node_ids.size() : std::min(profile_.copy_count, node_ids.size());
+  // An explicit copy count is kept when a host fails.
+  const bool needs_replacement =
+      total_count < node_ids.size() &&
+      !std::ranges::all_of(hosts, [&](Session* host) { return sessions_.is_usable(*host); });
+  if (!hosts.empty() && !needs_replacement) {
+    return hosts;
+  }
+  const std::size_t storage_count = std::max<std::size_t>(request_.storage_node_ids.size(), 1);
+  const std::size_t count = std::min(
+      total_count, std::max(kMinCopyHostCount, 2 * divide_rounding_up(total_count, storage_count)));
+  const std::size_t base_index =
+      profile_.copy_count == 0 ? 0 : find_index(node_ids, gateway_->node_id);
+  const std::size_t first_index =
+      find_index(request_.storage_node_ids, storage_node.node_id) * total_count / storage_count;
+  hosts.clear();
+  for (std::size_t offset = 0; offset < count; ++offset) {
+    const std::size_t index = base_index + (first_index + offset) % total_count;
+    Session* usable =
+        total_count < node_ids.size() ? sessions_.find_usable(node_ids, index) : nullptr;
+    hosts.push_back(usable != nullptr ? usable
+                                      : &sessions_.get_session(node_ids[index % node_ids.size()]));
+  }
+  return hosts;
+}
+
+bool Router::are_saturated(Replicas nodes) const {
+  return std::ranges::all_of(nodes, [&](const Session* node) {
+    return node->peer->is_cpu_saturated || !sessions_.is_usable(*node);
+  });
+}
+
+const std::vector<std::string>& Router::get_node_ids(bool is_compute) const {
+  return is_compute ? request_.compute_node_ids : request_.storage_node_ids;
+}
+
+}  // namespace nearcut::schedule

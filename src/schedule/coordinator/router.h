@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "schedule/coordinator/attempt_table.h"
+#include "schedule/coordinator/placement_model.h"
+
+namespace nearcut::schedule {
+
+/// Chooses the nodes of one job's tasks, combiners and checkpoints.
+class Router {
+ public:
+  /// Tells whether a usable node may be the Route::node of one more attempt.
+  using NodePredicate = std::function<bool(Session&)>;
+  using Replicas = std::span<Session* const>;
+
+  Router(const NodeContext& context, const JobRequest& request, SessionTable& sessions,
+         const PlacementModel& model);
+
+  /// Returns a route of the preferred cut, or of an overflow cut if CPUs are saturated. Among the
+  /// accepted nodes it takes those with the least backlog. `avoided_source` is the last choice.
+  [[nodiscard]] std::optional<Route> find_route(Replicas replicas, const NodePredicate& accepts,
+                                                const Session* avoided_source = nullptr);
+  /// Returns a route whatever the load, if possible without `avoided`. If no replica is usable,
+  /// another node reads the input remotely.
+  [[nodiscard]] std::optional<Route> find_retry_route(Replicas replicas, const Session* avoided);
+  [[nodiscard]] std::optional<Route> find_storage_route(Replicas replicas,
+                                                        const NodePredicate& accepts) const;
+  /// Returns the route of a task that runs on `node` alone.
+  [[nodiscard]] Route get_local_route(Session& node) const;
+
+  /// Returns nullptr if no node is usable.
+  [[nodiscard]] Session* select_combiner(std::int64_t segment_id);
+  /// Returns a second node for the partials of `combiner`, on its side of the link if possible.
+  [[nodiscard]] Session* select_checkpoint_node(const Session& combiner, std::int64_t segment_id);
+
+ private:
+  [[nodiscard]] Session* select_least_loaded(Replicas nodes, const NodePredicate& accepts) const;
+  [[nodiscard]] std::optional<Route> find_cut_route(std::size_t cut_index, Replicas replicas,
+                                                    const NodePredicate& accepts,
+                                                    const Session* avoided_source);
+  /// Returns the few compute nodes to which `storage_node` sends, which bounds its connections.
+  [[nodiscard]] Replicas get_copy_hosts(Session& storage_node);
+  [[nodiscard]] bool are_saturated(Replicas nodes) const;
+  [[nodiscard]] const std::vector<std::string>& get_node_ids(bool is_compute) const;
+
+  const JobRequest& request_;
+  const ChainProfile& profile_;
+  SessionTable& sessions_;
+  const PlacementModel& model_;
+  Session* gateway_;
+  /// Spreads the combiners of different jobs.
+  std::size_t job_hash_;
+  std::size_t fallback_index_ = 0;
+};
+
+}  // namespace nearcut::schedule

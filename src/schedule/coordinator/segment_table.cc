@@ -1,0 +1,409 @@
+#include "schedule/coordinator/segment_table.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace nearcut::schedule {
+namespace {
+
+/// A segment asks for this multiple of the dispatcher's capacity: waiting, dispatched and unmerged.
+constexpr std::int64_t kSlotsPerWaitingTask = 8;
+constexpr int kMaxFinalizationFailureCount = 8;
+/// A lost combiner costs the work of one checkpoint interval, which is this fraction of the job's
+/// age.
+constexpr int kCheckpointsPerJobAge = 100;
+constexpr Time kMinCheckpointInterval = std::chrono::milliseconds(100);
+constexpr Time kMaxCheckpointInterval = std::chrono::seconds(1);
+constexpr std::size_t kMaxCheckpointsPerSegment = 32;
+
+std::vector<std::int64_t> list_tasks_inside(const std::set<std::int64_t>& task_indices,
+                                            const Subtree& subtree) {
+  return {task_indices.lower_bound(subtree.begin), task_indices.lower_bound(subtree.end)};
+}
+
+}  // namespace
+
+void SegmentTable::handle_segment_opened(const wire::SegmentSlots& grant) {
+  Segment* segment = find_segment(grant.segment_id(), grant.segment_epoch());
+  if (segment != nullptr && segment->slot_count == 0) {
+    expected_task_count_ -= segment->task_count;
+    segment->slot_count = grant.slot_count();
+    segment->open_time = job_.node.now;
+    filling_segment_ids_.insert(segment->id);
+  }
+}
+
+void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
+  const Subtree subtree = decode_subtree(event.subtree());
+  Segment* segment = find_segment(subtree.segment_id, event.segment_epoch());
+  if (segment == nullptr || !is_tree_node(subtree, segment->task_count) ||
+      find_covering_entry(segment->held_partials, subtree) != segment->held_partials.end()) {
+    return;
+  }
+  replace_descendants(segment->held_partials, subtree);
+  for (const std::int64_t task_index : list_tasks_inside(segment->unfinished_tasks, subtree)) {
+    segment->unfinished_tasks.erase(task_index);
+    segment->hedged_tasks.erase(task_index);
+    dispatcher_.finish_task({segment->id, task_index});
+  }
+  job_.statistics.restored_partial_count += segment->restorations.contains(subtree) ? 1 : 0;
+  release_restorations(*segment, subtree);
+  if (subtree == segment->get_root()) {
+    ++finalization_count_;
+    start_finalization(*segment);
+  }
+}
+
+void SegmentTable::handle_retained_partial(const RetainedPartial& partial) {
+  const Subtree& subtree = partial.subtree;
+  const auto entry = segments_.find(subtree.segment_id);
+  if (entry == segments_.end() || !is_tree_node(subtree, entry->second.task_count)) {
+    subtree.segment_id < next_segment_id_ ? directory_.discard_partial(partial)
+                                          : directory_.add_partial(partial);
+    return;
+  }
+  Segment& segment = entry->second;
+  if (partial.is_saved) {
+    directory_.add_partial(partial);
+    if (segment.slot_count > 0 && !list_tasks_inside(segment.unfinished_tasks, subtree).empty() &&
+        find_covering_entry(segment.restorations, subtree) == segment.restorations.end()) {
+      start_restoration(segment, partial);
+    }
+  } else if (subtree.begin >= segment.next_task_index) {
+    directory_.add_partial(partial);
+  } else if (!dispatcher_.has_task(subtree.get_first_task()) ||
+             !dispatcher_.adopt_orphan(subtree.get_first_task(), *partial.node)) {
+    directory_.discard_partial(partial);
+  }
+}
+
+bool SegmentTable::handle_result_frame(Attempt& attempt, std::int64_t frame_index, Block frame) {
+  Segment& segment = segments_.at(attempt.subtree.segment_id);
+  const bool is_duplicate = frame_index < segment.next_frame_index;
+  const std::size_t frame_bytes = frame.size();
+  if (frame_index > segment.next_frame_index ||
+      !job_.results.receive_frame(attempt.attempt_id, std::move(frame), is_duplicate)) {
+    return false;
+  }
+  attempt.has_output = true;
+  if (!is_duplicate) {
+    ++segment.next_frame_index;
+    job_.statistics.result_bytes += frame_bytes;
+  }
+  handle_attempt_progress(attempt);
+  return true;
+}
+
+void SegmentTable::handle_attempt_progress(const Attempt& attempt) {
+  if (!attempt.frame_count) {
+    return;
+  }
+  Segment& segment = segments_.at(attempt.subtree.segment_id);
+  if (attempt.kind == AttemptKind::checkpoint) {
+    const RetainedPartial checkpoint{attempt.subtree, attempt.route.node, /*is_saved=*/true};
+    directory_.add_partial(checkpoint);
+    directory_.discard_subtree(checkpoint.subtree, checkpoint);
+    ++job_.statistics.checkpoint_count;
+    job_.attempts.release_attempt(segment.checkpoints.extract(checkpoint.subtree).mapped());
+  } else if (attempt.writes_result && segment.next_frame_index >= *attempt.frame_count &&
+             (attempt.route.source == nullptr || attempt.is_source_finished)) {
+    if (attempt.kind == AttemptKind::finalization) {
+      --finalization_count_;
+      job_.attempts.release_attempt(std::exchange(segment.finalization_id, 0));
+    } else {
+      dispatcher_.finish_task({segment.id, 0});
+    }
+    segment.is_delivered = true;
+    ++job_.statistics.completed_segment_count;
+    delivered_segments_.emplace_back(job_.results.get_delivered_count(), segment.id);
+  }
+}
+
+bool SegmentTable::fail_attempt(const Attempt& attempt, const Session* failed_node) {
+  if (attempt.kind == AttemptKind::task) {
+    return dispatcher_.fail_attempt(attempt, failed_node);
+  }
+  const AttemptKind kind = attempt.kind;
+  const RetainedPartial partial{attempt.subtree, attempt.route.node, /*is_saved=*/true};
+  Segment& segment = segments_.at(partial.subtree.segment_id);
+  job_.attempts.release_attempt(attempt.attempt_id);
+  if (kind == AttemptKind::checkpoint) {
+    segment.checkpoints.erase(partial.subtree);
+  } else if (kind == AttemptKind::restoration) {
+    segment.restorations.erase(partial.subtree);
+    directory_.forget_partial(partial);
+    for (const auto task_index : list_tasks_inside(segment.unfinished_tasks, partial.subtree)) {
+      activate_task(segment, task_index);
+    }
+  } else {
+    segment.finalization_failure_count += failed_node != nullptr ? 1 : 0;
+    start_finalization(segment);
+  }
+  return segment.finalization_failure_count < kMaxFinalizationFailureCount;
+}
+
+void SegmentTable::handle_node_lost(const Session& node) {
+  directory_.forget_node(node);
+  for (auto& [segment_id, segment] : segments_) {
+    if (segment.destination.combiner == &node) {
+      reset_segment(segment);
+      if (!segment.is_delivered) {
+        unassigned_segment_ids_.insert(segment_id);
+      }
+    }
+  }
+}
+
+void SegmentTable::handle_tick() {
+  dispatcher_.handle_tick();
+  const Time now = job_.node.now;
+  const Time interval = std::clamp((now - start_time_) / kCheckpointsPerJobAge,
+                                   kMinCheckpointInterval, kMaxCheckpointInterval);
+  if (job_.request.identity.is_small || now - checkpoint_time_ < interval) {
+    return;
+  }
+  checkpoint_time_ = now;
+  for (auto& [segment_id, segment] : segments_) {
+    if (!segment.held_partials.empty() && !segment.is_delivered &&
+        now - segment.open_time >= interval) {
+      start_checkpoints(segment);
+    }
+  }
+}
+
+void SegmentTable::advance_segments() {
+  while (!delivered_segments_.empty() &&
+         delivered_segments_.front().first <= job_.results.get_released_count()) {
+    close_segment(segments_.at(delivered_segments_.front().second));
+    delivered_segments_.pop_front();
+  }
+  for (const std::int64_t segment_id : std::exchange(unassigned_segment_ids_, {})) {
+    request_slots(segments_.at(segment_id));
+  }
+  do {
+    create_tasks();
+  } while (dispatcher_.dispatch_tasks());
+}
+
+std::vector<std::int64_t> SegmentTable::close_segments() {
+  std::vector<std::int64_t> undelivered_ids;
+  while (!segments_.empty()) {
+    Segment& segment = segments_.begin()->second;
+    if (!segment.is_delivered) {
+      undelivered_ids.push_back(segment.id);
+    }
+    close_segment(segment);
+  }
+  // Clears the marks that the dispatcher keeps in the sessions.
+  dispatcher_.dispatch_tasks();
+  return undelivered_ids;
+}
+
+double SegmentTable::get_partial_progress() const {
+  double progress = 0;
+  for (const auto& [segment_id, segment] : segments_) {
+    for (const auto& [subtree, unused] : segment.held_partials) {
+      progress += segment.is_delivered ? 0
+                                       : static_cast<double>(subtree.get_task_count()) /
+                                             static_cast<double>(segment.task_count);
+    }
+  }
+  return progress;
+}
+
+AttemptId SegmentTable::start_task(TaskId task, const Route& route, std::uint64_t input_bytes) {
+  const Segment& segment = segments_.at(task.segment_id);
+  return job_.attempts.start_attempt(
+      {.subtree = make_leaf(task), .route = route, .input_bytes = input_bytes}, segment.destination,
+      segment.next_frame_index);
+}
+
+bool SegmentTable::reserve_hedge(TaskId task) {
+  Segment& segment = segments_.at(task.segment_id);
+  if (segment.get_free_slot_count() > 0) {
+    segment.hedged_tasks.insert(task.task_index);
+  }
+  return segment.destination.combiner == nullptr || segment.hedged_tasks.contains(task.task_index);
+}
+
+SegmentTable::Segment* SegmentTable::find_segment(std::int64_t segment_id,
+                                                  std::uint64_t segment_epoch) {
+  const auto entry = segments_.find(segment_id);
+  const bool is_current = entry != segments_.end() && segment_epoch != 0 &&
+                          entry->second.destination.segment_epoch == segment_epoch;
+  return is_current ? &entry->second : nullptr;
+}
+
+bool SegmentTable::can_open_segment() const {
+  // Roots that wait for a slow client hold combiner memory, so their number is bounded too.
+  return next_segment_id_ < job_.description.get_segment_count() &&
+         unassigned_segment_ids_.empty() &&
+         dispatcher_.get_free_capacity() > expected_task_count_ &&
+         finalization_count_ < dispatcher_.get_capacity() / 2;
+}
+
+void SegmentTable::open_next_segment() {
+  const std::int64_t segment_id = next_segment_id_++;
+  const std::optional<std::int64_t> first_frame_index = job_.find_first_missing_frame(segment_id);
+  if (!first_frame_index) {
+    ++job_.statistics.completed_segment_count;
+    directory_.discard_subtree({segment_id, 0, std::numeric_limits<std::int64_t>::max()});
+    return;
+  }
+  Segment& segment =
+      segments_[segment_id] = {.id = segment_id,
+                               .task_count = job_.description.get_task_count(segment_id),
+                               .next_frame_index = *first_frame_index};
+  // A single task needs a combiner only to run the stages after the merge behind the link.
+  const ChainProfile& profile = job_.description.get_chain_profile();
+  const bool has_remote_root = profile.stage_nanoseconds.size() > profile.task_stage_count &&
+                               profile.max_cut_index == profile.task_stage_count &&
+                               job_.model.combines_on_compute();
+  if (segment.task_count > 1 || has_remote_root) {
+    request_slots(segment);
+  } else {
+    segment.unfinished_tasks.insert(segment.next_task_index++);
+    activate_task(segment, 0);
+  }
+}
+
+void SegmentTable::request_slots(Segment& segment) {
+  Session* combiner = job_.router.select_combiner(segment.id);
+  if (combiner == nullptr) {
+    unassigned_segment_ids_.insert(segment.id);
+    return;
+  }
+  segment.destination = {combiner, ++last_segment_epoch_};
+  ++combiner->combined_segment_count;
+  expected_task_count_ += segment.task_count;
+  wire::SegmentSlots& request = *job_.sessions.add_command(*combiner).mutable_open_segment();
+  request.set_segment_id(segment.id);
+  request.set_segment_epoch(last_segment_epoch_);
+  request.set_slot_count(
+      std::min(segment.task_count + 1, kSlotsPerWaitingTask * dispatcher_.get_capacity()));
+}
+
+void SegmentTable::create_tasks() {
+  for (auto id = filling_segment_ids_.begin();
+       id != filling_segment_ids_.end() && dispatcher_.get_free_capacity() > 0;) {
+    Segment& segment = segments_.at(*id);
+    create_segment_tasks(segment);
+    id = segment.next_task_index < segment.task_count ? std::next(id)
+                                                      : filling_segment_ids_.erase(id);
+  }
+  while (can_open_segment()) {
+    open_next_segment();
+  }
+}
+
+void SegmentTable::create_segment_tasks(Segment& segment) {
+  // One slot stays free for a hedged attempt.
+  const std::int64_t spare_slot_count = segment.hedged_tasks.empty() ? 1 : 0;
+  while (segment.next_task_index < segment.task_count && dispatcher_.get_free_capacity() > 0) {
+    const auto held = find_covering_entry(segment.held_partials,
+                                          make_leaf({segment.id, segment.next_task_index}));
+    if (held != segment.held_partials.end()) {
+      segment.next_task_index = held->first.end;
+    } else if (segment.get_free_slot_count() > spare_slot_count) {
+      segment.unfinished_tasks.insert(segment.next_task_index);
+      activate_task(segment, segment.next_task_index++);
+    } else {
+      return;
+    }
+  }
+}
+
+void SegmentTable::activate_task(Segment& segment, std::int64_t task_index) {
+  const TaskId task{segment.id, task_index};
+  if (find_covering_entry(segment.restorations, make_leaf(task)) != segment.restorations.end()) {
+    return;
+  }
+  const auto partial = directory_.find_largest(make_leaf(task), segment.task_count);
+  if (partial && partial->is_saved && segment.slot_count > 0) {
+    start_restoration(segment, *partial);
+    return;
+  }
+  dispatcher_.add_task(task);
+  if (partial && !partial->is_saved) {
+    directory_.forget_partial(*partial);
+    dispatcher_.adopt_orphan(task, *partial->node);
+  }
+}
+
+void SegmentTable::start_restoration(Segment& segment, const RetainedPartial& partial) {
+  for (const auto task_index : list_tasks_inside(segment.unfinished_tasks, partial.subtree)) {
+    dispatcher_.finish_task({segment.id, task_index});
+  }
+  release_restorations(segment, partial.subtree);
+  segment.restorations[partial.subtree] = job_.attempts.start_attempt(
+      {.kind = AttemptKind::restoration, .subtree = partial.subtree, .route = {partial.node}},
+      segment.destination);
+}
+
+void SegmentTable::release_restorations(Segment& segment, const Subtree& subtree) {
+  auto entry = segment.restorations.lower_bound({segment.id, subtree.begin, 0});
+  while (entry != segment.restorations.end() && subtree.contains(entry->first)) {
+    job_.attempts.release_attempt(entry->second);
+    entry = segment.restorations.erase(entry);
+  }
+}
+
+void SegmentTable::start_finalization(Segment& segment) {
+  segment.finalization_id = job_.attempts.start_attempt({.kind = AttemptKind::finalization,
+                                                         .subtree = segment.get_root(),
+                                                         .route = {segment.destination.combiner}},
+                                                        {}, segment.next_frame_index);
+}
+
+void SegmentTable::start_checkpoints(Segment& segment) {
+  Session* combiner = segment.destination.combiner;
+  std::vector<Subtree> unsaved;
+  for (const auto& [subtree, unused] : segment.held_partials) {
+    if (!segment.checkpoints.contains(subtree) && !directory_.has_checkpoint(subtree, *combiner)) {
+      unsaved.push_back(subtree);
+    }
+  }
+  std::ranges::stable_sort(unsaved, std::greater(), &Subtree::get_task_count);
+  for (const Subtree& subtree : unsaved) {
+    Session* node = job_.router.select_checkpoint_node(*combiner, segment.id);
+    if (node == nullptr || segment.checkpoints.size() >= kMaxCheckpointsPerSegment) {
+      return;
+    }
+    segment.checkpoints[subtree] = job_.attempts.start_attempt(
+        {.kind = AttemptKind::checkpoint, .subtree = subtree, .route = {node, combiner}});
+  }
+}
+
+void SegmentTable::reset_segment(Segment& segment) {
+  for (const std::int64_t task_index : segment.unfinished_tasks) {
+    for (Session* node : dispatcher_.detach_task({segment.id, task_index})) {
+      directory_.add_partial({make_leaf({segment.id, task_index}), node});
+    }
+  }
+  release_restorations(segment, segment.get_root());
+  for (const auto& [subtree, attempt_id] : segment.checkpoints) {
+    job_.attempts.release_attempt(attempt_id);
+  }
+  job_.attempts.release_attempt(segment.finalization_id);
+  finalization_count_ -= segment.finalization_id != 0 ? 1 : 0;
+  if (segment.destination.combiner != nullptr) {
+    --segment.destination.combiner->combined_segment_count;
+    expected_task_count_ -= segment.slot_count == 0 ? segment.task_count : 0;
+  }
+  filling_segment_ids_.erase(segment.id);
+  segment = {segment.id, segment.task_count, segment.next_frame_index, segment.is_delivered,
+             segment.finalization_failure_count};
+}
+
+void SegmentTable::close_segment(Segment& segment) {
+  const Subtree root = segment.get_root();
+  Session* combiner = segment.destination.combiner;
+  reset_segment(segment);
+  if (combiner != nullptr) {
+    job_.sessions.add_command(*combiner).set_close_segment_id(root.segment_id);
+  }
+  directory_.discard_subtree(root);
+  segments_.erase(root.segment_id);
+}
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "schedule/coordinator/dispatcher.h"
+#include "schedule/coordinator/partial_directory.h"
+
+namespace nearcut::schedule {
+
+/// The open result segments of one job. It opens them in order, creates a task only when the
+/// combiner has a slot for its partial, follows the merges, checkpoints them, and passes each
+/// result frame on once.
+class SegmentTable : private TaskOwner {
+ public:
+  explicit SegmentTable(JobContext& job)
+      : job_(job), dispatcher_(job, *this), directory_(job.sessions), start_time_(job.node.now) {}
+
+  void handle_segment_opened(const wire::SegmentSlots& grant);
+  void handle_held_partial(const wire::HeldPartial& event);
+  void handle_retained_partial(const RetainedPartial& partial);
+  /// Returns false if earlier frames of the attempt were lost.
+  [[nodiscard]] bool handle_result_frame(Attempt& attempt, std::int64_t frame_index, Block frame);
+  /// Completes the attempt if all its nodes have finished and all its frames have arrived.
+  void handle_attempt_progress(const Attempt& attempt);
+  /// See Dispatcher::fail_attempt().
+  [[nodiscard]] bool fail_attempt(const Attempt& attempt, const Session* failed_node);
+  /// Restarts the segments that `node` combined. Requires that its session is closed.
+  void handle_node_lost(const Session& node);
+  void handle_tick();
+  /// Closes, opens and dispatches as far as memory and demand permit.
+  void advance_segments();
+  /// Releases everything, and returns the open segments that were not delivered.
+  [[nodiscard]] std::vector<std::int64_t> close_segments();
+
+  [[nodiscard]] Dispatcher& get_dispatcher() { return dispatcher_; }
+  /// Returns the first segment that has not been opened.
+  [[nodiscard]] std::int64_t get_next_segment_id() const { return next_segment_id_; }
+  /// Returns the sum of the merged fractions of the undelivered segments.
+  [[nodiscard]] double get_partial_progress() const;
+
+ private:
+  struct Segment {
+    std::int64_t id = 0;
+    std::int64_t task_count = 0;
+    std::int64_t next_frame_index = 0;
+    bool is_delivered = false;
+    int finalization_failure_count = 0;
+
+    // The rest starts afresh when the combiner is lost.
+    PartialDestination destination;
+    Time open_time{};
+    /// 0 until the combiner has reserved memory.
+    std::int64_t slot_count = 0;
+    std::int64_t next_task_index = 0;
+    /// The created tasks whose partials the combiner lacks, and those with a second attempt. Each
+    /// element of these two sets and of `held_partials` takes a slot.
+    std::set<std::int64_t> unfinished_tasks;
+    std::set<std::int64_t> hedged_tasks;
+    std::map<Subtree, std::monostate> held_partials;
+    std::map<Subtree, AttemptId> restorations;
+    std::map<Subtree, AttemptId> checkpoints;
+    AttemptId finalization_id = 0;
+
+    [[nodiscard]] Subtree get_root() const { return {id, 0, task_count}; }
+    [[nodiscard]] std::int64_t get_free_slot_count() const {
+      return slot_count - std::ssize(unfinished_tasks) - std::ssize(hedged_tasks) -
+             std::ssize(held_partials);
+    }
+  };
+
+  AttemptId start_task(TaskId task, const Route& route, std::uint64_t input_bytes) override;
+  bool reserve_hedge(TaskId task) override;
+
+  [[nodiscard]] Segment* find_segment(std::int64_t segment_id, std::uint64_t segment_epoch);
+  [[nodiscard]] bool can_open_segment() const;
+  void open_next_segment();
+  void request_slots(Segment& segment);
+  void create_tasks();
+  void create_segment_tasks(Segment& segment);
+  /// Obtains the partial of an unfinished task: from a checkpoint, an orphan or a new attempt.
+  void activate_task(Segment& segment, std::int64_t task_index);
+  void start_restoration(Segment& segment, const RetainedPartial& partial);
+  void release_restorations(Segment& segment, const Subtree& subtree);
+  void start_finalization(Segment& segment);
+  void start_checkpoints(Segment& segment);
+  /// Ends the segment's attempts and forgets its combiner. Running tasks become orphans.
+  void reset_segment(Segment& segment);
+  void close_segment(Segment& segment);
+
+  JobContext& job_;
+  Dispatcher dispatcher_;
+  PartialDirectory directory_;
+  std::map<std::int64_t, Segment> segments_;
+  std::int64_t next_segment_id_ = 0;
+  std::uint64_t last_segment_epoch_ = 0;
+  /// The segments that lack a combiner, and those with slots and uncreated tasks.
+  std::set<std::int64_t> unassigned_segment_ids_;
+  std::set<std::int64_t> filling_segment_ids_;
+  /// The tasks of the segments that wait for slots.
+  std::int64_t expected_task_count_ = 0;
+  std::int64_t finalization_count_ = 0;
+  /// Delivered segments, each with the number of frames that the host must release before the
+  /// segment's partials are freed.
+  std::deque<std::pair<std::uint64_t, std::int64_t>> delivered_segments_;
+  Time start_time_;
+  Time checkpoint_time_{};
+};
+
+}  // namespace nearcut::schedule

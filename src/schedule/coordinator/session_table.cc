@@ -1,0 +1,111 @@
+#include "schedule/coordinator/session_table.h"
+
+#include <algorithm>
+
+namespace nearcut::schedule {
+namespace {
+
+/// The keep-alive interval as a multiple of SchedulerOptions::silence_timeout.
+constexpr int kKeepAliveFactor = 6;
+
+}  // namespace
+
+Session& SessionTable::get_session(const std::string& node_id) {
+  const auto [entry, is_new] = sessions_.try_emplace(node_id);
+  Session& session = entry->second;
+  if (is_new) {
+    session.node_id = node_id;
+    session.is_compute_node = std::ranges::binary_search(request_.compute_node_ids, node_id);
+    session.peer = context_.peers.watch_peer(node_id, context_.now);
+  }
+  return session;
+}
+
+Session* SessionTable::find_session(const std::string& node_id) {
+  const auto entry = sessions_.find(node_id);
+  return entry == sessions_.end() ? nullptr : &entry->second;
+}
+
+Session* SessionTable::find_usable(const std::vector<std::string>& node_ids,
+                                   std::size_t first_index, const Session* avoided) {
+  for (std::size_t offset = 0; offset < node_ids.size(); ++offset) {
+    Session& session = get_session(node_ids[(first_index + offset) % node_ids.size()]);
+    if (&session != avoided && is_usable(session)) {
+      return &session;
+    }
+  }
+  return nullptr;
+}
+
+void SessionTable::open_session(Session& session) {
+  if (session.session_id != 0) {
+    return;
+  }
+  session.session_id = ++last_session_id_;
+  session.was_opened = true;
+  wire::OpenSession& message = *get_commands(session).mutable_open_session();
+  message.set_job_id(request_.identity.job_id);
+  message.set_user(request_.identity.user);
+  message.set_is_small(request_.identity.is_small);
+  message.set_specification(request_.identity.specification);
+  message.set_is_resumed(request_.is_resumed);
+}
+
+wire::Command& SessionTable::add_command(Session& session) {
+  open_session(session);
+  return *get_commands(session).add_commands();
+}
+
+void SessionTable::close_session(Session& session, StopMode mode) {
+  if (mode == StopMode::keep_partials ? session.session_id != 0 : session.was_opened) {
+    session.commands.emplace().set_ending(mode == StopMode::keep_partials
+                                              ? wire::Commands::KEEP_PARTIALS
+                                              : wire::Commands::DISCARD_PARTIALS);
+    send_commands(session);
+  }
+  session.session_id = 0;
+  session.is_confirmed = false;
+  session.was_opened &= mode == StopMode::keep_partials;
+}
+
+void SessionTable::handle_tick() {
+  for (auto& [node_id, session] : sessions_) {
+    if (session.session_id == 0) {
+      if (session.was_opened && is_usable(session)) {
+        open_session(session);
+      }
+    } else if (context_.now - session.send_time >
+               kKeepAliveFactor * context_.options.silence_timeout) {
+      std::ignore = get_commands(session);
+    }
+  }
+}
+
+void SessionTable::flush() {
+  for (Session* session : unflushed_sessions_) {
+    if (session->commands) {
+      send_commands(*session);
+    }
+  }
+  unflushed_sessions_.clear();
+}
+
+wire::Commands& SessionTable::get_commands(Session& session) {
+  if (!session.commands) {
+    session.commands.emplace();
+    unflushed_sessions_.push_back(&session);
+  }
+  return *session.commands;
+}
+
+void SessionTable::send_commands(Session& session) {
+  wire::Envelope envelope;
+  envelope.set_coordinator_id(request_.coordinator_id);
+  envelope.mutable_commands()->Swap(&*session.commands);
+  envelope.mutable_commands()->set_session_id(session.session_id);
+  session.commands.reset();
+  session.send_time = context_.now;
+  context_.send_envelope(session.node_id, std::move(envelope));
+}
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "schedule/node_context.h"
+
+namespace nearcut::schedule {
+
+/// A coordinator's view of one node.
+struct Session {
+  std::string node_id;
+  bool is_compute_node = false;
+  std::shared_ptr<const Peer> peer;
+
+  /// 0 while closed.
+  std::uint64_t session_id = 0;
+  bool was_opened = false;
+  /// True once the first report, which lists the node's partials, has arrived.
+  bool is_confirmed = false;
+  /// The node gets no commands before this time, although it may answer pings.
+  Time excluded_until{};
+  int link_failure_count = 0;
+  /// Sent by the next flush.
+  std::optional<wire::Commands> commands;
+  Time send_time{};
+
+  // The state of the AttemptTable.
+  /// The attempts that use the node, and those among them that wait for one of its slots.
+  std::size_t attempt_count = 0;
+  std::size_t queued_count = 0;
+  std::uint64_t queued_input_bytes = 0;
+
+  // The state of the Dispatcher.
+  /// The undispatched tasks of which this node holds a replica.
+  std::set<TaskId> waiting_tasks;
+  /// The storage nodes whose first waiting task lacks a copy that this node could host.
+  std::vector<Session*> waiting_sources;
+  bool may_dispatch = false;
+  /// The recent elapsed time of tasks per byte of input; 0 if unknown.
+  double nanoseconds_per_byte = 0;
+
+  // The state of the Router.
+  std::vector<Session*> copy_hosts;
+  std::size_t combined_segment_count = 0;
+};
+
+/// The sessions of one coordinator. A session opens with its first command.
+class SessionTable {
+ public:
+  SessionTable(NodeContext& context, const JobRequest& request)
+      : context_(context), request_(request) {}
+
+  /// The result stays valid. Its node is monitored from now on.
+  [[nodiscard]] Session& get_session(const std::string& node_id);
+  [[nodiscard]] Session* find_session(const std::string& node_id);
+  [[nodiscard]] std::map<std::string, Session>& get_sessions() { return sessions_; }
+
+  [[nodiscard]] bool is_usable(const Session& session) const {
+    return !session.peer->suspected_since && session.excluded_until <= context_.now;
+  }
+
+  /// Returns the first usable node of `node_ids`, cyclically from `first_index`, other than
+  /// `avoided`; or nullptr.
+  [[nodiscard]] Session* find_usable(const std::vector<std::string>& node_ids,
+                                     std::size_t first_index, const Session* avoided = nullptr);
+
+  void open_session(Session& session);
+  [[nodiscard]] wire::Command& add_command(Session& session);
+  /// Drops the unsent commands.
+  void close_session(Session& session, StopMode mode);
+
+  /// Keeps open sessions alive, and reopens closed ones to learn what their nodes still hold.
+  void handle_tick();
+  void flush();
+
+ private:
+  [[nodiscard]] wire::Commands& get_commands(Session& session);
+  void send_commands(Session& session);
+
+  NodeContext& context_;
+  const JobRequest& request_;
+  std::map<std::string, Session> sessions_;
+  std::vector<Session*> unflushed_sessions_;
+  std::uint64_t last_session_id_ = 0;
+};
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,105 @@
+#include "schedule/job_description.h"
+
+#include <algorithm>
+
+#include "plan/sources.h"
+
+namespace nearcut {
+namespace {
+
+/// Typical of the default codec on satellite data. The first tasks replace both by measurements.
+constexpr double kAssumedCompressionRatio = 3.5;
+constexpr double kAssumedReadNanosecondsPerByte = 0.4;
+/// The touched stack and the bookkeeping of the thread of running work.
+constexpr std::size_t kWorkThreadBytes = 64 * kKibibyte;
+
+void apply_explicit_placement(const QueryPlan& plan, ChainProfile& profile) {
+  profile.max_cut_index = profile.task_stage_count;
+  for (std::size_t index = 0; index < plan.stages.size(); ++index) {
+    const Stage& stage = plan.stages[index];
+    if (stage.placement == Placement::storage) {
+      profile.min_cut_index = std::min(index + 1, profile.task_stage_count);
+      if (index + 1 >= profile.task_stage_count) {
+        profile.combiner_placement = Placement::storage;
+      }
+      continue;
+    }
+    if (stage.placement == Placement::compute) {
+      profile.max_cut_index = std::min(profile.max_cut_index, index);
+      profile.combiner_placement = Placement::compute;
+    }
+    profile.copy_count = std::max<std::size_t>(profile.copy_count, stage.copy_count);
+  }
+}
+
+ChainProfile build_chain_profile(const QueryPlan& plan) {
+  const auto chunk_bytes = static_cast<double>(plan.chunk_bytes);
+  ChainProfile profile{.task_stage_count = plan.get_task_stage_count(),
+                       .input_bytes = std::max(1.0, static_cast<double>(plan.selected_bytes)),
+                       .cut_bytes = {chunk_bytes / kAssumedCompressionRatio},
+                       .result_bytes = static_cast<double>(plan.stream_bytes.back()),
+                       .read_nanoseconds = chunk_bytes * kAssumedReadNanosecondsPerByte};
+  for (std::size_t index = 0; index < plan.stages.size(); ++index) {
+    const Stage& stage = plan.stages[index];
+    const auto stream_bytes = static_cast<double>(plan.stream_bytes[index]);
+    if (index > 0 && index < profile.task_stage_count) {
+      profile.cut_bytes.push_back(stream_bytes);
+    }
+    const double cell_count =
+        stream_bytes / std::max(1.0, static_cast<double>(get_cell_bytes(*stage.input_schema)));
+    profile.stage_nanoseconds.push_back(cell_count * stage.plan->get_nanoseconds_per_input_cell());
+  }
+  apply_explicit_placement(plan, profile);
+  return profile;
+}
+
+}  // namespace
+
+PlannedJob::PlannedJob(std::shared_ptr<const QueryPlan> plan, ReplicaLocator locate_replicas)
+    : plan_(std::move(plan)),
+      locate_replicas_(std::move(locate_replicas)),
+      profile_(build_chain_profile(*plan_)) {}
+
+std::int64_t PlannedJob::get_segment_count() const { return plan_->result_tiling.get_tile_count(); }
+
+std::int64_t PlannedJob::get_task_count(std::int64_t segment_id) const {
+  return plan_->get_task_count(segment_id);
+}
+
+TaskLocation PlannedJob::locate_task(TaskId task) const {
+  const TaskDescription description = plan_->describe_task(task);
+  return {locate_replicas_(description.primary_segment), description.input_bytes};
+}
+
+std::vector<std::int64_t> PlannedJob::list_run_segment_ids(TaskId task) const {
+  const Source& source = plan_->sources.front();
+  const Dataset& dataset = *source.scan.dataset;
+  const std::int64_t run_length = dataset.layout.run_length;
+  const std::int64_t segment_steps = dataset.layout.segment_shape.time;
+  const std::int64_t time_end =
+      source.time_offset + plan_->stages.front().input_schema->grid.time->size();
+  SegmentPosition position = plan_->describe_task(task).primary_segment;
+  const std::int64_t run_begin = position.time / run_length * run_length;
+  const IndexRange times = intersect_ranges(
+      {run_begin, run_begin + run_length},
+      {source.time_offset / segment_steps, divide_rounding_up(time_end, segment_steps)});
+  std::vector<std::int64_t> segment_ids;
+  for (position.time = times.begin; position.time < times.end; ++position.time) {
+    segment_ids.push_back(get_segment_id(dataset, position));
+  }
+  return segment_ids;
+}
+
+std::size_t PlannedJob::get_work_memory_bytes(const Work& work) const {
+  return nearcut::get_work_memory_bytes(*plan_, work) + kWorkThreadBytes;
+}
+
+std::size_t PlannedJob::get_partial_memory_bytes(std::int64_t segment_id) const {
+  return get_block_capacity(plan_->get_partial_bytes(segment_id));
+}
+
+std::size_t PlannedJob::get_frame_memory_bytes(const Block& frame) const {
+  return get_block_capacity(frame.size());
+}
+
+}  // namespace nearcut

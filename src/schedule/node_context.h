@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <string>
+
+#include "schedule/messages.pb.h"
+#include "schedule/peer_monitor.h"
+#include "schedule/scheduler.h"
+#include "schedule/subtree.h"
+#include "stream/result_buffer.h"
+
+namespace nearcut::schedule {
+
+/// Identifies one execution of a task, or one transfer of a partial, within a coordinator.
+using AttemptId = std::uint64_t;
+
+/// The frames that each end of a stream buffers at most.
+inline constexpr std::size_t kStreamWindowBytes = 3 * kMaxFrameBytes;
+/// The least credit that a frame uses, which bounds the number of frames in a window.
+inline constexpr std::size_t kMinFrameCreditBytes = 16 * kKibibyte;
+
+[[nodiscard]] inline std::size_t get_credit_bytes(const JobDescription& job, const Block& frame) {
+  return std::max(job.get_frame_memory_bytes(frame), kMinFrameCreditBytes);
+}
+
+/// A message from a node to itself, which bypasses the host.
+struct LocalMessage {
+  wire::Envelope envelope;
+  Block payload;
+  std::optional<SendToken> token;
+};
+
+/// What the state machines of one node share.
+struct NodeContext {
+  NodeContext(SchedulerOptions node_options, SchedulerHost& node_host)
+      : options(std::move(node_options)), host(node_host), peers(options) {}
+
+  void send_envelope(const std::string& node_id, wire::Envelope envelope);
+  void send_payload(const std::string& node_id, wire::Envelope envelope, Block payload,
+                    SendToken token);
+
+  const SchedulerOptions options;
+  SchedulerHost& host;
+  PeerMonitor peers;
+  /// The time of the current input.
+  Time now{};
+  std::deque<LocalMessage> local_messages;
+  WorkId last_work_id = 0;
+};
+
+void encode_subtree(const Subtree& subtree, wire::Subtree& message);
+[[nodiscard]] Subtree decode_subtree(const wire::Subtree& message);
+void encode_error(const Error& error, wire::Error& message);
+[[nodiscard]] Error decode_error(const wire::Error& message);
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,124 @@
+#include "schedule/peer_monitor.h"
+
+#include <algorithm>
+
+namespace nearcut::schedule {
+namespace {
+
+/// Bounds the ping rate of a node with hundreds of peers.
+constexpr Time kPingSpacing = std::chrono::microseconds(500);
+/// How long a peer's state is kept for the next job.
+constexpr Time kRetentionTime = std::chrono::seconds(30);
+constexpr double kMaxTimeoutFactor = 16;
+constexpr double kTimeoutFactorDecayPerTick = 0.999;
+constexpr int kRoundTripDecayTicks = 64;
+
+}  // namespace
+
+std::shared_ptr<const Peer> PeerMonitor::watch_peer(const std::string& node_id, Time now) {
+  std::shared_ptr<MonitoredPeer>& peer = peers_[node_id];
+  if (!peer) {
+    peer = std::make_shared<MonitoredPeer>();
+  }
+  if (peer.use_count() == 1 && !peer->suspected_since) {
+    // A job that ends within one ping interval causes no ping.
+    peer->ping_time = now;
+    peer->silent_since.reset();
+  }
+  peer->watch_time = now;
+  return peer;
+}
+
+void PeerMonitor::record_pong(const std::string& node_id, Time now) {
+  MonitoredPeer* peer = find_peer(node_id);
+  if (peer == nullptr) {
+    return;
+  }
+  if (peer->suspected_since && !peer->is_disconnected) {
+    peer->timeout_factor = std::min(2 * peer->timeout_factor, kMaxTimeoutFactor);
+  } else if (!peer->suspected_since && peer->silent_since) {
+    const Time limit = std::min<Time>(get_timeout(*peer), 4 * options_.silence_timeout);
+    round_trip_time_ = std::max(round_trip_time_, std::min(now - *peer->silent_since, limit));
+  }
+  peer->silent_since.reset();
+  peer->suspected_since.reset();
+  peer->is_disconnected = false;
+}
+
+void PeerMonitor::record_payload(const std::string& node_id, Time now) {
+  if (MonitoredPeer* peer = find_peer(node_id); peer != nullptr && peer->silent_since) {
+    peer->silent_since = now;
+  }
+}
+
+void PeerMonitor::record_load(const std::string& node_id, bool has_free_slot,
+                              bool is_cpu_saturated) {
+  if (MonitoredPeer* peer = find_peer(node_id)) {
+    peer->has_free_slot = has_free_slot;
+    peer->is_cpu_saturated = is_cpu_saturated;
+  }
+}
+
+void PeerMonitor::record_disconnect(const std::string& node_id, Time now) {
+  if (MonitoredPeer* peer = find_peer(node_id)) {
+    if (!peer->suspected_since) {
+      peer->suspected_since = now;
+      peer->ping_time = now - kRetentionTime;
+    }
+    peer->is_disconnected = true;
+  }
+}
+
+std::vector<std::string> PeerMonitor::handle_tick(Time now) {
+  // A late tick means that this node did not run, which is no evidence against its peers.
+  const Time own_stall = std::max(Time{}, now - tick_time_.value_or(now) - options_.tick_interval);
+  tick_time_ = now;
+  round_trip_time_ -= round_trip_time_ / kRoundTripDecayTicks;
+  std::vector<std::string> due_node_ids;
+  std::size_t monitored_count = 0;
+  suspected_count_ = 0;
+  std::erase_if(peers_, [&](const auto& entry) {
+    MonitoredPeer& peer = *entry.second;
+    const bool is_watched = entry.second.use_count() > 1;
+    peer.watch_time = is_watched ? now : peer.watch_time;
+    peer.timeout_factor = std::max(1.0, peer.timeout_factor * kTimeoutFactorDecayPerTick);
+    if ((is_watched || peer.suspected_since) && entry.first != options_.node_id) {
+      if (check_peer(peer, now, own_stall)) {
+        due_node_ids.push_back(entry.first);
+      }
+      ++monitored_count;
+      suspected_count_ += peer.suspected_since ? 1 : 0;
+    }
+    return now - peer.watch_time > kRetentionTime;
+  });
+  monitored_count_ = monitored_count;
+  return due_node_ids;
+}
+
+PeerMonitor::MonitoredPeer* PeerMonitor::find_peer(const std::string& node_id) {
+  const auto entry = peers_.find(node_id);
+  return entry == peers_.end() ? nullptr : entry->second.get();
+}
+
+Time PeerMonitor::get_timeout(const MonitoredPeer& peer) const {
+  return std::chrono::duration_cast<Time>(options_.silence_timeout * 0.75 * peer.timeout_factor) +
+         2 * round_trip_time_;
+}
+
+bool PeerMonitor::check_peer(MonitoredPeer& peer, Time now, Time own_stall) {
+  if (peer.silent_since) {
+    peer.silent_since = std::min(now, *peer.silent_since + own_stall);
+    if (!peer.suspected_since && now - *peer.silent_since > get_timeout(peer)) {
+      peer.suspected_since = now;
+    }
+  }
+  const Time min_interval = Time(options_.silence_timeout) / (peer.silent_since ? 1 : 4);
+  if (now - peer.ping_time < std::max<Time>(min_interval, kPingSpacing * monitored_count_)) {
+    return false;
+  }
+  peer.ping_time = now;
+  peer.silent_since = peer.silent_since.value_or(now);
+  return true;
+}
+
+}  // namespace nearcut::schedule

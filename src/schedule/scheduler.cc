@@ -1,0 +1,232 @@
+#include "schedule/scheduler.h"
+
+#include <algorithm>
+#include <map>
+
+#include "schedule/coordinator/coordinator.h"
+#include "schedule/worker/worker.h"
+
+namespace nearcut {
+
+using schedule::Coordinator;
+namespace wire = schedule::wire;
+
+/// Routes messages between the host, the node's coordinators and its worker.
+class Scheduler::Implementation {
+ public:
+  Implementation(SchedulerOptions options, SchedulerHost& host)
+      : context_(std::move(options), host),
+        result_pool_{schedule::MemoryPool(context_.options.result_pool_bytes)},
+        worker_(context_) {}
+
+  /// Reads the clock for one input.
+  Implementation& begin_input() {
+    context_.now = context_.host.get_time();
+    return *this;
+  }
+
+  schedule::Worker& get_worker() { return worker_; }
+
+  Coordinator* find_coordinator(CoordinatorId coordinator_id) {
+    const auto entry = coordinators_.find(coordinator_id);
+    return entry == coordinators_.end() ? nullptr : &entry->second;
+  }
+
+  void start_job(JobRequest request) {
+    const CoordinatorId coordinator_id = request.coordinator_id;
+    coordinators_.try_emplace(coordinator_id, context_, std::move(request), result_pool_);
+  }
+
+  void stop_job(CoordinatorId coordinator_id, StopMode mode) {
+    // A failed job has already decided what its workers keep.
+    if (Coordinator* coordinator = find_coordinator(coordinator_id);
+        coordinator != nullptr && !coordinator->is_failed()) {
+      coordinator->close_sessions(mode);
+    }
+    coordinators_.erase(coordinator_id);
+  }
+
+  void handle_envelope(const std::string& node_id, const wire::Envelope& envelope, Block payload) {
+    const CoordinatorId coordinator_id = envelope.coordinator_id();
+    Coordinator* coordinator = find_coordinator(coordinator_id);
+    if (!payload.empty()) {
+      context_.peers.record_payload(node_id, context_.now);
+    }
+    if (envelope.has_ping()) {
+      wire::Envelope reply;
+      *reply.mutable_pong() = worker_.get_load();
+      context_.send_envelope(node_id, std::move(reply));
+    } else if (envelope.has_pong()) {
+      context_.peers.record_pong(node_id, context_.now);
+      record_load(node_id, envelope.pong());
+    } else if (envelope.has_commands()) {
+      worker_.handle_commands(
+          node_id, coordinator_id, envelope.commands(),
+          coordinator != nullptr ? coordinator->get_context().request.description : nullptr);
+    } else if (envelope.has_worker_frame()) {
+      worker_.handle_frame(node_id, coordinator_id, envelope.worker_frame(), std::move(payload));
+    } else if (envelope.has_credit()) {
+      worker_.handle_credit(coordinator_id, envelope.credit());
+    } else if (envelope.has_report() && coordinator != nullptr) {
+      if (envelope.report().has_load()) {
+        record_load(node_id, envelope.report().load());
+      }
+      coordinator->handle_report(node_id, envelope.report());
+    } else if (envelope.has_result_frame() && coordinator != nullptr) {
+      coordinator->handle_result_frame(node_id, envelope.result_frame(), std::move(payload));
+    }
+  }
+
+  void handle_disconnect(const std::string& node_id) {
+    context_.peers.record_disconnect(node_id, context_.now);
+    worker_.handle_disconnect(node_id);
+    for (auto& [coordinator_id, coordinator] : coordinators_) {
+      coordinator.handle_disconnect(node_id);
+    }
+  }
+
+  void handle_tick() {
+    for (const std::string& node_id : context_.peers.handle_tick(context_.now)) {
+      wire::Envelope envelope;
+      envelope.set_ping(true);
+      context_.send_envelope(node_id, std::move(envelope));
+    }
+    worker_.handle_tick();
+    record_load(context_.options.node_id, worker_.get_load());
+    for (auto& [coordinator_id, coordinator] : coordinators_) {
+      coordinator.handle_tick();
+    }
+  }
+
+  void flush() {
+    do {
+      deliver_local_messages();
+      worker_.flush();
+      deliver_local_messages();
+      flush_coordinators();
+    } while (!context_.local_messages.empty() || std::exchange(has_local_input_, false));
+  }
+
+  SchedulerMetrics get_metrics() const {
+    SchedulerMetrics metrics{.result_pool_used_bytes = result_pool_.memory.get_used_bytes(),
+                             .coordinated_job_count = coordinators_.size(),
+                             .suspected_peer_count = context_.peers.get_suspected_count()};
+    worker_.add_metrics(metrics);
+    return metrics;
+  }
+
+ private:
+  void record_load(const std::string& node_id, const wire::NodeLoad& load) {
+    context_.peers.record_load(node_id, load.has_free_slot(), load.is_cpu_saturated());
+  }
+
+  void deliver_local_messages() {
+    has_local_input_ = !context_.local_messages.empty();
+    while (!context_.local_messages.empty()) {
+      schedule::LocalMessage message = std::move(context_.local_messages.front());
+      context_.local_messages.pop_front();
+      handle_envelope(context_.options.node_id, message.envelope, std::move(message.payload));
+      if (message.token) {
+        worker_.get_runner().handle_payload_sent(*message.token);
+      }
+    }
+  }
+
+  void flush_coordinators() {
+    std::vector<schedule::JobContext*> requesting_jobs;
+    for (auto& [coordinator_id, coordinator] : coordinators_) {
+      coordinator.advance_job();
+      if (!coordinator.is_failed() && coordinator.get_context().results.has_requests()) {
+        requesting_jobs.push_back(&coordinator.get_context());
+      }
+    }
+    // When the result pool is full, the jobs take turns.
+    std::ranges::stable_sort(requesting_jobs, {}, [](const schedule::JobContext* job) {
+      return std::pair(!job->request.identity.is_small, job->results.get_grant_time());
+    });
+    for (schedule::JobContext* job : requesting_jobs) {
+      job->results.grant_credit();
+    }
+    for (auto& [coordinator_id, coordinator] : coordinators_) {
+      coordinator.get_context().sessions.flush();
+    }
+  }
+
+  schedule::NodeContext context_;
+  schedule::ResultPool result_pool_;
+  schedule::Worker worker_;
+  std::map<CoordinatorId, Coordinator> coordinators_;
+  /// True if the worker may have had input since its last flush.
+  bool has_local_input_ = false;
+};
+
+Scheduler::Scheduler(SchedulerOptions options, SchedulerHost& host)
+    : implementation_(std::make_unique<Implementation>(std::move(options), host)) {}
+
+Scheduler::~Scheduler() = default;
+
+void Scheduler::start_job(JobRequest request) {
+  implementation_->begin_input().start_job(std::move(request));
+}
+
+void Scheduler::stop_job(CoordinatorId coordinator_id, StopMode mode) {
+  implementation_->begin_input().stop_job(coordinator_id, mode);
+}
+
+void Scheduler::handle_result_frame_released(CoordinatorId coordinator_id) {
+  if (Coordinator* coordinator = implementation_->find_coordinator(coordinator_id)) {
+    coordinator->handle_result_frame_released();
+  }
+}
+
+void Scheduler::handle_message(const std::string& node_id, std::string_view message,
+                               Block payload) {
+  wire::Envelope envelope;
+  if (envelope.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    implementation_->begin_input().handle_envelope(node_id, envelope, std::move(payload));
+  }
+}
+
+void Scheduler::handle_disconnect(const std::string& node_id) {
+  implementation_->begin_input().handle_disconnect(node_id);
+}
+
+void Scheduler::handle_payload_sent(SendToken token) {
+  implementation_->begin_input().get_worker().get_runner().handle_payload_sent(token);
+}
+
+void Scheduler::handle_tick() { implementation_->begin_input().handle_tick(); }
+
+void Scheduler::handle_job_prepared(const std::string& job_id,
+                                    Result<std::shared_ptr<const JobDescription>> description) {
+  implementation_->begin_input().get_worker().handle_job_prepared(job_id, std::move(description));
+}
+
+void Scheduler::handle_output_frame(WorkId work_id, Block frame) {
+  implementation_->begin_input().get_worker().get_runner().handle_output_frame(work_id,
+                                                                               std::move(frame));
+}
+
+void Scheduler::handle_input_consumed(WorkId work_id) {
+  implementation_->begin_input().get_worker().get_runner().handle_input_consumed(work_id);
+}
+
+void Scheduler::handle_work_finished(WorkId work_id, WorkOutcome outcome) {
+  implementation_->begin_input().get_worker().get_runner().handle_work_finished(work_id, outcome);
+}
+
+void Scheduler::handle_merge_finished(WorkId work_id, Result<Block> parent) {
+  implementation_->begin_input().get_worker().get_combiner().finish_merge(work_id,
+                                                                          std::move(parent));
+}
+
+void Scheduler::flush() { implementation_->begin_input().flush(); }
+
+std::optional<JobStatistics> Scheduler::get_job_statistics(CoordinatorId coordinator_id) const {
+  const Coordinator* coordinator = implementation_->find_coordinator(coordinator_id);
+  return coordinator != nullptr ? std::optional(coordinator->get_statistics()) : std::nullopt;
+}
+
+SchedulerMetrics Scheduler::get_metrics() const { return implementation_->get_metrics(); }
+
+}  // namespace nearcut

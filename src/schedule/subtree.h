@@ -1,0 +1,93 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <compare>
+#include <cstdint>
+#include <iterator>
+
+#include "schedule/job_description.h"
+
+namespace nearcut::schedule {
+
+/// The node of a result segment's merge tree that covers the tasks [begin, end). Two subtrees are
+/// disjoint, or one contains the other.
+struct Subtree {
+  std::int64_t segment_id = 0;
+  std::int64_t begin = 0;
+  std::int64_t end = 0;
+
+  [[nodiscard]] std::int64_t get_task_count() const { return end - begin; }
+  /// Returns the number of leaves of a complete tree of the same height.
+  [[nodiscard]] std::int64_t get_width() const {
+    return static_cast<std::int64_t>(std::bit_ceil<std::uint64_t>(get_task_count()));
+  }
+  [[nodiscard]] TaskId get_first_task() const { return {segment_id, begin}; }
+  [[nodiscard]] bool contains(const Subtree& other) const {
+    return segment_id == other.segment_id && begin <= other.begin && other.end <= end;
+  }
+  auto operator<=>(const Subtree&) const = default;
+};
+
+[[nodiscard]] inline Subtree make_leaf(TaskId task) {
+  return {task.segment_id, task.task_index, task.task_index + 1};
+}
+
+[[nodiscard]] inline bool is_tree_node(const Subtree& subtree, std::int64_t task_count) {
+  if (subtree.begin < 0 || subtree.end <= subtree.begin || subtree.end > task_count) {
+    return false;
+  }
+  const std::int64_t width = subtree.get_width();
+  return subtree.begin % width == 0 && subtree.end == std::min(subtree.begin + width, task_count);
+}
+
+/// Returns the smallest subtree above `subtree` in a tree of `task_count` leaves. Requires that
+/// `subtree` is not the root.
+[[nodiscard]] inline Subtree get_parent(const Subtree& subtree, std::int64_t task_count) {
+  std::int64_t width = subtree.get_width();
+  Subtree parent = subtree;
+  while (parent == subtree) {
+    width *= 2;
+    parent.begin = subtree.begin / width * width;
+    parent.end = std::min(parent.begin + width, task_count);
+  }
+  return parent;
+}
+
+/// Requires that `subtree` is not the root.
+[[nodiscard]] inline Subtree get_sibling(const Subtree& subtree, std::int64_t task_count) {
+  const Subtree parent = get_parent(subtree, task_count);
+  return parent.begin == subtree.begin ? Subtree{subtree.segment_id, subtree.end, parent.end}
+                                       : Subtree{subtree.segment_id, parent.begin, subtree.begin};
+}
+
+/// Returns the number of partials with which a combiner can always finish `task_count` tasks that
+/// start in order: those of a merged prefix, the next task's, and one for a hedged attempt.
+[[nodiscard]] inline std::int64_t get_min_slot_count(std::int64_t task_count) {
+  return static_cast<std::int64_t>(std::bit_width<std::uint64_t>(task_count)) + 1;
+}
+
+/// Returns the memory of one partial of a result segment, with its bookkeeping.
+[[nodiscard]] inline std::size_t get_slot_bytes(const JobDescription& job,
+                                                std::int64_t segment_id) {
+  constexpr std::size_t kBookkeepingBytes = 256;
+  return job.get_partial_memory_bytes(segment_id) + kBookkeepingBytes;
+}
+
+/// Returns the entry of `disjoint`, a map from disjoint subtrees, that contains `subtree`.
+template <typename Map>
+[[nodiscard]] auto find_covering_entry(Map& disjoint, const Subtree& subtree) {
+  const auto next = disjoint.lower_bound({subtree.segment_id, subtree.begin + 1, 0});
+  const bool is_covered = next != disjoint.begin() && std::prev(next)->first.contains(subtree);
+  return is_covered ? std::prev(next) : disjoint.end();
+}
+
+/// Inserts `subtree` in place of its descendants. Requires that no entry contains it.
+template <typename Map>
+auto& replace_descendants(Map& disjoint, const Subtree& subtree) {
+  disjoint.erase(disjoint.lower_bound({subtree.segment_id, subtree.begin, 0}),
+                 disjoint.lower_bound({subtree.segment_id, subtree.end, 0}));
+  return disjoint[subtree];
+}
+
+}  // namespace nearcut::schedule

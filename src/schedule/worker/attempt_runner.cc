@@ -1,0 +1,336 @@
+#include "schedule/worker/attempt_runner.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace nearcut::schedule {
+namespace {
+
+using Owner = WorkerAttempt::Owner;
+using Phase = WorkerAttempt::Phase;
+
+/// A job starts no further result work on a node while this much of its output lacks credit.
+constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
+
+/// Returns how long `attempt` may hold unsent output while another attempt lacks memory, in units
+/// of SchedulerOptions::silence_timeout. `is_oldest` is true for its job's oldest stalled attempt.
+std::optional<int> get_stall_limit(const WorkerAttempt& attempt, bool is_oldest) {
+  if (attempt.get_owner() == Owner::orphan) {
+    return 6;
+  }
+  switch (attempt.get_work().output) {
+    case WorkOutput::result:
+      return is_oldest ? 20 : 2;
+    case WorkOutput::cut_stream:
+      // A cut stream restarts from its first frame, so one of them must always continue.
+      return is_oldest ? std::nullopt : std::optional(20);
+    case WorkOutput::partial:
+      break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void AttemptRunner::start_attempt(const std::shared_ptr<WorkerJob>& job,
+                                  const wire::StartAttempt& command) {
+  if (job->attached_work_ids.contains(command.attempt_id()) || adopt_orphan(*job, command)) {
+    return;
+  }
+  const WorkId work_id = ++context_.last_work_id;
+  WorkerAttempt& attempt =
+      attempts_.try_emplace(work_id, context_, job, work_id, command).first->second;
+  if (attempt.get_required_bytes() > pool_.get_limit_bytes()) {
+    job->report_job_failure(
+        {ErrorCode::resource_exhausted,
+         fmt::format("a task of result segment {} needs required_bytes={}, but node '{}' has "
+                     "work_pool_bytes={}",
+                     command.subtree().segment_id(), attempt.get_required_bytes(),
+                     context_.options.node_id, pool_.get_limit_bytes())});
+    attempts_.erase(work_id);
+    return;
+  }
+  job->attached_work_ids[command.attempt_id()] = work_id;
+  enqueue_attempt(attempt);
+}
+
+void AttemptRunner::release_attempt(const WorkerJob& job, AttemptId attempt_id) {
+  if (WorkerAttempt* attempt = find_attached(job, attempt_id)) {
+    abandon_attempt(*attempt);
+  }
+}
+
+void AttemptRunner::detach_attempt(const WorkerJob& job, AttemptId attempt_id) {
+  if (WorkerAttempt* attempt = find_attached(job, attempt_id)) {
+    orphan_attempt(*attempt);
+  }
+}
+
+void AttemptRunner::add_credit(const WorkerJob& job, const wire::Credit& credit) {
+  if (WorkerAttempt* attempt = find_attached(job, credit.attempt_id())) {
+    attempt->add_credit(credit.total_bytes());
+    advance_attempt(*attempt);
+  }
+}
+
+void AttemptRunner::receive_frame(const WorkerJob& job, const wire::Frame& header, Block frame) {
+  if (WorkerAttempt* attempt = find_attached(job, header.attempt_id())) {
+    attempt->receive_frame(header.frame_index(), std::move(frame));
+  }
+}
+
+void AttemptRunner::discard_orphans(const WorkerJob& job, const Subtree& leaf) {
+  while (job.orphan_work_ids.contains(leaf)) {
+    abandon_attempt(attempts_.at(job.orphan_work_ids.find(leaf)->second));
+  }
+}
+
+void AttemptRunner::handle_output_frame(WorkId work_id, Block frame) {
+  WorkerAttempt& attempt = attempts_.at(work_id);
+  attempt.write_frame(std::move(frame));
+  advance_attempt(attempt);
+}
+
+void AttemptRunner::handle_input_consumed(WorkId work_id) { attempts_.at(work_id).consume_frame(); }
+
+void AttemptRunner::handle_work_finished(WorkId work_id, const WorkOutcome& outcome) {
+  WorkerAttempt& attempt = attempts_.at(work_id);
+  if (attempt.finish_work(outcome)) {
+    advance_attempt(attempt);
+  } else {
+    abandon_attempt(attempt);
+  }
+}
+
+void AttemptRunner::handle_payload_sent(SendToken token) {
+  WorkerAttempt& attempt = attempts_.at(token.work_id);
+  attempt.finish_send(token.memory_bytes);
+  advance_attempt(attempt);
+}
+
+void AttemptRunner::handle_disconnect(const std::string& node_id) {
+  fail_unreachable_attempts(
+      [&](const WorkerAttempt& attempt) { return attempt.get_peer_node_id() == node_id; });
+}
+
+void AttemptRunner::handle_tick() {
+  if (context_.peers.get_suspected_count() > 0) {
+    // The coordinator detects a failed node sooner. What remains is a failed link.
+    const Time deadline = context_.now - context_.options.silence_timeout;
+    fail_unreachable_attempts([&](const WorkerAttempt& attempt) {
+      return attempt.get_peer()->suspected_since.value_or(context_.now) < deadline;
+    });
+  }
+  if (attempts_.contains(memory_blocked_work_id_)) {
+    evict_stalled_attempt();
+  }
+}
+
+void AttemptRunner::start_queued_attempts() {
+  memory_blocked_work_id_ = 0;
+  while (WorkerAttempt* attempt = select_queued_attempt()) {
+    // A transfer is brief, so it may use the memory that is reserved for small queries.
+    if (attempt->get_required_bytes() >
+        pool_.get_available_bytes(attempt->get_job().is_small() || attempt->is_transfer())) {
+      memory_blocked_work_id_ = attempt->get_work_id();
+      return;
+    }
+    run_attempt(*attempt);
+  }
+}
+
+bool AttemptRunner::has_free_slot() const {
+  return used_slot_counts_[0] < context_.options.work_slot_count && memory_blocked_work_id_ == 0;
+}
+
+void AttemptRunner::add_metrics(SchedulerMetrics& metrics) const {
+  metrics.work_pool_used_bytes = pool_.get_used_bytes();
+  metrics.queued_work_count = queued_count_;
+  metrics.running_work_count = running_count_;
+}
+
+WorkerAttempt* AttemptRunner::find_attached(const WorkerJob& job, AttemptId attempt_id) {
+  const auto entry = job.attached_work_ids.find(attempt_id);
+  return entry == job.attached_work_ids.end() ? nullptr : &attempts_.at(entry->second);
+}
+
+bool AttemptRunner::adopt_orphan(WorkerJob& job, const wire::StartAttempt& command) {
+  const auto entry = job.orphan_work_ids.find(decode_subtree(command.subtree()));
+  if (entry == job.orphan_work_ids.end()) {
+    return false;
+  }
+  WorkerAttempt& attempt = attempts_.at(entry->second);
+  if (!attempt.can_adopt(command, pool_.get_available_bytes(/*is_small=*/true))) {
+    abandon_attempt(attempt);
+    return false;
+  }
+  job.orphan_work_ids.erase(entry);
+  job.attached_work_ids[command.attempt_id()] = attempt.get_work_id();
+  attempt.adopt_command(command);
+  advance_attempt(attempt);
+  return true;
+}
+
+void AttemptRunner::enqueue_attempt(const WorkerAttempt& attempt) {
+  ++queued_count_;
+  if (attempt.is_transfer()) {
+    queued_transfer_ids_.push_back(attempt.get_work_id());
+    return;
+  }
+  std::deque<WorkId>& queue = attempt.get_job().queued_work_ids;
+  if (queue.empty()) {
+    waiting_jobs_.push_back(&attempt.get_job());
+  }
+  // Work for which a copy or a combiner already holds memory precedes the job's new tasks.
+  const auto get_rank = [&](WorkId work_id) {
+    const Work& work = attempts_.at(work_id).get_work();
+    return std::pair(work.output != WorkOutput::cut_stream, work.input != WorkInput::root_partial);
+  };
+  queue.insert(std::ranges::upper_bound(queue, get_rank(attempt.get_work_id()), {}, get_rank),
+               attempt.get_work_id());
+}
+
+void AttemptRunner::dequeue_attempt(const WorkerAttempt& attempt) {
+  --queued_count_;
+  WorkerJob& job = attempt.get_job();
+  std::deque<WorkId>& queue = attempt.is_transfer() ? queued_transfer_ids_ : job.queued_work_ids;
+  queue.erase(std::ranges::find(queue, attempt.get_work_id()));
+  if (job.queued_work_ids.empty()) {
+    std::erase(waiting_jobs_, &job);
+  }
+}
+
+WorkerAttempt* AttemptRunner::select_queued_attempt() {
+  if (!queued_transfer_ids_.empty()) {
+    return &attempts_.at(queued_transfer_ids_.front());
+  }
+  const WorkerJob* selected = nullptr;
+  std::tuple<bool, double, double> best_priority;
+  for (const WorkerJob* job : waiting_jobs_) {
+    if (used_slot_counts_[job->is_small()] >= context_.options.work_slot_count ||
+        (job->backlog_bytes >= kMaxBacklogBytes &&
+         attempts_.at(job->queued_work_ids.front()).get_work().output == WorkOutput::result)) {
+      continue;
+    }
+    const std::tuple priority(!job->is_small(),
+                              job->user_usage->slots.get_priority_value(context_.now),
+                              job->usage.slots.get_priority_value(context_.now));
+    if (selected == nullptr || priority < best_priority) {
+      selected = job;
+      best_priority = priority;
+    }
+  }
+  return selected == nullptr ? nullptr : &attempts_.at(selected->queued_work_ids.front());
+}
+
+void AttemptRunner::run_attempt(WorkerAttempt& attempt) {
+  const Block* partial = nullptr;
+  if (attempt.is_transfer() || attempt.get_work().input == WorkInput::root_partial) {
+    partial = find_partial_(attempt.get_job(), attempt.get_subtree());
+    if (partial == nullptr) {
+      attempt.get_job().report_attempt_failure(attempt.get_attempt_id());
+      abandon_attempt(attempt);
+      return;
+    }
+  }
+  dequeue_attempt(attempt);
+  if (attempt.is_transfer()) {
+    attempt.start_transfer(*partial);
+  } else {
+    attempt.start_work();
+    if (partial != nullptr) {
+      context_.host.push_input_frame(attempt.get_work_id(), copy_to_block(partial->get_bytes()));
+    }
+  }
+  advance_attempt(attempt);
+}
+
+void AttemptRunner::evict_stalled_attempt() {
+  const WorkerJob& blocked_job = attempts_.at(memory_blocked_work_id_).get_job();
+  std::set<const WorkerJob*> stalled_jobs;
+  WorkerAttempt* youngest = nullptr;
+  for (auto& [work_id, attempt] : attempts_) {
+    const bool is_attached = attempt.get_owner() == Owner::coordinator;
+    if (attempt.get_stall_time() == Time{} || (is_attached && &attempt.get_job() == &blocked_job)) {
+      continue;
+    }
+    const bool is_oldest = is_attached && stalled_jobs.insert(&attempt.get_job()).second;
+    const std::optional<int> limit = get_stall_limit(attempt, is_oldest);
+    if (limit && attempt.get_stall_time() > *limit * context_.options.silence_timeout) {
+      youngest = &attempt;
+    }
+  }
+  if (youngest != nullptr) {
+    if (youngest->get_owner() == Owner::coordinator) {
+      youngest->get_job().report_attempt_failure(youngest->get_attempt_id());
+    }
+    abandon_attempt(*youngest);
+  }
+}
+
+void AttemptRunner::fail_unreachable_attempts(
+    const std::function<bool(const WorkerAttempt&)>& is_unreachable) {
+  for (auto entry = attempts_.begin(); entry != attempts_.end();) {
+    WorkerAttempt& attempt = (entry++)->second;
+    if (attempt.get_peer() == nullptr || !is_unreachable(attempt)) {
+      continue;
+    }
+    WorkerJob& job = attempt.get_job();
+    job.report_attempt_failure(attempt.get_attempt_id())
+        .set_unreachable_node_id(attempt.get_peer_node_id());
+    if (attempt.can_become_orphan()) {
+      encode_subtree(attempt.get_subtree(), *job.add_event().mutable_orphan());
+    }
+    orphan_attempt(attempt);
+  }
+}
+
+void AttemptRunner::unlink_attempt(const WorkerAttempt& attempt) {
+  WorkerJob& job = attempt.get_job();
+  if (attempt.get_owner() == Owner::coordinator) {
+    job.attached_work_ids.erase(attempt.get_attempt_id());
+  } else if (attempt.get_owner() == Owner::orphan) {
+    std::erase_if(job.orphan_work_ids,
+                  [&](const auto& entry) { return entry.second == attempt.get_work_id(); });
+  }
+  if (attempt.get_phase() == Phase::queued) {
+    dequeue_attempt(attempt);
+  }
+}
+
+void AttemptRunner::orphan_attempt(WorkerAttempt& attempt) {
+  if (!attempt.can_become_orphan()) {
+    abandon_attempt(attempt);
+    return;
+  }
+  unlink_attempt(attempt);
+  attempt.get_job().orphan_work_ids.emplace(attempt.get_subtree(), attempt.get_work_id());
+  attempt.set_owner(Owner::orphan);
+  advance_attempt(attempt);
+}
+
+void AttemptRunner::abandon_attempt(WorkerAttempt& attempt) {
+  unlink_attempt(attempt);
+  attempt.set_owner(Owner::none);
+  advance_attempt(attempt);
+}
+
+void AttemptRunner::advance_attempt(WorkerAttempt& attempt) {
+  attempt.send_frames();
+  WorkerJob& job = attempt.get_job();
+  const auto [previous, current] = attempt.update_usage();
+  pool_.release_bytes(previous.memory_bytes, job.is_small());
+  pool_.reserve_bytes(current.memory_bytes, job.is_small());
+  job.backlog_bytes += current.backlog_bytes - previous.backlog_bytes;
+  used_slot_counts_[job.is_small()] += int{current.has_slot} - int{previous.has_slot};
+  if (const int change = int{current.is_running} - int{previous.is_running}; change != 0) {
+    running_count_ += change;
+    job.usage.slots.add_slots(change, context_.now);
+    job.user_usage->slots.add_slots(change, context_.now);
+  }
+  if (attempt.is_ended()) {
+    attempts_.erase(attempt.get_work_id());
+  }
+}
+
+}  // namespace nearcut::schedule

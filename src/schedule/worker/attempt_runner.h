@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "schedule/memory_pool.h"
+#include "schedule/worker/worker_attempt.h"
+#include "schedule/worker/worker_job.h"
+
+namespace nearcut::schedule {
+
+/// Queues a node's attempts, starts them when a slot and memory are free, and accounts for them
+/// until their coordinator releases them and the host holds none of their memory.
+class AttemptRunner {
+ public:
+  using PartialFinder = std::function<const Block*(const WorkerJob&, const Subtree&)>;
+
+  AttemptRunner(NodeContext& context, PartialFinder find_partial)
+      : context_(context),
+        find_partial_(std::move(find_partial)),
+        pool_(context.options.work_pool_bytes) {}
+
+  /// Adopts an orphan of the same task, or queues new work.
+  void start_attempt(const std::shared_ptr<WorkerJob>& job, const wire::StartAttempt& command);
+  /// These four methods ignore an unknown attempt.
+  void release_attempt(const WorkerJob& job, AttemptId attempt_id);
+  void detach_attempt(const WorkerJob& job, AttemptId attempt_id);
+  void add_credit(const WorkerJob& job, const wire::Credit& credit);
+  void receive_frame(const WorkerJob& job, const wire::Frame& header, Block frame);
+  void discard_orphans(const WorkerJob& job, const Subtree& leaf);
+
+  void handle_output_frame(WorkId work_id, Block frame);
+  void handle_input_consumed(WorkId work_id);
+  void handle_work_finished(WorkId work_id, const WorkOutcome& outcome);
+  void handle_payload_sent(SendToken token);
+  /// Fails the attempts that exchange frames with the node.
+  void handle_disconnect(const std::string& node_id);
+  void handle_tick();
+
+  /// Starts small queries first, then the user with the least usage, then that user's job with the
+  /// least usage.
+  void start_queued_attempts();
+
+  [[nodiscard]] bool has_free_slot() const;
+  void add_metrics(SchedulerMetrics& metrics) const;
+
+ private:
+  [[nodiscard]] WorkerAttempt* find_attached(const WorkerJob& job, AttemptId attempt_id);
+  [[nodiscard]] bool adopt_orphan(WorkerJob& job, const wire::StartAttempt& command);
+  void enqueue_attempt(const WorkerAttempt& attempt);
+  void dequeue_attempt(const WorkerAttempt& attempt);
+  [[nodiscard]] WorkerAttempt* select_queued_attempt();
+  void run_attempt(WorkerAttempt& attempt);
+  void evict_stalled_attempt();
+  void fail_unreachable_attempts(const std::function<bool(const WorkerAttempt&)>& is_unreachable);
+  /// Removes the attempt from its job's indices.
+  void unlink_attempt(const WorkerAttempt& attempt);
+
+  // These may destroy `attempt`.
+  void orphan_attempt(WorkerAttempt& attempt);
+  void abandon_attempt(WorkerAttempt& attempt);
+  /// Sends what the credit permits and updates the accounts.
+  void advance_attempt(WorkerAttempt& attempt);
+
+  NodeContext& context_;
+  PartialFinder find_partial_;
+  MemoryPool pool_;
+  std::map<WorkId, WorkerAttempt> attempts_;
+  /// The jobs with queued work.
+  std::vector<WorkerJob*> waiting_jobs_;
+  /// Queued copies of partials, which need memory but no slot.
+  std::deque<WorkId> queued_transfer_ids_;
+  /// Indexed by JobIdentity::is_small.
+  std::array<std::size_t, 2> used_slot_counts_{};
+  std::size_t queued_count_ = 0;
+  std::size_t running_count_ = 0;
+  /// The attempt that is next and lacks memory, or 0.
+  WorkId memory_blocked_work_id_ = 0;
+};
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,115 @@
+#include "schedule/worker/checkpoint_store.h"
+
+namespace nearcut::schedule {
+
+void CheckpointStore::start_attempt(WorkerJob& job, AttemptId attempt_id, const Subtree& subtree) {
+  std::optional<Entry> entry = reserve_entry(job, subtree);
+  if (!entry) {
+    job.report_attempt_failure(attempt_id);
+    return;
+  }
+  jobs_[job.identity->job_id].expected[attempt_id] = *std::move(entry);
+  job.add_event().set_started_attempt_id(attempt_id);
+}
+
+void CheckpointStore::receive_partial(WorkerJob& job, AttemptId attempt_id, Block partial) {
+  if (auto node = jobs_[job.identity->job_id].expected.extract(attempt_id)) {
+    insert_entry(job, std::move(node.mapped()), std::move(partial));
+    job.add_event().mutable_attempt_finished()->set_attempt_id(attempt_id);
+  }
+}
+
+void CheckpointStore::release_attempt(const WorkerJob& job, AttemptId attempt_id) {
+  if (const auto node = jobs_[job.identity->job_id].expected.extract(attempt_id)) {
+    used_bytes_ -= node.mapped().reserved_bytes;
+  }
+}
+
+void CheckpointStore::release_attempts(const WorkerJob& job) {
+  for (const auto& [id, entry] : std::exchange(jobs_[job.identity->job_id].expected, {})) {
+    used_bytes_ -= entry.reserved_bytes;
+  }
+}
+
+void CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree, Block partial) {
+  if (find_partial(job, subtree) != nullptr) {
+    return;
+  }
+  if (std::optional<Entry> entry = reserve_entry(job, subtree)) {
+    insert_entry(job, *std::move(entry), std::move(partial));
+  }
+}
+
+const Block* CheckpointStore::find_partial(const WorkerJob& job, const Subtree& subtree) const {
+  if (!has_partials(job)) {
+    return nullptr;
+  }
+  const std::map<Subtree, Entry>& saved = jobs_.at(job.identity->job_id).saved;
+  const auto entry = saved.find(subtree);
+  return entry == saved.end() ? nullptr : &entry->second.partial;
+}
+
+void CheckpointStore::discard_partial(const WorkerJob& job, const Subtree& subtree) {
+  if (const auto node = jobs_[job.identity->job_id].saved.extract(subtree)) {
+    used_bytes_ -= node.mapped().reserved_bytes;
+  }
+}
+
+void CheckpointStore::discard_job(const WorkerJob& job) {
+  if (const auto node = jobs_.extract(job.identity->job_id)) {
+    for (const auto& [subtree, entry] : node.mapped().saved) {
+      used_bytes_ -= entry.reserved_bytes;
+    }
+  }
+}
+
+void CheckpointStore::report_partials(WorkerJob& job) const {
+  if (has_partials(job)) {
+    for (const auto& [subtree, entry] : jobs_.at(job.identity->job_id).saved) {
+      encode_subtree(subtree, *job.add_event().mutable_saved_partial());
+    }
+  }
+}
+
+bool CheckpointStore::has_partials(const WorkerJob& job) const {
+  const auto entries = jobs_.find(job.identity->job_id);
+  return entries != jobs_.end() && !entries->second.saved.empty();
+}
+
+std::optional<CheckpointStore::Entry> CheckpointStore::reserve_entry(const WorkerJob& job,
+                                                                     const Subtree& subtree) {
+  const std::size_t byte_count = get_slot_bytes(*job.description, subtree.segment_id);
+  while (used_bytes_ + byte_count > limit_bytes_) {
+    if (byte_count > limit_bytes_ || !evict_smallest_entry(subtree.get_task_count())) {
+      return std::nullopt;
+    }
+  }
+  used_bytes_ += byte_count;
+  return Entry{subtree, byte_count};
+}
+
+bool CheckpointStore::evict_smallest_entry(std::int64_t task_count) {
+  JobEntries* owner = nullptr;
+  Subtree smallest{.end = task_count};
+  for (auto& [job_id, entries] : jobs_) {
+    for (const auto& [subtree, entry] : entries.saved) {
+      if (subtree.get_task_count() < smallest.get_task_count()) {
+        owner = &entries;
+        smallest = subtree;
+      }
+    }
+  }
+  if (owner != nullptr) {
+    used_bytes_ -= owner->saved.extract(smallest).mapped().reserved_bytes;
+  }
+  return owner != nullptr;
+}
+
+void CheckpointStore::insert_entry(const WorkerJob& job, Entry entry, Block partial) {
+  const Subtree subtree = entry.subtree;
+  discard_partial(job, subtree);
+  entry.partial = std::move(partial);
+  jobs_[job.identity->job_id].saved[subtree] = std::move(entry);
+}
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "schedule/worker/worker_job.h"
+
+namespace nearcut::schedule {
+
+/// Saved partials: second copies of other combiners' subtrees, and this node's own after a session
+/// ended. Nothing waits for this store. When it is full, subtrees of fewer tasks are dropped.
+class CheckpointStore {
+ public:
+  explicit CheckpointStore(std::size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  /// Reserves memory for a partial that another node will send, and reports the outcome.
+  void start_attempt(WorkerJob& job, AttemptId attempt_id, const Subtree& subtree);
+  /// Ignores an unknown `attempt_id`, like release_attempt().
+  void receive_partial(WorkerJob& job, AttemptId attempt_id, Block partial);
+  void release_attempt(const WorkerJob& job, AttemptId attempt_id);
+  void release_attempts(const WorkerJob& job);
+
+  void save_partial(const WorkerJob& job, const Subtree& subtree, Block partial);
+  [[nodiscard]] const Block* find_partial(const WorkerJob& job, const Subtree& subtree) const;
+  void discard_partial(const WorkerJob& job, const Subtree& subtree);
+  /// Requires that the job has no attempts.
+  void discard_job(const WorkerJob& job);
+  void report_partials(WorkerJob& job) const;
+
+  [[nodiscard]] bool has_partials(const WorkerJob& job) const;
+  [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
+
+ private:
+  struct Entry {
+    Subtree subtree;
+    std::size_t reserved_bytes = 0;
+    Block partial;
+  };
+
+  struct JobEntries {
+    std::map<AttemptId, Entry> expected;
+    std::map<Subtree, Entry> saved;
+  };
+
+  [[nodiscard]] std::optional<Entry> reserve_entry(const WorkerJob& job, const Subtree& subtree);
+  /// Returns false if no saved subtree has fewer than `task_count` tasks.
+  [[nodiscard]] bool evict_smallest_entry(std::int64_t task_count);
+  void insert_entry(const WorkerJob& job, Entry entry, Block partial);
+
+  std::size_t limit_bytes_;
+  std::size_t used_bytes_ = 0;
+  std::map<std::string, JobEntries> jobs_;
+};
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,324 @@
+#include "schedule/worker/worker.h"
+
+namespace nearcut::schedule {
+namespace {
+
+/// A session without commands ends after this multiple of SchedulerOptions::silence_timeout.
+constexpr int kSessionTimeoutFactor = 20;
+constexpr double kSaturationSampleWeight = 0.3;
+constexpr double kMinSaturatedFraction = 0.6;
+constexpr double kNegligibleUsage = 1e-3;
+
+bool is_valid_command(const JobDescription& job, const wire::Command& command) {
+  const auto is_segment = [&](std::int64_t id) { return id >= 0 && id < job.get_segment_count(); };
+  if (command.has_open_segment()) {
+    return is_segment(command.open_segment().segment_id());
+  }
+  if (!command.has_start_attempt()) {
+    return true;
+  }
+  const wire::StartAttempt& start = command.start_attempt();
+  const Subtree subtree = decode_subtree(start.subtree());
+  const bool is_cut = start.input() == static_cast<unsigned>(WorkInput::cut_stream) ||
+                      start.output() == static_cast<unsigned>(WorkOutput::cut_stream);
+  return is_segment(subtree.segment_id) &&
+         is_tree_node(subtree, job.get_task_count(subtree.segment_id)) &&
+         start.input() <= static_cast<unsigned>(WorkInput::root_partial) &&
+         start.output() <= static_cast<unsigned>(WorkOutput::result) &&
+         (!is_cut ||
+          (start.cut_index() > 0 && start.cut_index() < job.get_chain_profile().task_stage_count));
+}
+
+}  // namespace
+
+Worker::Worker(NodeContext& context)
+    : context_(context),
+      checkpoints_(context.options.checkpoint_pool_bytes),
+      combiner_(context),
+      runner_(context, [this](const WorkerJob& job, const Subtree& subtree) {
+        const Block* partial = Combiner::find_partial(job, subtree);
+        return partial != nullptr ? partial : checkpoints_.find_partial(job, subtree);
+      }) {}
+
+void Worker::handle_commands(const std::string& node_id, CoordinatorId coordinator_id,
+                             const wire::Commands& commands,
+                             std::shared_ptr<const JobDescription> local_description) {
+  if (commands.has_open_session()) {
+    open_session(node_id, coordinator_id, commands, std::move(local_description));
+  }
+  const auto entry = jobs_by_coordinator_.find(coordinator_id);
+  const JobPointer job = entry == jobs_by_coordinator_.end() ? nullptr : entry->second;
+  const bool is_current = job && job->coordinator_id == coordinator_id;
+  const bool is_open =
+      is_current && job->is_session_open && job->session_id == commands.session_id();
+  if (is_current && commands.ending() == wire::Commands::DISCARD_PARTIALS) {
+    erase_job(job);
+  } else if (is_open && commands.ending() == wire::Commands::KEEP_PARTIALS) {
+    close_session(*job, StopMode::keep_partials);
+  } else if (is_open) {
+    job->contact_time = context_.now;
+    for (const wire::Command& command : commands.commands()) {
+      run_command(job, command);
+    }
+  } else if (commands.ending() == wire::Commands::NONE) {
+    send_session_state(node_id, coordinator_id, commands.session_id(),
+                       job && !is_current ? wire::Report::SUPERSEDED : wire::Report::LOST);
+  }
+}
+
+void Worker::handle_frame(const std::string& node_id, CoordinatorId coordinator_id,
+                          const wire::Frame& header, Block frame) {
+  const JobPointer job = find_open_job(coordinator_id);
+  if (!job) {
+    return;
+  }
+  job->unreported_received_bytes += node_id == context_.options.node_id ? 0 : frame.size();
+  if (header.has_partial()) {
+    combiner_.receive_partial(job, header.partial(), std::move(frame));
+  } else if (job->attached_work_ids.contains(header.attempt_id())) {
+    runner_.receive_frame(*job, header, std::move(frame));
+  } else {
+    checkpoints_.receive_partial(*job, header.attempt_id(), std::move(frame));
+  }
+}
+
+void Worker::handle_credit(CoordinatorId coordinator_id, const wire::Credit& credit) {
+  if (const JobPointer job = find_open_job(coordinator_id)) {
+    runner_.add_credit(*job, credit);
+  }
+}
+
+void Worker::handle_job_prepared(const std::string& job_id,
+                                 Result<std::shared_ptr<const JobDescription>> description) {
+  const auto entry = jobs_.find(job_id);
+  if (entry == jobs_.end() || entry->second->description) {
+    return;
+  }
+  const JobPointer job = entry->second;
+  job->is_preparing = false;
+  if (description) {
+    job->description = *std::move(description);
+    for (const wire::Command& command : std::exchange(job->deferred_commands, {})) {
+      run_command(job, command);
+    }
+  } else if (description.error().code == ErrorCode::unavailable) {
+    abort_session(*job);
+  } else {
+    job->report_job_failure(description.error());
+  }
+}
+
+void Worker::handle_disconnect(const std::string& node_id) {
+  for (const auto& [job_id, job] : jobs_) {
+    if (job->coordinator_node_id == node_id) {
+      abort_session(*job);
+    }
+  }
+  runner_.handle_disconnect(node_id);
+}
+
+void Worker::handle_tick() {
+  saturated_fraction_ +=
+      kSaturationSampleWeight * ((context_.host.is_cpu_saturated() ? 1 : 0) - saturated_fraction_);
+  runner_.handle_tick();
+  if (context_.now - expiry_check_time_ < context_.options.silence_timeout) {
+    return;
+  }
+  expiry_check_time_ = context_.now;
+  for (auto entry = jobs_.begin(); entry != jobs_.end();) {
+    const JobPointer job = (entry++)->second;
+    const Time silence = context_.now - job->contact_time;
+    if (job->is_session_open) {
+      if (silence > kSessionTimeoutFactor * context_.options.silence_timeout) {
+        abort_session(*job);
+      }
+    } else if (silence > context_.options.orphan_timeout ||
+               (job->orphan_work_ids.empty() && !checkpoints_.has_partials(*job))) {
+      erase_job(job);
+    }
+  }
+  std::erase_if(usage_by_user_, [&](const auto& entry) {
+    return entry.second.use_count() == 1 &&
+           entry.second->slots.get_priority_value(context_.now) < kNegligibleUsage;
+  });
+}
+
+void Worker::flush() {
+  combiner_.grant_slots();
+  runner_.start_queued_attempts();
+  for (const auto& [job_id, job] : jobs_) {
+    if (job->report && job->is_session_open) {
+      send_report(*job);
+    }
+  }
+}
+
+wire::NodeLoad Worker::get_load() const {
+  wire::NodeLoad load;
+  load.set_has_free_slot(runner_.has_free_slot());
+  load.set_is_cpu_saturated(saturated_fraction_ > kMinSaturatedFraction);
+  return load;
+}
+
+void Worker::add_metrics(SchedulerMetrics& metrics) const {
+  runner_.add_metrics(metrics);
+  metrics.combine_pool_used_bytes = combiner_.get_used_bytes();
+  metrics.checkpoint_pool_used_bytes = checkpoints_.get_used_bytes();
+  metrics.participating_job_count = jobs_.size();
+}
+
+Worker::JobPointer Worker::find_open_job(CoordinatorId coordinator_id) const {
+  const auto entry = jobs_by_coordinator_.find(coordinator_id);
+  const bool is_open = entry != jobs_by_coordinator_.end() && entry->second->is_session_open &&
+                       entry->second->coordinator_id == coordinator_id;
+  return is_open ? entry->second : nullptr;
+}
+
+Worker::JobPointer Worker::get_job(const wire::OpenSession& request) {
+  JobPointer& job = jobs_[request.job_id()];
+  if (!job) {
+    job = std::make_shared<WorkerJob>();
+    job->identity = std::make_shared<const JobIdentity>(
+        JobIdentity{request.job_id(), request.user(), request.is_small(), request.specification()});
+    std::shared_ptr<ResourceUsage>& usage = usage_by_user_[request.user()];
+    job->user_usage = usage = usage ? usage : std::make_shared<ResourceUsage>();
+  }
+  return job;
+}
+
+void Worker::open_session(const std::string& node_id, CoordinatorId coordinator_id,
+                          const wire::Commands& commands,
+                          std::shared_ptr<const JobDescription> local_description) {
+  const wire::OpenSession& request = commands.open_session();
+  const JobPointer job = get_job(request);
+  const bool is_new_coordinator = jobs_by_coordinator_.emplace(coordinator_id, job).second;
+  if (is_new_coordinator) {
+    job->coordinator_ids.push_back(coordinator_id);
+  }
+  const bool is_latest = is_new_coordinator ? request.is_resumed() || !job->is_resumed
+                                            : coordinator_id == job->coordinator_id &&
+                                                  commands.session_id() > job->session_id;
+  if (!is_latest) {
+    return;
+  }
+  if (is_new_coordinator && job->is_session_open) {
+    send_session_state(job->coordinator_node_id, job->coordinator_id, job->session_id,
+                       wire::Report::SUPERSEDED);
+  }
+  close_session(*job, StopMode::keep_partials);
+  job->coordinator_id = coordinator_id;
+  job->coordinator_node_id = node_id;
+  job->is_resumed = request.is_resumed();
+  job->session_id = commands.session_id();
+  job->is_session_open = true;
+  job->report.emplace();
+  checkpoints_.report_partials(*job);
+  for (const auto& [leaf, work_id] : job->orphan_work_ids) {
+    encode_subtree(leaf, *job->add_event().mutable_orphan());
+  }
+  if (local_description) {
+    job->description = std::move(local_description);
+  }
+}
+
+void Worker::close_session(WorkerJob& job, StopMode mode) {
+  job.is_session_open = false;
+  job.contact_time = context_.now;
+  job.deferred_commands.clear();
+  while (!job.attached_work_ids.empty()) {
+    runner_.detach_attempt(job, job.attached_work_ids.begin()->first);
+  }
+  checkpoints_.release_attempts(job);
+  combiner_.close_segments(job, mode == StopMode::keep_partials ? &checkpoints_ : nullptr);
+}
+
+void Worker::abort_session(WorkerJob& job) {
+  if (job.is_session_open) {
+    close_session(job, StopMode::keep_partials);
+    send_session_state(job.coordinator_node_id, job.coordinator_id, job.session_id,
+                       wire::Report::LOST);
+  }
+}
+
+void Worker::erase_job(const JobPointer& job) {
+  close_session(*job, StopMode::discard_partials);
+  while (!job->orphan_work_ids.empty()) {
+    runner_.discard_orphans(*job, Subtree(job->orphan_work_ids.begin()->first));
+  }
+  checkpoints_.discard_job(*job);
+  for (const CoordinatorId coordinator_id : job->coordinator_ids) {
+    jobs_by_coordinator_.erase(coordinator_id);
+  }
+  jobs_.erase(job->identity->job_id);
+}
+
+void Worker::run_command(const JobPointer& job, const wire::Command& command) {
+  if (!job->description) {
+    job->deferred_commands.push_back(command);
+    if (!std::exchange(job->is_preparing, true)) {
+      context_.host.prepare_job(job->identity, job->coordinator_node_id);
+    }
+    return;
+  }
+  if (!is_valid_command(*job->description, command)) {
+    job->report_job_failure({ErrorCode::internal,
+                             fmt::format("node '{}' received a command outside its plan of the job",
+                                         context_.options.node_id)});
+    return;
+  }
+  switch (command.kind_case()) {
+    case wire::Command::kStartAttempt:
+      if (const auto& start = command.start_attempt();
+          start.action() == wire::StartAttempt::SAVE_PARTIAL) {
+        checkpoints_.start_attempt(*job, start.attempt_id(), decode_subtree(start.subtree()));
+      } else {
+        runner_.start_attempt(job, start);
+      }
+      break;
+    case wire::Command::kReleaseAttemptId:
+      runner_.release_attempt(*job, command.release_attempt_id());
+      checkpoints_.release_attempt(*job, command.release_attempt_id());
+      break;
+    case wire::Command::kDetachAttemptId:
+      runner_.detach_attempt(*job, command.detach_attempt_id());
+      break;
+    case wire::Command::kCredit:
+      runner_.add_credit(*job, command.credit());
+      break;
+    case wire::Command::kOpenSegment:
+      combiner_.open_segment(job, command.open_segment());
+      break;
+    case wire::Command::kCloseSegmentId:
+      combiner_.close_segment(*job, command.close_segment_id());
+      break;
+    case wire::Command::kDiscardPartial:
+      runner_.discard_orphans(*job, decode_subtree(command.discard_partial()));
+      checkpoints_.discard_partial(*job, decode_subtree(command.discard_partial()));
+      break;
+    case wire::Command::KIND_NOT_SET:
+      break;
+  }
+}
+
+void Worker::send_session_state(const std::string& node_id, CoordinatorId coordinator_id,
+                                std::uint64_t session_id, wire::Report::SessionState state) {
+  wire::Envelope envelope;
+  envelope.set_coordinator_id(coordinator_id);
+  envelope.mutable_report()->set_session_id(session_id);
+  envelope.mutable_report()->set_session_state(state);
+  context_.send_envelope(node_id, std::move(envelope));
+}
+
+void Worker::send_report(WorkerJob& job) {
+  wire::Envelope envelope;
+  envelope.set_coordinator_id(job.coordinator_id);
+  wire::Report& report = *envelope.mutable_report();
+  report.Swap(&*job.report);
+  job.report.reset();
+  report.set_session_id(job.session_id);
+  report.set_received_bytes(std::exchange(job.unreported_received_bytes, 0));
+  *report.mutable_load() = get_load();
+  context_.send_envelope(job.coordinator_node_id, std::move(envelope));
+}
+
+}  // namespace nearcut::schedule

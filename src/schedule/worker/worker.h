@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "schedule/worker/attempt_runner.h"
+#include "schedule/worker/checkpoint_store.h"
+#include "schedule/worker/combiner.h"
+#include "schedule/worker/worker_job.h"
+
+namespace nearcut::schedule {
+
+/// The worker's end of the sessions with all coordinators.
+///
+/// A session ends on any doubt about its messages. Its finished and running work then becomes saved
+/// partials and orphans, which the job's next session lists in its first report. This is the only
+/// recovery path, for a broken connection as for a new coordinator.
+class Worker {
+ public:
+  explicit Worker(NodeContext& context);
+
+  /// `local_description` is the job's description if this node coordinates it.
+  void handle_commands(const std::string& node_id, CoordinatorId coordinator_id,
+                       const wire::Commands& commands,
+                       std::shared_ptr<const JobDescription> local_description);
+  void handle_frame(const std::string& node_id, CoordinatorId coordinator_id,
+                    const wire::Frame& header, Block frame);
+  void handle_credit(CoordinatorId coordinator_id, const wire::Credit& credit);
+  void handle_job_prepared(const std::string& job_id,
+                           Result<std::shared_ptr<const JobDescription>> description);
+  void handle_disconnect(const std::string& node_id);
+  void handle_tick();
+
+  /// Starts what has memory, and sends the reports.
+  void flush();
+
+  [[nodiscard]] AttemptRunner& get_runner() { return runner_; }
+  [[nodiscard]] Combiner& get_combiner() { return combiner_; }
+  [[nodiscard]] wire::NodeLoad get_load() const;
+  void add_metrics(SchedulerMetrics& metrics) const;
+
+ private:
+  using JobPointer = std::shared_ptr<WorkerJob>;
+
+  /// Returns the job whose open session belongs to `coordinator_id`, or nullptr.
+  [[nodiscard]] JobPointer find_open_job(CoordinatorId coordinator_id) const;
+  [[nodiscard]] JobPointer get_job(const wire::OpenSession& request);
+  void open_session(const std::string& node_id, CoordinatorId coordinator_id,
+                    const wire::Commands& commands,
+                    std::shared_ptr<const JobDescription> local_description);
+  void close_session(WorkerJob& job, StopMode mode);
+  /// Closes the session and tells the coordinator.
+  void abort_session(WorkerJob& job);
+  void erase_job(const JobPointer& job);
+  void run_command(const JobPointer& job, const wire::Command& command);
+  void send_session_state(const std::string& node_id, CoordinatorId coordinator_id,
+                          std::uint64_t session_id, wire::Report::SessionState state);
+  void send_report(WorkerJob& job);
+
+  NodeContext& context_;
+  CheckpointStore checkpoints_;
+  Combiner combiner_;
+  AttemptRunner runner_;
+  std::map<std::string, JobPointer> jobs_;
+  /// Includes superseded coordinators.
+  std::map<CoordinatorId, JobPointer> jobs_by_coordinator_;
+  std::map<std::string, std::shared_ptr<ResourceUsage>> usage_by_user_;
+  /// The recent fraction of ticks at which every CPU permit was taken.
+  double saturated_fraction_ = 0;
+  Time expiry_check_time_{};
+};
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,280 @@
+#include "schedule/worker/worker_attempt.h"
+
+namespace nearcut::schedule {
+
+WorkerAttempt::WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> job, WorkId work_id,
+                             const wire::StartAttempt& command)
+    : context_(context), job_(std::move(job)), work_id_(work_id), command_(command) {
+  work_ = {get_subtree().get_first_task(), static_cast<WorkInput>(command.input()),
+           static_cast<WorkOutput>(command.output())};
+  if (work_.input == WorkInput::cut_stream || work_.output == WorkOutput::cut_stream) {
+    work_.cut_stream_index = command.cut_index();
+  }
+  if (is_probe() && job_->description->get_partial_memory_bytes(work_.task.segment_id) == 0) {
+    work_.output = WorkOutput::result;
+  }
+  required_bytes_ = compute_required_bytes();
+}
+
+Time WorkerAttempt::get_stall_time() const {
+  return outbox_.empty() ? Time{} : context_.now - progress_time_;
+}
+
+const std::string& WorkerAttempt::get_peer_node_id() const {
+  const bool is_receiving = work_.input == WorkInput::cut_stream && phase_ == Phase::running;
+  return is_receiving ? command_.source_node_id() : command_.destination_node_id();
+}
+
+std::pair<AttemptUsage, AttemptUsage> WorkerAttempt::update_usage() {
+  const bool is_running = phase_ == Phase::running;
+  const bool is_attached = owner_ == Owner::coordinator;
+  const AttemptUsage usage{
+      .memory_bytes = is_running ? required_bytes_ : outbox_bytes_ + transport_bytes_,
+      .backlog_bytes = is_attached && work_.output == WorkOutput::result ? outbox_bytes_ : 0,
+      .has_slot = is_running && !is_blocked_,
+      .is_running = is_running};
+  return {std::exchange(usage_, usage), usage};
+}
+
+bool WorkerAttempt::is_ended() const {
+  return owner_ == Owner::none && phase_ != Phase::running && transport_bytes_ == 0;
+}
+
+void WorkerAttempt::start_work() {
+  phase_ = Phase::running;
+  job_->add_event().set_started_attempt_id(get_attempt_id());
+  if (work_.input == WorkInput::cut_stream) {
+    watch_peer();
+  }
+  context_.host.start_work({work_id_, job_->identity, job_->description, work_, is_probe()});
+}
+
+void WorkerAttempt::start_transfer(const Block& partial) {
+  phase_ = Phase::finished;
+  send_frame(copy_to_block(partial.get_bytes()));
+}
+
+bool WorkerAttempt::finish_work(const WorkOutcome& outcome) {
+  if (work_.input == WorkInput::cut_stream) {
+    peer_.reset();
+  }
+  phase_ = Phase::finished;
+  if (job_->is_session_open) {
+    report_measurement(outcome);
+  } else {
+    unreported_outcome_ = outcome;
+  }
+  if (owner_ == Owner::coordinator && outcome.statistics) {
+    report_finished(outcome.unreadable_segment_ids);
+  } else if (owner_ == Owner::coordinator) {
+    encode_error(outcome.statistics.error(),
+                 *job_->report_attempt_failure(get_attempt_id()).mutable_error());
+  }
+  return outcome.statistics.has_value();
+}
+
+bool WorkerAttempt::can_become_orphan() const {
+  return command_.action() == wire::StartAttempt::RUN_WORK && phase_ != Phase::queued &&
+         work_.input == WorkInput::segments &&
+         (retains_partial() || (work_.output == WorkOutput::result && sent_count_ == 0));
+}
+
+bool WorkerAttempt::can_adopt(const wire::StartAttempt& command,
+                              std::size_t available_bytes) const {
+  const bool needs_copy = phase_ == Phase::finished && retains_partial();
+  return command.action() == command_.action() && command.input() == command_.input() &&
+         command.output() == command_.output() &&
+         command.first_frame_index() == command_.first_frame_index() &&
+         (!needs_copy || outbox_bytes_ <= available_bytes);
+}
+
+void WorkerAttempt::adopt_command(const wire::StartAttempt& command) {
+  command_ = command;
+  owner_ = Owner::coordinator;
+  sent_count_ = 0;
+  progress_time_ = context_.now;
+  job_->add_event().set_started_attempt_id(get_attempt_id());
+  std::uint64_t total_bytes = 0;
+  for (const Block& frame : outbox_) {
+    request_credit(total_bytes += get_credit_bytes(*job_->description, frame));
+  }
+  if (unreported_outcome_) {
+    report_measurement(*unreported_outcome_);
+    unreported_outcome_.reset();
+  }
+  if (phase_ == Phase::finished) {
+    report_finished();
+  }
+}
+
+void WorkerAttempt::set_owner(Owner owner) {
+  if (owner == Owner::none) {
+    if (phase_ == Phase::running && owner_ != Owner::none) {
+      context_.host.cancel_work(work_id_);
+    }
+    outbox_.clear();
+    outbox_bytes_ = 0;
+  }
+  owner_ = owner;
+  peer_.reset();
+}
+
+void WorkerAttempt::receive_frame(std::int64_t frame_index, Block frame) {
+  // After a gap, the producer fails the attempt when it learns of the broken connection.
+  if (phase_ == Phase::running && work_.input == WorkInput::cut_stream &&
+      frame_index == received_count_) {
+    ++received_count_;
+    unread_frame_bytes_.push_back(get_credit_bytes(*job_->description, frame));
+    context_.host.push_input_frame(work_id_, std::move(frame));
+  }
+}
+
+void WorkerAttempt::consume_frame() {
+  if (unread_frame_bytes_.empty() || owner_ != Owner::coordinator) {
+    return;
+  }
+  consumed_bytes_ += unread_frame_bytes_.front();
+  unread_frame_bytes_.pop_front();
+  if (consumed_bytes_ + kStreamWindowBytes >= granted_bytes_ + kMaxFrameBytes) {
+    granted_bytes_ = consumed_bytes_ + kStreamWindowBytes;
+    wire::Envelope envelope;
+    envelope.set_coordinator_id(job_->coordinator_id);
+    envelope.mutable_credit()->set_attempt_id(get_attempt_id());
+    envelope.mutable_credit()->set_total_bytes(granted_bytes_);
+    context_.send_envelope(command_.source_node_id(), std::move(envelope));
+  }
+}
+
+void WorkerAttempt::write_frame(Block frame) {
+  is_blocked_ = !retains_partial();
+  if (written_count_++ < command_.first_frame_index() || owner_ == Owner::none) {
+    return;
+  }
+  if (outbox_.empty()) {
+    progress_time_ = context_.now;
+  }
+  outbox_bytes_ += get_credit_bytes(*job_->description, frame);
+  outbox_.push_back(std::move(frame));
+  request_credit(sent_bytes_ + outbox_bytes_);
+}
+
+void WorkerAttempt::add_credit(std::uint64_t total_bytes) {
+  command_.set_credit_bytes(std::max<std::uint64_t>(command_.credit_bytes(), total_bytes));
+}
+
+void WorkerAttempt::finish_send(std::size_t memory_bytes) {
+  transport_bytes_ -= memory_bytes;
+  progress_time_ = context_.now;
+}
+
+void WorkerAttempt::send_frames() {
+  while (owner_ == Owner::coordinator && !outbox_.empty()) {
+    if (retains_partial()) {
+      // The copy takes the place of the finished work's memory.
+      if (phase_ == Phase::finished && sent_count_ == 0) {
+        send_frame(copy_to_block(outbox_.front().get_bytes()));
+      }
+      return;
+    }
+    const std::size_t frame_bytes = get_credit_bytes(*job_->description, outbox_.front());
+    if (sent_bytes_ + frame_bytes > command_.credit_bytes()) {
+      break;
+    }
+    outbox_bytes_ -= frame_bytes;
+    send_frame(std::move(outbox_.front()));
+    outbox_.pop_front();
+  }
+  if (is_blocked_ && phase_ == Phase::running && owner_ != Owner::none &&
+      outbox_bytes_ + transport_bytes_ + kMaxFrameBytes <= kStreamWindowBytes) {
+    is_blocked_ = false;
+    context_.host.resume_work(work_id_);
+  }
+}
+
+std::size_t WorkerAttempt::compute_required_bytes() const {
+  const JobDescription& description = *job_->description;
+  const std::size_t output_bytes =
+      work_.output == WorkOutput::partial
+          ? description.get_partial_memory_bytes(work_.task.segment_id) + 2 * kMinFrameCreditBytes
+          : kStreamWindowBytes;
+  if (is_transfer()) {
+    return output_bytes;
+  }
+  const std::size_t input_bytes = work_.input == WorkInput::cut_stream ? kStreamWindowBytes : 0;
+  return input_bytes + description.get_work_memory_bytes(work_) + output_bytes;
+}
+
+bool WorkerAttempt::retains_partial() const {
+  // A computed partial stays until the combiner has it, so that another combiner can get it.
+  return work_.output == WorkOutput::partial && !is_transfer();
+}
+
+void WorkerAttempt::request_credit(std::uint64_t total_bytes) {
+  if (owner_ == Owner::coordinator && work_.output == WorkOutput::result &&
+      total_bytes > command_.credit_bytes()) {
+    wire::Credit& request = *job_->add_event().mutable_credit_request();
+    request.set_attempt_id(get_attempt_id());
+    request.set_total_bytes(total_bytes);
+  }
+}
+
+void WorkerAttempt::report_finished(const std::vector<std::int64_t>& unreadable_segment_ids) {
+  wire::AttemptFinished& event = *job_->add_event().mutable_attempt_finished();
+  event.set_attempt_id(get_attempt_id());
+  event.set_frame_count(written_count_);
+  event.mutable_unreadable_segment_ids()->Add(unreadable_segment_ids.begin(),
+                                              unreadable_segment_ids.end());
+}
+
+void WorkerAttempt::report_measurement(const WorkOutcome& outcome) {
+  wire::Measurement& measurement = *job_->add_event().mutable_measurement();
+  measurement.set_read_bytes(outcome.read_bytes);
+  measurement.set_remote_read_bytes(outcome.remote_read_bytes);
+  if (!outcome.statistics || command_.action() != wire::StartAttempt::RUN_WORK) {
+    return;
+  }
+  measurement.set_input(command_.input());
+  measurement.set_output(command_.output());
+  measurement.set_cut_index(command_.cut_index());
+  measurement.set_task_input_bytes(command_.task_input_bytes());
+  for (const StageStatistics& statistics : outcome.statistics->stages) {
+    wire::StageMeasurement& stage = *measurement.add_stages();
+    stage.set_input_bytes(statistics.input_bytes);
+    stage.set_busy_nanoseconds(statistics.busy_nanoseconds);
+  }
+  measurement.set_cpu_nanoseconds(outcome.cpu_nanoseconds);
+  measurement.set_input_nanoseconds(outcome.statistics->input_nanoseconds);
+  measurement.set_output_nanoseconds(outcome.statistics->output_nanoseconds);
+  measurement.set_output_bytes(outcome.statistics->output_bytes);
+}
+
+void WorkerAttempt::send_frame(Block frame) {
+  wire::Envelope envelope;
+  envelope.set_coordinator_id(job_->coordinator_id);
+  const bool is_result = work_.output == WorkOutput::result;
+  wire::Frame& header =
+      is_result ? *envelope.mutable_result_frame() : *envelope.mutable_worker_frame();
+  header.set_attempt_id(get_attempt_id());
+  header.set_frame_index(command_.first_frame_index() + sent_count_++);
+  if (command_.segment_epoch() != 0) {
+    header.mutable_partial()->set_segment_epoch(command_.segment_epoch());
+    *header.mutable_partial()->mutable_subtree() = command_.subtree();
+  }
+  if (!is_result) {
+    watch_peer();
+  }
+  const std::size_t frame_bytes = get_credit_bytes(*job_->description, frame);
+  sent_bytes_ += frame_bytes;
+  transport_bytes_ += frame_bytes;
+  progress_time_ = context_.now;
+  context_.send_payload(command_.destination_node_id(), std::move(envelope), std::move(frame),
+                        {work_id_, frame_bytes, job_->is_small()});
+}
+
+void WorkerAttempt::watch_peer() {
+  if (!peer_) {
+    peer_ = context_.peers.watch_peer(get_peer_node_id(), context_.now);
+  }
+}
+
+}  // namespace nearcut::schedule

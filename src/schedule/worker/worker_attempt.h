@@ -1,0 +1,118 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "schedule/worker/worker_job.h"
+
+namespace nearcut::schedule {
+
+/// What an attempt holds of its node.
+struct AttemptUsage {
+  std::size_t memory_bytes = 0;
+  std::size_t backlog_bytes = 0;
+  bool has_slot = false;
+  bool is_running = false;
+};
+
+/// One node's part of an attempt: a unit of work with the streams that enter and leave it.
+class WorkerAttempt {
+ public:
+  enum class Phase : std::uint8_t { queued, running, finished };
+  enum class Owner : std::uint8_t {
+    coordinator,
+    /// The work continues, and its output waits for a later attempt of the same task.
+    orphan,
+    /// The attempt exists only until the host has freed its memory.
+    none,
+  };
+
+  WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> job, WorkId work_id,
+                const wire::StartAttempt& command);
+
+  [[nodiscard]] WorkerJob& get_job() const { return *job_; }
+  [[nodiscard]] WorkId get_work_id() const { return work_id_; }
+  [[nodiscard]] AttemptId get_attempt_id() const { return command_.attempt_id(); }
+  [[nodiscard]] Subtree get_subtree() const { return decode_subtree(command_.subtree()); }
+  [[nodiscard]] const Work& get_work() const { return work_; }
+  [[nodiscard]] Phase get_phase() const { return phase_; }
+  [[nodiscard]] Owner get_owner() const { return owner_; }
+  [[nodiscard]] bool is_transfer() const {
+    return command_.action() == wire::StartAttempt::SEND_PARTIAL;
+  }
+  /// Returns the memory that the attempt needs to start.
+  [[nodiscard]] std::size_t get_required_bytes() const { return required_bytes_; }
+  /// Returns how long the attempt has held output without sending any.
+  [[nodiscard]] Time get_stall_time() const;
+  /// Returns the worker with which frames are being exchanged, or nullptr.
+  [[nodiscard]] const Peer* get_peer() const { return peer_.get(); }
+  [[nodiscard]] const std::string& get_peer_node_id() const;
+
+  /// Returns the previous result and the current usage.
+  [[nodiscard]] std::pair<AttemptUsage, AttemptUsage> update_usage();
+  [[nodiscard]] bool is_ended() const;
+
+  void start_work();
+  void start_transfer(const Block& partial);
+  /// Reports the outcome. Returns false if the work failed.
+  [[nodiscard]] bool finish_work(const WorkOutcome& outcome);
+
+  [[nodiscard]] bool can_become_orphan() const;
+  /// `available_bytes` is the free memory of the pool.
+  [[nodiscard]] bool can_adopt(const wire::StartAttempt& command,
+                               std::size_t available_bytes) const;
+  void adopt_command(const wire::StartAttempt& command);
+  /// Cancels running work if `owner` is Owner::none.
+  void set_owner(Owner owner);
+
+  void receive_frame(std::int64_t frame_index, Block frame);
+  void consume_frame();
+  void write_frame(Block frame);
+  void add_credit(std::uint64_t total_bytes);
+  void finish_send(std::size_t memory_bytes);
+  /// Sends the frames that have credit, and resumes the work if its window has room.
+  void send_frames();
+
+ private:
+  [[nodiscard]] std::size_t compute_required_bytes() const;
+  [[nodiscard]] bool retains_partial() const;
+  [[nodiscard]] bool is_probe() const {
+    return command_.action() == wire::StartAttempt::PROBE_INPUT;
+  }
+  void request_credit(std::uint64_t total_bytes);
+  void report_finished(const std::vector<std::int64_t>& unreadable_segment_ids = {});
+  void report_measurement(const WorkOutcome& outcome);
+  void send_frame(Block frame);
+  void watch_peer();
+
+  NodeContext& context_;
+  std::shared_ptr<WorkerJob> job_;
+  WorkId work_id_;
+  wire::StartAttempt command_;
+  Work work_;
+  std::size_t required_bytes_;
+  Phase phase_ = Phase::queued;
+  Owner owner_ = Owner::coordinator;
+  AttemptUsage usage_;
+  std::shared_ptr<const Peer> peer_;
+  /// The outcome of work that finished while its job had no session.
+  std::optional<WorkOutcome> unreported_outcome_;
+
+  std::int64_t received_count_ = 0;
+  /// The credit of each input frame that the work has not read yet.
+  std::deque<std::size_t> unread_frame_bytes_;
+  std::uint64_t consumed_bytes_ = 0;
+  std::uint64_t granted_bytes_ = kStreamWindowBytes;
+
+  std::int64_t written_count_ = 0;
+  std::deque<Block> outbox_;
+  std::size_t outbox_bytes_ = 0;
+  std::size_t transport_bytes_ = 0;
+  std::int64_t sent_count_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+  /// True while the work has no permit to write a frame.
+  bool is_blocked_ = false;
+  Time progress_time_{};
+};
+
+}  // namespace nearcut::schedule

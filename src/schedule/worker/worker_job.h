@@ -1,0 +1,111 @@
+#pragma once
+
+#include <cmath>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "schedule/node_context.h"
+
+namespace nearcut::schedule {
+
+/// The current and recent use of a node's work slots by a user or a job.
+class SlotUsage {
+ public:
+  void add_slots(int slot_count, Time now) {
+    average_count_ = get_average_count(now);
+    update_time_ = now;
+    current_count_ += slot_count;
+  }
+
+  /// The lowest value is served next. The current count divides the slots among few users, and the
+  /// average divides time among many, whatever the length of their tasks.
+  [[nodiscard]] double get_priority_value(Time now) const {
+    return kCurrentCountWeight * current_count_ + get_average_count(now);
+  }
+
+ private:
+  static constexpr double kCurrentCountWeight = 4;
+  static constexpr std::chrono::duration<double> kAveragingTime{10};
+
+  [[nodiscard]] double get_average_count(Time now) const {
+    const double decay = std::exp((update_time_ - now) / kAveragingTime);
+    return current_count_ + (average_count_ - current_count_) * decay;
+  }
+
+  int current_count_ = 0;
+  double average_count_ = 0;
+  Time update_time_{};
+};
+
+/// What a user or a job holds on one node.
+struct ResourceUsage {
+  SlotUsage slots;
+  std::size_t combine_bytes = 0;
+};
+
+/// A result segment that a node combines.
+struct CombinedSegment {
+  std::uint64_t epoch = 0;
+  std::int64_t task_count = 0;
+  std::size_t slot_bytes = 0;
+  std::int64_t requested_slot_count = 0;
+  /// 0 while the segment waits for memory.
+  std::size_t reserved_bytes = 0;
+  /// Disjoint. A subtree has no block while its children are being merged.
+  std::map<Subtree, std::optional<Block>> partials;
+};
+
+/// A job's state on one node. It outlives the sessions of the job's coordinators.
+struct WorkerJob {
+  std::shared_ptr<const JobIdentity> identity;
+  /// Null until the host has prepared the job.
+  std::shared_ptr<const JobDescription> description;
+  bool is_preparing = false;
+  std::shared_ptr<ResourceUsage> user_usage;
+  ResourceUsage usage;
+
+  CoordinatorId coordinator_id = 0;
+  std::string coordinator_node_id;
+  bool is_resumed = false;
+  /// The current coordinator and those that it superseded.
+  std::vector<CoordinatorId> coordinator_ids;
+  std::uint64_t session_id = 0;
+  bool is_session_open = false;
+  Time contact_time{};
+  /// Commands that wait for `description`.
+  std::vector<wire::Command> deferred_commands;
+  /// Sent by the next flush.
+  std::optional<wire::Report> report;
+  std::uint64_t unreported_received_bytes = 0;
+
+  // The state of the AttemptRunner.
+  std::map<AttemptId, WorkId> attached_work_ids;
+  std::multimap<Subtree, WorkId> orphan_work_ids;
+  std::deque<WorkId> queued_work_ids;
+  /// Result frames that wait for credit.
+  std::size_t backlog_bytes = 0;
+
+  // The state of the Combiner.
+  std::map<std::int64_t, CombinedSegment> segments;
+
+  [[nodiscard]] bool is_small() const { return identity->is_small; }
+  [[nodiscard]] wire::Event& add_event() {
+    return *(report ? *report : report.emplace()).add_events();
+  }
+  void report_job_failure(const Error& error) {
+    encode_error(error, *add_event().mutable_job_failed());
+  }
+
+  wire::AttemptFailed& report_attempt_failure(AttemptId attempt_id) {
+    wire::AttemptFailed& failure = *add_event().mutable_attempt_failed();
+    failure.set_attempt_id(attempt_id);
+    return failure;
+  }
+};
+
+}  // namespace nearcut::schedule
