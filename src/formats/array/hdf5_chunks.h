@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/result.h"
+#include "formats/array/array_source.h"
+
+namespace nearcut {
+
+class Hdf5Handle;
+
+[[nodiscard]] Result<std::shared_ptr<const Hdf5Handle>> open_hdf5_file(
+    const std::filesystem::path& path);
+
+/// Returns a reader for the NetCDF-4 variable `array`, whose unwritten cells are `fill_value`.
+///
+/// The reader holds the library lock only while it copies stored bytes, and decompresses on the
+/// calling thread. With filters other than shuffle, deflate, Zstandard and Blosc, HDF5 decodes the
+/// chunk under the lock.
+[[nodiscard]] Result<SourceChunkReader> make_hdf5_chunk_reader(
+    std::shared_ptr<const Hdf5Handle> file, const SourceArray& array, double fill_value);
+
+}  // namespace nearcut

@@ -1,0 +1,228 @@
+#include "formats/array/netcdf_source.h"
+
+#include <fcntl.h>
+#include <netcdf.h>
+
+#include <algorithm>
+#include <array>
+
+#include "formats/array/classic_layout.h"
+#include "formats/array/hdf5_chunks.h"
+#include "formats/netcdf_library.h"
+
+namespace nearcut {
+namespace {
+
+/// The size of the chunks in which a contiguous variable is read.
+constexpr std::int64_t kContiguousChunkElementCount = 512 * 1024;
+
+enum class FileFormat : std::uint8_t { unknown, classic, hdf5 };
+
+FileFormat detect_format(const File& file) {
+  std::array<std::byte, 4> bytes{};
+  if (!file.read_at(0, bytes)) {
+    return FileFormat::unknown;
+  }
+  const std::string_view signature = as_string_view(bytes);
+  if (signature == "CDF\1" || signature == "CDF\2" || signature == "CDF\5") {
+    return FileFormat::classic;
+  }
+  return signature == "\211HDF" ? FileFormat::hdf5 : FileFormat::unknown;
+}
+
+struct NetcdfType {
+  nc_type id;
+  DataType type;
+  double default_fill_value;
+};
+
+constexpr std::array<NetcdfType, 9> kNetcdfTypes = {{
+    {NC_BYTE, DataType::int8, NC_FILL_BYTE},
+    {NC_UBYTE, DataType::uint8, NC_FILL_UBYTE},
+    {NC_SHORT, DataType::int16, NC_FILL_SHORT},
+    {NC_USHORT, DataType::uint16, NC_FILL_USHORT},
+    {NC_INT, DataType::int32, NC_FILL_INT},
+    {NC_UINT, DataType::uint32, NC_FILL_UINT},
+    {NC_INT64, DataType::int64, static_cast<double>(NC_FILL_INT64)},
+    {NC_FLOAT, DataType::float32, NC_FILL_FLOAT},
+    {NC_DOUBLE, DataType::float64, NC_FILL_DOUBLE},
+}};
+
+/// Returns a shape whose chunks are contiguous in a row-major array.
+ArrayIndices choose_contiguous_chunk_shape(const ArrayIndices& shape) {
+  ArrayIndices chunk_shape(shape.size());
+  std::int64_t remaining_count = kContiguousChunkElementCount;
+  for (std::size_t dimension = shape.size(); dimension-- > 0;) {
+    chunk_shape[dimension] = std::clamp<std::int64_t>(shape[dimension], 1, remaining_count);
+    remaining_count /= chunk_shape[dimension];
+  }
+  return chunk_shape;
+}
+
+/// Holds the library lock and an open NetCDF file.
+class MetadataReader {
+ public:
+  explicit MetadataReader(std::filesystem::path path) : path_(std::move(path)) {}
+  ~MetadataReader() { nc_close(file_id_); }
+
+  Result<ArraySource> read_source() {
+    NEARCUT_RETURN_IF_ERROR(open_values());
+    // libnetcdf would take some relative paths for URLs.
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_open(("." / path_).c_str(), NC_NOWRITE, &file_id_)));
+    ArraySource source;
+    NEARCUT_ASSIGN_OR_RETURN(source.attributes, read_attributes(NC_GLOBAL));
+    int variable_count = 0;
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_nvars(file_id_, &variable_count)));
+    for (int variable_id = 0; variable_id < variable_count; ++variable_id) {
+      NEARCUT_ASSIGN_OR_RETURN(source.arrays.emplace_back(), read_variable(variable_id));
+    }
+    return source;
+  }
+
+ private:
+  using Name = std::array<char, NC_MAX_NAME + 1>;
+
+  Status check_status(int status) const {
+    return check_netcdf_status(status, "read the metadata of", path_.filename());
+  }
+
+  Status open_values() {
+    NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path_, O_RDONLY | O_NONBLOCK));
+    const FileFormat format = detect_format(file);
+    if (format == FileFormat::unknown) {
+      return make_error(ErrorCode::invalid_argument, "the file is {}",
+                        file.get_size() == 0U ? "empty" : "not in NetCDF-3 or NetCDF-4 format");
+    }
+    if (format == FileFormat::hdf5) {
+      NEARCUT_ASSIGN_OR_RETURN(hdf5_file_, open_hdf5_file(path_));
+      return {};
+    }
+    NEARCUT_ASSIGN_OR_RETURN(classic_layouts_, read_classic_layout(file));
+    classic_file_ = std::make_shared<const File>(std::move(file));
+    return {};
+  }
+
+  /// An attribute of a user-defined type stays empty.
+  Result<SourceAttribute> read_attribute(int variable_id, const char* name) const {
+    nc_type type = NC_NAT;
+    std::size_t length = 0;
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_att(file_id_, variable_id, name, &type, &length)));
+    SourceAttribute attribute{.is_floating_point = type == NC_FLOAT || type == NC_DOUBLE};
+    if (type == NC_CHAR) {
+      std::string characters(length, '\0');
+      NEARCUT_RETURN_IF_ERROR(
+          check_status(nc_get_att_text(file_id_, variable_id, name, characters.data())));
+      attribute.text = characters.substr(0, characters.find('\0'));
+    } else if (type == NC_STRING) {
+      std::vector<char*> strings(length);
+      NEARCUT_RETURN_IF_ERROR(
+          check_status(nc_get_att_string(file_id_, variable_id, name, strings.data())));
+      for (const char* string : strings) {
+        attribute.text.append(attribute.text.empty() ? "" : " ")
+            .append(string == nullptr ? "" : string);
+      }
+      nc_free_string(length, strings.data());
+    } else if (type <= NC_MAX_ATOMIC_TYPE) {
+      attribute.numbers.resize(length);
+      NEARCUT_RETURN_IF_ERROR(
+          check_status(nc_get_att_double(file_id_, variable_id, name, attribute.numbers.data())));
+    }
+    return attribute;
+  }
+
+  Result<SourceAttributes> read_attributes(int variable_id) const {
+    int attribute_count = 0;
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_varnatts(file_id_, variable_id, &attribute_count)));
+    SourceAttributes attributes;
+    for (int index = 0; index < attribute_count; ++index) {
+      Name name{};
+      NEARCUT_RETURN_IF_ERROR(
+          check_status(nc_inq_attname(file_id_, variable_id, index, name.data())));
+      NEARCUT_ASSIGN_OR_RETURN(attributes[name.data()], read_attribute(variable_id, name.data()));
+    }
+    return attributes;
+  }
+
+  Status read_shape(int variable_id, int rank, SourceArray& array) const {
+    std::vector<int> dimension_ids(rank);
+    NEARCUT_RETURN_IF_ERROR(
+        check_status(nc_inq_vardimid(file_id_, variable_id, dimension_ids.data())));
+    for (const int dimension_id : dimension_ids) {
+      Name name{};
+      std::size_t size = 0;
+      NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_dim(file_id_, dimension_id, name.data(), &size)));
+      array.dimensions.emplace_back(name.data());
+      array.shape.push_back(static_cast<std::int64_t>(std::min<std::size_t>(size, INT64_MAX)));
+    }
+    int storage = NC_CONTIGUOUS;
+    std::vector<std::size_t> chunk_sizes(rank);
+    NEARCUT_RETURN_IF_ERROR(
+        check_status(nc_inq_var_chunking(file_id_, variable_id, &storage, chunk_sizes.data())));
+    array.chunk_shape = storage == NC_CHUNKED ? ArrayIndices(chunk_sizes.begin(), chunk_sizes.end())
+                                              : choose_contiguous_chunk_shape(array.shape);
+    return {};
+  }
+
+  Result<SourceChunkReader> make_chunk_reader(int variable_id, SourceArray& array) const {
+    if (classic_file_) {
+      const ClassicVariableLayout& layout = classic_layouts_.at(variable_id);
+      if (layout.record_stride != 0) {
+        array.chunk_shape.front() = 1;
+      }
+      return make_classic_chunk_reader(classic_file_, layout, array);
+    }
+    // Reading into the type of the array applies _Unsigned to the fill value.
+    return visit_data_type(array.type, [&](auto fill_value) -> Result<SourceChunkReader> {
+      NEARCUT_RETURN_IF_ERROR(
+          check_status(nc_inq_var_fill(file_id_, variable_id, nullptr, &fill_value)));
+      return make_hdf5_chunk_reader(hdf5_file_, array, static_cast<double>(fill_value));
+    });
+  }
+
+  Result<SourceArray> read_variable(int variable_id) const {
+    Name name{};
+    nc_type type_id = NC_NAT;
+    int rank = 0;
+    NEARCUT_RETURN_IF_ERROR(check_status(
+        nc_inq_var(file_id_, variable_id, name.data(), &type_id, &rank, nullptr, nullptr)));
+    SourceArray array{.name = name.data()};
+    NEARCUT_RETURN_IF_ERROR(read_shape(variable_id, rank, array));
+    NEARCUT_ASSIGN_OR_RETURN(array.attributes, read_attributes(variable_id));
+    const auto* type = std::ranges::find(kNetcdfTypes, type_id, &NetcdfType::id);
+    if (type == kNetcdfTypes.end()) {
+      NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_type(file_id_, type_id, name.data(), nullptr)));
+      array.chunk_reader =
+          make_error(ErrorCode::invalid_argument, "variable '{}' has the unsupported type '{}'",
+                     array.name, name.data());
+      return array;
+    }
+    array.type = apply_unsigned_attribute(type->type, array.attributes);
+    // Byte types have no value to spare, and _Unsigned moves the default into the valid range.
+    if (array.type == type->type && get_element_bytes(array.type) > 1 &&
+        !array.attributes.contains("_FillValue")) {
+      array.default_fill_value = type->default_fill_value;
+    }
+    array.chunk_reader = make_chunk_reader(variable_id, array);
+    return array;
+  }
+
+  const std::unique_lock<std::recursive_mutex> lock_ = lock_netcdf_library();
+  const std::filesystem::path path_;
+  int file_id_ = -1;
+  std::shared_ptr<const Hdf5Handle> hdf5_file_;
+  std::shared_ptr<const File> classic_file_;
+  std::vector<ClassicVariableLayout> classic_layouts_;
+};
+
+}  // namespace
+
+bool has_netcdf_signature(const std::filesystem::path& path) {
+  const Result<File> file = File::open(path, O_RDONLY | O_NONBLOCK);
+  return file && detect_format(*file) != FileFormat::unknown;
+}
+
+Result<ArraySource> open_netcdf_source(const std::filesystem::path& path) {
+  return MetadataReader(path).read_source();
+}
+
+}  // namespace nearcut

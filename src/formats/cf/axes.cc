@@ -1,0 +1,200 @@
+#include "formats/cf/axes.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "formats/cf/variable_metadata.h"
+#include "grid/axis_factory.h"
+
+namespace nearcut {
+namespace {
+
+constexpr double kFullCircle = 360;
+/// A few float32 ulp at 360 degrees.
+constexpr double kAngleTolerance = 1e-4;
+/// A gap is the outside of a regional grid if it exceeds every other gap by this factor.
+constexpr double kMinOutsideGapRatio = 1.5;
+
+/// The valid range of a coordinate is often wrong, so it is not applied.
+Result<Axis> read_unpacked_values(const SourceArray& array) {
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_array_values(array));
+  NEARCUT_ASSIGN_OR_RETURN(const DatasetVariable metadata,
+                           read_variable_metadata(array, ValidRangeMode::ignore));
+  const Packing& packing = metadata.packings.front();
+  for (double& value : values) {
+    // Zarr's default fill value is 0, which is an ordinary coordinate.
+    if (!std::isfinite(value) ||
+        (value != 0 && std::ranges::count(packing.missing_values, value) > 0)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "coordinate '{}' has a missing value at index {}", array.name,
+                        &value - values.data());
+    }
+    value = value * packing.scale + packing.offset;
+  }
+  const bool is_float32 =
+      array.type == DataType::float32 && packing.scale == 1 && packing.offset == 0;
+  return Axis{.values = std::move(values),
+              .stored_type = is_float32 ? DataType::float32 : DataType::float64};
+}
+
+Status read_bounds(const SourceArray& bounds, const SourceArray& coordinate, CfAxis& result) {
+  Axis& axis = result.axis;
+  const bool is_transposed = !coordinate.dimensions.empty() && !bounds.dimensions.empty() &&
+                             bounds.dimensions.back() == coordinate.dimensions.front();
+  if (bounds.shape.size() > 2 || count_elements(bounds.shape) != 2 * axis.size()) {
+    return make_error(ErrorCode::invalid_argument, "it has {} values, expected {}",
+                      count_elements(bounds.shape), 2 * axis.size());
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Axis edges, read_unpacked_values(bounds));
+  for (const std::int64_t index : result.source_indices) {
+    const auto [lower, upper] =
+        std::minmax(edges.values[is_transposed ? index : 2 * index],
+                    edges.values[is_transposed ? axis.size() + index : 2 * index + 1]);
+    axis.lower_bounds.push_back(lower);
+    axis.upper_bounds.push_back(upper);
+  }
+  return {};
+}
+
+/// Regridding needs increasing cells that contain their centres.
+void discard_invalid_bounds(const SourceArray& coordinate, Axis& axis,
+                            std::vector<std::string>& warnings) {
+  bool is_valid =
+      std::ranges::is_sorted(axis.lower_bounds) && std::ranges::is_sorted(axis.upper_bounds);
+  for (std::size_t index = 0; index < axis.lower_bounds.size(); ++index) {
+    const double lower = axis.lower_bounds[index];
+    const double upper = axis.upper_bounds[index];
+    is_valid &= lower < upper && lower - kAngleTolerance <= axis.values[index] &&
+                axis.values[index] <= upper + kAngleTolerance;
+  }
+  if (!is_valid) {
+    warnings.push_back(fmt::format(
+        "the bounds of '{}' do not enclose its values in order; cell edges are midpoints instead",
+        coordinate.name));
+    axis.lower_bounds.clear();
+    axis.upper_bounds.clear();
+  }
+}
+
+/// Converts bounds such as [359.5, 0.5] around the centre 0.
+void unwrap_longitude_bounds(Axis& axis) {
+  for (std::size_t index = 0; index < axis.lower_bounds.size(); ++index) {
+    const auto move_near_centre = [&](double bound) {
+      return bound - kFullCircle * std::nearbyint((bound - axis.values[index]) / kFullCircle);
+    };
+    std::tie(axis.lower_bounds[index], axis.upper_bounds[index]) = std::minmax(
+        {move_near_centre(axis.lower_bounds[index]), move_near_centre(axis.upper_bounds[index])});
+  }
+}
+
+/// Returns the index of the westernmost cell among sorted longitudes.
+std::size_t find_western_cell(std::span<const double> values) {
+  std::vector<double> gaps(values.size());
+  std::adjacent_difference(values.begin(), values.end(), gaps.begin());
+  gaps.front() = values.front() + kFullCircle - values.back();
+  const auto largest = std::ranges::max_element(gaps);
+  const double largest_gap = std::exchange(*largest, 0);
+  return largest_gap > kMinOutsideGapRatio * std::ranges::max(gaps) ? largest - gaps.begin() : 0;
+}
+
+void make_longitudes_contiguous(CfAxis& result) {
+  Axis& axis = result.axis;
+  const std::size_t count =
+      std::ranges::lower_bound(axis.values, axis.values.front() + kFullCircle - kAngleTolerance) -
+      axis.values.begin();
+  const std::size_t first_index = find_western_cell(std::span(axis.values).first(count));
+  const auto rotate_elements = [&](auto& elements, auto offset) {
+    if (!elements.empty()) {
+      elements.resize(count);
+      std::for_each_n(elements.begin(), first_index, [&](auto& element) { element += offset; });
+      std::ranges::rotate(elements, elements.begin() + first_index);
+    }
+  };
+  rotate_elements(axis.values, kFullCircle);
+  rotate_elements(axis.lower_bounds, kFullCircle);
+  rotate_elements(axis.upper_bounds, kFullCircle);
+  rotate_elements(result.source_indices, 0);
+}
+
+Status check_angle_range(const SourceArray& coordinate, const Axis& axis, double max_magnitude) {
+  if (std::max(-axis.values.front(), axis.values.back()) > max_magnitude + kAngleTolerance) {
+    return make_error(ErrorCode::invalid_argument,
+                      "coordinate '{0}' spans {1} to {2}, expected degrees from -{3} to {3}",
+                      coordinate.name, axis.values.front(), axis.values.back(), max_magnitude);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<CfAxis> read_sorted_axis(const ArraySource& source, const SourceArray& coordinate,
+                                std::vector<std::string>& warnings) {
+  CfAxis result;
+  NEARCUT_ASSIGN_OR_RETURN(result.axis, read_unpacked_values(coordinate));
+  std::vector<double>& values = result.axis.values;
+  result.source_indices.resize(values.size());
+  std::iota(result.source_indices.begin(), result.source_indices.end(), 0);
+  std::ranges::sort(result.source_indices, {}, [&](std::int64_t index) { return values[index]; });
+  std::ranges::sort(values);
+  if (const auto duplicate = std::ranges::adjacent_find(values); duplicate != values.end()) {
+    return make_error(ErrorCode::invalid_argument, "coordinate '{}' has the duplicate value {}",
+                      coordinate.name, *duplicate);
+  }
+  if (const SourceArray* bounds =
+          source.find_array(get_attribute_text(coordinate.attributes, "bounds"))) {
+    const Status status = read_bounds(*bounds, coordinate, result);
+    if (!status && status.error().code != ErrorCode::invalid_argument) {
+      return tl::make_unexpected(status.error());
+    }
+    if (!status) {
+      warnings.push_back(
+          fmt::format("bounds variable '{}' is ignored: {}", bounds->name, status.error().message));
+    }
+  }
+  return result;
+}
+
+Result<CfAxis> read_level_axis(const ArraySource& source, const SourceDimension& dimension,
+                               std::vector<std::string>& warnings) {
+  if (dimension.name.empty()) {
+    return CfAxis{make_absent_axis("level"), {0}};
+  }
+  CfAxis result;
+  if (dimension.coordinate != nullptr && dimension.coordinate->chunk_reader) {
+    NEARCUT_ASSIGN_OR_RETURN(result, read_sorted_axis(source, *dimension.coordinate, warnings));
+    result.axis.attributes = select_descriptive_attributes(dimension.coordinate->attributes);
+  } else {
+    result.source_indices.resize(std::min(dimension.size, kMaxDimensionSize));
+    std::iota(result.source_indices.begin(), result.source_indices.end(), 0);
+    result.axis.values.assign(result.source_indices.begin(), result.source_indices.end());
+  }
+  result.axis.name = "level";
+  result.axis.attributes.emplace("long_name", dimension.name);
+  return result;
+}
+
+Result<CfAxis> read_latitude_axis(const ArraySource& source, const SourceArray& coordinate,
+                                  std::vector<std::string>& warnings) {
+  NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings));
+  NEARCUT_RETURN_IF_ERROR(check_angle_range(coordinate, result.axis, 90));
+  discard_invalid_bounds(coordinate, result.axis, warnings);
+  result.axis = make_latitude_axis(std::move(result.axis));
+  return result;
+}
+
+Result<CfAxis> read_longitude_axis(const ArraySource& source, const SourceArray& coordinate,
+                                   std::vector<std::string>& warnings) {
+  NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings));
+  NEARCUT_RETURN_IF_ERROR(check_angle_range(coordinate, result.axis, 2 * kFullCircle));
+  const double stored_tolerance =
+      compute_overlap_tolerance(result.axis.values, result.axis.stored_type);
+  unwrap_longitude_bounds(result.axis);
+  make_longitudes_contiguous(result);
+  discard_invalid_bounds(coordinate, result.axis, warnings);
+  result.axis = make_longitude_axis(std::move(result.axis));
+  result.axis.overlap_tolerance = stored_tolerance;
+  return result;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "formats/cf/cf_file.h"
+#include "formats/cf/dimensions.h"
+
+// Each function that reads an axis ignores unusable CF bounds and adds a message to `warnings`.
+
+namespace nearcut {
+
+/// Returns the unpacked values and bounds of `coordinate`, sorted by value. Returns
+/// ErrorCode::invalid_argument for a missing or repeated value.
+[[nodiscard]] Result<CfAxis> read_sorted_axis(const ArraySource& source,
+                                              const SourceArray& coordinate,
+                                              std::vector<std::string>& warnings);
+
+/// A dimension without a coordinate has the values 0, 1, 2 and so on.
+[[nodiscard]] Result<CfAxis> read_level_axis(const ArraySource& source,
+                                             const SourceDimension& dimension,
+                                             std::vector<std::string>& warnings);
+
+[[nodiscard]] Result<CfAxis> read_latitude_axis(const ArraySource& source,
+                                                const SourceArray& coordinate,
+                                                std::vector<std::string>& warnings);
+
+/// Drops columns that repeat the first ones 360 degrees further east. A regional axis with a seam
+/// inside starts after its gap, and the cells beyond the seam get 360 added.
+[[nodiscard]] Result<CfAxis> read_longitude_axis(const ArraySource& source,
+                                                 const SourceArray& coordinate,
+                                                 std::vector<std::string>& warnings);
+
+}  // namespace nearcut

@@ -1,0 +1,270 @@
+#include "formats/cf/dimensions.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/text.h"
+
+namespace nearcut {
+namespace {
+
+enum class AxisRole : std::uint8_t { none, time, level, lat, lon };
+
+bool is_one_of(std::string_view text, std::initializer_list<std::string_view> choices) {
+  return std::ranges::find(choices, text) != choices.end();
+}
+
+/// The lower-case texts that identify a coordinate.
+struct CoordinateLabels {
+  explicit CoordinateLabels(const SourceArray& array)
+      : name(to_lower_case(array.name)),
+        standard_name(to_lower_case(get_attribute_text(array.attributes, "standard_name"))),
+        units(to_lower_case(get_attribute_text(array.attributes, "units"))),
+        axis(to_lower_case(get_attribute_text(array.attributes, "axis"))) {}
+
+  [[nodiscard]] bool has_time_units() const { return units.find(" since ") != std::string::npos; }
+
+  /// `direction` is "north" or "east".
+  [[nodiscard]] bool denotes_angle(std::string_view full_name, std::string_view axis_letter,
+                                   std::string_view direction) const {
+    if (standard_name == full_name) {
+      return true;
+    }
+    if (standard_name.starts_with("grid_") || !(units.empty() || units.starts_with("deg"))) {
+      return false;
+    }
+    for (const char* prefix : {"degrees_", "degree_", "degrees ", "degree ", "degrees", "degree"}) {
+      if (units == prefix + std::string(direction) ||
+          units == prefix + std::string(1, direction.front())) {
+        return true;
+      }
+    }
+    return is_one_of(name, {full_name, full_name.substr(0, 3)}) ||
+           (axis == axis_letter && !units.empty());
+  }
+
+  std::string name;
+  std::string standard_name;
+  std::string units;
+  std::string axis;
+};
+
+AxisRole classify_coordinate(const SourceArray& array) {
+  const CoordinateLabels labels(array);
+  if (labels.denotes_angle("latitude", "y", "north")) {
+    return AxisRole::lat;
+  }
+  if (labels.denotes_angle("longitude", "x", "east")) {
+    return AxisRole::lon;
+  }
+  const bool is_labelled_time =
+      labels.axis == "t" || is_one_of("time", {labels.name, labels.standard_name});
+  if (labels.has_time_units() || (is_labelled_time && count_elements(array.shape) != 1)) {
+    return AxisRole::time;
+  }
+  const bool is_vertical =
+      labels.axis == "z" || array.attributes.contains("positive") ||
+      is_one_of(labels.units, {"pa", "hpa", "mbar", "millibar", "millibars", "dbar"}) ||
+      is_one_of(labels.name, {"depth", "level", "lev", "plev", "zlev", "height", "altitude", "z"});
+  return is_vertical ? AxisRole::level : AxisRole::none;
+}
+
+/// Orders the candidates for a coordinate: the valid time comes before a forecast reference time.
+int rank_coordinate(const SourceArray& array) {
+  const AxisRole role = classify_coordinate(array);
+  const CoordinateLabels labels(array);
+  if (array.dimensions == std::vector{array.name} && role != AxisRole::time) {
+    return labels.units.empty() ? 1 : 5;
+  }
+  if (role == AxisRole::none) {
+    return 0;
+  }
+  if (!labels.has_time_units()) {
+    return role == AxisRole::time ? 1 : 2;
+  }
+  return labels.standard_name == "time" ? 4 : (labels.name == "time" || labels.axis == "t" ? 3 : 2);
+}
+
+template <typename Predicate>
+const SourceArray* find_best_coordinate(const ArraySource& source, const Predicate& is_candidate) {
+  const SourceArray* best_array = nullptr;
+  std::pair best_rank(0, true);
+  for (const SourceArray& array : source.arrays) {
+    if (!is_candidate(array)) {
+      continue;
+    }
+    if (const std::pair rank(rank_coordinate(array), array.dimensions == std::vector{array.name});
+        rank > best_rank) {
+      best_rank = rank;
+      best_array = &array;
+    }
+  }
+  return best_array;
+}
+
+SourceDimension describe_dimension(const ArraySource& source, const SourceArray& array,
+                                   std::size_t dimension_index) {
+  const std::string& name = array.dimensions[dimension_index];
+  return {name, array.shape[dimension_index],
+          find_best_coordinate(source, [&](const SourceArray& candidate) {
+            return candidate.dimensions.size() == 1 && candidate.dimensions.front() == name;
+          })};
+}
+
+/// Any dimension of more than one element can serve as the level axis.
+AxisRole classify_dimension(const SourceDimension& dimension) {
+  const AxisRole role =
+      dimension.coordinate != nullptr ? classify_coordinate(*dimension.coordinate) : AxisRole::none;
+  if (role != AxisRole::none || dimension.size == 1) {
+    return role;
+  }
+  return to_lower_case(dimension.name) == "time" ? AxisRole::time : AxisRole::level;
+}
+
+std::string format_array(const SourceArray& array) {
+  return fmt::format("{}({})", array.name,
+                     array.dimensions.empty() ? "" : join_names(array.dimensions));
+}
+
+/// Of several dimensions with one role, assigns the largest.
+GriddedArray assign_dimensions(const ArraySource& source, const SourceArray& array) {
+  std::map<AxisRole, std::optional<std::size_t>> indices;
+  for (std::size_t index = 0; index < array.dimensions.size(); ++index) {
+    auto& assigned_index = indices[classify_dimension(describe_dimension(source, array, index))];
+    if (!assigned_index || array.shape[*assigned_index] < array.shape[index]) {
+      assigned_index = index;
+    }
+  }
+  return {&array,
+          {indices[AxisRole::time], indices[AxisRole::level], indices[AxisRole::lat],
+           indices[AxisRole::lon]}};
+}
+
+Status check_dimensions(const GriddedArray& gridded) {
+  const auto& [array, indices] = gridded;
+  for (std::size_t index = 0; index < array->shape.size(); ++index) {
+    if (array->shape[index] == 0) {
+      return make_error(ErrorCode::invalid_argument,
+                        "variable {} has no values: dimension '{}' has size 0",
+                        format_array(*array), array->dimensions[index]);
+    }
+    if (array->shape[index] > 1 && index != indices.time && index != indices.level &&
+        index != indices.lat && index != indices.lon) {
+      return make_error(ErrorCode::invalid_argument,
+                        "variable {} has dimension '{}' besides time, level, latitude and "
+                        "longitude; select other variables with --variables",
+                        format_array(*array), array->dimensions[index]);
+    }
+  }
+  return {};
+}
+
+tl::unexpected<Error> make_missing_grid_error(const ArraySource& source) {
+  std::vector<std::string> descriptions;
+  for (const SourceArray& array : source.arrays) {
+    if (array.shape.size() >= 2 && classify_coordinate(array) == AxisRole::lat) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the grid is curvilinear: latitude {} is not one-dimensional; regrid it to "
+                        "a latitude-longitude grid first",
+                        format_array(array));
+    }
+    descriptions.push_back(format_array(array));
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "no variable of the root group has dimensions with latitude and longitude "
+                    "coordinates; its variables: {}",
+                    join_names(descriptions));
+}
+
+Result<std::vector<GriddedArray>> select_arrays(const ArraySource& source,
+                                                const std::vector<std::string>& names) {
+  std::vector<GriddedArray> candidates;
+  std::vector<std::string> candidate_names;
+  for (const SourceArray& array : source.arrays) {
+    const GriddedArray gridded = assign_dimensions(source, array);
+    if (gridded.dimension_indices.lat && gridded.dimension_indices.lon) {
+      candidates.push_back(gridded);
+      candidate_names.push_back(array.name);
+    }
+  }
+  if (candidates.empty()) {
+    return make_missing_grid_error(source);
+  }
+  std::vector<GriddedArray> selected;
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    if (names.empty() || std::ranges::any_of(names, [&](const std::string& name) {
+          return find_name(candidate_names, name) == index;
+        })) {
+      NEARCUT_RETURN_IF_ERROR(check_dimensions(candidates[index]));
+      selected.push_back(candidates[index]);
+    }
+  }
+  if (selected.empty()) {
+    return make_error(ErrorCode::invalid_argument, "unknown variables: {}; valid variables: {}",
+                      join_names(names), join_names(candidate_names));
+  }
+  return selected;
+}
+
+using DimensionIndexMember = std::optional<std::size_t> PerAxis<std::optional<std::size_t>>::*;
+
+/// Returns the distinct dimensions that `arrays` have for one axis, largest first.
+std::vector<SourceDimension> list_dimensions(const ArraySource& source,
+                                             const std::vector<GriddedArray>& arrays,
+                                             DimensionIndexMember axis) {
+  std::vector<SourceDimension> dimensions;
+  for (const auto& [array, indices] : arrays) {
+    const std::optional<std::size_t>& index = indices.*axis;
+    if (index &&
+        std::ranges::count(dimensions, array->dimensions[*index], &SourceDimension::name) == 0) {
+      dimensions.push_back(describe_dimension(source, *array, *index));
+    }
+  }
+  std::ranges::stable_sort(dimensions, std::greater(), &SourceDimension::size);
+  return dimensions.empty() ? std::vector<SourceDimension>(1) : dimensions;
+}
+
+}  // namespace
+
+Result<GriddedArrays> select_gridded_arrays(const ArraySource& source,
+                                            const std::vector<std::string>& names) {
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<GriddedArray> arrays, select_arrays(source, names));
+  using Indices = PerAxis<std::optional<std::size_t>>;
+  const auto times = list_dimensions(source, arrays, &Indices::time);
+  const auto levels = list_dimensions(source, arrays, &Indices::level);
+  const auto latitudes = list_dimensions(source, arrays, &Indices::lat);
+  const auto longitudes = list_dimensions(source, arrays, &Indices::lon);
+
+  // Repeating a surface field on every level multiplies its size, so the user must ask for it.
+  const bool repeats_surface_field =
+      names.empty() && levels.front().size > 1 &&
+      std::ranges::any_of(arrays, [](const GriddedArray& gridded) {
+        const auto& [array, indices] = gridded;
+        return indices.time && (!indices.level || array->shape[*indices.level] == 1);
+      });
+  if (times.size() > 1 || latitudes.size() > 1 || longitudes.size() > 1 ||
+      (levels.size() > 1 && levels[1].size > 1) || repeats_surface_field) {
+    std::vector<std::string> descriptions;
+    for (const GriddedArray& gridded : arrays) {
+      descriptions.push_back(format_array(*gridded.array));
+    }
+    return make_error(
+        ErrorCode::invalid_argument,
+        "the variables have different dimensions; select those of one grid with --variables: {}",
+        join_names(descriptions));
+  }
+  // Different single levels, such as 2 m and 10 m, have no common coordinate.
+  const bool has_common_level = levels.size() == 1 || levels.front().size > 1;
+  return GriddedArrays{{times.front(), has_common_level ? levels.front() : SourceDimension{},
+                        latitudes.front(), longitudes.front()},
+                       std::move(arrays)};
+}
+
+const SourceArray* find_scalar_time_coordinate(const ArraySource& source) {
+  return find_best_coordinate(source, [](const SourceArray& array) {
+    return array.shape.size() <= 1 && count_elements(array.shape) == 1 &&
+           classify_coordinate(array) == AxisRole::time;
+  });
+}
+
+}  // namespace nearcut

@@ -1,0 +1,256 @@
+#include "formats/series/chunk_traversal.h"
+
+#include <algorithm>
+#include <map>
+
+namespace nearcut {
+namespace {
+
+/// Dataset indices within one segment whose source indices are equally spaced within one chunk.
+struct AxisRun {
+  std::int64_t segment_index = 0;
+  IndexRange range;
+  /// In elements of the chunk.
+  std::int64_t first_offset = 0;
+  std::int64_t stride = 0;
+};
+
+struct AxisChunk {
+  std::int64_t chunk_index = 0;
+  std::vector<AxisRun> runs;
+};
+
+/// How the source chunks of a variable map to segments along one axis.
+class AxisMapping {
+ public:
+  /// Dataset index `indices[i].first`, increasing with i, has the source index `indices[i].second`.
+  AxisMapping(const std::vector<std::pair<std::int64_t, std::int64_t>>& indices,
+              const ArrayIndices& chunk_shape, std::optional<std::size_t> dimension,
+              std::int64_t segment_extent)
+      : dimension_(dimension) {
+    const std::int64_t chunk_extent = dimension ? chunk_shape[*dimension] : 1;
+    const std::int64_t element_stride =
+        dimension ? count_elements({chunk_shape.begin() + *dimension + 1, chunk_shape.end()}) : 0;
+    std::map<std::int64_t, std::vector<AxisRun>> runs_by_chunk;
+    for (const auto& [index, source_index] : indices) {
+      const std::int64_t segment_index = index / segment_extent;
+      // A variable without this dimension is read again for each segment, not staged for all.
+      std::vector<AxisRun>& runs =
+          runs_by_chunk[dimension ? source_index / chunk_extent : segment_index];
+      add_index({segment_index, {index, index + 1}, source_index % chunk_extent * element_stride},
+                runs);
+    }
+    for (auto& [chunk_index, runs] : runs_by_chunk) {
+      const std::int64_t first_segment_index = runs.front().segment_index;
+      chunks_[first_segment_index].push_back({chunk_index, std::move(runs)});
+    }
+  }
+
+  /// Returns the chunks that overlap this segment and no earlier one.
+  [[nodiscard]] std::span<const AxisChunk> get_chunks(std::int64_t segment_index) const {
+    const auto entry = chunks_.find(segment_index);
+    return entry == chunks_.end() ? std::span<const AxisChunk>() : entry->second;
+  }
+
+  void set_position(const AxisChunk& chunk, ArrayIndices& chunk_position) const {
+    if (dimension_) {
+      chunk_position[*dimension_] = chunk.chunk_index;
+    }
+  }
+
+ private:
+  static void add_index(const AxisRun& single, std::vector<AxisRun>& runs) {
+    if (!runs.empty() && runs.back().segment_index == single.segment_index &&
+        runs.back().range.end == single.range.begin) {
+      AxisRun& run = runs.back();
+      if (run.range.size() == 1) {
+        run.stride = single.first_offset - run.first_offset;
+      }
+      if (single.first_offset == run.first_offset + run.range.size() * run.stride) {
+        ++run.range.end;
+        return;
+      }
+    }
+    runs.push_back(single);
+  }
+
+  std::optional<std::size_t> dimension_;
+  std::map<std::int64_t, std::vector<AxisChunk>> chunks_;
+};
+
+struct VariableMapping {
+  /// Lacks only the chunk position and the pieces.
+  ChunkTask task_template;
+  PerAxis<AxisMapping> axes;
+};
+
+/// Calls `visit` with each combination of one element per axis.
+template <typename T, typename Visitor>
+Status visit_combinations(const PerAxis<std::span<const T>>& elements, const Visitor& visit) {
+  for (const T& level : elements.level) {
+    for (const T& lat : elements.lat) {
+      for (const T& lon : elements.lon) {
+        for (const T& time : elements.time) {
+          NEARCUT_RETURN_IF_ERROR(visit(time, level, lat, lon));
+        }
+      }
+    }
+  }
+  return {};
+}
+
+class ChunkTraversal {
+ public:
+  ChunkTraversal(const SourceSeries& series, const ChunkSelection& selection,
+                 const std::function<Status(ChunkTask)>& consume_task)
+      : series_(series),
+        dataset_(series.dataset),
+        selection_(selection),
+        consume_task_(consume_task) {}
+
+  Status visit_all_chunks() {
+    const std::int64_t depth = dataset_.layout.segment_shape.time;
+    for (std::int64_t segment_time = selection_.time.begin / depth;
+         segment_time * depth < selection_.time.end; ++segment_time) {
+      const IndexRange steps =
+          intersect_ranges({segment_time * depth, (segment_time + 1) * depth}, selection_.time);
+      for (std::size_t variable_index = 0; variable_index < dataset_.variables.size();
+           ++variable_index) {
+        for (const std::vector<std::int32_t>& file_group : group_files(variable_index, steps)) {
+          NEARCUT_RETURN_IF_ERROR(visit_file_group(file_group, variable_index, segment_time));
+        }
+      }
+    }
+    return {};
+  }
+
+ private:
+  /// By index into Dataset::variables.
+  using FileMapping = std::map<std::size_t, VariableMapping>;
+
+  /// Returns the files of `steps` in groups that can be open together.
+  std::vector<std::vector<std::int32_t>> group_files(std::size_t variable_index,
+                                                     IndexRange steps) const {
+    const auto first_step = series_.file_indices[variable_index].begin();
+    std::vector<std::int32_t> file_indices(first_step + steps.begin, first_step + steps.end);
+    std::erase(file_indices, kNoSourceFile);
+    std::ranges::sort(file_indices);
+    file_indices.erase(std::unique(file_indices.begin(), file_indices.end()), file_indices.end());
+    std::vector<std::vector<std::int32_t>> groups(
+        divide_rounding_up(file_indices.size(), kMaxOpenSourceCount));
+    for (std::size_t index = 0; index < file_indices.size(); ++index) {
+      groups[index / kMaxOpenSourceCount].push_back(file_indices[index]);
+    }
+    return groups;
+  }
+
+  Status visit_file_group(const std::vector<std::int32_t>& file_group, std::size_t variable_index,
+                          std::int64_t segment_time) {
+    const std::int64_t end_id = get_segment_id(dataset_, {.time = segment_time + 1});
+    for (std::int64_t id = get_segment_id(dataset_, {.time = segment_time}); id < end_id; ++id) {
+      const SegmentPosition position = get_segment_position(dataset_, id);
+      for (const std::int32_t file_index : file_group) {
+        if (!open_files_.contains(file_index)) {
+          close_unused_file(file_group);
+          NEARCUT_ASSIGN_OR_RETURN(open_files_[file_index], map_file(file_index));
+        }
+        NEARCUT_RETURN_IF_ERROR(visit_tile(open_files_[file_index].at(variable_index), position));
+      }
+    }
+    return {};
+  }
+
+  void close_unused_file(const std::vector<std::int32_t>& file_group) {
+    if (open_files_.size() == kMaxOpenSourceCount) {
+      open_files_.erase(std::ranges::find_if(open_files_, [&](const auto& entry) {
+        return !std::ranges::binary_search(file_group, entry.first);
+      }));
+    }
+  }
+
+  Result<FileMapping> map_file(std::int32_t file_index) const {
+    NEARCUT_ASSIGN_OR_RETURN(CfFile file, open_series_file(series_, file_index));
+    PerAxis<std::vector<std::pair<std::int64_t, std::int64_t>>> indices;
+    const std::vector<double>& times = dataset_.grid.time->values;
+    for (std::int64_t index = 0; index < file.axes.time.axis.size(); ++index) {
+      const std::int64_t time_index =
+          std::ranges::lower_bound(times, file.axes.time.axis.values[index]) - times.begin();
+      if (selection_.time.contains(time_index)) {
+        indices.time.emplace_back(time_index, file.axes.time.source_indices[index]);
+      }
+    }
+    for (const auto& [axis, pairs] :
+         {std::pair(&file.axes.level, &indices.level), std::pair(&file.axes.lat, &indices.lat),
+          std::pair(&file.axes.lon, &indices.lon)}) {
+      for (const std::int64_t source_index : axis->source_indices) {
+        pairs->emplace_back(pairs->size(), source_index);
+      }
+    }
+    const BlockShape& segment_shape = dataset_.layout.segment_shape;
+    FileMapping mapping;
+    for (CfVariable& file_variable : file.variables) {
+      const auto variable = std::make_shared<const CfVariable>(std::move(file_variable));
+      const std::size_t variable_index =
+          std::ranges::find(dataset_.variables, variable->metadata.name, &DatasetVariable::name) -
+          dataset_.variables.begin();
+      const ArrayIndices& shape = variable->chunk_shape;
+      const auto& dimensions = variable->dimension_indices;
+      mapping.emplace(
+          variable_index,
+          VariableMapping{{file_index, variable_index, variable, ArrayIndices(shape.size())},
+                          {{indices.time, shape, dimensions.time, segment_shape.time},
+                           {indices.level, shape, dimensions.level, 1},
+                           {indices.lat, shape, dimensions.lat, segment_shape.lat},
+                           {indices.lon, shape, dimensions.lon, segment_shape.lon}}});
+    }
+    return mapping;
+  }
+
+  Status visit_tile(const VariableMapping& mapping, const SegmentPosition& position) const {
+    const PerAxis<AxisMapping>& axes = mapping.axes;
+    return visit_combinations<AxisChunk>(
+        {axes.time.get_chunks(position.time), axes.level.get_chunks(position.level),
+         axes.lat.get_chunks(position.lat), axes.lon.get_chunks(position.lon)},
+        [&](const AxisChunk& time, const AxisChunk& level, const AxisChunk& lat,
+            const AxisChunk& lon) -> Status {
+          ChunkTask task = mapping.task_template;
+          axes.time.set_position(time, task.chunk_position);
+          axes.level.set_position(level, task.chunk_position);
+          axes.lat.set_position(lat, task.chunk_position);
+          axes.lon.set_position(lon, task.chunk_position);
+          NEARCUT_RETURN_IF_ERROR(add_pieces({time.runs, level.runs, lat.runs, lon.runs}, task));
+          return task.pieces.empty() ? Status() : consume_task_(std::move(task));
+        });
+  }
+
+  Status add_pieces(const PerAxis<std::span<const AxisRun>>& runs, ChunkTask& task) const {
+    return visit_combinations(runs, [&](const AxisRun& time, const AxisRun& level,
+                                        const AxisRun& lat, const AxisRun& lon) {
+      const SegmentPosition position{time.segment_index, level.segment_index, lat.segment_index,
+                                     lon.segment_index};
+      if (selection_.is_segment_needed(position)) {
+        task.pieces.push_back(
+            {position,
+             {time.range, level.range.begin, lat.range, lon.range},
+             time.first_offset + level.first_offset + lat.first_offset + lon.first_offset,
+             {time.stride, lat.stride, lon.stride}});
+      }
+      return Status();
+    });
+  }
+
+  const SourceSeries& series_;
+  const Dataset& dataset_;
+  const ChunkSelection& selection_;
+  const std::function<Status(ChunkTask)>& consume_task_;
+  std::map<std::int32_t, FileMapping> open_files_;
+};
+
+}  // namespace
+
+Status traverse_source_chunks(const SourceSeries& series, const ChunkSelection& selection,
+                              const std::function<Status(ChunkTask)>& consume_task) {
+  return ChunkTraversal(series, selection, consume_task).visit_all_chunks();
+}
+
+}  // namespace nearcut

@@ -1,0 +1,165 @@
+#include "formats/series/compatibility.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <sstream>
+
+#include "grid/axis_factory.h"
+#include "grid/units.h"
+
+namespace nearcut {
+namespace {
+
+template <typename T>
+T get_attribute(const Attributes& attributes, std::string_view name) {
+  const auto entry = attributes.find(name);
+  const T* value = entry == attributes.end() ? nullptr : std::get_if<T>(&entry->second);
+  return value == nullptr ? T() : *value;
+}
+
+Status check_units(std::string_view name, const Attributes& actual, const Attributes& expected) {
+  const auto actual_units = get_attribute<std::string>(actual, "units");
+  const auto expected_units = get_attribute<std::string>(expected, "units");
+  if (!actual_units.empty() && !expected_units.empty() &&
+      !are_units_equal(actual_units, expected_units)) {
+    return make_error(ErrorCode::invalid_argument, "'{}' has units '{}', expected '{}'", name,
+                      actual_units, expected_units);
+  }
+  return {};
+}
+
+Status check_time_axis(const CfFile& file, const Grid& grid) {
+  const Axis& time = file.axes.time.axis;
+  if (time.is_dimension != grid.time->is_dimension) {
+    return make_error(ErrorCode::invalid_argument,
+                      "only one of them has a time coordinate or a time_coverage_start attribute");
+  }
+  // These two calendars agree on all steps of the later source from this date on.
+  const bool is_after_reform = std::max(time.values.front(), grid.time->values.front()) >=
+                               to_time_value(Calendar::standard, {1582, 10, 15});
+  const auto normalize_calendar = [&](Calendar calendar) {
+    return is_after_reform && calendar == Calendar::proleptic_gregorian ? Calendar::standard
+                                                                        : calendar;
+  };
+  if (normalize_calendar(file.calendar) != normalize_calendar(grid.calendar)) {
+    return make_error(ErrorCode::invalid_argument, "its calendar is '{}', expected '{}'",
+                      get_calendar_name(file.calendar), get_calendar_name(grid.calendar));
+  }
+  return {};
+}
+
+/// `period` is 360 for longitudes, else infinity.
+Status align_axis(CfAxis& actual, const Axis& expected, double period) {
+  const std::vector<double>& values = actual.axis.values;
+  if (actual.axis.size() != expected.size()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "its grid has {} {} values from {:g} to {:g}, expected {} from {:g} to {:g}",
+                      values.size(), expected.name, values.front(), values.back(), expected.size(),
+                      expected.values.front(), expected.values.back());
+  }
+  const auto get_distance = [&](double left, double right) {
+    return std::abs(std::remainder(left - right, period));
+  };
+  const std::size_t first_index =
+      std::isinf(period) ? 0 : std::ranges::min_element(values, {}, [&](double value) {
+                                 return get_distance(value, expected.values.front());
+                               }) - values.begin();
+  // Float64 coordinates often derive from float32 ones, whatever their stored type.
+  const double tolerance = compute_overlap_tolerance(values, DataType::float32) +
+                           compute_overlap_tolerance(expected.values, DataType::float32);
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const double value = values[(first_index + index) % values.size()];
+    if (get_distance(value, expected.values[index]) > tolerance) {
+      return make_error(ErrorCode::invalid_argument,
+                        "its grid has {}={:.9g} where {:.9g} is expected", expected.name, value,
+                        expected.values[index]);
+    }
+  }
+  std::ranges::rotate(actual.source_indices, actual.source_indices.begin() + first_index);
+  return {};
+}
+
+bool can_hold_values(DataType target_type, DataType source_type) {
+  const auto get_traits = [](DataType type) {
+    return visit_data_type(type, []<typename T>(T) {
+      return std::pair(std::numeric_limits<T>::digits, std::is_signed_v<T>);
+    });
+  };
+  const auto [target_digits, is_target_signed] = get_traits(target_type);
+  const auto [source_digits, is_source_signed] = get_traits(source_type);
+  return target_digits >= source_digits && (is_target_signed || !is_source_signed) &&
+         (is_floating_point(target_type) || !is_floating_point(source_type));
+}
+
+std::optional<DataType> find_common_type(DataType left, DataType right) {
+  using enum DataType;
+  for (const DataType type : {int8, uint8, int16, uint16, int32, uint32, int64, float32, float64}) {
+    if (can_hold_values(type, left) && can_hold_values(type, right)) {
+      return type;
+    }
+  }
+  return std::nullopt;
+}
+
+/// Maps each meaning to its numbers in attribute `name`. Meanings such as "reserved" repeat.
+std::map<std::string, std::vector<double>> map_flag_meanings(const Attributes& attributes,
+                                                             std::string_view name) {
+  std::istringstream meanings(get_attribute<std::string>(attributes, "flag_meanings"));
+  std::map<std::string, std::vector<double>> flags;
+  for (const double number : get_attribute<std::vector<double>>(attributes, name)) {
+    if (std::string meaning; meanings >> meaning) {
+      flags[meaning].push_back(number);
+    }
+  }
+  return flags;
+}
+
+Status check_flag_meanings(const DatasetVariable& actual, const DatasetVariable& expected) {
+  for (const char* name : {"flag_values", "flag_masks"}) {
+    auto expected_flags = map_flag_meanings(expected.attributes, name);
+    for (const auto& [meaning, numbers] : map_flag_meanings(actual.attributes, name)) {
+      const std::vector<double>& expected_numbers = expected_flags[meaning];
+      if (numbers.size() == 1 && expected_numbers.size() == 1 && numbers != expected_numbers) {
+        return make_error(ErrorCode::invalid_argument,
+                          "{}:{} gives flag '{}' the value {}, expected {}", actual.name, name,
+                          meaning, numbers.front(), expected_numbers.front());
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status align_to_grid(CfFile& file, const Grid& grid) {
+  constexpr double kNoPeriod = std::numeric_limits<double>::infinity();
+  NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.lat, *grid.lat, kNoPeriod));
+  NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.lon, *grid.lon, 360));
+  if (const Axis& level = file.axes.level.axis;
+      (level.is_dimension && grid.level->is_dimension) || level.size() != grid.level->size()) {
+    NEARCUT_RETURN_IF_ERROR(check_units("level", level.attributes, grid.level->attributes));
+    NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.level, *grid.level, kNoPeriod));
+  }
+  return check_time_axis(file, grid);
+}
+
+Status merge_variable_metadata(const DatasetVariable& variable, DatasetVariable& merged) {
+  NEARCUT_RETURN_IF_ERROR(check_units(variable.name, variable.attributes, merged.attributes));
+  NEARCUT_RETURN_IF_ERROR(check_flag_meanings(variable, merged));
+  const std::optional<DataType> type = find_common_type(variable.stored_type, merged.stored_type);
+  if (!type) {
+    return make_error(ErrorCode::invalid_argument,
+                      "variable '{}' has the types {} and {}, and no type holds the values of both",
+                      variable.name, get_data_type_name(variable.stored_type),
+                      get_data_type_name(merged.stored_type));
+  }
+  merged.stored_type = *type;
+  merged.is_flag &= variable.is_flag;
+  if (const auto units = variable.attributes.find("units"); units != variable.attributes.end()) {
+    merged.attributes.insert(*units);
+  }
+  return {};
+}
+
+}  // namespace nearcut

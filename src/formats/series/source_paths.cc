@@ -1,0 +1,149 @@
+#include "formats/series/source_paths.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "base/text.h"
+#include "formats/array/netcdf_source.h"
+#include "formats/array/zarr_source.h"
+
+namespace nearcut {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool has_extension(const fs::path& path, std::initializer_list<std::string_view> extensions) {
+  const std::string name = to_lower_case(path.filename().string());
+  return std::ranges::any_of(extensions,
+                             [&](std::string_view extension) { return name.ends_with(extension); });
+}
+
+/// An empty or gzipped NetCDF file counts, so that it is refused instead of silently left out.
+bool is_netcdf_file(const fs::path& path) {
+  return has_extension(path, {".nc", ".nc3", ".nc4", ".cdf", ".netcdf", ".nc.gz", ".nc.bz2"}) ||
+         has_netcdf_signature(path);
+}
+
+tl::unexpected<Error> convert_exception(const fs::filesystem_error& exception,
+                                        const fs::path& path) {
+  errno = exception.code().value();
+  return make_errno_error("read", exception.path1().empty() ? path : exception.path1());
+}
+
+/// Lets the exceptions of std::filesystem pass.
+class PathCollector {
+ public:
+  Status add_argument(const std::string& argument) {
+    if (argument == "-") {
+      return add_list("/dev/stdin", {});
+    }
+    return has_extension(argument, {".txt", ".lst", ".list"})
+               ? add_list(argument, fs::path(argument).parent_path())
+               : add_path(argument);
+  }
+
+  [[nodiscard]] std::vector<fs::path> get_paths() const { return {paths_.begin(), paths_.end()}; }
+
+ private:
+  /// A relative path that does not exist in the working directory starts at `list_directory`.
+  Status add_list(const fs::path& list_path, const fs::path& list_directory) {
+    NEARCUT_ASSIGN_OR_RETURN(const std::string contents, read_file(list_path));
+    if (contents.find('\0') != std::string::npos) {
+      return make_error(ErrorCode::invalid_argument,
+                        "path list '{}' is not UTF-8 text with one path per line",
+                        list_path.string());
+    }
+    constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+    std::string_view text = contents;
+    text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+    bool has_path = false;
+    while (!text.empty()) {
+      const std::size_t line_bytes = std::min(text.find_first_of("\r\n"), text.size() - 1) + 1;
+      const std::string_view line = trim_whitespace(text.substr(0, line_bytes));
+      text.remove_prefix(line_bytes);
+      if (!line.empty() && !line.starts_with('#')) {
+        NEARCUT_RETURN_IF_ERROR(
+            add_path(fs::exists(line) ? fs::path(line) : list_directory / line));
+        has_path = true;
+      }
+    }
+    return has_path ? Status()
+                    : make_error(ErrorCode::invalid_argument, "path list '{}' is empty",
+                                 list_path.string());
+  }
+
+  Status add_path(const fs::path& path) {
+    if (!add_sources(path.has_filename() ? path : path.parent_path())) {
+      return make_error(ErrorCode::invalid_argument,
+                        "directory '{}' contains no NetCDF file and no Zarr store", path.string());
+    }
+    return {};
+  }
+
+  /// Returns false for a new directory without sources.
+  bool add_sources(const fs::path& path) {
+    if (!visited_paths_.insert(fs::canonical(path)).second) {
+      return true;
+    }
+    if (!fs::is_directory(path) || is_zarr_store(path)) {
+      paths_.insert(path);
+      return true;
+    }
+    bool has_source = false;
+    for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
+      const bool is_hidden = entry.path().filename().string().starts_with('.');
+      if (!is_hidden && (entry.is_directory() || is_netcdf_file(entry.path()))) {
+        has_source |= add_sources(entry.path());
+      }
+    }
+    return has_source;
+  }
+
+  std::set<std::string> visited_paths_;
+  std::set<std::string> paths_;
+};
+
+std::string describe_file(const fs::path& path, const fs::path& name) {
+  return fmt::format("{} {} {}", name.string(), fs::file_size(path),
+                     fs::last_write_time(path).time_since_epoch().count());
+}
+
+}  // namespace
+
+Result<std::vector<fs::path>> find_source_paths(const std::vector<std::string>& arguments) {
+  PathCollector collector;
+  for (const std::string& argument : arguments) {
+    try {
+      NEARCUT_RETURN_IF_ERROR(collector.add_argument(argument));
+    } catch (const fs::filesystem_error& exception) {
+      return convert_exception(exception, argument);
+    }
+  }
+  return collector.get_paths();
+}
+
+Result<std::string> compute_source_signature(const fs::path& path) {
+  try {
+    if (!fs::is_directory(path)) {
+      return describe_file(path, path.filename());
+    }
+    // A sum does not depend on the order of the directory entries.
+    std::uint64_t digest_sum = 0;
+    for (const fs::directory_entry& entry :
+         fs::recursive_directory_iterator(path, fs::directory_options::follow_directory_symlink)) {
+      if (entry.is_regular_file()) {
+        const std::string description =
+            describe_file(entry.path(), entry.path().lexically_relative(path));
+        digest_sum +=
+            std::stoull(compute_sha256(as_byte_span(description)).substr(0, 16), nullptr, 16);
+      }
+    }
+    return fmt::format("{} {}", path.filename().string(), digest_sum);
+  } catch (const fs::filesystem_error& exception) {
+    return convert_exception(exception, path);
+  }
+}
+
+}  // namespace nearcut

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace nearcut {
+
+/// Returns the NetCDF files and Zarr stores that `arguments` name, sorted and each once. An
+/// argument is a source, a directory to search recursively, or a list of paths: a file ending in
+/// .txt, .lst or .list, or "-" for standard input.
+[[nodiscard]] Result<std::vector<std::filesystem::path>> find_source_paths(
+    const std::vector<std::string>& arguments);
+
+/// Returns a text that changes with the name, size or modification time of any file of the source,
+/// but not with the directory that holds it.
+[[nodiscard]] Result<std::string> compute_source_signature(const std::filesystem::path& path);
+
+}  // namespace nearcut
