@@ -1,0 +1,215 @@
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include <future>
+
+#include "net/http_client.h"
+#include "net/http_server.h"
+#include "net/socket.h"
+#include "stream/memory_budget.h"
+
+namespace nearcut {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class HttpTest : public testing::Test {
+ protected:
+  /// Serves `handler` at POST /test to the token "valid".
+  void start_server(HttpHandler handler, HttpServerOptions options = {}) {
+    options.body_memory = &body_memory_;
+    server_ = HttpServer::create(std::move(options)).value();
+    server_->add_route("POST", "/test", Role::read, std::move(handler));
+    server_->add_route("GET", "/items/{name}/{rest...}", kPublicRoute, [](HttpExchange& exchange) {
+      exchange.set_header("X-Name", exchange.get_path_parameter("name"));
+      return exchange.send_response("text/plain",
+                                    exchange.get_path_parameter("rest") + "|" +
+                                        exchange.find_query_parameter("q").value_or("absent"));
+    });
+    server_->start([](std::string_view token) -> Result<User> {
+      if (token != "valid") {
+        return make_error(ErrorCode::unauthenticated, "wrong token");
+      }
+      return User{.name = "alice", .roles = {Role::read}};
+    });
+  }
+
+  Result<HttpResponse> post_request(HttpRequest request = {}) {
+    request.method = "POST";
+    request.url = server_->get_url() + "/test";
+    request.token = "valid";
+    return client_.send_request(request);
+  }
+
+  Error post_and_get_error(HttpRequest request = {}) {
+    const Status status = post_request(std::move(request)).and_then(check_response);
+    return status ? Error{.message = "no error"} : status.error();
+  }
+
+  Socket send_text(std::string_view text) {
+    const Address address = parse_address(server_->get_url().substr(7)).value();
+    Socket socket = Socket::connect_to(address, address.host, nullptr).value();
+    EXPECT_TRUE(socket.wait_for_events(POLLOUT, 60s));
+    EXPECT_EQ(socket.write_some(std::array{as_byte_span(text)})->byte_count, text.size());
+    return socket;
+  }
+
+  /// Returns all that the server sends until it closes the connection.
+  std::string exchange_text(std::string_view text) {
+    Socket socket = send_text(text);
+    std::string received;
+    std::array<std::byte, 4096> buffer{};
+    for (Result<Transfer> transfer;
+         socket.wait_for_events(POLLIN, 60s) && (transfer = socket.read_some(buffer));) {
+      received += as_string_view({buffer.data(), transfer->byte_count});
+    }
+    return received;
+  }
+
+  static Status echo_body(HttpExchange& exchange) {
+    NEARCUT_ASSIGN_OR_RETURN(const std::string body, exchange.read_text(8 * kMebibyte));
+    return exchange.send_response(kBinaryContentType, body);
+  }
+
+  const std::string request_start_ = "POST /test HTTP/1.1\r\nauthorization: bearer valid\r\n";
+  MemoryBudget body_memory_{"request", 4 * kMebibyte};
+  std::promise<Status> handler_outcome_;
+  HttpClient client_;
+  std::unique_ptr<HttpServer> server_;
+};
+
+TEST_F(HttpTest, EchoesBodiesOverOneConnection) {
+  start_server(echo_body);
+
+  for (const std::string& body :
+       {std::string(), std::string("x"), std::string(3 * kMebibyte, 'y')}) {
+    EXPECT_TRUE(post_request({.body = as_byte_span(body)}).value().body == body);
+  }
+
+  EXPECT_EQ(server_->get_statistics().connection_count, 1U);
+}
+
+TEST_F(HttpTest, DecodesParametersAndKeepsThemOnOneHeaderLine) {
+  start_server(echo_body);
+
+  const auto response = client_.send_request({.url = server_->get_url() + "/items/" +
+                                                     encode_url_component("a/\r\nX-Other: 1") +
+                                                     "/b/c%20d?p=1&q=e+f%26"});
+
+  EXPECT_EQ(response.value().body, "b/c d|e f&");
+  EXPECT_EQ(response->headers.at("x-name"), "a/  X-Other: 1");
+}
+
+TEST_F(HttpTest, RefusesBodiesBeyondTheLimitAndTheMemoryPool) {
+  start_server(echo_body);
+  const std::string body(9 * kMebibyte, 'x');
+
+  EXPECT_EQ(post_request({.body = as_byte_span(body)}).value().status, 413);
+  EXPECT_EQ(post_and_get_error({.body = as_byte_span(body).first(5 * kMebibyte)}).code,
+            ErrorCode::resource_exhausted);
+}
+
+TEST_F(HttpTest, AnswersInvalidRequestsWithTheirStatus) {
+  start_server(echo_body);
+  std::string many_headers;
+  for (int index = 0; index < 2000; ++index) {
+    many_headers += "X-Padding: 0\r\n";
+  }
+
+  for (const auto& [text, expected_status] : std::map<std::string, std::string>{
+           {"\x01 not HTTP\r\n\r\n", "400"},
+           {request_start_ + "Content-Length: -1\r\n\r\n", "400"},
+           {"POST /test HTTP/1.0\r\n\r\n", "401"},
+           {"POST /test HTTP/1.0\r\nAuthorization: Basic dTp2YWxpZA==\r\n\r\n", "401"},
+           {"GET /absent HTTP/1.0\r\n\r\n", "404"},
+           {"GET /test HTTP/1.0\r\n\r\n", "405"},
+           {request_start_ + "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n", "411"},
+           {request_start_ + many_headers, "431"}}) {
+    EXPECT_THAT(exchange_text(text), StartsWith("HTTP/1.1 " + expected_status));
+  }
+}
+
+TEST_F(HttpTest, ServesPipelinedRequestsAndExpectContinue) {
+  start_server(echo_body);
+
+  const std::string received =
+      exchange_text(request_start_ + "Expect: 100-continue\r\nContent-Length: 5\r\n\r\nfirst" +
+                    request_start_ + "Connection: close\r\nContent-Length: 6\r\n\r\nsecond");
+
+  EXPECT_THAT(received, StartsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200"));
+  EXPECT_THAT(received, HasSubstr("\r\n\r\nfirstHTTP/1.1 200"));
+  EXPECT_THAT(received, testing::EndsWith("\r\n\r\nsecond"));
+}
+
+TEST_F(HttpTest, ConvertsAnExceptionToAnError) {
+  start_server([](HttpExchange&) -> Status { throw std::out_of_range("index=7"); });
+
+  EXPECT_EQ(post_and_get_error().message, "POST /test failed: index=7");
+}
+
+TEST_F(HttpTest, ClientDetectsAStreamThatEndsInAnError) {
+  start_server([](HttpExchange& exchange) -> Status {
+    NEARCUT_RETURN_IF_ERROR(exchange.begin_stream(kBinaryContentType));
+    NEARCUT_RETURN_IF_ERROR(exchange.write_stream({as_byte_span("ab"), as_byte_span("c")}));
+    return exchange.find_header("X-Fail") ? make_error(ErrorCode::data_loss, "failure") : Status();
+  });
+
+  EXPECT_EQ(post_request().value().body, "abc");
+  EXPECT_EQ(post_and_get_error({.headers = {{"X-Fail", "1"}}}).code, ErrorCode::unavailable);
+}
+
+TEST_F(HttpTest, WriteTimesOutWhenTheClientStopsReading) {
+  start_server([this](HttpExchange& exchange) {
+    exchange.set_stall_timeout(20ms);
+    Status status = exchange.begin_stream(kBinaryContentType);
+    while (status) {
+      status = exchange.write_stream({as_byte_span(std::string(kMebibyte, 'x'))});
+    }
+    handler_outcome_.set_value(status);
+    return status;
+  });
+
+  const Socket socket = send_text(request_start_ + "\r\n");
+
+  EXPECT_THAT(handler_outcome_.get_future().get().error().message, HasSubstr("no data for 20 ms"));
+}
+
+TEST_F(HttpTest, HandlerSeesAClientThatTimedOut) {
+  start_server([this](HttpExchange& exchange) {
+    while (exchange.is_client_connected()) {
+      std::this_thread::yield();
+    }
+    handler_outcome_.set_value({});
+    return Status();
+  });
+
+  EXPECT_THAT(post_and_get_error({.stall_timeout = 200ms}).message, HasSubstr("no response"));
+  EXPECT_EQ(handler_outcome_.get_future().wait_for(60s), std::future_status::ready);
+}
+
+TEST_F(HttpTest, AtTheLimitRefusesConnectionsWhileOthersAreBusy) {
+  start_server(
+      [this](HttpExchange& exchange) {
+        return exchange.send_response("text/plain", post_and_get_error().message);
+      },
+      {.max_connection_count = 1});
+
+  EXPECT_THAT(post_request().value().body, HasSubstr("limit of 1 connections"));
+}
+
+TEST_F(HttpTest, AtTheLimitReplacesAnIdleConnection) {
+  start_server(echo_body, {.max_connection_count = 1, .idle_timeout = 1h});
+  const Socket idle_socket = send_text(request_start_ + "\r\n");
+  ASSERT_TRUE(idle_socket.wait_for_events(POLLIN, 60s));
+
+  // The first connection counts as busy until just after its response.
+  for (int attempt = 0; attempt < 10000 && post_request().value().status == 503; ++attempt) {
+  }
+
+  EXPECT_TRUE(idle_socket.wait_for_events(POLLRDHUP, 60s));
+}
+
+}  // namespace
+}  // namespace nearcut
