@@ -1,10 +1,9 @@
 #include "node/config.h"
 
-#include <sched.h>
-
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "base/processors.h"
 #include "base/text.h"
 #include "node/memory.h"
 #include "node/toml.h"
@@ -72,11 +71,6 @@ class SettingsReader : public JsonObjectReader {
     }
   }
 };
-
-std::int64_t count_usable_processors() {
-  cpu_set_t processors;
-  return sched_getaffinity(0, sizeof(processors), &processors) == 0 ? CPU_COUNT(&processors) : 1;
-}
 
 void read_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_value("rack", config.rack);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/mix_bits.h"
 
 // All arithmetic is on integers, so the values do not depend on the processor. Benchmarks compare
 // versions on these values: do not change them. journal/synthetic-data.md has the calibration.
@@ -29,12 +30,6 @@ constexpr std::int32_t kLandThreshold = 330;
 constexpr std::int64_t kUnit = 1 << 16;
 
 enum class Layer : std::uint8_t { land, cloud, eddy, speckle };
-
-std::uint64_t mix_bits(std::uint64_t key, std::uint64_t value) {
-  std::uint64_t bits = (key + value) * 0x9e3779b97f4a7c15;
-  bits = (bits ^ bits >> 32) * 0xd6e8feb86659fd93;
-  return bits ^ bits >> 32;
-}
 
 std::uint64_t get_layer_key(std::uint64_t seed, Layer layer, std::int64_t day) {
   return mix_bits(mix_bits(mix_bits(seed, 1), static_cast<std::uint64_t>(layer)), day);
