@@ -9,6 +9,7 @@
 
 #include <hwy/highway.h>
 
+#include <array>
 #include <cstdint>
 #include <type_traits>
 
@@ -42,6 +43,11 @@ HWY_INLINE DoubleVector load_as_doubles(const T* values) {
     return hn::ConvertTo(kDoubles, hn::BitCast(hn::RebindToSigned<DoubleTag>(), widened));
   } else if constexpr (sizeof(T) == 4) {
     return hn::PromoteTo(kDoubles, stored);
+#if HWY_TARGET <= HWY_AVX3
+  } else if constexpr (std::is_same_v<T, std::int16_t>) {
+    // Highway 1.0 cannot widen by four, which makes the conversion cheaper.
+    return hn::ConvertTo(kDoubles, hn::Vec512<std::int64_t>{_mm512_cvtepi16_epi64(stored.raw)});
+#endif
   } else {
     return hn::PromoteTo(kDoubles, hn::PromoteTo(hn::Rebind<std::int32_t, DoubleTag>(), stored));
   }
@@ -51,9 +57,27 @@ HWY_INLINE DoubleVector apply_packing(DoubleVector stored, double scale, double 
   return hn::Add(hn::Mul(stored, hn::Set(kDoubles, scale)), hn::Set(kDoubles, offset));
 }
 
+/// Returns the vector whose lane i has all bits set if bit i of `bits` is set, and none otherwise.
+/// A load from a table is cheaper than computing this, and than a move into a mask register.
+HWY_INLINE DoubleVector expand_bits_to_lanes(std::uint64_t bits) {
+  constexpr std::size_t kPatternCount = 1 << kDoubleLaneCount;
+  alignas(64) static constexpr auto kPatterns = [] {
+    std::array<std::uint64_t, kPatternCount * kDoubleLaneCount> lanes{};
+    for (std::size_t index = 0; index < lanes.size(); ++index) {
+      lanes[index] = -((index / kDoubleLaneCount >> index % kDoubleLaneCount) & 1);
+    }
+    return lanes;
+  }();
+  return hn::BitCast(kDoubles, hn::Load(VectorTag<std::uint64_t>(),
+                                        &kPatterns[bits % kPatternCount * kDoubleLaneCount]));
+}
+
 /// Returns the mask whose lane i is bit i of `bits`.
 HWY_INLINE DoubleMask convert_bits_to_mask(std::uint64_t bits) {
-  return hn::LoadMaskBits(kDoubles, reinterpret_cast<const std::uint8_t*>(&bits));
+  if constexpr (HWY_TARGET <= HWY_AVX3) {
+    return hn::LoadMaskBits(kDoubles, reinterpret_cast<const std::uint8_t*>(&bits));
+  }
+  return hn::MaskFromVec(expand_bits_to_lanes(bits));
 }
 
 template <typename Tag>

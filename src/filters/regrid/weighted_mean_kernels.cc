@@ -20,6 +20,7 @@ namespace {
 constexpr std::int64_t kLanes = kDoubleLaneCount;
 /// The elements of a vector of value sums and a vector of weight sums.
 constexpr std::int64_t kPairSize = 2 * kLanes;
+constexpr std::int64_t kTileSize = kLanes * kPairSize;
 /// The vectors of adjacent source columns whose sums stay in registers.
 constexpr std::int64_t kStripVectorCount = 4;
 constexpr std::int64_t kStripWidth = kStripVectorCount * kLanes;
@@ -38,44 +39,62 @@ double* get_group(RowBatch batch, std::int64_t batch_row) {
 }
 
 template <typename T>
-HWY_INLINE void add_valid_cells(const T* values, DoubleMask is_valid, DoubleVector weight,
+HWY_INLINE void add_valid_cells(const T* values, DoubleVector valid_lanes, DoubleVector weight,
                                 Sums& sums) {
-  const DoubleVector valid_weights = hn::IfThenElseZero(is_valid, weight);
+  const DoubleVector valid_weights = hn::And(valid_lanes, weight);
   DoubleVector cells = load_as_doubles(values);
   if constexpr (std::is_floating_point_v<T>) {
-    cells = hn::IfThenElseZero(is_valid, cells);  // A zero weight does not cancel NaN.
+    cells = hn::And(valid_lanes, cells);  // A zero weight does not cancel NaN.
   }
   sums.values = hn::Add(sums.values, hn::Mul(cells, valid_weights));
   sums.weights = hn::Add(sums.weights, valid_weights);
 }
 
+/// Adds the strip of `source` that starts at column `x` to `sums`.
+template <typename T>
+HWY_INLINE void accumulate_strip(const SourceRows& source, std::int64_t row_word_count,
+                                 std::size_t x, bool is_continued, double* sums) {
+  Sums strip[kStripVectorCount];
+#pragma GCC unroll 8
+  for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
+    strip[index] = is_continued ? load_sums(sums + index * kTileSize)
+                                : Sums{hn::Zero(kDoubles), hn::Zero(kDoubles)};
+  }
+  for (const Tap& tap : source.taps) {
+    const std::size_t row_word = (tap.source_index - source.first_index) * row_word_count;
+    const T* values = static_cast<const T*>(source.column.values) + row_word * 64 + x;
+    const std::uint64_t bits = source.column.validity[row_word + x / 64] >> (x % 64);
+#pragma GCC unroll 8
+    for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
+      add_valid_cells(values + index * kLanes, expand_bits_to_lanes(bits >> (index * kLanes)),
+                      hn::Set(kDoubles, tap.weight), strip[index]);
+    }
+  }
+#pragma GCC unroll 8
+  for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
+    hn::Store(strip[index].values, kDoubles, sums + index * kTileSize);
+    hn::Store(strip[index].weights, kDoubles, sums + index * kTileSize + kLanes);
+  }
+}
+
 template <typename T>
 void accumulate_typed_rows(const SourceRows source, std::int64_t width, double* row_sums,
                            bool is_continued) {
-  const T* values = static_cast<const T*>(source.column.values);
-  const std::int64_t stride = get_row_stride(width);
-  for (std::int64_t x = 0; x < width; x += kStripWidth) {
-    Sums strip[kStripVectorCount];
-#pragma GCC unroll 8
-    for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
-      strip[index] = is_continued ? load_sums(row_sums + (x + index * kLanes) * kPairSize)
-                                  : Sums{hn::Zero(kDoubles), hn::Zero(kDoubles)};
-    }
+  constexpr std::uint64_t kStripBits = ~std::uint64_t{0} >> (64 - kStripWidth);
+  const std::int64_t row_word_count = get_row_word_count(width);
+  for (std::int64_t word = 0; word < row_word_count; ++word) {
+    std::uint64_t valid_columns = 0;
     for (const Tap& tap : source.taps) {
-      const std::size_t cell = (tap.source_index - source.first_index) * stride + x;
-      const std::uint64_t bits = source.column.validity[cell / 64] >> (cell % 64);
-#pragma GCC unroll 8
-      for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
-        add_valid_cells(values + cell + index * kLanes,
-                        convert_bits_to_mask(bits >> (index * kLanes)),
-                        hn::Set(kDoubles, tap.weight), strip[index]);
-      }
+      valid_columns |=
+          source.column.validity[(tap.source_index - source.first_index) * row_word_count + word];
     }
-#pragma GCC unroll 8
-    for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
-      double* pair = row_sums + (x + index * kLanes) * kPairSize;
-      hn::Store(strip[index].values, kDoubles, pair);
-      hn::Store(strip[index].weights, kDoubles, pair + kLanes);
+    const std::int64_t end = std::min(width, (word + 1) * 64);
+    for (std::int64_t x = word * 64; x < end; x += kStripWidth) {
+      if (((valid_columns >> (x & 63)) & kStripBits) != 0) {
+        accumulate_strip<T>(source, row_word_count, x, is_continued, row_sums + x * kPairSize);
+      } else {
+        accumulate_strip<T>({}, row_word_count, x, is_continued, row_sums + x * kPairSize);
+      }
     }
   }
 }
