@@ -1,3 +1,6 @@
 # Single-process benchmarks of one stage. They are built on request.
 add_executable(filter_kernels_benchmark EXCLUDE_FROM_ALL filter_kernels.cc)
 target_link_libraries(filter_kernels_benchmark PRIVATE nearcut_plan nearcut_storage)
+
+add_executable(storage_benchmark EXCLUDE_FROM_ALL storage.cc)
+target_link_libraries(storage_benchmark PRIVATE nearcut_storage)
