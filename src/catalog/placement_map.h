@@ -2,12 +2,16 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
+#include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/result.h"
 #include "grid/dataset.h"
+#include "storage/shard_descriptor.h"
 
 namespace nearcut {
 
@@ -24,6 +28,9 @@ struct PlacementGroup {
   std::int64_t epoch = 0;
 
   [[nodiscard]] bool has_replica(std::string_view node_id) const;
+  /// A holder is a replica or a former replica.
+  [[nodiscard]] bool has_holder(std::string_view node_id) const;
+  [[nodiscard]] bool is_moving() const { return !former_replicas.empty(); }
 
   /// Returns every node that may store files of the group, the most complete first.
   [[nodiscard]] std::vector<std::string> get_holders() const;
@@ -33,10 +40,14 @@ struct PlacementGroup {
 
 /// Assigns each placement group its storage nodes.
 struct PlacementMap {
-  /// Increases with every change. 0, with no groups, until two storage nodes have joined.
+  /// Increases whenever replicas or exclusions change. 0, with no groups, until the first write.
   std::int64_t epoch = 0;
   /// The count is even. It only ever doubles, which splits group i into i and i + count.
   std::vector<PlacementGroup> groups;
+  /// The nodes that get no groups because they are down, with the epoch of their exclusion.
+  std::map<std::string, std::int64_t> excluded_nodes;
+  /// The nodes that get no groups at an operator's request.
+  std::set<std::string> draining_nodes;
 
   /// These require `groups` not to be empty, which holds whenever a dataset exists.
   [[nodiscard]] std::size_t get_group_index(const Dataset& dataset,
@@ -47,7 +58,36 @@ struct PlacementMap {
   /// while its group is being moved. Nodes that are down are included.
   [[nodiscard]] std::vector<std::string> get_segment_holders(const Dataset& dataset,
                                                              const SegmentPosition& position) const;
+
+  /// Returns the indices of the groups of which `node_id` is a replica.
+  [[nodiscard]] std::vector<std::size_t> list_node_groups(std::string_view node_id) const;
+
+  /// Calls `visitor` for each segment of one group that overlaps the time steps `time`, without
+  /// enumerating other segments. Stops at the first error.
+  [[nodiscard]] Status visit_group_segments(
+      std::size_t group_index, const Dataset& dataset, IndexRange time,
+      const std::function<Status(const SegmentPosition&)>& visitor) const;
+
+  /// Like visit_group_segments(), for the shards that `extent` has in those segments.
+  [[nodiscard]] Status visit_group_shards(
+      std::size_t group_index, const Dataset& dataset, const TimeExtent& extent,
+      const std::function<Status(const ShardDescriptor&)>& visitor) const;
+
+  bool operator==(const PlacementMap&) const = default;
 };
+
+/// Divides the segments of every group evenly between its replicas, for work that one of them does.
+[[nodiscard]] inline std::size_t choose_replica_index(const SegmentPosition& position) {
+  return (position.time + position.level + position.lat + position.lon) % kReplicaCount;
+}
+
+/// Returns the values of SegmentPosition::time of the segments that overlap the time steps `time`.
+[[nodiscard]] IndexRange get_segment_times(const Dataset& dataset, IndexRange time);
+
+/// Returns the number of segments that share one value of SegmentPosition::time.
+[[nodiscard]] std::int64_t get_tile_count(const Dataset& dataset);
+
+[[nodiscard]] std::int64_t get_segment_count(const Dataset& dataset);
 
 [[nodiscard]] std::string serialize_placement_map(const PlacementMap& map);
 [[nodiscard]] Result<PlacementMap> parse_placement_map(std::string_view bytes);

@@ -6,6 +6,7 @@
 #include "cli/deploy/local_cluster.h"
 #include "cli/deploy/rolling_restart.h"
 #include "cli/output.h"
+#include "cli/replication_commands.h"
 
 namespace nearcut {
 namespace {
@@ -63,6 +64,7 @@ Status run_status(const Arguments& arguments) {
                     node.value("reason", node.value("is_leader", false) ? "leader" : "")});
   }
   print_table(rows);
+  fmt::print("\n{}\n", format_replication_summary(cluster.at("replication")));
   return {};
 }
 
@@ -160,6 +162,7 @@ Command make_cluster_command() {
                       make_directory_option()},
        .run = run_init});
   cluster.subcommands.push_back(make_restart_command());
+  std::ranges::move(make_replication_commands(), std::back_inserter(cluster.subcommands));
   return cluster;
 }
 

@@ -7,6 +7,8 @@ Command make_root_command() {
                .summary = "Subset and reduce gridded archives next to the disks that hold them"};
   root.subcommands.push_back(make_cluster_command());
   root.subcommands.push_back(make_node_command());
+  root.subcommands.push_back(make_generate_command());
+  root.subcommands.push_back(make_dataset_command());
   root.subcommands.push_back(make_user_command());
   root.subcommands.push_back(make_catalog_command());
   root.subcommands.push_back(make_completion_command());

@@ -11,6 +11,8 @@ namespace nearcut {
 [[nodiscard]] Command make_catalog_command();
 [[nodiscard]] Command make_cluster_command();
 [[nodiscard]] Command make_completion_command();
+[[nodiscard]] Command make_dataset_command();
+[[nodiscard]] Command make_generate_command();
 [[nodiscard]] Command make_node_command();
 [[nodiscard]] Command make_user_command();
 

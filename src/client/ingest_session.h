@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -25,6 +27,11 @@ struct IngestRequest {
   /// files. Requests with equal datasets and fingerprints share one attempt: a repeated ingest
   /// continues it, and many hosts can each upload a part.
   std::string fingerprint;
+  /// If set, `dataset` is from describe_synthetic_dataset() and the commit generates its shards.
+  std::optional<std::uint64_t> synthetic_seed;
+  /// If set, is called during a commit with the number of shard replicas that the nodes wrote in
+  /// it.
+  std::function<void(std::int64_t written_count)> on_commit_progress;
 };
 
 struct IngestOutcome {

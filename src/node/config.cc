@@ -89,6 +89,17 @@ void read_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_seconds("shutdown_grace_seconds", config.shutdown_grace_period);
 }
 
+void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
+  reader.read_byte_size("disk_read_bytes_per_second", config.disk_read_bytes_per_second);
+  reader.read_byte_size("repair_bytes_per_second", config.repair_bytes_per_second);
+  reader.read_byte_size("scrub_bytes_per_second", config.scrub_bytes_per_second);
+  reader.read_seconds("repair_delay_seconds", config.repair_delay);
+  reader.read_seconds("scrub_interval_seconds", config.scrub_interval);
+  reader.read_seconds("garbage_collection_interval_seconds", config.garbage_collection_interval);
+  reader.read_seconds("version_retention_seconds", config.version_retention);
+  reader.read_seconds("ingest_timeout_seconds", config.ingest_timeout);
+}
+
 void read_tls_settings(SettingsReader& reader, const std::filesystem::path& base_directory,
                        NodeConfig& config) {
   config.tls_files = {base_directory / reader.get_required<std::string>("ca_file"),
@@ -171,6 +182,7 @@ Result<NodeConfig> parse_node_config(std::string_view toml_text,
       base_directory / reader.get_required<std::string>("cluster_secret_file");
   config.root_token_sha256 = to_lower_case(reader.get_required<std::string>("root_token_sha256"));
   read_settings(reader, config);
+  read_storage_settings(reader, config);
   read_tls_settings(reader, base_directory, config);
   NEARCUT_RETURN_IF_ERROR(reader.check_members());
   NEARCUT_RETURN_IF_ERROR(check_settings(config));

@@ -53,6 +53,19 @@ struct NodeConfig {
   std::int64_t user_requests_per_second = 200;
   /// How long running HTTP requests may continue after SIGTERM.
   std::chrono::milliseconds shutdown_grace_period{3000};
+
+  /// Rates per storage node. 0 is unlimited.
+  std::uint64_t disk_read_bytes_per_second = 0;
+  std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
+  std::uint64_t scrub_bytes_per_second = 32 * kMebibyte;
+  /// How long a storage node may be down before its replicas are restored on other nodes.
+  std::chrono::seconds repair_delay{30};
+  std::chrono::seconds scrub_interval = std::chrono::days(14);
+  std::chrono::seconds garbage_collection_interval{30};
+  /// How long a superseded or deleted version stays readable.
+  std::chrono::seconds version_retention = std::chrono::days(1);
+  /// How long an interrupted ingest can be continued.
+  std::chrono::seconds ingest_timeout = std::chrono::days(1);
 };
 
 /// Relative paths in `toml_text` start at `base_directory`.

@@ -50,6 +50,9 @@ class Service {
 
   /// Adds members to this node's object in `nearcut cluster status`. Thread-safe; must not block.
   virtual void describe_status(Json& /*status*/) const {}
+
+  /// Adds members that describe the whole cluster to `nearcut cluster status`. Thread-safe.
+  virtual void describe_cluster_status(Json& /*cluster*/) {}
 };
 
 }  // namespace nearcut

@@ -155,7 +155,11 @@ class StatusService final : public Service {
     }
     const bool is_healthy = std::all_of(
         nodes.begin(), nodes.end(), [](const Json& node) { return node.at("state") == "ready"; });
-    return {{"is_healthy", is_healthy}, {"nodes", std::move(nodes)}};
+    Json cluster{{"is_healthy", is_healthy}, {"nodes", std::move(nodes)}};
+    for (const auto& service : services_) {
+      service->describe_cluster_status(cluster);
+    }
+    return cluster;
   }
 
   /// Concurrent requests share one round of calls that started after they arrived, which bounds

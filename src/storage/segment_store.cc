@@ -118,6 +118,10 @@ Status sync_file_system(const fs::path& directory) {
 
 }  // namespace
 
+std::string format_shard_path(const ShardKey& key) {
+  return fmt::format("{}/{}", kShardDirectory, get_relative_path(key));
+}
+
 SegmentStore::SegmentStore(SegmentStoreOptions options)
     : options_(std::move(options)),
       read_meter_(options_.read_bytes_per_second),

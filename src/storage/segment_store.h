@@ -33,6 +33,9 @@ struct DiskUsage {
   std::uint64_t available_bytes = 0;
 };
 
+/// Returns the path of a shard below a directory of the store.
+[[nodiscard]] std::string format_shard_path(const ShardKey& key);
+
 /// The shard files of one node. Thread-safe. A full disk gives ErrorCode::resource_exhausted, and
 /// an identifier that validate_identifier() rejects gives ErrorCode::invalid_argument.
 class SegmentStore {

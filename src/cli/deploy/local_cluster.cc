@@ -11,7 +11,7 @@
 #include "catalog/etcd_members.h"
 #include "cli/deploy/cluster_files.h"
 #include "cli/deploy/daemon.h"
-#include "cli/deploy/polling.h"
+#include "client/retry.h"
 
 namespace nearcut {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
-#include "cli/deploy/polling.h"
+#include "client/retry.h"
 #include "net/address.h"
 
 namespace nearcut {

@@ -15,6 +15,8 @@
 
 namespace nearcut {
 
+inline constexpr std::size_t kMaxBlobBytes = 16 * kMebibyte;
+
 /// Connects region readers to their owner. It may serve several readers on one thread.
 struct ReadContext {
   /// If this is not null and becomes true, a blocked read returns ErrorCode::cancelled.
@@ -49,6 +51,13 @@ class DataService : public Service {
   /// returns ErrorCode::unreadable_segments without retrying.
   [[nodiscard]] virtual Result<std::unique_ptr<RegionReader>> create_reader(
       const ScanRequest& scan, ReadContext& context) = 0;
+
+  /// Stores at most kMaxBlobBytes permanently and returns their id, the SHA-256 digest. After
+  /// success the blob is durable on two storage nodes and is repaired like a segment. Needs etcd.
+  [[nodiscard]] virtual Result<std::string> store_blob(std::string_view bytes) = 0;
+
+  /// Returns the verified bytes from this node or a replica. Needs no etcd. May block.
+  [[nodiscard]] virtual Result<std::string> load_blob(const std::string& blob_id) = 0;
 };
 
 }  // namespace nearcut

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "catalog/data_catalog.h"
+
+// The changes of datasets, as functions without I/O for DataCatalog::update_records().
+
+namespace nearcut {
+
+struct IngestPlan {
+  IngestRecord record;
+  /// The blobs that `record.version()` names, in the same order.
+  std::vector<std::string> blobs;
+};
+
+[[nodiscard]] TimeExtent convert_to_extent(const ExtentRecord& record);
+
+/// Plans the attempt that writes the last extent of `dataset`. If that extent fills a segment that
+/// earlier extents began, the committed version has one new extent for the whole segment.
+[[nodiscard]] IngestPlan plan_ingest_attempt(Dataset dataset);
+
+/// Returns the version that attempt `generation` committed, or null.
+[[nodiscard]] const VersionRecord* find_committed_version(const DataSnapshot& snapshot,
+                                                          std::string_view generation);
+
+[[nodiscard]] tl::unexpected<Error> make_changed_dataset_error(std::string_view name,
+                                                               std::int64_t base_version);
+
+/// Returns ErrorCode::failed_precondition if the dataset has changed since the attempt began.
+[[nodiscard]] Status check_ingest_base(const DataSnapshot& snapshot, const IngestRecord& ingest);
+
+/// Publishes the version of attempt `generation`, whose files are durable on the replicas of
+/// `verified_epoch`. Has no writes if the version is committed or the map has another epoch.
+[[nodiscard]] Result<Transaction> build_commit_transaction(const DataSnapshot& snapshot,
+                                                           std::string_view generation,
+                                                           std::int64_t verified_epoch,
+                                                           std::int64_t now);
+
+/// Retires the latest version of dataset `name`, if it has one.
+[[nodiscard]] Transaction build_deletion_transaction(const DataSnapshot& snapshot,
+                                                     std::string_view name, std::int64_t now);
+
+/// Selects records whose files are no longer needed.
+struct RemovalFilter {
+  std::function<bool(const IngestRecord&)> is_aborted;
+  std::function<bool(const VersionRecord&)> is_expired;
+
+  [[nodiscard]] bool selects_records(const DataSnapshot& snapshot) const;
+};
+
+/// Removes the selected ingest attempts and retired versions. Needs etcd only if there are any.
+[[nodiscard]] Status remove_records(DataCatalog& catalog, const RemovalFilter& filter);
+
+}  // namespace nearcut

@@ -1,0 +1,264 @@
+#include "catalog/dataset_codec.h"
+
+#include "base/bytes.h"
+#include "catalog/dataset.pb.h"
+#include "catalog/dataset_validation.h"
+
+namespace nearcut {
+namespace {
+
+namespace stored = dataset_proto;
+using StoredAttributes = google::protobuf::RepeatedPtrField<stored::Attribute>;
+using StoredNumbers = google::protobuf::RepeatedField<double>;
+
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::int64_t kTimeStepsPerPage = 512;
+
+std::vector<double> decode_numbers(const StoredNumbers& numbers) {
+  return {numbers.begin(), numbers.end()};
+}
+
+void encode_attributes(const Attributes& attributes, StoredAttributes& output) {
+  for (const auto& [name, value] : attributes) {
+    stored::Attribute& attribute = *output.Add();
+    attribute.set_name(name);
+    if (const auto* numbers = std::get_if<std::vector<double>>(&value)) {
+      attribute.mutable_numbers()->Add(numbers->begin(), numbers->end());
+    } else {
+      attribute.set_text(std::get<std::string>(value));
+    }
+  }
+}
+
+Attributes decode_attributes(const StoredAttributes& input) {
+  Attributes attributes;
+  for (const stored::Attribute& attribute : input) {
+    if (attribute.has_text()) {
+      attributes[attribute.name()] = attribute.text();
+    } else {
+      attributes[attribute.name()] = decode_numbers(attribute.numbers());
+    }
+  }
+  return attributes;
+}
+
+void encode_cells(const Axis& axis, IndexRange range, stored::AxisCells& output) {
+  const auto copy_range = [range](const std::vector<double>& source, StoredNumbers& destination) {
+    const IndexRange present = intersect_ranges(range, {0, std::ssize(source)});
+    if (!present.empty()) {
+      destination.Add(source.begin() + present.begin, source.begin() + present.end);
+    }
+  };
+  copy_range(axis.values, *output.mutable_values());
+  copy_range(axis.lower_bounds, *output.mutable_lower_bounds());
+  copy_range(axis.upper_bounds, *output.mutable_upper_bounds());
+}
+
+void append_cells(const stored::AxisCells& input, Axis& axis) {
+  std::ranges::copy(input.values(), std::back_inserter(axis.values));
+  std::ranges::copy(input.lower_bounds(), std::back_inserter(axis.lower_bounds));
+  std::ranges::copy(input.upper_bounds(), std::back_inserter(axis.upper_bounds));
+}
+
+void encode_axis(const Axis& axis, std::int64_t cell_count, stored::Axis& output) {
+  output.set_name(axis.name);
+  output.set_is_dimension(axis.is_dimension);
+  encode_cells(axis, {0, cell_count}, *output.mutable_cells());
+  output.set_stored_type(std::string(get_data_type_name(axis.stored_type)));
+  output.set_overlap_tolerance(axis.overlap_tolerance);
+  output.set_is_periodic(axis.is_periodic);
+  encode_attributes(axis.attributes, *output.mutable_attributes());
+  for (const AuxiliaryCoordinate& coordinate : axis.auxiliary_coordinates) {
+    stored::AuxiliaryCoordinate& encoded = *output.add_auxiliary_coordinates();
+    encoded.set_name(coordinate.name);
+    encoded.mutable_values()->Add(coordinate.values.begin(), coordinate.values.end());
+    encode_attributes(coordinate.attributes, *encoded.mutable_attributes());
+  }
+}
+
+Result<std::shared_ptr<Axis>> decode_axis(const stored::Axis& input) {
+  auto axis = std::make_shared<Axis>();
+  axis->name = input.name();
+  axis->is_dimension = input.is_dimension();
+  append_cells(input.cells(), *axis);
+  NEARCUT_ASSIGN_OR_RETURN(axis->stored_type, parse_data_type(input.stored_type()));
+  axis->overlap_tolerance = input.overlap_tolerance();
+  axis->is_periodic = input.is_periodic();
+  axis->attributes = decode_attributes(input.attributes());
+  for (const stored::AuxiliaryCoordinate& coordinate : input.auxiliary_coordinates()) {
+    axis->auxiliary_coordinates.push_back({coordinate.name(), decode_numbers(coordinate.values()),
+                                           decode_attributes(coordinate.attributes())});
+  }
+  return axis;
+}
+
+void encode_shape(const BlockShape& shape, stored::BlockShape& output) {
+  output.set_time(shape.time);
+  output.set_lat(shape.lat);
+  output.set_lon(shape.lon);
+}
+
+BlockShape decode_shape(const stored::BlockShape& input) {
+  return {input.time(), input.lat(), input.lon()};
+}
+
+std::string encode_header(const Dataset& dataset) {
+  const Grid& grid = dataset.grid;
+  stored::Header header;
+  header.set_format_version(kFormatVersion);
+  header.set_uuid(dataset.uuid);
+  header.set_calendar(std::string(get_calendar_name(grid.calendar)));
+  encode_axis(*grid.time, /*cell_count=*/0, *header.mutable_time());
+  encode_axis(*grid.level, grid.level->size(), *header.mutable_level());
+  encode_axis(*grid.lat, grid.lat->size(), *header.mutable_lat());
+  encode_axis(*grid.lon, grid.lon->size(), *header.mutable_lon());
+  for (const DatasetVariable& variable : dataset.variables) {
+    stored::Variable& encoded = *header.add_variables();
+    encoded.set_name(variable.name);
+    encoded.set_stored_type(std::string(get_data_type_name(variable.stored_type)));
+    encoded.set_is_flag(variable.is_flag);
+    encode_attributes(variable.attributes, *encoded.mutable_attributes());
+  }
+  encode_attributes(dataset.attributes, *header.mutable_attributes());
+  encode_shape(dataset.layout.segment_shape, *header.mutable_segment_shape());
+  encode_shape(dataset.layout.chunk_shape, *header.mutable_chunk_shape());
+  header.set_run_length(dataset.layout.run_length);
+  return header.SerializeAsString();
+}
+
+Result<Dataset> decode_header(const std::string& blob) {
+  stored::Header header;
+  if (!header.ParseFromString(blob) || header.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::invalid_argument,
+                      "dataset header is malformed or unsupported: format_version={}, expected {}",
+                      header.format_version(), kFormatVersion);
+  }
+  Dataset dataset;
+  dataset.uuid = header.uuid();
+  NEARCUT_ASSIGN_OR_RETURN(dataset.grid.calendar, parse_calendar(header.calendar()));
+  NEARCUT_ASSIGN_OR_RETURN(dataset.grid.time, decode_axis(header.time()));
+  NEARCUT_ASSIGN_OR_RETURN(dataset.grid.level, decode_axis(header.level()));
+  NEARCUT_ASSIGN_OR_RETURN(dataset.grid.lat, decode_axis(header.lat()));
+  NEARCUT_ASSIGN_OR_RETURN(dataset.grid.lon, decode_axis(header.lon()));
+  for (const stored::Variable& encoded : header.variables()) {
+    DatasetVariable& variable = dataset.variables.emplace_back();
+    variable.name = encoded.name();
+    NEARCUT_ASSIGN_OR_RETURN(variable.stored_type, parse_data_type(encoded.stored_type()));
+    variable.is_flag = encoded.is_flag();
+    variable.attributes = decode_attributes(encoded.attributes());
+  }
+  dataset.attributes = decode_attributes(header.attributes());
+  dataset.layout.segment_shape = decode_shape(header.segment_shape());
+  dataset.layout.chunk_shape = decode_shape(header.chunk_shape());
+  dataset.layout.run_length = header.run_length();
+  return dataset;
+}
+
+void encode_packing(const Packing& packing, std::size_t variable_index, stored::Packing& output) {
+  output.set_variable_index(variable_index);
+  output.set_time_begin(packing.time_begin);
+  output.set_scale(packing.scale);
+  output.set_offset(packing.offset);
+  output.mutable_missing_values()->Add(packing.missing_values.begin(),
+                                       packing.missing_values.end());
+  output.set_valid_min(packing.valid_min);
+  output.set_valid_max(packing.valid_max);
+}
+
+std::map<std::int64_t, stored::TimePage> encode_pages(const Dataset& dataset) {
+  std::map<std::int64_t, stored::TimePage> pages;
+  const auto get_page = [&pages](std::int64_t time_index) -> stored::TimePage& {
+    return pages[time_index / kTimeStepsPerPage];
+  };
+  const Axis& time = *dataset.grid.time;
+  for (std::int64_t begin = 0; begin < time.size(); begin += kTimeStepsPerPage) {
+    encode_cells(time, {begin, begin + kTimeStepsPerPage}, *get_page(begin).mutable_cells());
+  }
+  for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
+    for (const Packing& packing : dataset.variables[index].packings) {
+      encode_packing(packing, index, *get_page(packing.time_begin).add_packings());
+    }
+  }
+  for (const TimeExtent& extent : dataset.extents) {
+    stored::ExtentStart& start = *get_page(extent.time.begin).add_extents();
+    start.set_time_begin(extent.time.begin);
+    start.set_generation(extent.generation);
+  }
+  return pages;
+}
+
+Status append_page(const std::string& blob, Dataset& dataset, Axis& time) {
+  stored::TimePage page;
+  if (!page.ParseFromString(blob)) {
+    return make_error(ErrorCode::invalid_argument, "malformed time page after time_index={}",
+                      time.size());
+  }
+  append_cells(page.cells(), time);
+  for (const stored::Packing& packing : page.packings()) {
+    if (packing.variable_index() >= dataset.variables.size()) {
+      return make_error(ErrorCode::invalid_argument, "packing of unknown variable_index={}",
+                        packing.variable_index());
+    }
+    dataset.variables[packing.variable_index()].packings.push_back(
+        {packing.time_begin(), packing.scale(), packing.offset(),
+         decode_numbers(packing.missing_values()), packing.valid_min(), packing.valid_max()});
+  }
+  for (const stored::ExtentStart& start : page.extents()) {
+    dataset.extents.push_back({{start.time_begin(), start.time_begin()}, start.generation()});
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<std::string> split_dataset_into_blobs(const Dataset& dataset) {
+  std::vector<std::string> blobs{encode_header(dataset)};
+  for (const auto& [index, page] : encode_pages(dataset)) {
+    blobs.push_back(page.SerializeAsString());
+  }
+  return blobs;
+}
+
+Result<Dataset> assemble_dataset_from_blobs(const std::string& name, std::int64_t version,
+                                            const std::vector<std::string>& blobs) {
+  if (blobs.empty()) {
+    return make_error(ErrorCode::invalid_argument, "dataset '{}' has no header", name);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, decode_header(blobs.front()));
+  dataset.name = name;
+  dataset.version = version;
+  auto time = std::make_shared<Axis>(*dataset.grid.time);
+  for (const std::string& blob : std::span(blobs).subspan(1)) {
+    NEARCUT_RETURN_IF_ERROR(append_page(blob, dataset, *time));
+  }
+  std::int64_t extent_end = time->size();
+  for (auto extent = dataset.extents.rbegin(); extent != dataset.extents.rend(); ++extent) {
+    extent->time.end = std::exchange(extent_end, extent->time.begin);
+  }
+  dataset.grid.time = std::move(time);
+  NEARCUT_RETURN_IF_ERROR(validate_dataset(dataset));
+  return dataset;
+}
+
+std::string serialize_dataset(const Dataset& dataset) {
+  stored::Dataset encoded;
+  encoded.set_name(dataset.name);
+  encoded.set_version(dataset.version);
+  for (std::string& blob : split_dataset_into_blobs(dataset)) {
+    encoded.add_blobs(std::move(blob));
+  }
+  return encoded.SerializeAsString();
+}
+
+Result<Dataset> parse_dataset(std::string_view bytes) {
+  stored::Dataset encoded;
+  if (!encoded.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::invalid_argument, "malformed dataset description of {} bytes",
+                      bytes.size());
+  }
+  return assemble_dataset_from_blobs(encoded.name(), encoded.version(),
+                                     {std::make_move_iterator(encoded.mutable_blobs()->begin()),
+                                      std::make_move_iterator(encoded.mutable_blobs()->end())});
+}
+
+}  // namespace nearcut

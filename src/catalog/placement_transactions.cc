@@ -1,0 +1,108 @@
+#include "catalog/placement_transactions.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "catalog/placement_balancer.h"
+
+namespace nearcut {
+namespace {
+
+/// Outside kCatalogPrefix, because few nodes read reports.
+constexpr std::string_view kReportPrefix = "replica-reports/v1/";
+
+}  // namespace
+
+Result<Transaction> build_placement_transaction(const DataSnapshot& snapshot,
+                                                const std::vector<Member>& members,
+                                                const PlacementEdit& edit) {
+  const PlacementMap& current = *snapshot.placement;
+  PlacementMap map = current;
+  if (edit) {
+    NEARCUT_RETURN_IF_ERROR(edit(map));
+  }
+  std::vector<StorageNode> nodes;
+  for (const Member& member : members) {
+    if (member.role == NodeRole::storage) {
+      nodes.push_back({member.id, member.rack});
+    }
+  }
+  const auto is_removed = [&nodes](const NodeId& id) {
+    return std::ranges::find(nodes, id, &StorageNode::id) == nodes.end();
+  };
+  std::erase_if(map.draining_nodes, is_removed);
+  std::erase_if(map.excluded_nodes, [&](const auto& entry) { return is_removed(entry.first); });
+  if (map.excluded_nodes != current.excluded_nodes) {
+    map.epoch = current.epoch + 1;
+  }
+  NEARCUT_RETURN_IF_ERROR(balance_placement(map, nodes, current.epoch + 1));
+  if (map == current) {
+    return Transaction{};
+  }
+  const std::string key = get_placement_key();
+  return Transaction{.conditions = {snapshot.require_unchanged(key)},
+                     .puts = {{key, serialize_placement_map(map)}}};
+}
+
+Result<std::shared_ptr<const DataSnapshot>> update_placement(DataCatalog& catalog,
+                                                             const Membership& membership,
+                                                             const PlacementEdit& edit) {
+  return catalog.update_records([&](const DataSnapshot& snapshot) {
+    return build_placement_transaction(snapshot, *membership.get_members(), edit);
+  });
+}
+
+std::set<NodeId> list_replica_nodes(const PlacementMap& map) {
+  std::set<NodeId> node_ids;
+  for (const PlacementGroup& group : map.groups) {
+    node_ids.insert(group.replicas.begin(), group.replicas.end());
+  }
+  return node_ids;
+}
+
+Status exclude_nodes(PlacementMap& map, const std::set<NodeId>& node_ids) {
+  const std::set<NodeId> replica_nodes = list_replica_nodes(map);
+  std::vector<NodeId> failed_nodes;
+  std::ranges::set_intersection(node_ids, replica_nodes, std::back_inserter(failed_nodes));
+  if (2 * failed_nodes.size() >= replica_nodes.size()) {
+    return make_error(ErrorCode::unavailable,
+                      "two replicas cannot be written: {} of {} storage nodes are unreachable ({})",
+                      failed_nodes.size(), replica_nodes.size(), join_names(failed_nodes));
+  }
+  for (const NodeId& id : failed_nodes) {
+    map.excluded_nodes[id] = map.epoch + 1;
+  }
+  return {};
+}
+
+Status write_replica_report(EtcdClient& etcd, const NodeId& node_id, const ReplicaReport& report) {
+  return etcd.put_key(std::string(kReportPrefix) + node_id, report.SerializeAsString());
+}
+
+Result<ReplicaReports> read_replica_reports(EtcdClient& etcd, const Membership& membership) {
+  NEARCUT_ASSIGN_OR_RETURN(const RangeResult range, etcd.get_prefix(kReportPrefix));
+  ReplicaReports reports;
+  for (const KeyValue& entry : range.entries) {
+    const auto member = membership.find_member(entry.key.substr(kReportPrefix.size()));
+    ReplicaReport report;
+    if (member && member->is_live && report.ParseFromString(entry.value) &&
+        report.incarnation() == member->incarnation) {
+      reports[member->id] = std::move(report);
+    }
+  }
+  return reports;
+}
+
+bool is_replica_complete(const PlacementMap& map, std::size_t group_index, const NodeId& node_id,
+                         const ReplicaReports& reports) {
+  const auto entry = reports.find(node_id);
+  if (entry == reports.end()) {
+    return false;
+  }
+  // A report from before a split describes the group's parent.
+  const ReplicaReport& report = entry->second;
+  return report.group_count() > 0 && report.placement_epoch() >= map.groups[group_index].epoch &&
+         std::ranges::count(report.incomplete_groups(), group_index % report.group_count()) == 0;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,156 @@
+#include "client/ingest_session.h"
+
+#include <thread>
+
+#include "base/hash.h"
+#include "base/thread.h"
+#include "catalog/dataset_codec.h"
+#include "client/retry.h"
+#include "client/shard_uploader.h"
+
+namespace nearcut {
+namespace {
+
+/// A gateway may wait for etcd and for unreachable storage nodes before it answers.
+constexpr std::chrono::seconds kGatewayStallTimeout{60};
+
+Result<std::string> request_bytes(const Connection& connection, HttpRequest request) {
+  request.content_type = kBinaryContentType;
+  request.stall_timeout = kGatewayStallTimeout;
+  return retry_during_failover([&]() -> Result<std::string> {
+    if (request.is_cancelled && request.is_cancelled()) {
+      return make_error(ErrorCode::cancelled, "the request to {} was cancelled", request.url);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(HttpResponse response, connection.send_to_gateway(request));
+    NEARCUT_RETURN_IF_ERROR(check_response(response));
+    return std::move(response.body);
+  });
+}
+
+template <typename Message>
+Result<Message> request_message(const Connection& connection, const HttpRequest& request) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::string body, request_bytes(connection, request));
+  Message message;
+  if (!message.ParseFromString(body)) {
+    return make_error(ErrorCode::data_loss, "the response to {} is malformed", request.url);
+  }
+  return message;
+}
+
+std::string encode_request(const IngestRequest& request) {
+  BeginIngestRequest encoded;
+  encoded.set_dataset(serialize_dataset(request.dataset));
+  encoded.set_fingerprint(compute_sha256(as_byte_span(request.fingerprint)));
+  if (request.synthetic_seed) {
+    encoded.set_synthetic_seed(*request.synthetic_seed);
+  }
+  return encoded.SerializeAsString();
+}
+
+class HttpIngestSession final : public IngestSession {
+ public:
+  HttpIngestSession(Connection connection, IngestRequest request)
+      : connection_(std::move(connection)), request_(std::move(request)) {}
+
+  Status open_attempt() {
+    Dataset& dataset = request_.dataset;
+    if (!request_.is_append) {
+      dataset.uuid = "unassigned";
+      dataset.version = 0;
+      dataset.extents.clear();
+    }
+    const std::int64_t time_begin = dataset.extents.empty() ? 0 : dataset.extents.back().time.end;
+    dataset.extents.push_back({{time_begin, dataset.grid.time->size()}, "unassigned"});
+    const std::string body = encode_request(request_);
+    NEARCUT_ASSIGN_OR_RETURN(
+        const auto state,
+        request_message<IngestState>(
+            connection_, {.method = "POST", .url = "/v1/ingests", .body = as_byte_span(body)}));
+    dataset.uuid = state.uuid();
+    dataset.version = state.version();
+    dataset.extents.back().generation = state.generation();
+    path_ = "/v1/ingests/" + encode_url_component(state.generation());
+    is_joined_ = state.is_joined();
+    NEARCUT_RETURN_IF_ERROR(uploader_.update_placement(state));
+    renewal_thread_ = std::jthread(std::bind_front(&HttpIngestSession::renew_attempt, this),
+                                   std::chrono::seconds(state.renewal_interval_seconds()));
+    return {};
+  }
+
+  const Dataset& get_dataset() const override { return request_.dataset; }
+
+  Result<std::set<SegmentPosition>> list_durable_segments(IndexRange segment_times) override {
+    const Dataset& dataset = request_.dataset;
+    const IndexRange extent = dataset.extents.back().time;
+    const IndexRange times = intersect_ranges(segment_times, get_segment_times(dataset, extent));
+    std::set<SegmentPosition> positions;
+    for (std::int64_t time = times.begin; is_joined_ && time < times.end; ++time) {
+      const std::int64_t time_index =
+          std::max(time * dataset.layout.segment_shape.time, extent.begin);
+      NEARCUT_ASSIGN_OR_RETURN(
+          const auto list,
+          request_message<SegmentList>(connection_,
+                                       {.url = fmt::format("{}/segments/{}", path_, time_index)}));
+      for (const std::int64_t segment_id : list.segment_ids()) {
+        positions.insert(get_segment_position(dataset, segment_id));
+      }
+    }
+    return positions;
+  }
+
+  Status upload_shard(const SegmentPosition& position, ByteSpan shard) override {
+    return uploader_.upload_shard(position, shard);
+  }
+
+  Result<IngestOutcome> commit() override {
+    NEARCUT_RETURN_IF_ERROR(uploader_.flush_batches());
+    const HttpRequest request{.method = "PUT", .url = path_ + "/commits/" + generate_random_hex(8)};
+    while (true) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto progress,
+                               request_message<CommitProgress>(connection_, request));
+      if (!progress.is_running()) {
+        return IngestOutcome{progress.committed_version(),
+                             divide_rounding_up(progress.missing_replica_count(), kReplicaCount)};
+      }
+      if (request_.on_commit_progress) {
+        request_.on_commit_progress(progress.written_replica_count());
+      }
+    }
+  }
+
+ private:
+  /// A failed renewal is not reported: if the attempt expires, the next upload or the commit fails.
+  void renew_attempt(const std::stop_token& stop_token, std::chrono::seconds interval) {
+    const HttpRequest request{.method = "POST", .url = path_ + "/renewal", .is_cancelled = [&] {
+                                return stop_token.stop_requested();
+                              }};
+    while (sleep_unless_stopped(stop_token, interval)) {
+      if (const auto state = request_message<IngestState>(connection_, request)) {
+        std::ignore = uploader_.update_placement(*state);
+      }
+    }
+  }
+
+  const Connection connection_;
+  IngestRequest request_;
+  ShardUploader uploader_{connection_, request_.dataset};
+  std::string path_;
+  bool is_joined_ = false;
+  std::jthread renewal_thread_;
+};
+
+}  // namespace
+
+Result<Dataset> fetch_dataset(const Connection& connection, const std::string& name) {
+  const std::string path = fmt::format("/v1/datasets/{}/metadata", encode_url_component(name));
+  return request_bytes(connection, {.url = path}).and_then(parse_dataset);
+}
+
+Result<std::unique_ptr<IngestSession>> IngestSession::begin(const Connection& connection,
+                                                            IngestRequest request) {
+  auto session = std::make_unique<HttpIngestSession>(connection, std::move(request));
+  NEARCUT_RETURN_IF_ERROR(session->open_attempt());
+  return session;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,122 @@
+#include "client/shard_uploader.h"
+
+#include <algorithm>
+#include <future>
+
+#include "catalog/upload_format.h"
+#include "client/ingest_session.h"
+#include "client/retry.h"
+#include "storage/shard_format.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxBatchedShardBytes = 256 * kKibibyte;
+constexpr std::size_t kFullBatchBytes = 2 * kMebibyte - kMaxBatchedShardBytes;
+/// Leaves room for the spare capacity of the strings and for the batches being sent.
+constexpr std::size_t kMaxBufferedBytes = kUploadBufferBytes / 4;
+constexpr std::size_t kFlushThreadCount = 8;
+constexpr std::chrono::seconds kStallTimeout{10};
+constexpr std::chrono::seconds kFailedNodeRetryDelay{30};
+
+}  // namespace
+
+Status ShardUploader::update_placement(const IngestState& state) {
+  NEARCUT_ASSIGN_OR_RETURN(PlacementMap map, parse_placement_map(state.placement_map()));
+  const std::lock_guard lock(mutex_);
+  map_ = std::move(map);
+  for (const IngestState::Node& node : state.storage_nodes()) {
+    node_urls_[node.id()] = node.url();
+  }
+  return {};
+}
+
+Status ShardUploader::upload_shard(const SegmentPosition& position, ByteSpan shard) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto metadata, read_shard_metadata(make_memory_input(shard)));
+  const UploadHeader header{static_cast<std::uint64_t>(get_segment_id(dataset_, position)),
+                            metadata.descriptor.key.variable_index, shard.size()};
+  std::unique_lock lock(mutex_);
+  Replicas replicas = map_.groups[map_.get_group_index(dataset_, position)].replicas;
+  if (shard.size() > kMaxBatchedShardBytes) {
+    lock.unlock();
+    const std::string path = fmt::format("/{}/{}", header.segment_id, header.variable_index);
+    return send_to_replicas(replicas, {.method = "PUT", .url = path, .body = shard});
+  }
+  std::ranges::sort(replicas);
+  std::string& batch = batches_[replicas];
+  batch += as_string_view(std::as_bytes(std::span(&header, 1)));
+  batch += as_string_view(shard);
+  buffered_bytes_ += sizeof(header) + shard.size();
+  const bool is_full = batch.size() >= kFullBatchBytes || buffered_bytes_ > kMaxBufferedBytes;
+  lock.unlock();
+  return is_full ? send_batches(kMaxBufferedBytes) : Status{};
+}
+
+Status ShardUploader::flush_batches() {
+  std::vector<std::future<Status>> results;
+  for (std::size_t index = 0; index < kFlushThreadCount; ++index) {
+    results.push_back(std::async(std::launch::async, [this] { return send_batches(0); }));
+  }
+  for (std::future<Status>& result : results) {
+    NEARCUT_RETURN_IF_ERROR(result.get());
+  }
+  return {};
+}
+
+Status ShardUploader::send_batches(std::size_t max_buffered_bytes) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    const auto largest = std::ranges::max_element(
+        batches_, {}, [](const auto& entry) { return entry.second.size(); });
+    if (batches_.empty() ||
+        (buffered_bytes_ <= max_buffered_bytes && largest->second.size() < kFullBatchBytes)) {
+      return {};
+    }
+    const auto batch = batches_.extract(largest);
+    buffered_bytes_ -= batch.mapped().size();
+    lock.unlock();
+    NEARCUT_RETURN_IF_ERROR(
+        send_to_replicas(batch.key(), {.method = "POST", .body = as_byte_span(batch.mapped())}));
+  }
+}
+
+Status ShardUploader::send_to_replicas(const Replicas& replicas, const HttpRequest& request) {
+  return retry_during_failover([&] {
+    const bool has_first_failed = has_failed_recently(replicas[0]);
+    if (has_first_failed != has_failed_recently(replicas[1])) {
+      return send_to_node(replicas[has_first_failed ? 1 : 0], request);
+    }
+    auto pending =
+        std::async(std::launch::async, [&] { return send_to_node(replicas[1], request); });
+    const Status first = send_to_node(replicas[0], request);
+    const Status second = pending.get();
+    const auto is_unreachable = [](const Status& status) {
+      return !status && status.error().code == ErrorCode::unavailable;
+    };
+    return is_unreachable(first) || (first && !is_unreachable(second)) ? second : first;
+  });
+}
+
+Status ShardUploader::send_to_node(const std::string& node_id, HttpRequest request) {
+  std::unique_lock lock(mutex_);
+  request.url = fmt::format("{}/v1/ingests/{}/shards{}", node_urls_[node_id],
+                            dataset_.extents.back().generation, request.url);
+  lock.unlock();
+  request.content_type = kBinaryContentType;
+  request.stall_timeout = kStallTimeout;
+  const Status status = connection_.send_to_node(std::move(request)).and_then(check_response);
+  lock.lock();
+  if (!status) {
+    retry_times_[node_id] = Clock::now() + kFailedNodeRetryDelay;
+    return make_error(status.error().code, "node '{}': {}", node_id, status.error().message);
+  }
+  retry_times_.erase(node_id);
+  return {};
+}
+
+bool ShardUploader::has_failed_recently(const std::string& node_id) {
+  const std::lock_guard lock(mutex_);
+  return Clock::now() < retry_times_[node_id];
+}
+
+}  // namespace nearcut

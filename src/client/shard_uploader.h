@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "catalog/data_records.pb.h"
+#include "catalog/placement_map.h"
+#include "client/connection.h"
+
+namespace nearcut {
+
+/// Sends the shards of one ingest attempt to their replicas. Thread-safe.
+///
+/// A request succeeds once one replica has stored it and the other has stored it or is unreachable.
+/// The commit completes the replicas.
+class ShardUploader {
+ public:
+  /// Both arguments must outlive the uploader. The last extent of `dataset` is the attempt's.
+  ShardUploader(const Connection& connection, const Dataset& dataset)
+      : connection_(connection), dataset_(dataset) {}
+
+  /// Must succeed before the first upload.
+  [[nodiscard]] Status update_placement(const IngestState& state);
+
+  /// See IngestSession::upload_shard().
+  [[nodiscard]] Status upload_shard(const SegmentPosition& position, ByteSpan shard);
+
+  [[nodiscard]] Status flush_batches();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Replicas = std::array<std::string, kReplicaCount>;
+
+  /// Sends the largest batches until at most `max_buffered_bytes` remain, and none is full.
+  [[nodiscard]] Status send_batches(std::size_t max_buffered_bytes);
+  [[nodiscard]] Status send_to_replicas(const Replicas& replicas, const HttpRequest& request);
+  [[nodiscard]] Status send_to_node(const std::string& node_id, HttpRequest request);
+  [[nodiscard]] bool has_failed_recently(const std::string& node_id);
+
+  const Connection& connection_;
+  const Dataset& dataset_;
+  std::mutex mutex_;
+  PlacementMap map_;
+  std::map<std::string, std::string> node_urls_;
+  std::map<std::string, Clock::time_point> retry_times_;
+  std::map<Replicas, std::string> batches_;
+  std::size_t buffered_bytes_ = 0;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/json.h"
+#include "catalog/data_catalog.h"
+
+// The JSON documents of the dataset routes.
+
+namespace nearcut {
+
+[[nodiscard]] Json summarize_version(const VersionRecord& version);
+
+/// Extends summarize_version() with axes, variables and layout. `has_coordinates` adds the values
+/// and bounds of each axis.
+[[nodiscard]] Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version,
+                                    const Dataset& dataset, bool has_coordinates);
+
+/// Requires `segment_id` to exist.
+[[nodiscard]] Json describe_segment(const PlacementMap& map, const Dataset& dataset,
+                                    std::int64_t segment_id);
+
+}  // namespace nearcut

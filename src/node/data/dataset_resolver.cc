@@ -1,0 +1,173 @@
+#include "node/data/dataset_resolver.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "catalog/dataset_codec.h"
+#include "catalog/dataset_validation.h"
+#include "node/data/blocking_handler.h"
+#include "node/data/data_messages.h"
+
+namespace nearcut {
+namespace {
+
+/// The cache takes this fraction of the node's memory, out of its fixed overhead.
+constexpr std::size_t kCacheMemoryDivisor = 64;
+constexpr std::size_t kMaxListedDatasetCount = 20;
+constexpr std::chrono::seconds kWitnessTimeout{2};
+
+std::optional<VersionRecord> find_numbered_version(const DataSnapshot& snapshot,
+                                                   const std::string& name, std::int64_t version) {
+  for (const VersionRecord* record : snapshot.list_versions()) {
+    if (record->version() == version && record->name() == name) {
+      return *record;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_unknown_dataset_error(const DataSnapshot& snapshot,
+                                                 const std::string& name) {
+  std::vector<std::string> names;
+  for (const auto& [key, dataset] : snapshot.datasets) {
+    if (dataset.has_latest() && dataset.allowed_users().empty()) {
+      names.push_back(dataset.latest().name());
+    }
+  }
+  if (names.size() > kMaxListedDatasetCount) {
+    names.resize(kMaxListedDatasetCount);
+    names.emplace_back("...");
+  }
+  return make_error(ErrorCode::not_found, "unknown dataset '{}'; valid datasets: {}", name,
+                    names.empty() ? "none" : join_names(names));
+}
+
+DatasetResolver::DatasetResolver(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller,
+                                 BlobService& blobs)
+    : node_(node), catalog_(catalog), caller_(caller), blobs_(blobs) {
+  set_blocking_handler(node.rpc, kGetDatasetRecord, pool_, [this](const IncomingMessage& request) {
+    node_.catalog.try_refresh(get_dataset_key(request.header));
+    return RpcResponse{catalog_.get_snapshot()->get_dataset(request.header).SerializeAsString()};
+  });
+}
+
+Result<VersionRecord> DatasetResolver::find_version(const std::string& name,
+                                                    std::optional<std::int64_t> version) {
+  NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
+  const auto find_pinned = [&] {
+    return version ? find_numbered_version(*catalog_.get_snapshot(), name, *version) : std::nullopt;
+  };
+  if (auto pinned = find_pinned()) {
+    return *std::move(pinned);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const DatasetRecord record, read_dataset_record(name));
+  if (auto pinned = find_pinned()) {
+    return *std::move(pinned);
+  }
+  if (record.has_latest() && (!version || *version == record.last_version())) {
+    return record.latest();
+  }
+  if (!version || record.last_version() == 0) {
+    return make_unknown_dataset_error(*catalog_.get_snapshot(), name);
+  }
+  return make_error(
+      ErrorCode::not_found, "version {} of dataset '{}' {}; its last version is {}", *version, name,
+      *version < 1 || *version > record.last_version() ? "does not exist" : "has expired",
+      record.last_version());
+}
+
+Result<std::shared_ptr<const Dataset>> DatasetResolver::load_version(const VersionRecord& record) {
+  if (auto cached = find_cached(record.generation())) {
+    return cached;
+  }
+  std::vector<std::string> blobs;
+  std::size_t blob_bytes = 0;
+  for (const std::string& blob_id : record.blob_ids()) {
+    Result<std::string> blob = blobs_.load_blob(blob_id);
+    if (!blob) {
+      return make_error(
+          blob.error().code,
+          "the metadata of dataset '{}', and with it every segment, is unreadable: {}",
+          record.name(), blob.error().message);
+    }
+    blob_bytes += blobs.emplace_back(*std::move(blob)).size();
+  }
+  NEARCUT_ASSIGN_OR_RETURN(Dataset assembled,
+                           assemble_dataset_from_blobs(record.name(), record.version(), blobs));
+  auto dataset = std::make_shared<const Dataset>(std::move(assembled));
+  // Vectors and small allocations take up to three times the encoded size.
+  add_to_cache({record.generation(), 3 * blob_bytes, dataset});
+  return dataset;
+}
+
+void DatasetResolver::notify_witnesses(const std::string& name) {
+  // An unreachable witness learns of the change from etcd, as it does after any restart.
+  std::ignore =
+      node_.rpc.call_all_and_wait(list_witnesses(name), kGetDatasetRecord, name, kWitnessTimeout);
+}
+
+std::vector<NodeId> DatasetResolver::list_witnesses(const std::string& name) const {
+  const auto map = catalog_.get_snapshot()->placement;
+  return map->groups.empty() ? std::vector<NodeId>{}
+                             : map->groups[map->get_group_index(name)].get_holders();
+}
+
+Result<DatasetRecord> DatasetResolver::read_dataset_record(const std::string& name) {
+  const bool was_synchronized = node_.catalog.is_synchronized();
+  node_.catalog.try_refresh(get_dataset_key(name));
+  const bool is_current = was_synchronized && node_.catalog.is_synchronized();
+  DatasetRecord cached = catalog_.get_snapshot()->get_dataset(name);
+  if (is_current) {
+    return cached;
+  }
+  const auto response = caller_.call_any(list_witnesses(name), kGetDatasetRecord, name);
+  if (!response) {
+    return make_error(ErrorCode::unavailable,
+                      "neither etcd nor a storage node can name the latest version of dataset '{}'",
+                      name);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(DatasetRecord witnessed, parse_header<DatasetRecord>(*response));
+  const auto get_order = [](const DatasetRecord& record) {
+    return std::pair{record.last_version(), /*is_deleted=*/!record.has_latest()};
+  };
+  return get_order(witnessed) > get_order(cached) ? witnessed : cached;
+}
+
+std::shared_ptr<const Dataset> DatasetResolver::find_cached(const std::string& generation) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = std::ranges::find(cache_, generation, &CacheEntry::generation);
+  if (entry == cache_.end()) {
+    return nullptr;
+  }
+  cache_.splice(cache_.begin(), cache_, entry);
+  return entry->dataset;
+}
+
+void DatasetResolver::add_to_cache(CacheEntry entry) {
+  const std::lock_guard lock(mutex_);
+  std::size_t total_bytes = entry.byte_count;
+  cache_.remove_if([&](const CacheEntry& older) {
+    if (older.generation == entry.generation) {
+      return true;
+    }
+    total_bytes += older.byte_count;
+    return total_bytes > node_.config.memory_bytes / kCacheMemoryDivisor;
+  });
+  cache_.push_front(std::move(entry));
+}
+
+Status check_dataset_access(const DataSnapshot& snapshot, const std::string& name,
+                            const User& user) {
+  const auto& allowed_users = snapshot.get_dataset(name).allowed_users();
+  if (allowed_users.empty() || user.has_role(Role::admin) ||
+      std::find(allowed_users.begin(), allowed_users.end(), user.name) != allowed_users.end()) {
+    return {};
+  }
+  return make_error(ErrorCode::permission_denied,
+                    "dataset '{}' is restricted, and user '{}' has no access to it", name,
+                    user.name);
+}
+
+}  // namespace nearcut

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <charconv>
+#include <cstdint>
+#include <string_view>
+
+#include "net/http_exchange.h"
+
+namespace nearcut {
+
+/// Parses the value `text` of the URL parameter `name`.
+[[nodiscard]] inline Result<std::int64_t> parse_index_parameter(std::string_view name,
+                                                                std::string_view text) {
+  std::int64_t value = -1;
+  const char* const end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, value).ptr != end || value < 0) {
+    return make_error(ErrorCode::invalid_argument, "{}='{}' is not a non-negative integer", name,
+                      text);
+  }
+  return value;
+}
+
+[[nodiscard]] inline Result<std::int64_t> get_path_index(const HttpExchange& exchange,
+                                                         std::string_view name) {
+  return parse_index_parameter(name, exchange.get_path_parameter(name));
+}
+
+}  // namespace nearcut

@@ -1,0 +1,147 @@
+#include "node/data/replica_maintainer.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/log.h"
+#include "catalog/placement_transactions.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::chrono::seconds kInterval{1};
+constexpr std::chrono::seconds kMaxRetryDelay{300};
+
+}  // namespace
+
+void ReplicaMaintainer::start() {
+  collection_time_ = Clock::now();
+  data_.node.catalog.subscribe(get_placement_key(), [this] { task_.request_run(); });
+  task_.start("replicas", kInterval, [this](const std::stop_token& stop_token) {
+    Status status = maintain_replicas(stop_token);
+    has_finished_first_check_ = true;
+    return status;
+  });
+}
+
+Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
+  const auto map = data_.catalog.get_snapshot()->placement;
+  if (map->groups.empty() || !data_.node.catalog.is_synchronized()) {
+    return {};
+  }
+  Status status;
+  if (is_check_due(*map)) {
+    is_checking_ = true;
+    do {
+      status = check_groups(stop_token);
+    } while (!status && status.error().code == ErrorCode::cancelled &&
+             !stop_token.stop_requested());
+    is_checking_ = false;
+  }
+  NEARCUT_RETURN_IF_ERROR(publish_report());
+  if (Clock::now() - collection_time_ >= data_.node.config.garbage_collection_interval) {
+    collection_time_ = Clock::now();
+    NEARCUT_RETURN_IF_ERROR(collector_.collect_garbage(stop_token));
+  }
+  return status;
+}
+
+bool ReplicaMaintainer::is_check_due(const PlacementMap& map) {
+  const auto members = data_.node.membership.get_members();
+  if (std::exchange(members_, members) != members) {
+    retry_delay_ = {};
+    retry_time_ = {};
+  }
+  return map.epoch != checked_map_->epoch ||
+         (!missing_counts_.empty() && Clock::now() >= retry_time_);
+}
+
+Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
+  // A version that is not in this snapshot commits under its map or a later one, and the commit
+  // itself completes the replicas.
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data_.catalog.read_snapshot());
+  const PlacementMap& map = *snapshot->placement;
+  // The epoch decreases when the catalog is restored from a backup.
+  const bool is_successor = checked_map_->epoch > 0 && map.epoch >= checked_map_->epoch;
+  MissingCounts missing_counts;
+  for (const std::size_t index : map.list_node_groups(data_.node.self.id)) {
+    if (!is_successor || map.groups[index].epoch > checked_map_->epoch ||
+        missing_counts_.contains(index % checked_map_->groups.size())) {
+      missing_counts[index] = 0;
+    }
+  }
+  const Status status =
+      missing_counts.empty() ? Status{} : copy_missing_files(*snapshot, missing_counts, stop_token);
+  if (status) {
+    std::erase_if(missing_counts, [](const auto& entry) { return entry.second == 0; });
+  }
+  missing_counts_ = std::move(missing_counts);
+  checked_map_ = snapshot->placement;
+  retry_delay_ = missing_counts_.empty()
+                     ? Clock::duration{}
+                     : std::clamp<Clock::duration>(2 * retry_delay_, kInterval, kMaxRetryDelay);
+  retry_time_ = Clock::now() + retry_delay_;
+  return status;
+}
+
+Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
+                                             MissingCounts& missing_counts,
+                                             const std::stop_token& stop_token) {
+  for (const std::string& blob_id : snapshot.list_committed_blob_ids()) {
+    const auto group = missing_counts.find(snapshot.placement->get_group_index(blob_id));
+    if (group != missing_counts.end() && !data_.blobs.replicate_blob(blob_id)) {
+      ++group->second;
+    }
+  }
+  ShardCopier copier(data_, store_, snapshot.placement, meter_, stop_token);
+  std::set<std::tuple<std::string, std::int64_t, std::int64_t>> checked_extents;
+  Status metadata_status;
+  for (const VersionRecord* version : snapshot.list_versions()) {
+    const auto dataset = data_.resolver.load_version(*version);
+    if (!dataset) {
+      metadata_status = tl::make_unexpected(dataset.error());
+      continue;
+    }
+    for (const TimeExtent& extent : (*dataset)->extents) {
+      if (!checked_extents.emplace(extent.generation, extent.time.begin, extent.time.end).second) {
+        continue;
+      }
+      for (auto& [group_index, missing_count] : missing_counts) {
+        NEARCUT_ASSIGN_OR_RETURN(const auto count,
+                                 copier.copy_missing_shards(group_index, **dataset, extent));
+        missing_count += count;
+      }
+    }
+    NEARCUT_RETURN_IF_ERROR(copier.commit_copies());
+    NEARCUT_RETURN_IF_ERROR(store_.write_zarr_metadata(**dataset));
+  }
+  return metadata_status;
+}
+
+Status ReplicaMaintainer::publish_report() {
+  if (checked_map_->groups.empty()) {
+    return {};
+  }
+  MissingCounts missing_counts = missing_counts_;
+  for (const std::size_t group_index : repairer_.list_damaged_groups(*checked_map_)) {
+    ++missing_counts[group_index];
+  }
+  ReplicaReport report;
+  report.set_incarnation(data_.node.self.incarnation);
+  report.set_placement_epoch(checked_map_->epoch);
+  report.set_group_count(checked_map_->groups.size());
+  for (const auto& [group_index, missing_count] : missing_counts) {
+    report.add_incomplete_groups(group_index);
+    report.set_missing_file_count(report.missing_file_count() + missing_count);
+  }
+  missing_file_count_ = report.missing_file_count();
+  if (report.SerializeAsString() != published_report_) {
+    NEARCUT_RETURN_IF_ERROR(write_replica_report(data_.node.etcd, data_.node.self.id, report));
+    published_report_ = report.SerializeAsString();
+    log_info("checked replicas: placement_epoch={}, incomplete_group_count={}", checked_map_->epoch,
+             missing_counts.size());
+  }
+  return {};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,222 @@
+"""Stored data survive damaged files and lost, returning, added and drained nodes."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import start_cluster, wait_until
+from harness.reference import assert_bit_identical
+from harness.replicas import (
+    count_replicas,
+    get_node_states,
+    get_replication,
+    list_shards,
+    read_shards,
+    wait_until_replicated,
+    wait_until_stored_twice,
+)
+
+QUERY = {"dataset": "sst", "variables": ["sst", "quality_level"]}
+REMOTE_QUERY = {**QUERY, "filters": [{"name": "decode", "placement": "compute"}]}
+SHARD_COUNT = 2 * 3 * 6 * 2
+SHORT_INTERVALS = {"repair_delay_seconds": 1, "garbage_collection_interval_seconds": 1}
+
+
+def generate_dataset(cluster, seed=1):
+    arguments = ["--days", 8, "--resolution", 2, "--segment-shape", "4,30,30", "--seed", seed]
+    cluster.run("generate", "sst", *arguments)
+
+
+def flip_middle_byte(path):
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+
+
+def damage_all_shards(node):
+    """Corrupts, truncates, removes and misplaces a quarter of the node's shards each."""
+    paths = [Path(node["data_dir"], shard) for shard in sorted(list_shards(node))]
+    other_contents = paths[0].read_bytes()
+    for path in paths[0::4]:
+        flip_middle_byte(path)
+    for path in paths[1::4]:
+        os.truncate(path, path.stat().st_size // 2)
+    for path in paths[2::4]:
+        path.unlink()
+    for path in paths[3::4]:
+        path.write_bytes(other_contents)
+
+
+def test_damaged_replicas_are_read_from_their_twins_and_repaired():
+    with start_cluster(compute_count=1) as cluster:
+        generate_dataset(cluster)
+        expected = cluster.query(QUERY)
+        for node, query in zip(cluster.get_nodes("storage"), [QUERY, REMOTE_QUERY], strict=False):
+            intact_shards = read_shards(node)
+            damage_all_shards(node)
+
+            assert_bit_identical(cluster.query(query), expected)
+
+            wait_until(
+                lambda node=node, shards=intact_shards: read_shards(node) == shards,
+                "all shards are repaired",
+            )
+
+
+def test_scrubbing_repairs_shards_and_blobs_that_no_query_reads():
+    with start_cluster(2, 1, settings={"scrub_interval_seconds": 1}) as cluster:
+        generate_dataset(cluster)
+        node = cluster.get_nodes("storage")[0]
+        intact_shards = read_shards(node)
+        blob_path = next(Path(node["data_dir"], "blobs").iterdir())
+        intact_blob = blob_path.read_bytes()
+
+        damage_all_shards(node)
+        flip_middle_byte(blob_path)
+
+        wait_until(lambda: read_shards(node) == intact_shards, "all shards are repaired")
+        wait_until(lambda: blob_path.read_bytes() == intact_blob, "the blob is repaired")
+
+
+def test_a_segment_without_readable_replica_is_named_and_recovers_from_one_file(tmp_path):
+    with start_cluster(compute_count=1, settings={"unreadable_timeout_seconds": 1}) as cluster:
+        generate_dataset(cluster)
+        expected = cluster.query(QUERY)
+        segment = cluster.run_json("dataset", "locate", "sst", 27)
+        paths = [
+            Path(node["data_dir"], segment["files"][0])
+            for node in cluster.get_nodes("storage")
+            if node["id"] in segment["nodes"]
+        ]
+        contents = paths[0].read_bytes()
+        for path in paths:
+            os.truncate(path, 10)
+        (tmp_path / "query.json").write_text(json.dumps(QUERY))
+
+        process = cluster.run(
+            "query", tmp_path / "query.json", "-o", tmp_path / "a.nc", check=False
+        )
+
+        assert process.returncode != 0
+        assert "27" in process.stderr
+        assert not (tmp_path / "a.nc").exists()
+        wait_until(lambda: get_replication(cluster)["state"] == "degraded", "the loss is reported")
+        paths[0].write_bytes(contents)
+        wait_until(lambda: paths[1].read_bytes() == contents, "the twin is repaired")
+        wait_until_replicated(cluster)
+        assert_bit_identical(cluster.query(QUERY), expected)
+
+
+def test_remote_reads_avoid_a_paused_replica():
+    with start_cluster(compute_count=1) as cluster:
+        generate_dataset(cluster)
+        expected = cluster.query(REMOTE_QUERY)
+
+        with cluster.pause_node(cluster.get_nodes("storage")[1]):
+            assert_bit_identical(cluster.query(REMOTE_QUERY), expected)
+
+
+@pytest.mark.parametrize("disk", ["empty", "stale"])
+def test_a_returning_node_catches_up_before_it_is_ready(disk, tmp_path):
+    with start_cluster(compute_count=1) as cluster:
+        node, other_node, _ = cluster.get_nodes("storage")
+        generate_dataset(cluster, seed=1)
+        with cluster.pause_node(node):
+            shutil.copytree(node["data_dir"], tmp_path / "stale")
+        generate_dataset(cluster, seed=2)
+        expected = cluster.query(QUERY)
+        expected_shards = read_shards(node)
+        cluster.kill_node(node)
+        shutil.rmtree(node["data_dir"])
+        if disk == "stale":
+            shutil.copytree(tmp_path / "stale", node["data_dir"])
+
+        cluster.start()
+
+        assert read_shards(node) == expected_shards
+        cluster.kill_node(other_node)
+        assert_bit_identical(cluster.query(QUERY), expected)
+
+
+def test_two_replicas_are_restored_after_a_permanent_loss():
+    with start_cluster(4, 1, settings=SHORT_INTERVALS) as cluster:
+        generate_dataset(cluster)
+        expected = cluster.query(QUERY)
+        lost_node, *survivors = nodes = cluster.get_nodes("storage")
+        shards = set(count_replicas(nodes))
+        previous_counts = [len(list_shards(node)) for node in survivors]
+        assert len(shards) == SHARD_COUNT
+
+        cluster.kill_node(lost_node)
+        shutil.rmtree(lost_node["data_dir"])
+
+        wait_until_stored_twice(survivors, shards)
+        wait_until_replicated(cluster)
+        assert get_node_states(cluster)[lost_node["id"]] == "excluded"
+        counts = [len(list_shards(node)) for node in survivors]
+        assert sum(new > old for new, old in zip(counts, previous_counts, strict=True)) >= 2
+        cluster.kill_node(survivors[0])
+        assert_bit_identical(cluster.query(QUERY), expected)
+
+
+def test_nodes_are_added_and_drained_beside_queries():
+    with start_cluster(2, 1, settings=SHORT_INTERVALS) as cluster:
+        generate_dataset(cluster)
+        expected = cluster.query(QUERY)
+        drained_node = cluster.get_nodes("storage")[0]
+        shards = list_shards(drained_node)
+        refusal = cluster.run("cluster", "drain", drained_node["id"], check=False)
+        assert "at least 2 storage nodes" in refusal.stderr
+
+        cluster.run("cluster", "up", "--dir", cluster.directory, "--storage", 4)
+        with cluster.spawn("cluster", "drain", drained_node["id"], "--wait") as drain:
+            while drain.poll() is None:
+                assert_bit_identical(cluster.query(QUERY), expected)
+            assert drain.returncode == 0
+
+        remaining_nodes = cluster.get_nodes("storage")[1:]
+        replica_counts = count_replicas(remaining_nodes)
+        assert all(replica_counts[shard] >= 2 for shard in shards)
+        wait_until_stored_twice(cluster.get_nodes("storage"), shards)
+        assert not list_shards(drained_node)
+        assert all(list_shards(node) for node in remaining_nodes)
+
+        cluster.kill_node(drained_node)
+        cluster.run("cluster", "remove", drained_node["id"])
+        assert drained_node["id"] not in get_node_states(cluster)
+        assert_bit_identical(cluster.query(QUERY), expected)
+
+
+def test_a_node_that_holds_replicas_cannot_be_removed(cluster, dataset_name):
+    cluster.run("generate", dataset_name, "--days", 1, "--resolution", 10)
+
+    process = cluster.run("cluster", "remove", cluster.get_nodes("storage")[0]["id"], check=False)
+
+    assert process.returncode != 0
+    assert "drain" in process.stderr
+
+
+def test_the_latest_version_is_found_without_an_etcd_quorum():
+    with start_cluster() as cluster:
+        generate_dataset(cluster, seed=2)
+        expected = cluster.query(QUERY)
+        generate_dataset(cluster, seed=1)
+        generate_dataset(cluster, seed=2)
+
+        for member in cluster.get_nodes("metadata"):
+            cluster.kill_node(member)
+
+        assert cluster.run_json("dataset", "show", "sst")["version"] == 3
+        assert cluster.run_json("dataset", "show", "sst", "--version", 2)["version"] == 2
+        assert_bit_identical(cluster.query(QUERY), expected)
+
+
+def test_one_storage_node_cannot_store_a_dataset():
+    with start_cluster(1, 1) as cluster:
+        process = cluster.run("generate", "sst", "--days", 1, "--resolution", 10, check=False)
+
+        assert process.returncode != 0
+        assert "at least 2 storage nodes" in process.stderr
