@@ -3,8 +3,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <ctime>
-#include <limits>
 
 #include "base/text.h"
 #include "filters/common/simd_target.h"
@@ -57,20 +55,6 @@ std::vector<Scenario> list_scenarios() {
       {"gradient", {R"({"name": "gradient"})", format_regrid(0.5), mean}}};
 }
 
-template <typename Function>
-double measure_cpu_nanoseconds(const Function& function) {
-  const auto read_clock = [] {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
-  };
-  const double start = read_clock();
-  if (const auto result = function(); !result) {
-    throw std::runtime_error(result.error().message);
-  }
-  return read_clock() - start;
-}
-
 /// Holds the padded rows of one region, and copies each buffer into place, as a reader does.
 /// Each time step comes from another part of the globe, so one task samples all of it.
 class PreparedSource final : public BufferSource {
@@ -116,48 +100,21 @@ class PreparedSource final : public BufferSource {
   std::vector<std::vector<std::byte>> columns_;
 };
 
-struct DiscardingSink final : BufferSink {
-  Status write_buffer(const Buffer&) override { return {}; }
-};
-
-/// Minima over the repetitions of one task.
-struct Measurement {
-  /// Per second of thread CPU time of the chain, less that of its source.
-  double gigabytes_per_second = 0;
-  /// Elapsed time per input cell.
-  std::vector<double> stage_picoseconds;
-};
-
-Measurement measure_task(const SyntheticCells& cells, Pipeline pipeline) {
-  Region region;
-  pipeline.visit_source_regions([&](const Region& source_region) { region = source_region; });
-  PreparedSource source(cells, *pipeline.stages[0].input_schema, region);
-  DiscardingSink sink;
-  double chain_nanoseconds = std::numeric_limits<double>::infinity();
-  double source_nanoseconds = chain_nanoseconds;
-  std::vector<std::vector<StageStatistics>> repetitions(kRepeatCount);
-  for (std::vector<StageStatistics>& statistics : repetitions) {
-    statistics.resize(pipeline.stages.size());
+/// Returns the statistics of the fastest repetition of each stage. A repetition lasts a few
+/// milliseconds, so some run without preemption even on a busy machine.
+std::vector<StageStatistics> measure_stages(Pipeline pipeline, BufferSource& source) {
+  std::vector<StageStatistics> fastest(pipeline.stages.size());
+  for (int repetition = 0; repetition < kRepeatCount; ++repetition) {
+    std::vector<StageStatistics> statistics(fastest.size());
     pipeline.statistics = statistics;
-    chain_nanoseconds =
-        std::min(chain_nanoseconds,
-                 measure_cpu_nanoseconds([&] { return pipeline.compute_partial(source); }));
-    source_nanoseconds =
-        std::min(source_nanoseconds,
-                 measure_cpu_nanoseconds([&] { return source.stream_region(region, sink); }));
+    pipeline.compute_partial(source).value();
+    for (std::size_t stage = 0; stage < fastest.size(); ++stage) {
+      if (repetition == 0 || statistics[stage].busy_nanoseconds < fastest[stage].busy_nanoseconds) {
+        fastest[stage] = statistics[stage];
+      }
+    }
   }
-  Measurement measurement{static_cast<double>(repetitions[0][0].input_bytes) /
-                          (chain_nanoseconds - source_nanoseconds)};
-  for (std::size_t stage = 0; stage < pipeline.stages.size(); ++stage) {
-    const auto get_time = [&](const auto& statistics) {
-      return statistics[stage].busy_nanoseconds;
-    };
-    const auto nanoseconds =
-        static_cast<double>(get_time(std::ranges::min(repetitions, {}, get_time)));
-    measurement.stage_picoseconds.push_back(1000 * nanoseconds /
-                                            static_cast<double>(region.get_cell_count()));
-  }
-  return measurement;
+  return fastest;
 }
 
 double run_scenario(const SyntheticCells& cells, const Scenario& scenario) {
@@ -171,13 +128,23 @@ double run_scenario(const SyntheticCells& cells, const Scenario& scenario) {
       fmt::format(R"({{"dataset": "sst", "variables": ["sst"], "filters": [{}]}})",
                   join_names(scenario.filters));
   const auto plan = plan_query(query, catalog).value();
-  const TaskId task{plan->result_tiling.get_tile_count() / 2, 0};
-  const auto [rate, stage_picoseconds] = measure_task(cells, get_task_pipeline(*plan, task));
-  fmt::print("{:22} {} {:5.1f} GB/s; ps per input cell:", scenario.name, get_simd_target(), rate);
-  for (std::size_t stage = 0; stage < plan->stages.size(); ++stage) {
-    fmt::print(" {} {:.0f}", plan->stages[stage].name, stage_picoseconds[stage]);
+  const Pipeline pipeline = get_task_pipeline(*plan, {plan->result_tiling.get_tile_count() / 2, 0});
+  Region region;
+  pipeline.visit_source_regions([&](const Region& source_region) { region = source_region; });
+  PreparedSource source(cells, *pipeline.stages[0].input_schema, region);
+  const std::vector<StageStatistics> statistics = measure_stages(pipeline, source);
+
+  std::string details;
+  double total_nanoseconds = 0;
+  for (std::size_t stage = 0; stage < statistics.size(); ++stage) {
+    const auto nanoseconds = static_cast<double>(statistics[stage].busy_nanoseconds);
+    total_nanoseconds += nanoseconds;
+    details += fmt::format(" {} {:.0f}", pipeline.stages[stage].name,
+                           1000 * nanoseconds / static_cast<double>(region.get_cell_count()));
   }
-  fmt::print("\n");
+  const double rate = static_cast<double>(statistics[0].input_bytes) / total_nanoseconds;
+  fmt::print("{:22} {} {:5.1f} GB/s; ps per input cell:{}\n", scenario.name,
+             get_simd_target_name(get_simd_target()), rate, details);
   return rate;
 }
 

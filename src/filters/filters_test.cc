@@ -273,8 +273,17 @@ TEST(LevelsTest, SelectsLevelsAtTheStoredPrecisionOrTheNearest) {
               HasSubstr("no dimension 'level'"));
 }
 
-TEST(SimdTargetTest, RejectsAnUnknownTarget) {
-  EXPECT_THAT(limit_simd_target("mmx").error().message, HasSubstr("'mmx'; valid targets"));
+TEST(SimdTargetTest, EnvironmentVariableLimitsTheTarget) {
+  const TestDataset data = make_flagged_series();
+  setenv("NEARCUT_SIMD_TARGET", "mmx", /*replace=*/1);
+  EXPECT_THAT(get_plan_error(data, "[]"), HasSubstr("'mmx'; valid targets"));
+
+  setenv("NEARCUT_SIMD_TARGET", "Scalar", /*replace=*/1);
+  EXPECT_EQ(get_plan_error(data, "[]"), "");
+  EXPECT_EQ(get_simd_target(), SimdTarget::scalar);
+
+  unsetenv("NEARCUT_SIMD_TARGET");
+  set_simd_target_limit(kSimdTargets.back());
 }
 
 class ConformanceTest : public testing::TestWithParam<const char*> {};

@@ -30,6 +30,7 @@ void unpack_values(const Column column, double missing_value, std::span<double> 
 template <typename T>
 void widen_integers(const T* HWY_RESTRICT values, std::int64_t* HWY_RESTRICT output,
                     std::size_t word_count) {
+#pragma omp simd
   for (std::size_t cell = 0; cell < word_count * kCellsPerValidityWord; ++cell) {
     if constexpr (std::is_integral_v<T>) {
       output[cell] = values[cell];
@@ -211,38 +212,31 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut {
 
-HWY_EXPORT(unpack_column);
-HWY_EXPORT(unpack_column_with_fill);
-HWY_EXPORT(unpack_integer_column);
-HWY_EXPORT(select_stored_range);
-HWY_EXPORT(select_bit_pattern);
-HWY_EXPORT(intersect_bitmaps);
-
 void unpack_column(const Column& column, std::span<double> output) {
-  HWY_DYNAMIC_DISPATCH(unpack_column)(column, output);
+  NEARCUT_DISPATCH(unpack_column)(column, output);
 }
 
 void unpack_column_with_fill(const Column& column, double missing_value, std::span<double> output) {
-  HWY_DYNAMIC_DISPATCH(unpack_column_with_fill)(column, missing_value, output);
+  NEARCUT_DISPATCH(unpack_column_with_fill)(column, missing_value, output);
 }
 
 void unpack_integer_column(const Column& column, std::span<std::int64_t> output) {
-  HWY_DYNAMIC_DISPATCH(unpack_integer_column)(column, output);
+  NEARCUT_DISPATCH(unpack_integer_column)(column, output);
 }
 
 void select_stored_range(const Column& column, ValueRange stored_range,
                          std::span<const double> excluded_values, std::span<std::uint64_t> output) {
-  HWY_DYNAMIC_DISPATCH(select_stored_range)(column, stored_range, excluded_values, output);
+  NEARCUT_DISPATCH(select_stored_range)(column, stored_range, excluded_values, output);
 }
 
 void select_bit_pattern(const Column& column, std::int64_t bit_mask, std::int64_t expected_bits,
                         std::span<std::uint64_t> output) {
-  HWY_DYNAMIC_DISPATCH(select_bit_pattern)(column, bit_mask, expected_bits, output);
+  NEARCUT_DISPATCH(select_bit_pattern)(column, bit_mask, expected_bits, output);
 }
 
 void intersect_bitmaps(const std::uint64_t* left, const std::uint64_t* right,
                        std::span<std::uint64_t> output) {
-  HWY_DYNAMIC_DISPATCH(intersect_bitmaps)(left, right, output);
+  NEARCUT_DISPATCH(intersect_bitmaps)(left, right, output);
 }
 
 }  // namespace nearcut

@@ -66,19 +66,15 @@ class GatherFilter final : public Filter {
  private:
   Status gather_rows(const Buffer& input, BufferSink& output) {
     if (input.lat.begin == source_region_.lat.begin) {
-      pending_rows_ = {region_.lat.begin, region_.lat.begin};
+      next_row_ = region_.lat.begin;
     }
-    while (pending_rows_.end < region_.lat.end) {
-      const std::span<const Tap> taps = indices_.horizontal->lat.get_taps(pending_rows_.end);
+    for (; next_row_ < region_.lat.end; ++next_row_) {
+      const std::span<const Tap> taps = indices_.horizontal->lat.get_taps(next_row_);
       if (!taps.empty() && taps[0].source_index >= input.lat.end) {
         break;
       }
       append_row(input, taps);
-      if (pending_rows_.size() == output_buffer_.get_row_capacity() ||
-          pending_rows_.end == region_.lat.end) {
-        NEARCUT_RETURN_IF_ERROR(output_buffer_.write_rows(input.time_index, pending_rows_, output));
-        pending_rows_.begin = pending_rows_.end;
-      }
+      NEARCUT_RETURN_IF_ERROR(output_buffer_.commit_row(input.time_index, next_row_, output));
     }
     return {};
   }
@@ -86,7 +82,7 @@ class GatherFilter final : public Filter {
   void append_row(const Buffer& input, std::span<const Tap> taps) {
     for (std::size_t index = 0; index < input.columns.size(); ++index) {
       const Column& column = input.columns[index];
-      const MutableColumn target = output_buffer_.get_column(index, pending_rows_.size());
+      const MutableColumn target = output_buffer_.get_next_row(index);
       output_buffer_.copy_packing(index, column);
       if (taps.empty()) {
         std::fill_n(target.validity, get_row_word_count(region_.lon.size()), 0);
@@ -96,7 +92,6 @@ class GatherFilter final : public Filter {
       visit_data_type(column.type,
                       [&]<typename T>(T) { gather_row<T>(source, source_offsets_, target); });
     }
-    ++pending_rows_.end;
   }
 
   const GatherIndices& indices_;
@@ -105,8 +100,7 @@ class GatherFilter final : public Filter {
   Region source_region_;
   /// For each output column, its offset in an input row.
   std::span<std::int32_t> source_offsets_;
-  /// The output rows that `output_buffer_` holds.
-  IndexRange pending_rows_;
+  std::int64_t next_row_ = 0;
 };
 
 class GatherPlan final : public FilterPlan {

@@ -1,6 +1,6 @@
 #include "filters/common/output_buffer.h"
 
-#include <algorithm>
+#include <utility>
 
 namespace nearcut {
 
@@ -10,15 +10,13 @@ OutputBuffer::OutputBuffer(const Schema& schema) : memory_(schema.variables.size
   }
 }
 
-void OutputBuffer::allocate_rows(const Region& region, Arena& arena, std::int64_t row_multiple) {
+void OutputBuffer::allocate_rows(const Region& region, Arena& arena) {
   region_ = region;
-  const std::int64_t max_rows = get_max_buffer_rows(region);
-  row_capacity_ = max_rows == region.lat.size() || max_rows < row_multiple
-                      ? round_up(max_rows, row_multiple)
-                      : max_rows - max_rows % row_multiple;
-  const std::int64_t cell_count = row_capacity_ * get_row_stride(region.lon.size());
+  committed_row_count_ = 0;
   for (std::size_t index = 0; index < columns_.size(); ++index) {
-    memory_[index] = allocate_column(columns_[index].type, cell_count, arena);
+    memory_[index] = allocate_column(columns_[index].type, get_max_buffer_cells(region), arena);
+    columns_[index].values = memory_[index].values;
+    columns_[index].validity = memory_[index].validity;
   }
 }
 
@@ -36,17 +34,15 @@ void OutputBuffer::copy_packing(std::size_t variable_index, const Column& source
 }
 
 Status OutputBuffer::write_rows(std::int64_t time_index, IndexRange lat, BufferSink& sink) {
-  const std::int64_t max_rows = get_max_buffer_rows(region_);
-  for (std::int64_t row = lat.begin; row < lat.end; row += max_rows) {
-    for (std::size_t index = 0; index < columns_.size(); ++index) {
-      const MutableColumn rows = get_column(index, row - lat.begin);
-      columns_[index].values = rows.values;
-      columns_[index].validity = rows.validity;
-    }
-    NEARCUT_RETURN_IF_ERROR(sink.write_buffer(
-        {time_index, {row, std::min(row + max_rows, lat.end)}, region_.lon, columns_}));
+  return sink.write_buffer({time_index, lat, region_.lon, columns_});
+}
+
+Status OutputBuffer::commit_row(std::int64_t time_index, std::int64_t lat_index, BufferSink& sink) {
+  const std::int64_t lat_end = lat_index + 1;
+  if (++committed_row_count_ < get_row_capacity() && lat_end < region_.lat.end) {
+    return {};
   }
-  return {};
+  return write_rows(time_index, {lat_end - std::exchange(committed_row_count_, 0), lat_end}, sink);
 }
 
 }  // namespace nearcut

@@ -1,24 +1,42 @@
 #pragma once
 
-#include <string>
+#include <array>
+#include <cstdint>
 #include <string_view>
-#include <vector>
 
 #include "base/result.h"
 
+// Kernels use Highway's headers, but not its library or its dispatch: loading libhwy 1.0 calibrates
+// a timer, which costs every process 8 ms of CPU time.
+
 namespace nearcut {
 
-/// Returns the lower-case names of the compiled instruction sets, best first. On x86 they are
-/// "avx512", "avx2" and "scalar".
-[[nodiscard]] std::vector<std::string> list_simd_targets();
+/// `scalar` is the compiler's baseline. Each target is better than the one before it.
+enum class SimdTarget : std::uint8_t { scalar, avx2, avx512 };
 
-/// Returns the instruction set that kernels use.
-[[nodiscard]] std::string get_simd_target();
+inline constexpr std::array kSimdTargets = {SimdTarget::scalar, SimdTarget::avx2,
+                                            SimdTarget::avx512};
 
-/// Excludes the instruction sets that are better than `name`. No kernel may be running.
-[[nodiscard]] Status limit_simd_target(std::string_view name);
+[[nodiscard]] std::string_view get_simd_target_name(SimdTarget target);
 
-/// Applies the environment variable NEARCUT_SIMD_TARGET, once per process. Thread-safe.
-[[nodiscard]] Status initialize_simd_target();
+/// Returns the best instruction set that the processor and the limit allow.
+[[nodiscard]] SimdTarget get_simd_target();
+
+void set_simd_target_limit(SimdTarget limit);
+
+/// Sets the limit from the environment variable NEARCUT_SIMD_TARGET, unless that is empty.
+[[nodiscard]] Status apply_simd_target_variable();
+
+template <typename Function>
+[[nodiscard]] Function* select_kernel(Function* scalar, std::type_identity_t<Function*> avx2,
+                                      std::type_identity_t<Function*> avx512) {
+  Function* kernel = std::array{scalar, avx2, avx512}[static_cast<std::size_t>(get_simd_target())];
+  return kernel != nullptr ? kernel : scalar;
+}
 
 }  // namespace nearcut
+
+/// Evaluates to the variant of a function in namespace HWY_NAMESPACE for get_simd_target().
+#define NEARCUT_DISPATCH(function)                                                    \
+  ::nearcut::select_kernel(&HWY_STATIC_DISPATCH(function), HWY_CHOOSE_AVX2(function), \
+                           HWY_CHOOSE_AVX3(function))

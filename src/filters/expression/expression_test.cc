@@ -279,14 +279,15 @@ TEST(ExpressionTest, RandomExpressionsGiveTheSameBitsOnEveryInstructionSet) {
 
 void expect_relative_error(double actual, double expected, double tolerance) {
   EXPECT_TRUE(actual == expected || (std::isnan(actual) && std::isnan(expected)) ||
-              std::abs(actual / expected - 1) <= tolerance)
+              std::abs(actual / expected - 1) <= tolerance ||
+              std::abs(actual - expected) < std::numeric_limits<double>::min())
       << fmt::format("{} differs from {}", actual, expected);
 }
 
 TEST(DeterministicMathTest, AgreesWithTheCLibrary) {
-  std::vector<double> arguments = {0.0,  -0.0,      1,          -1,       0.5,
-                                   2,    -3,        101,        1e-300,   800,
-                                   -800, kInfinity, -kInfinity, kMissing, std::numbers::pi};
+  std::vector<double> arguments = {0.0, -0.0, 1,         -1,         0.5,      2,
+                                   -3,  101,  1e-300,    5e-324,     1.7e308,  709.7,
+                                   800, -800, kInfinity, -kInfinity, kMissing, std::numbers::pi};
   std::mt19937_64 generator(1);
   for (int index = 0; index < 150; ++index) {
     arguments.push_back(
@@ -294,17 +295,17 @@ TEST(DeterministicMathTest, AgreesWithTheCLibrary) {
   }
   for (const double x : arguments) {
     SCOPED_TRACE(x);
-    expect_relative_error(compute_sine(x), std::sin(x), 1e-15);
-    expect_relative_error(compute_cosine(x), std::cos(x), 1e-15);
+    if (!std::isfinite(x) || std::abs(x) <= 1e6) {
+      expect_relative_error(compute_sine(x), std::sin(x), 1e-15);
+      expect_relative_error(compute_cosine(x), std::cos(x), 1e-15);
+    }
     expect_relative_error(compute_exponential(x), std::exp(x), 1e-15);
     expect_relative_error(compute_logarithm(x), std::log(x), 1e-15);
     expect_relative_error(compute_decimal_logarithm(x), std::log10(x), 1e-15);
     for (const double y : arguments) {
       SCOPED_TRACE(y);
       expect_relative_error(compute_arctangent(y, x), std::atan2(y, x), 1e-15);
-      if (std::fpclassify(std::pow(x, y)) != FP_SUBNORMAL) {
-        expect_relative_error(compute_power(x, y), std::pow(x, y), 1e-12);
-      }
+      expect_relative_error(compute_power(x, y), std::pow(x, y), 1e-12);
     }
   }
 }

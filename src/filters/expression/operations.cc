@@ -23,8 +23,10 @@ using std::uint64_t;
 
 /// The compiler vectorizes this loop for each instruction set where `function` allows it.
 template <typename T, typename Function>
-HWY_NOINLINE void transform_arrays(uint64_t* HWY_RESTRICT left, const uint64_t* HWY_RESTRICT right,
-                                   std::size_t word_count, Function function) {
+HWY_NOINLINE HWY_FLATTEN void transform_arrays(uint64_t* HWY_RESTRICT left,
+                                               const uint64_t* HWY_RESTRICT right,
+                                               std::size_t word_count, Function function) {
+#pragma omp simd
   for (std::size_t cell = 0; cell < word_count * 64; ++cell) {
     if constexpr (std::is_invocable_v<Function, T>) {
       left[cell] = std::bit_cast<uint64_t>(function(std::bit_cast<T>(left[cell])));
@@ -230,15 +232,15 @@ void apply_real_function(Opcode opcode, OperandSlots slots) {
     case Opcode::round:
       return transform_cells<double>(slots, [](double x) { return std::rint(x); });
     case Opcode::exponential:
-      return transform_cells<double>(slots, compute_exponential);
+      return transform_cells<double>(slots, [](double x) { return compute_exponential(x); });
     case Opcode::logarithm:
-      return transform_cells<double>(slots, compute_logarithm);
+      return transform_cells<double>(slots, [](double x) { return compute_logarithm(x); });
     case Opcode::decimal_logarithm:
-      return transform_cells<double>(slots, compute_decimal_logarithm);
+      return transform_cells<double>(slots, [](double x) { return compute_decimal_logarithm(x); });
     case Opcode::sine:
-      return transform_cells<double>(slots, compute_sine);
+      return transform_cells<double>(slots, [](double x) { return compute_sine(x); });
     case Opcode::cosine:
-      return transform_cells<double>(slots, compute_cosine);
+      return transform_cells<double>(slots, [](double x) { return compute_cosine(x); });
     case Opcode::to_radians:
       return transform_cells<double>(slots, [](double x) { return x * kRadiansPerDegree; });
     case Opcode::to_degrees:
@@ -280,7 +282,8 @@ void apply_real_operation(Opcode opcode, OperandSlots slots) {
       return transform_cells<double>(slots,
                                      [](double x, double y) { return std::sqrt(x * x + y * y); });
     case Opcode::arctangent:
-      return transform_cells<double>(slots, compute_arctangent);
+      return transform_cells<double>(slots,
+                                     [](double y, double x) { return compute_arctangent(y, x); });
     default:
       return apply_real_function(opcode, slots);
   }
@@ -314,15 +317,12 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut {
 
-HWY_EXPORT(apply_operation);
-HWY_EXPORT(fill_slot);
-
 void apply_operation(Opcode opcode, ExpressionType operand_type, OperandSlots slots) {
-  HWY_DYNAMIC_DISPATCH(apply_operation)(opcode, operand_type, slots);
+  NEARCUT_DISPATCH(apply_operation)(opcode, operand_type, slots);
 }
 
 void fill_slot(ExpressionType type, std::int64_t constant_bits, OperandSlots slots) {
-  HWY_DYNAMIC_DISPATCH(fill_slot)(type, constant_bits, slots);
+  NEARCUT_DISPATCH(fill_slot)(type, constant_bits, slots);
 }
 
 }  // namespace nearcut

@@ -97,9 +97,6 @@ class GradientFilter final : public Filter {
   }
 
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
-    if (input.lat.begin == source_region_.lat.begin) {
-      first_buffered_row_ = region_.lat.begin;
-    }
     for (std::int64_t row = input.lat.begin; row < input.lat.end; ++row) {
       decode_row(input, row);
       if (region_.lat.contains(row - 1)) {
@@ -136,7 +133,7 @@ class GradientFilter final : public Filter {
     const IndexRange cells{region_.lon.begin - input.lon.begin, region_.lon.end - input.lon.begin};
     for (std::size_t index = 0; index < input.columns.size(); ++index) {
       copy_row_cells(get_buffer_row(input, index, row), input.lon.size(), cells,
-                     output_buffer_.get_column(index, row - first_buffered_row_));
+                     output_buffer_.get_next_row(index));
     }
   }
 
@@ -155,14 +152,9 @@ class GradientFilter final : public Filter {
            .inverse_zonal_degrees = inverse_zonal_degrees_.data(),
            .zonal_degrees_per_kilometre = 1 / (kKilometresPerDegree * compute_sine(colatitude)),
            .inverse_meridional_kilometres = 1 / (kKilometresPerDegree * stencil.span_degrees)},
-          output_buffer_.get_column(input_variable_count_ + index, row - first_buffered_row_));
+          output_buffer_.get_next_row(input_variable_count_ + index));
     }
-    const IndexRange rows{first_buffered_row_, row + 1};
-    if (rows.size() < output_buffer_.get_row_capacity() && rows.end < region_.lat.end) {
-      return {};
-    }
-    first_buffered_row_ = rows.end;
-    return output_buffer_.write_rows(time_index, rows, output);
+    return output_buffer_.commit_row(time_index, row, output);
   }
 
   const Grid& grid_;
@@ -176,7 +168,6 @@ class GradientFilter final : public Filter {
   std::span<double> inverse_zonal_degrees_;
   /// For each gradient, a ring of the last kStencilRowCount input rows.
   std::span<double> decoded_rows_;
-  std::int64_t first_buffered_row_ = 0;
 };
 
 class GradientPlan final : public FilterPlan {

@@ -46,10 +46,8 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut {
 
-HWY_EXPORT(compute_gradient_row);
-
 void compute_gradient_row(const GradientRow& row, MutableColumn output) {
-  HWY_DYNAMIC_DISPATCH(compute_gradient_row)(row, output);
+  NEARCUT_DISPATCH(compute_gradient_row)(row, output);
 }
 
 }  // namespace nearcut

@@ -38,128 +38,134 @@ std::int64_t count_max_open_rows(const AxisMapping& mapping, IndexRange rows) {
   return max_count;
 }
 
-/// Sums source rows into target rows as they arrive, and sums along longitude once per batch of
-/// target rows. Each sum takes its taps in order, so no result depends on regions or buffers.
+/// Calls `visitor(block_index, block_begin, tap)` for the `taps` of one target cell.
+template <typename Visitor>
+void visit_tap_blocks(std::span<const Tap> taps, const Visitor& visitor) {
+  std::int64_t block_index = -1;
+  std::int64_t block_begin = 0;
+  for (const Tap& tap : taps) {
+    if (block_index < 0 || tap.source_index >= block_begin + kTapBlockSize) {
+      ++block_index;
+      block_begin = tap.source_index;
+    }
+    visitor(block_index, block_begin, tap);
+  }
+}
+
+TargetColumns allocate_target_columns(const AxisMapping& mapping, IndexRange lon, Arena& arena) {
+  TargetColumns columns{.width = lon.size(), .max_span = 1};
+  mapping.visit_targets(lon, [&](std::span<const Tap> taps, std::int64_t) {
+    visit_tap_blocks(taps, [&](std::int64_t block_index, std::int64_t block_begin, const Tap& tap) {
+      const std::int64_t position = block_index * kTapBlockSize + tap.source_index - block_begin;
+      columns.max_span = std::max(columns.max_span, position + 1);
+    });
+  });
+  columns.blocks_per_cell = divide_rounding_up(columns.max_span, kTapBlockSize);
+  const std::int64_t cell_count = round_up(columns.width, kTapBlockSize);
+  const std::int64_t block_count = cell_count * columns.blocks_per_cell;
+  columns.block_offsets = arena.allocate_array<std::int32_t>(block_count);
+  columns.block_weights = arena.allocate_array<double>(block_count * kTapBlockSize);
+  columns.threshold_factors = arena.allocate_array<double>(cell_count);
+  return columns;
+}
+
+void fill_target_columns(const RegridWeights& weights, IndexRange lon, std::int64_t source_begin,
+                         const TargetColumns& columns) {
+  std::ranges::fill(columns.block_offsets, 0);
+  std::ranges::fill(columns.block_weights, 0);
+  std::ranges::fill(columns.threshold_factors, 0);
+  const std::vector<double>& factors = weights.column_threshold_factors;
+  std::int64_t cell = 0;
+  weights.mapping.lon.visit_targets(lon, [&](std::span<const Tap> taps, std::int64_t shift) {
+    visit_tap_blocks(taps, [&](std::int64_t block_index, std::int64_t block_begin, const Tap& tap) {
+      const std::int64_t block = cell * columns.blocks_per_cell + block_index;
+      columns.block_offsets[block] = static_cast<std::int32_t>(block_begin + shift - source_begin);
+      columns.block_weights[block * kTapBlockSize + tap.source_index - block_begin] += tap.weight;
+    });
+    columns.threshold_factors[cell] = factors[wrap_index(lon.begin + cell, std::ssize(factors))];
+    ++cell;
+  });
+}
+
+/// Sums source rows into target rows as they arrive, and sums along longitude once per target row.
+/// The order of each sum follows from its taps alone, so no result depends on regions or buffers.
 class WeightedMeanFilter final : public Filter {
  public:
   WeightedMeanFilter(const Schema& output_schema, const RegridWeights& weights)
-      : weights_(weights),
-        output_buffer_(output_schema),
-        batches_(output_schema.variables.size()) {}
+      : weights_(weights), output_buffer_(output_schema), sums_(output_schema.variables.size()) {}
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     rows_ = output_region.lat;
     source_region_ = weights_.mapping.get_source_region(output_region);
-    std::size_t tap_count = 0;
-    weights_.mapping.lon.visit_targets(
-        output_region.lon,
-        [&](std::span<const Tap> taps, std::int64_t) { tap_count += taps.size(); });
-    column_taps_ = arena.allocate_array<Tap>(tap_count);
-    target_columns_ =
-        arena.allocate_array<TargetColumn>(round_up(output_region.lon.size(), kBatchRowCount));
-    const std::int64_t open_row_count = count_max_open_rows(weights_.mapping.lat, rows_);
-    batch_count_ = divide_rounding_up(open_row_count + kBatchRowCount - 1, kBatchRowCount);
-    for (std::span<double>& batches : batches_) {
-      batches =
-          arena.allocate_array<double>(batch_count_ * get_batch_size(source_region_.lon.size()));
+    columns_ = allocate_target_columns(weights_.mapping.lon, output_region.lon, arena);
+    open_row_count_ = count_max_open_rows(weights_.mapping.lat, rows_);
+    for (std::span<double>& sums : sums_) {
+      sums = arena.allocate_array<double>(open_row_count_ * 2 * get_sum_array_size());
     }
-    output_buffer_.allocate_rows(output_region, arena, kBatchRowCount);
+    output_buffer_.allocate_rows(output_region, arena);
   }
 
   Status init(const Region& output_region) override {
-    target_width_ = output_region.lon.size();
-    const std::vector<double>& factors = weights_.column_threshold_factors;
-    std::ranges::fill(target_columns_, TargetColumn{});
-    std::int64_t column = 0;
-    auto next_tap = column_taps_.begin();
-    weights_.mapping.lon.visit_targets(
-        output_region.lon, [&](std::span<const Tap> taps, std::int64_t shift) {
-          for (const Tap& tap : taps) {
-            *next_tap++ = {tap.source_index + shift - source_region_.lon.begin, tap.weight};
-          }
-          const auto index = wrap_index(output_region.lon.begin + column, std::ssize(factors));
-          target_columns_[column++] = {taps.size(), factors[index]};
-        });
-    // The unused rows of a batch are computed too, so they must be initialized.
-    for (const std::span<double> batches : batches_) {
-      std::ranges::fill(batches, 0);
+    fill_target_columns(weights_, output_region.lon, source_region_.lon.begin, columns_);
+    for (const std::span<double> sums : sums_) {
+      std::ranges::fill(sums, 0);
     }
     return {};
   }
 
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
     if (input.lat.begin == source_region_.lat.begin) {
-      finished_rows_ = {rows_.begin, rows_.begin};
+      next_row_ = rows_.begin;
     }
-    while (finished_rows_.end < rows_.end && is_row_complete(finished_rows_.end, input)) {
-      accumulate_row(finished_rows_.end++, input);
-      if (finished_rows_.size() % kBatchRowCount == 0 || finished_rows_.end == rows_.end) {
-        NEARCUT_RETURN_IF_ERROR(finish_batch(input, output));
+    for (; next_row_ < rows_.end && is_row_complete(next_row_, input); ++next_row_) {
+      for (std::size_t index = 0; index < sums_.size(); ++index) {
+        compute_row_means(accumulate_row(input, index, next_row_), columns_,
+                          weights_.row_threshold_factors[next_row_], input.columns[index],
+                          output_buffer_.get_next_row(index));
       }
+      NEARCUT_RETURN_IF_ERROR(output_buffer_.commit_row(input.time_index, next_row_, output));
     }
     const std::int64_t started_end =
-        find_started_rows_end(weights_.mapping.lat, {finished_rows_.end, rows_.end}, input.lat.end);
-    for (std::int64_t row = finished_rows_.end; row < started_end; ++row) {
-      accumulate_row(row, input);
+        find_started_rows_end(weights_.mapping.lat, {next_row_, rows_.end}, input.lat.end);
+    for (std::int64_t row = next_row_; row < started_end; ++row) {
+      for (std::size_t index = 0; index < sums_.size(); ++index) {
+        accumulate_row(input, index, row);
+      }
     }
     return {};
   }
 
  private:
+  std::int64_t get_sum_array_size() const {
+    return get_row_stride(source_region_.lon.size()) + kTapBlockSize;
+  }
+
   bool is_row_complete(std::int64_t row, const Buffer& input) const {
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     return taps.empty() || taps.back().source_index < input.lat.end;
   }
 
-  RowBatch get_batch(std::size_t variable_index, std::int64_t row) const {
-    const std::int64_t batch_index = (row - rows_.begin) / kBatchRowCount % batch_count_;
-    const std::int64_t source_width = source_region_.lon.size();
-    return {&batches_[variable_index][batch_index * get_batch_size(source_width)], source_width};
-  }
-
-  void accumulate_row(std::int64_t row, const Buffer& input) {
+  RowSums accumulate_row(const Buffer& input, std::size_t variable_index, std::int64_t row) {
+    double* values = &sums_[variable_index][row % open_row_count_ * 2 * get_sum_array_size()];
+    const RowSums sums{values, values + get_sum_array_size(), input.lon.size()};
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     const auto first = std::ranges::lower_bound(taps, input.lat.begin, {}, &Tap::source_index);
     const auto last = std::ranges::lower_bound(taps, input.lat.end, {}, &Tap::source_index);
-    for (std::size_t index = 0; index < batches_.size(); ++index) {
-      accumulate_source_rows({input.columns[index], input.lat.begin, {first, last}},
-                             get_batch(index, row), (row - rows_.begin) % kBatchRowCount,
-                             /*is_continued=*/first != taps.begin());
-    }
-  }
-
-  Status finish_batch(const Buffer& input, BufferSink& output) {
-    const std::int64_t buffer_row =
-        round_up(finished_rows_.size(), kBatchRowCount) - kBatchRowCount;
-    const std::int64_t first_row = finished_rows_.begin + buffer_row;
-    BatchTargets targets{target_columns_, column_taps_, target_width_};
-    std::copy_n(&weights_.row_threshold_factors[first_row], finished_rows_.end - first_row,
-                targets.row_threshold_factors.begin());
-    for (std::size_t index = 0; index < batches_.size(); ++index) {
-      compute_batch_means(get_batch(index, first_row), targets, input.columns[index],
-                          output_buffer_.get_column(index, buffer_row));
-    }
-    if (finished_rows_.size() < output_buffer_.get_row_capacity() &&
-        finished_rows_.end < rows_.end) {
-      return {};
-    }
-    const IndexRange rows = finished_rows_;
-    finished_rows_.begin = finished_rows_.end;
-    return output_buffer_.write_rows(input.time_index, rows, output);
+    accumulate_source_rows({input.columns[variable_index], input.lat.begin, {first, last}}, sums,
+                           /*is_continued=*/first != taps.begin());
+    return sums;
   }
 
   const RegridWeights& weights_;
   OutputBuffer output_buffer_;
   IndexRange rows_;
-  std::int64_t target_width_ = 0;
   Region source_region_;
-  std::span<Tap> column_taps_;
-  std::span<TargetColumn> target_columns_;
-  /// For each variable, a ring of `batch_count_` batches.
-  std::vector<std::span<double>> batches_;
-  std::int64_t batch_count_ = 0;
-  /// The target rows of this time step that are fully accumulated and not yet written.
-  IndexRange finished_rows_;
+  TargetColumns columns_;
+  /// For each variable, a ring of the RowSums of `open_row_count_` target rows.
+  std::vector<std::span<double>> sums_;
+  std::int64_t open_row_count_ = 0;
+  /// The first unfinished target row of this time step.
+  std::int64_t next_row_ = 0;
 };
 
 class WeightedMeanPlan final : public FilterPlan {

@@ -1,7 +1,6 @@
 #include "filters/regrid/weighted_mean_kernels.h"
 
 #include <algorithm>
-#include <limits>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "filters/regrid/weighted_mean_kernels.cc"
@@ -9,34 +8,19 @@
 
 #include "filters/common/simd-inl.h"
 
-// With N lanes, a batch consists of groups of N target rows, and a group of tiles of N source
-// columns. A tile holds a vector of value sums and a vector of weight sums for each of its rows.
-// Transposing the tile in place turns these into two vectors for each of its columns.
-
 HWY_BEFORE_NAMESPACE();
 namespace nearcut::HWY_NAMESPACE {
 namespace {
 
 constexpr std::int64_t kLanes = kDoubleLaneCount;
-/// The elements of a vector of value sums and a vector of weight sums.
-constexpr std::int64_t kPairSize = 2 * kLanes;
-constexpr std::int64_t kTileSize = kLanes * kPairSize;
 /// The vectors of adjacent source columns whose sums stay in registers.
-constexpr std::int64_t kStripVectorCount = 4;
+constexpr std::int64_t kStripVectorCount = kLanes == 8 ? 8 : 4;
 constexpr std::int64_t kStripWidth = kStripVectorCount * kLanes;
 
 struct Sums {
   DoubleVector values;
   DoubleVector weights;
 };
-
-HWY_INLINE Sums load_sums(const double* pair) {
-  return {hn::Load(kDoubles, pair), hn::Load(kDoubles, pair + kLanes)};
-}
-
-double* get_group(RowBatch batch, std::int64_t batch_row) {
-  return batch.sums + batch_row / kLanes * get_row_stride(batch.source_width) * kPairSize;
-}
 
 template <typename T>
 HWY_INLINE void add_valid_cells(const T* values, DoubleVector valid_lanes, DoubleVector weight,
@@ -53,11 +37,13 @@ HWY_INLINE void add_valid_cells(const T* values, DoubleVector valid_lanes, Doubl
 /// Adds the strip of `source` that starts at column `x` to `sums`.
 template <typename T>
 HWY_INLINE void accumulate_strip(const SourceRows& source, std::int64_t row_word_count,
-                                 std::size_t x, bool is_continued, double* sums) {
+                                 std::size_t x, bool is_continued, RowSums sums) {
   Sums strip[kStripVectorCount];
 #pragma GCC unroll 8
   for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
-    strip[index] = is_continued ? load_sums(sums + index * kTileSize)
+    const std::size_t offset = x + index * kLanes;
+    strip[index] = is_continued ? Sums{hn::Load(kDoubles, sums.values + offset),
+                                       hn::Load(kDoubles, sums.weights + offset)}
                                 : Sums{hn::Zero(kDoubles), hn::Zero(kDoubles)};
   }
   for (const Tap& tap : source.taps) {
@@ -72,75 +58,98 @@ HWY_INLINE void accumulate_strip(const SourceRows& source, std::int64_t row_word
   }
 #pragma GCC unroll 8
   for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
-    hn::Store(strip[index].values, kDoubles, sums + index * kTileSize);
-    hn::Store(strip[index].weights, kDoubles, sums + index * kTileSize + kLanes);
+    hn::Store(strip[index].values, kDoubles, sums.values + x + index * kLanes);
+    hn::Store(strip[index].weights, kDoubles, sums.weights + x + index * kLanes);
   }
 }
 
 template <typename T>
-void accumulate_typed_rows(const SourceRows source, std::int64_t width, double* row_sums,
-                           bool is_continued) {
+void accumulate_typed_rows(const SourceRows source, RowSums sums, bool is_continued) {
   constexpr std::uint64_t kStripBits = ~std::uint64_t{0} >> (64 - kStripWidth);
-  const std::int64_t row_word_count = get_row_word_count(width);
+  const std::int64_t row_word_count = get_row_word_count(sums.source_width);
   for (std::int64_t word = 0; word < row_word_count; ++word) {
     std::uint64_t valid_columns = 0;
     for (const Tap& tap : source.taps) {
       valid_columns |=
           source.column.validity[(tap.source_index - source.first_index) * row_word_count + word];
     }
-    const std::int64_t end = std::min(width, (word + 1) * 64);
+    const std::int64_t end = std::min(sums.source_width, (word + 1) * 64);
     for (std::int64_t x = word * 64; x < end; x += kStripWidth) {
       if (((valid_columns >> (x & 63)) & kStripBits) != 0) {
-        accumulate_strip<T>(source, row_word_count, x, is_continued, row_sums + x * kPairSize);
+        accumulate_strip<T>(source, row_word_count, x, is_continued, sums);
       } else {
-        accumulate_strip<T>({}, row_word_count, x, is_continued, row_sums + x * kPairSize);
+        accumulate_strip<T>({}, row_word_count, x, is_continued, sums);
       }
     }
   }
 }
 
-HWY_INLINE void transpose_vectors([[maybe_unused]] DoubleVector (&vectors)[kLanes]) {
-#if HWY_TARGET != HWY_SCALAR
-#pragma GCC unroll 8
-  for (std::int64_t stage = 1; stage < kLanes; stage *= 2) {
-    DoubleVector shuffled[kLanes];
-#pragma GCC unroll 8
-    for (std::int64_t index = 0; index < kLanes / 2; ++index) {
-      shuffled[index] = hn::ConcatEven(kDoubles, vectors[2 * index + 1], vectors[2 * index]);
-      shuffled[index + kLanes / 2] =
-          hn::ConcatOdd(kDoubles, vectors[2 * index + 1], vectors[2 * index]);
-    }
-#pragma GCC unroll 8
-    for (std::int64_t index = 0; index < kLanes; ++index) {
-      vectors[index] = shuffled[index];
-    }
-  }
-#endif
-}
-
-/// Transposes the value sums or the weight sums of one tile.
-HWY_INLINE void transpose_sums(double* sums) {
-  DoubleVector vectors[kLanes];
-#pragma GCC unroll 8
-  for (std::int64_t index = 0; index < kLanes; ++index) {
-    vectors[index] = hn::Load(kDoubles, sums + index * kPairSize);
-  }
-  transpose_vectors(vectors);
-#pragma GCC unroll 8
-  for (std::int64_t index = 0; index < kLanes; ++index) {
-    hn::Store(vectors[index], kDoubles, sums + index * kPairSize);
+/// Adds the lanes of each argument that are `kDistance` apart. The sums of `first` go to the lower
+/// lane of each pair, and those of `second` to the upper one.
+template <std::int64_t kDistance, std::int64_t kMaxSpan, typename Tag = DoubleTag>
+HWY_INLINE DoubleVector add_lane_pairs(hn::Vec<Tag> first, hn::Vec<Tag> second) {
+  // Unqualified, because the scalar instruction set does not declare these functions.
+  if constexpr (2 * kDistance == kLanes) {
+    const DoubleVector lower_halves = ConcatLowerLower(Tag(), second, first);
+    return kDistance >= kMaxSpan ? lower_halves
+                                 : hn::Add(lower_halves, ConcatUpperUpper(Tag(), second, first));
+  } else if constexpr (kDistance == 2) {
+    return hn::Add(OddEvenBlocks(second, first), SwapAdjacentBlocks(OddEvenBlocks(first, second)));
+  } else {
+    return hn::Add(InterleaveLower(Tag(), first, second), InterleaveUpper(Tag(), first, second));
   }
 }
 
-HWY_INLINE Sums sum_source_columns(const double* group, std::span<const Tap> taps) {
-  Sums total{hn::Zero(kDoubles), hn::Zero(kDoubles)};
-  for (const Tap& tap : taps) {
-    const Sums column = load_sums(group + tap.source_index * kPairSize);
-    const DoubleVector weight = hn::Set(kDoubles, tap.weight);
-    total.values = hn::Add(total.values, hn::Mul(column.values, weight));
-    total.weights = hn::Add(total.weights, hn::Mul(column.weights, weight));
+/// Returns the products of one vector of taps of block `block`, from position `position` on.
+template <bool kIsFinite>
+HWY_INLINE Sums multiply_taps(RowSums sums, const TargetColumns& columns, std::int64_t block,
+                              std::int64_t position) {
+  const DoubleVector weights =
+      hn::Load(kDoubles, &columns.block_weights[block * kTapBlockSize + position]);
+  const std::int64_t offset = columns.block_offsets[block] + position;
+  DoubleVector values = hn::LoadU(kDoubles, sums.values + offset);
+  if constexpr (!kIsFinite) {
+    // A zero weight does not cancel the infinity of another target cell.
+    values = hn::IfThenElseZero(hn::Gt(weights, hn::Zero(kDoubles)), values);
   }
-  return total;
+  return {hn::Mul(values, weights), hn::Mul(hn::LoadU(kDoubles, sums.weights + offset), weights)};
+}
+
+HWY_INLINE Sums add_sums(Sums left, Sums right) {
+  return {hn::Add(left.values, right.values), hn::Add(left.weights, right.weights)};
+}
+
+/// With the default `kDistance`, returns the sums of the kLanes target cells from `cell` on.
+///
+/// Each instruction set adds in the same order: over the blocks of a cell, then the positions in a
+/// block that are 4 apart, then 2, then 1. Where those are lanes of one vector, the addition also
+/// merges the vectors of two cells. Positions from `kMaxSpan` on hold zeros, which are not added.
+template <bool kIsFinite, std::int64_t kMaxSpan, std::int64_t kDistance = 1>
+HWY_INLINE Sums sum_taps(RowSums sums, const TargetColumns& columns, std::int64_t cell,
+                         std::int64_t position = 0) {
+  if constexpr (kDistance == kTapBlockSize) {
+    const std::int64_t block_count = kMaxSpan <= kTapBlockSize ? 1 : columns.blocks_per_cell;
+    Sums total = multiply_taps<kIsFinite>(sums, columns, cell * block_count, position);
+    for (std::int64_t block = 1; block < block_count; ++block) {
+      total = add_sums(
+          total, multiply_taps<kIsFinite>(sums, columns, cell * block_count + block, position));
+    }
+    return total;
+  } else if constexpr (kDistance >= kMaxSpan && kDistance >= kLanes) {
+    return sum_taps<kIsFinite, kMaxSpan, 2 * kDistance>(sums, columns, cell, position);
+  } else {
+    constexpr bool kMergesCells = kDistance < kLanes;
+    const Sums first = sum_taps<kIsFinite, kMaxSpan, 2 * kDistance>(sums, columns, cell, position);
+    const Sums second = sum_taps<kIsFinite, kMaxSpan, 2 * kDistance>(
+        sums, columns, cell + (kMergesCells ? kDistance : 0),
+        position + (kMergesCells ? 0 : kDistance));
+    if constexpr (kMergesCells) {
+      return {add_lane_pairs<kDistance, kMaxSpan>(first.values, second.values),
+              add_lane_pairs<kDistance, kMaxSpan>(first.weights, second.weights)};
+    } else {
+      return add_sums(first, second);
+    }
+  }
 }
 
 /// Rounds a mean that is within rounding error of an integer, so that the mean of equal packed
@@ -152,64 +161,48 @@ HWY_INLINE DoubleVector round_near_integers(DoubleVector means) {
   return hn::IfThenElse(hn::Lt(hn::Abs(hn::Sub(means, rounded)), tolerance), rounded, means);
 }
 
-/// Returns NaN for a missing cell.
-HWY_INLINE DoubleVector compute_means(Sums sums, DoubleVector min_weights, const Column& source) {
-  DoubleVector means = hn::Div(sums.values, sums.weights);
-  if (!is_floating_point(source.type)) {
-    means = round_near_integers(means);
+template <bool kIsInteger, std::int64_t kMaxSpan>
+void write_means(RowSums sums, const TargetColumns columns, double row_threshold_factor,
+                 const Column source, MutableColumn output) {
+  for (std::int64_t first = 0; first < columns.width; first += 64) {
+    std::uint64_t word = 0;
+    for (std::int64_t cell = first; cell < std::min(first + 64, columns.width); cell += kLanes) {
+      const Sums total = sum_taps<kIsInteger, kMaxSpan>(sums, columns, cell);
+      DoubleVector means = hn::Div(total.values, total.weights);
+      means = apply_packing(kIsInteger ? round_near_integers(means) : means, source.scale,
+                            source.offset);
+      hn::Store(means, kDoubles, static_cast<double*>(output.values) + cell);
+      const DoubleVector min_weights =
+          hn::Mul(hn::Set(kDoubles, row_threshold_factor),
+                  hn::Load(kDoubles, &columns.threshold_factors[cell]));
+      const DoubleMask is_valid = hn::And(hn::Eq(means, means), hn::Ge(total.weights, min_weights));
+      word |= convert_mask_to_bits(kDoubles, is_valid) << (cell - first);
+    }
+    output.validity[first / 64] = word;
   }
-  return hn::IfThenElse(hn::Lt(sums.weights, min_weights),
-                        hn::Set(kDoubles, std::numeric_limits<double>::quiet_NaN()),
-                        apply_packing(means, source.scale, source.offset));
 }
 
-void compute_group_means(const double* group, const BatchTargets& targets, std::int64_t first_row,
-                         const Column source, MutableColumn output) {
-  const DoubleVector row_factors = hn::LoadU(kDoubles, &targets.row_threshold_factors[first_row]);
-  const std::int64_t stride = get_row_stride(targets.width);
-  const Tap* taps = targets.taps.data();
-  for (std::int64_t x = 0; x < targets.width; x += kLanes) {
-    DoubleVector means[kLanes];
-#pragma GCC unroll 8
-    for (std::int64_t index = 0; index < kLanes; ++index) {
-      const TargetColumn& column = targets.columns[x + index];
-      means[index] =
-          compute_means(sum_source_columns(group, {taps, column.tap_count}),
-                        hn::Mul(row_factors, hn::Set(kDoubles, column.threshold_factor)), source);
-      taps += column.tap_count;
-    }
-    transpose_vectors(means);
-#pragma GCC unroll 8
-    for (std::int64_t row = 0; row < kLanes; ++row) {
-      const std::size_t cell = (first_row + row) * stride + x;
-      hn::Store(means[row], kDoubles, static_cast<double*>(output.values) + cell);
-      output.validity[cell / 64] |= convert_mask_to_bits(kDoubles, hn::Eq(means[row], means[row]))
-                                    << (cell % 64);
-    }
+template <bool kIsInteger>
+auto select_mean_kernel(std::int64_t max_span) {
+  if (max_span <= kTapBlockSize / 2) {
+    return write_means<kIsInteger, kTapBlockSize / 2>;
   }
+  return max_span <= kTapBlockSize ? write_means<kIsInteger, kTapBlockSize>
+                                   : write_means<kIsInteger, INT64_MAX>;
 }
 
 }  // namespace
 
-void accumulate_source_rows(const SourceRows& source, RowBatch batch, std::int64_t batch_row,
-                            bool is_continued) {
-  double* row_sums = get_group(batch, batch_row) + batch_row % kLanes * kPairSize;
-  visit_data_type(source.column.type, [&]<typename T>(T) {
-    accumulate_typed_rows<T>(source, batch.source_width, row_sums, is_continued);
-  });
+void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_continued) {
+  visit_data_type(source.column.type,
+                  [&]<typename T>(T) { accumulate_typed_rows<T>(source, sums, is_continued); });
 }
 
-void compute_batch_means(RowBatch batch, const BatchTargets& targets, const Column& source,
-                         MutableColumn output) {
-  std::fill_n(output.validity, kBatchRowCount * get_row_word_count(targets.width), 0);
-  for (std::int64_t first_row = 0; first_row < kBatchRowCount; first_row += kLanes) {
-    double* group = get_group(batch, first_row);
-    for (std::int64_t x = 0; x < batch.source_width; x += kLanes) {
-      transpose_sums(group + x * kPairSize);
-      transpose_sums(group + x * kPairSize + kLanes);
-    }
-    compute_group_means(group, targets, first_row, source, output);
-  }
+void compute_row_means(RowSums sums, const TargetColumns& columns, double row_threshold_factor,
+                       const Column& source, MutableColumn output) {
+  const auto kernel = is_floating_point(source.type) ? select_mean_kernel<false>(columns.max_span)
+                                                     : select_mean_kernel<true>(columns.max_span);
+  kernel(sums, columns, row_threshold_factor, source, output);
 }
 
 }  // namespace nearcut::HWY_NAMESPACE
@@ -218,17 +211,13 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut {
 
-HWY_EXPORT(accumulate_source_rows);
-HWY_EXPORT(compute_batch_means);
-
-void accumulate_source_rows(const SourceRows& source, RowBatch batch, std::int64_t batch_row,
-                            bool is_continued) {
-  HWY_DYNAMIC_DISPATCH(accumulate_source_rows)(source, batch, batch_row, is_continued);
+void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_continued) {
+  NEARCUT_DISPATCH(accumulate_source_rows)(source, sums, is_continued);
 }
 
-void compute_batch_means(RowBatch batch, const BatchTargets& targets, const Column& source,
-                         MutableColumn output) {
-  HWY_DYNAMIC_DISPATCH(compute_batch_means)(batch, targets, source, output);
+void compute_row_means(RowSums sums, const TargetColumns& columns, double row_threshold_factor,
+                       const Column& source, MutableColumn output) {
+  NEARCUT_DISPATCH(compute_row_means)(sums, columns, row_threshold_factor, source, output);
 }
 
 }  // namespace nearcut

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
 
@@ -9,20 +8,16 @@
 
 namespace nearcut {
 
-/// The sum along longitude is vectorized across this many target rows.
-inline constexpr std::int64_t kBatchRowCount = 8;
+inline constexpr std::int64_t kTapBlockSize = 8;
 
-/// For each target row of a batch and each source column, the weighted sum of the stored values of
-/// the valid cells, and the sum of their weights. The layout depends on the instruction set.
-struct RowBatch {
-  /// get_batch_size(source_width) elements, aligned to 64 bytes.
-  double* sums = nullptr;
+/// For each source column of one target row, the weighted sum of the stored values of the valid
+/// cells, and the sum of their weights. Both arrays are aligned to 64 bytes, and have kTapBlockSize
+/// zeros after get_row_stride(source_width) elements.
+struct RowSums {
+  double* values = nullptr;
+  double* weights = nullptr;
   std::int64_t source_width = 0;
 };
-
-[[nodiscard]] constexpr std::int64_t get_batch_size(std::int64_t source_width) {
-  return 2 * kBatchRowCount * get_row_stride(source_width);
-}
 
 struct SourceRows {
   Column column;
@@ -31,27 +26,26 @@ struct SourceRows {
   std::span<const Tap> taps;
 };
 
-/// Adds `source` to row `batch_row` of `batch`, which starts from zero unless `is_continued`.
-void accumulate_source_rows(const SourceRows& source, RowBatch batch, std::int64_t batch_row,
-                            bool is_continued);
+/// Adds `source` to `sums`, which start from zero unless `is_continued`.
+void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_continued);
 
-struct TargetColumn {
-  std::size_t tap_count = 0;
-  double threshold_factor = 0;
-};
-
-struct BatchTargets {
-  /// Padded with default elements to a multiple of kBatchRowCount.
-  std::span<const TargetColumn> columns;
-  /// The taps of all columns in turn. Source indices are offsets in a source row.
-  std::span<const Tap> taps;
+/// The longitude weights of a row of target cells. Each cell has the same number of blocks, and a
+/// block holds the weights of kTapBlockSize consecutive source columns. All arrays are padded with
+/// zeros to a multiple of kTapBlockSize cells.
+struct TargetColumns {
   std::int64_t width = 0;
-  std::array<double, kBatchRowCount> row_threshold_factors{};
+  std::int64_t blocks_per_cell = 0;
+  /// No cell has a weight beyond this many positions of its blocks.
+  std::int64_t max_span = 0;
+  /// For each block, the offset of its first source column.
+  std::span<std::int32_t> block_offsets;
+  std::span<double> block_weights;
+  std::span<double> threshold_factors;
 };
 
-/// Sums `batch` along longitude, which destroys it, and writes kBatchRowCount rows of float64
-/// means. `source` gives the type, scale and offset of the accumulated values.
-void compute_batch_means(RowBatch batch, const BatchTargets& targets, const Column& source,
-                         MutableColumn output);
+/// Sums `sums` along longitude, and writes one row of float64 means. `source` gives the type, scale
+/// and offset of the accumulated values.
+void compute_row_means(RowSums sums, const TargetColumns& columns, double row_threshold_factor,
+                       const Column& source, MutableColumn output);
 
 }  // namespace nearcut

@@ -335,16 +335,14 @@ void expect_same_bits(const TestResult& actual, const TestResult& expected) {
 }
 
 void for_each_simd_target(const std::function<void()>& function) {
-  get_value_or_throw(initialize_simd_target());
-  const std::string original_target = get_simd_target();
-  for (const std::string& target : list_simd_targets()) {
-    get_value_or_throw(limit_simd_target(target));
-    SCOPED_TRACE(get_simd_target());
-    function();
+  const SimdTarget best_target = get_simd_target();
+  for (const SimdTarget target : kSimdTargets) {
+    if (target <= best_target) {
+      SCOPED_TRACE(get_simd_target_name(target));
+      set_simd_target_limit(target);
+      function();
+    }
   }
-  EXPECT_EQ(get_simd_target(), list_simd_targets().back());
-  get_value_or_throw(limit_simd_target(original_target));
-  EXPECT_EQ(get_simd_target(), original_target);
 }
 
 }  // namespace nearcut

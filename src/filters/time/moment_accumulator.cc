@@ -15,25 +15,6 @@ namespace {
 
 constexpr hn::Rebind<std::int32_t, DoubleTag> kCounts;
 
-/// Calls `update(state_index, decoded_values, validity_bits)` for the vectors of `column`.
-template <typename T, typename Update>
-HWY_INLINE void visit_input_vectors(const MomentAccumulator& state, IndexRange rows,
-                                    const Column& column, const Update& update) {
-  const T* values = static_cast<const T*>(column.values);
-  const std::uint64_t* validity = column.validity;
-  for (std::int64_t row = rows.begin; row < rows.end; ++row) {
-    for (std::int64_t x = 0; x < state.width; x += 64, values += 64, ++validity) {
-      const std::uint64_t bits = *validity;
-      const std::int64_t cell_count = bits == 0 ? 0 : std::min<std::int64_t>(64, state.width - x);
-      for (std::int64_t cell = 0; cell < cell_count; cell += kDoubleLaneCount) {
-        update(row * state.row_stride + x + cell,
-               apply_packing(load_as_doubles(values + cell), column.scale, column.offset),
-               bits >> cell);
-      }
-    }
-  }
-}
-
 HWY_INLINE void add_where(DoubleMask mask, DoubleVector addends, double* sums) {
   hn::Store(hn::Add(hn::Load(kDoubles, sums), hn::IfThenElseZero(mask, addends)), kDoubles, sums);
 }
@@ -61,29 +42,47 @@ HWY_INLINE void update_deviations(const MomentAccumulator& state, std::int64_t i
             &state.squared_deviations[index]);
 }
 
-template <typename T>
+HWY_INLINE void update_counts(std::uint64_t validity_bits, std::int32_t* counts) {
+  const auto is_valid = hn::LoadMaskBits(kCounts, reinterpret_cast<std::uint8_t*>(&validity_bits));
+  hn::Store(hn::Sub(hn::Load(kCounts, counts), hn::VecFromMask(kCounts, is_valid)), kCounts,
+            counts);
+}
+
+template <bool kHasOnlySums>
+HWY_INLINE void update_moments(const MomentAccumulator& state, std::int64_t index,
+                               DoubleVector values, std::uint64_t validity_bits) {
+  update_counts(validity_bits, &state.counts[index]);
+  const DoubleMask is_valid = convert_bits_to_mask(validity_bits);
+  if (kHasOnlySums || !state.sums.empty()) {
+    add_where(is_valid, values, &state.sums[index]);
+  }
+  if (!kHasOnlySums && !state.minima.empty()) {
+    update_minima(is_valid, values, &state.minima[index]);
+  }
+  if (!kHasOnlySums && !state.maxima.empty()) {
+    update_maxima(is_valid, values, &state.maxima[index]);
+  }
+  if (!kHasOnlySums && !state.running_means.empty()) {
+    update_deviations(state, index, is_valid, values);
+  }
+}
+
+template <typename T, bool kHasOnlySums>
 void accumulate_typed_moments(const MomentAccumulator state, IndexRange rows, const Column column) {
-  visit_input_vectors<T>(
-      state, rows, column,
-      [&](std::int64_t index, DoubleVector values, std::uint64_t bits) HWY_ATTR {
-        const auto is_counted = hn::LoadMaskBits(kCounts, reinterpret_cast<std::uint8_t*>(&bits));
-        hn::Store(
-            hn::Sub(hn::Load(kCounts, &state.counts[index]), hn::VecFromMask(kCounts, is_counted)),
-            kCounts, &state.counts[index]);
-        const DoubleMask is_valid = convert_bits_to_mask(bits);
-        if (!state.sums.empty()) {
-          add_where(is_valid, values, &state.sums[index]);
-        }
-        if (!state.minima.empty()) {
-          update_minima(is_valid, values, &state.minima[index]);
-        }
-        if (!state.maxima.empty()) {
-          update_maxima(is_valid, values, &state.maxima[index]);
-        }
-        if (!state.running_means.empty()) {
-          update_deviations(state, index, is_valid, values);
-        }
-      });
+  const T* values = static_cast<const T*>(column.values);
+  const std::uint64_t* validity = column.validity;
+  for (std::int64_t row = rows.begin; row < rows.end; ++row) {
+    for (std::int64_t x = 0; x < state.width; x += 64, values += 64, ++validity) {
+      std::uint64_t bits = *validity;
+      const std::int64_t cell_count = bits == 0 ? 0 : std::min<std::int64_t>(64, state.width - x);
+      for (std::int64_t cell = 0; cell < cell_count; cell += kDoubleLaneCount) {
+        update_moments<kHasOnlySums>(
+            state, row * state.row_stride + x + cell,
+            apply_packing(load_as_doubles(values + cell), column.scale, column.offset), bits);
+        bits >>= kDoubleLaneCount;
+      }
+    }
+  }
 }
 
 /// The pairwise update of Chan, Golub and LeVeque. Requires the counts before merging.
@@ -122,8 +121,12 @@ HWY_INLINE DoubleVector compute_moment(const MomentAccumulator& state, Moment mo
 }  // namespace
 
 void accumulate_moments(const MomentAccumulator& state, IndexRange rows, const Column& column) {
-  visit_data_type(column.type,
-                  [&]<typename T>(T) { accumulate_typed_moments<T>(state, rows, column); });
+  const bool has_only_sums = !state.sums.empty() && state.minima.empty() && state.maxima.empty() &&
+                             state.running_means.empty();
+  visit_data_type(column.type, [&]<typename T>(T) {
+    (has_only_sums ? accumulate_typed_moments<T, true>
+                   : accumulate_typed_moments<T, false>)(state, rows, column);
+  });
 }
 
 void merge_moments(const MomentAccumulator& left, const MomentAccumulator& right) {
@@ -169,10 +172,6 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut {
 
-HWY_EXPORT(accumulate_moments);
-HWY_EXPORT(merge_moments);
-HWY_EXPORT(write_real_moment);
-
 MomentAccumulator allocate_moments(std::span<const Moment> moments, std::int64_t row_count,
                                    std::int64_t width, Arena& arena) {
   const std::int64_t row_stride = round_up(width, Arena::kAlignment / sizeof(double));
@@ -203,17 +202,17 @@ void reset_moments(const MomentAccumulator& accumulator) {
 
 void accumulate_moments(const MomentAccumulator& accumulator, IndexRange rows,
                         const Column& column) {
-  HWY_DYNAMIC_DISPATCH(accumulate_moments)(accumulator, rows, column);
+  NEARCUT_DISPATCH(accumulate_moments)(accumulator, rows, column);
 }
 
 void merge_moments(const MomentAccumulator& left, const MomentAccumulator& right) {
-  HWY_DYNAMIC_DISPATCH(merge_moments)(left, right);
+  NEARCUT_DISPATCH(merge_moments)(left, right);
 }
 
 void write_moment(const MomentAccumulator& accumulator, Moment moment, IndexRange rows,
                   MutableColumn output) {
   if (moment != Moment::count) {
-    return HWY_DYNAMIC_DISPATCH(write_real_moment)(accumulator, moment, rows, output);
+    return NEARCUT_DISPATCH(write_real_moment)(accumulator, moment, rows, output);
   }
   const std::int64_t width = accumulator.width;
   for (std::int64_t row = rows.begin; row < rows.end; ++row) {
