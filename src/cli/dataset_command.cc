@@ -124,6 +124,13 @@ Status delete_dataset(const Arguments& arguments) {
   return {};
 }
 
+Status abort_ingests(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_RETURN_IF_ERROR(
+      connection.request_json("DELETE", get_dataset_path(arguments) + "/ingests"));
+  return {};
+}
+
 Status restrict_dataset(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   NEARCUT_ASSIGN_OR_RETURN(
@@ -177,6 +184,11 @@ Command make_dataset_command() {
                .examples = {"nearcut dataset delete sst", "nearcut dataset delete sst --purge"},
                .parameters = {dataset, purge, make_json_flag()},
                .run = delete_dataset},
+              {.name = "abort",
+               .summary = "Abort a dataset's unfinished ingests and free their space",
+               .examples = {"nearcut dataset abort sst"},
+               .parameters = {dataset},
+               .run = abort_ingests},
               {.name = "restrict",
                .summary = "Allow only the named users and administrators to use a dataset",
                .examples = {"nearcut dataset restrict sst alice bob"},

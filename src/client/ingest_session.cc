@@ -22,7 +22,7 @@ Result<std::string> request_bytes(const Connection& connection, HttpRequest requ
       return make_error(ErrorCode::cancelled, "the request to {} was cancelled", request.url);
     }
     NEARCUT_ASSIGN_OR_RETURN(HttpResponse response, connection.send_to_gateway(request));
-    NEARCUT_RETURN_IF_ERROR(check_response(response));
+    NEARCUT_RETURN_IF_ERROR(check_retryable_response(response));
     return std::move(response.body);
   });
 }

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/result.h"
+#include "net/http_client.h"
 
 namespace nearcut {
 
@@ -28,6 +29,15 @@ template <typename Operation>
 [[nodiscard]] auto retry_during_failover(const Operation& operation) {
   return retry_while_unavailable(std::chrono::seconds(30), operation,
                                  std::chrono::milliseconds(250));
+}
+
+/// Like check_response(), but a refusal by the request rate limit is ErrorCode::unavailable.
+[[nodiscard]] inline Status check_retryable_response(const HttpResponse& response) {
+  Status status = check_response(response);
+  if (!status && response.headers.contains("retry-after")) {
+    status.error().code = ErrorCode::unavailable;
+  }
+  return status;
 }
 
 }  // namespace nearcut

@@ -104,7 +104,8 @@ Status ShardUploader::send_to_node(const std::string& node_id, HttpRequest reque
   lock.unlock();
   request.content_type = kBinaryContentType;
   request.stall_timeout = kStallTimeout;
-  const Status status = connection_.send_to_node(std::move(request)).and_then(check_response);
+  const Status status =
+      connection_.send_to_node(std::move(request)).and_then(check_retryable_response);
   lock.lock();
   if (!status) {
     retry_times_[node_id] = Clock::now() + kFailedNodeRetryDelay;

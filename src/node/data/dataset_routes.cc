@@ -74,14 +74,30 @@ Status locate_segment(DataContext& data, HttpExchange& exchange) {
       describe_segment(*data.catalog.get_snapshot()->placement, *dataset, segment_id));
 }
 
+RemovalFilter select_dataset_records(const std::string& name, bool includes_retired_versions) {
+  return {[=](const IngestRecord& ingest) { return ingest.version().name() == name; },
+          [=](const VersionRecord& version) {
+            return includes_retired_versions && version.name() == name;
+          }};
+}
+
+Status abort_ingests(DataContext& data, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data.catalog.read_snapshot());
+  NEARCUT_RETURN_IF_ERROR(check_dataset_access(*snapshot, name, exchange.get_user()));
+  const RemovalFilter filter = select_dataset_records(name, /*includes_retired_versions=*/false);
+  if (!filter.selects_records(*snapshot)) {
+    return make_error(ErrorCode::not_found, "dataset '{}' has no unfinished ingest", name);
+  }
+  return remove_records(data.catalog, filter);
+}
+
 Status delete_dataset(DataContext& data, HttpExchange& exchange) {
   const std::string& name = exchange.get_path_parameter("dataset");
   NEARCUT_ASSIGN_OR_RETURN(const bool is_purge, read_flag_parameter(exchange, "purge"));
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data.catalog.read_snapshot());
   NEARCUT_RETURN_IF_ERROR(check_dataset_access(*snapshot, name, exchange.get_user()));
-  const RemovalFilter filter{
-      [&](const IngestRecord& ingest) { return ingest.version().name() == name; },
-      [&](const VersionRecord& version) { return is_purge && version.name() == name; }};
+  const RemovalFilter filter = select_dataset_records(name, is_purge);
   if (!snapshot->get_dataset(name).has_latest() && !filter.selects_records(*snapshot)) {
     return make_unknown_dataset_error(*snapshot, name);
   }
@@ -99,9 +115,10 @@ Status restrict_dataset(DataContext& data, HttpExchange& exchange) {
   NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
   NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kMaxAccessListBytes));
   JsonObjectReader reader(body, "the access list");
-  const auto users = reader.get_required<std::vector<std::string>>("allowed_users");
+  auto users = reader.get_required<std::vector<std::string>>("allowed_users");
   NEARCUT_RETURN_IF_ERROR(reader.check_members());
-  for (const std::string& user : users) {
+  for (std::string& user : users) {
+    user = to_lower_case(user);
     NEARCUT_RETURN_IF_ERROR(check_portable_name(user, "user name"));
   }
   const std::string key = get_dataset_key(name);
@@ -125,6 +142,7 @@ void add_dataset_routes(DataContext& data) {
   data.add_route("GET", "/v1/datasets/{dataset}/segments/{segment_id}", Role::read, locate_segment);
   data.add_route("GET", "/v1/datasets/{dataset}/metadata", Role::ingest, send_binary_metadata);
   data.add_route("DELETE", "/v1/datasets/{dataset}", Role::ingest, delete_dataset);
+  data.add_route("DELETE", "/v1/datasets/{dataset}/ingests", Role::ingest, abort_ingests);
   data.add_route("PUT", "/v1/datasets/{dataset}/access", Role::admin, restrict_dataset);
 }
 

@@ -1,6 +1,7 @@
 #include "node/data/ingest_commit.h"
 
 #include "base/log.h"
+#include "base/text.h"
 #include "catalog/data_transactions.h"
 #include "catalog/placement_transactions.h"
 #include "node/data/data_messages.h"
@@ -11,9 +12,9 @@ namespace {
 /// The combined responses of all storage nodes.
 struct JobSummary {
   CommitProgress progress;
-  /// Nodes that did not answer, or could not reach etcd or a peer.
   std::set<NodeId> unreachable_nodes;
-  std::set<NodeId> isolated_nodes;
+  /// The errors of the nodes that answered, but could not reach etcd or a peer.
+  std::map<NodeId, std::string> isolated_nodes;
 };
 
 Status add_response(const NodeId& id, const CommitJobResponse& response, JobSummary& summary) {
@@ -29,8 +30,7 @@ Status add_response(const NodeId& id, const CommitJobResponse& response, JobSumm
   progress.set_is_running(true);
   switch (const ErrorCode code = parse_error_code(response.error_code())) {
     case ErrorCode::unavailable:
-      log_warning("commit job failed on node '{}': {}", id, response.error_message());
-      summary.isolated_nodes.insert(id);
+      summary.isolated_nodes[id] = response.error_message();
       return {};
     // The map or the attempt has changed, which the next call finds in the records.
     case ErrorCode::cancelled:
@@ -38,6 +38,22 @@ Status add_response(const NodeId& id, const CommitJobResponse& response, JobSumm
     default:
       return make_error(code, "node '{}': {}", id, response.error_message());
   }
+}
+
+/// An unreachable node explains the failures of its peers. Otherwise a link is cut, and excluding
+/// one of its ends is enough; if a live node is excluded already, the cause is another one.
+Result<std::set<NodeId>> choose_nodes_to_exclude(const JobSummary& summary, const PlacementMap& map,
+                                                 const Membership& membership) {
+  if (!summary.unreachable_nodes.empty() || summary.isolated_nodes.empty()) {
+    return summary.unreachable_nodes;
+  }
+  const auto& [isolated_id, message] = *summary.isolated_nodes.begin();
+  for (const auto& [id, epoch] : map.excluded_nodes) {
+    if (const auto member = membership.find_member(id); member && member->is_live) {
+      return make_error(ErrorCode::unavailable, "node '{}': {}", isolated_id, message);
+    }
+  }
+  return std::set{isolated_id};
 }
 
 Result<CommitProgress> poll_jobs(DataContext& data, const PlacementMap& map,
@@ -56,13 +72,11 @@ Result<CommitProgress> poll_jobs(DataContext& data, const PlacementMap& map,
                              parse_header<CommitJobResponse>(*messages[index]));
     NEARCUT_RETURN_IF_ERROR(add_response(nodes[index], response, summary));
   }
-  // An unreachable node explains the failures of its peers. Otherwise a link is cut, and excluding
-  // one of its ends is enough.
-  std::set<NodeId> failed_nodes = summary.unreachable_nodes;
-  if (failed_nodes.empty() && !summary.isolated_nodes.empty()) {
-    failed_nodes.insert(*summary.isolated_nodes.begin());
-  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto failed_nodes,
+                           choose_nodes_to_exclude(summary, map, data.node.membership));
   if (!failed_nodes.empty()) {
+    log_warning("writing around storage nodes: {}",
+                join_names({failed_nodes.begin(), failed_nodes.end()}));
     summary.progress.set_is_running(true);
     NEARCUT_RETURN_IF_ERROR(
         update_placement(data.catalog, data.node.membership, [&](PlacementMap& current) {

@@ -25,12 +25,12 @@ void ReplicaMaintainer::start() {
 }
 
 Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
-  const auto map = data_.catalog.get_snapshot()->placement;
-  if (map->groups.empty() || !data_.node.catalog.is_synchronized()) {
+  const auto snapshot = data_.catalog.get_snapshot();
+  if (snapshot->placement->groups.empty() || !data_.node.catalog.is_synchronized()) {
     return {};
   }
   Status status;
-  if (is_check_due(*map)) {
+  if (is_check_due(*snapshot)) {
     is_checking_ = true;
     do {
       status = check_groups(stop_token);
@@ -46,13 +46,22 @@ Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
   return status;
 }
 
-bool ReplicaMaintainer::is_check_due(const PlacementMap& map) {
+bool ReplicaMaintainer::is_full_check_needed(const DataSnapshot& snapshot) const {
+  // The epoch decreases when the catalog is restored. An inherited attempt may have been committed
+  // on the response of this node's previous process, whose disk may since have been replaced.
+  return checked_map_->groups.empty() || snapshot.placement->epoch < checked_map_->epoch ||
+         std::ranges::any_of(
+             inherited_attempts_,
+             [&](const std::string& generation) { return !snapshot.find_ingest(generation); });
+}
+
+bool ReplicaMaintainer::is_check_due(const DataSnapshot& snapshot) {
   const auto members = data_.node.membership.get_members();
   if (std::exchange(members_, members) != members) {
     retry_delay_ = {};
     retry_time_ = {};
   }
-  return map.epoch != checked_map_->epoch ||
+  return snapshot.placement->epoch != checked_map_->epoch || is_full_check_needed(snapshot) ||
          (!missing_counts_.empty() && Clock::now() >= retry_time_);
 }
 
@@ -61,11 +70,17 @@ Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
   // itself completes the replicas.
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data_.catalog.read_snapshot());
   const PlacementMap& map = *snapshot->placement;
-  // The epoch decreases when the catalog is restored from a backup.
-  const bool is_successor = checked_map_->epoch > 0 && map.epoch >= checked_map_->epoch;
+  const bool is_full_check = is_full_check_needed(*snapshot);
+  std::erase_if(inherited_attempts_,
+                [&](const std::string& generation) { return !snapshot->find_ingest(generation); });
+  if (checked_map_->groups.empty()) {
+    for (const auto& [key, ingest] : snapshot->ingests) {
+      inherited_attempts_.push_back(ingest.extent().generation());
+    }
+  }
   MissingCounts missing_counts;
   for (const std::size_t index : map.list_node_groups(data_.node.self.id)) {
-    if (!is_successor || map.groups[index].epoch > checked_map_->epoch ||
+    if (is_full_check || map.groups[index].epoch > checked_map_->epoch ||
         missing_counts_.contains(index % checked_map_->groups.size())) {
       missing_counts[index] = 0;
     }

@@ -37,7 +37,8 @@ class ReplicaMaintainer {
   using MissingCounts = std::map<std::size_t, std::int64_t>;
 
   [[nodiscard]] Status maintain_replicas(const std::stop_token& stop_token);
-  [[nodiscard]] bool is_check_due(const PlacementMap& map);
+  [[nodiscard]] bool is_check_due(const DataSnapshot& snapshot);
+  [[nodiscard]] bool is_full_check_needed(const DataSnapshot& snapshot) const;
   [[nodiscard]] Status check_groups(const std::stop_token& stop_token);
   /// Copies the files of the groups in `missing_counts`.
   [[nodiscard]] Status copy_missing_files(const DataSnapshot& snapshot,
@@ -59,6 +60,8 @@ class ReplicaMaintainer {
   std::shared_ptr<const PlacementMap> checked_map_ = std::make_shared<PlacementMap>();
   /// The incomplete groups of `checked_map_`.
   MissingCounts missing_counts_;
+  /// The ingest attempts that were open during the first check.
+  std::vector<std::string> inherited_attempts_;
   std::shared_ptr<const std::vector<Member>> members_;
   Clock::duration retry_delay_{};
   Clock::time_point retry_time_;
