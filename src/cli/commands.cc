@@ -12,6 +12,8 @@ Command make_root_command() {
   root.subcommands.push_back(make_user_command());
   root.subcommands.push_back(make_catalog_command());
   root.subcommands.push_back(make_completion_command());
+  root.subcommands.push_back(make_query_command());
+  root.subcommands.push_back(make_resume_command());
   return root;
 }
 

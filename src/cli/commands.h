@@ -15,5 +15,7 @@ namespace nearcut {
 [[nodiscard]] Command make_generate_command();
 [[nodiscard]] Command make_node_command();
 [[nodiscard]] Command make_user_command();
+[[nodiscard]] Command make_query_command();
+[[nodiscard]] Command make_resume_command();
 
 }  // namespace nearcut

@@ -5,6 +5,8 @@
 #include <set>
 #include <utility>
 
+#include "formats/result/chunk_sizes.h"
+
 namespace nearcut {
 namespace {
 
@@ -186,6 +188,14 @@ std::uint64_t ResultDescription::get_result_bytes() const {
   return cell_bytes * get_cell_count();
 }
 
+std::vector<std::int64_t> ResultDescription::get_coordinate_shape(
+    const ResultCoordinate& coordinate) const {
+  const ResultAxis& axis = axes[coordinate.axis_index];
+  const std::array<std::int64_t, 2> sizes = {axis.size(), 2};
+  return {sizes.begin() + (axis.is_dimension ? 0 : 1),
+          sizes.end() - (coordinate.is_bounds ? 0 : 1)};
+}
+
 Result<ResultDescription> describe_result(ResultOrigin origin, const Schema& schema,
                                           std::vector<std::int64_t> time_edges,
                                           std::vector<std::int64_t> lat_edges,
@@ -203,6 +213,7 @@ Result<ResultDescription> describe_result(ResultOrigin origin, const Schema& sch
                                std::move(*edges[index])};
     add_coordinates(*axes[index], index, description);
   }
+  choose_chunk_sizes(description.axes);
   for (const StreamVariable& variable : schema.variables) {
     description.variables.push_back(make_data_variable(variable, description));
   }

@@ -32,6 +32,8 @@ struct ResultAxis {
   bool is_dimension = true;
   /// Result segment i along this axis spans [edges[i], edges[i + 1]). The first edge is 0.
   std::vector<std::int64_t> edges;
+  /// The extent of the chunks in which an output file is written fastest.
+  std::int64_t chunk_size = 1;
 
   [[nodiscard]] std::int64_t size() const { return edges.back(); }
 };
@@ -83,6 +85,8 @@ struct ResultDescription {
   [[nodiscard]] std::int64_t get_cell_count() const;
   /// Returns the size of the values of all data variables.
   [[nodiscard]] std::uint64_t get_result_bytes() const;
+  [[nodiscard]] std::vector<std::int64_t> get_coordinate_shape(
+      const ResultCoordinate& coordinate) const;
 };
 
 /// Describes QueryPlan::result_schema, divided at the edges of QueryPlan::result_tiling. Returns

@@ -81,10 +81,12 @@ Status parse_axes(const Json& array, ResultDescription& description) {
     array.at(index).at("name").get_to(axis.name);
     array.at(index).at("is_dimension").get_to(axis.is_dimension);
     array.at(index).at("edges").get_to(axis.edges);
+    array.at(index).at("chunk_size").get_to(axis.chunk_size);
     if (axis.edges.size() < 2 || axis.edges.front() != 0 ||
         std::ranges::adjacent_find(axis.edges, std::greater_equal()) != axis.edges.end() ||
-        (!axis.is_dimension && axis.size() != 1)) {
-      return make_description_error(fmt::format("axis '{}' has invalid edges", axis.name));
+        (!axis.is_dimension && axis.size() != 1) || axis.chunk_size < 1 ||
+        axis.chunk_size > axis.size()) {
+      return make_description_error(fmt::format("axis '{}' has invalid sizes", axis.name));
     }
     cell_count *= static_cast<double>(axis.size());
   }
@@ -166,8 +168,10 @@ std::string serialize_description(const ResultDescription& description) {
                    {"coordinates", Json::array()},
                    {"attributes", convert_attributes_to_json(description.attributes)}};
   for (const ResultAxis& axis : description.axes) {
-    document["axes"].push_back(
-        {{"name", axis.name}, {"is_dimension", axis.is_dimension}, {"edges", axis.edges}});
+    document["axes"].push_back({{"name", axis.name},
+                                {"is_dimension", axis.is_dimension},
+                                {"edges", axis.edges},
+                                {"chunk_size", axis.chunk_size}});
   }
   for (const ResultCoordinate& coordinate : description.coordinates) {
     Json object = convert_variable_to_json(coordinate.variable);

@@ -1,0 +1,206 @@
+#include "cli/query_arguments.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "base/file.h"
+#include "base/json.h"
+#include "base/text.h"
+
+namespace nearcut {
+namespace {
+
+using Flag = Arguments::Value;
+
+/// Returns the query's key for a flag such as "--lat".
+std::string get_key(const Flag& flag) { return flag.name.substr(flag.name.rfind('-') + 1); }
+
+Json split_list(std::string_view text) {
+  Json elements = Json::array();
+  for (const auto element : std::views::split(text, ',')) {
+    elements.push_back(trim_whitespace({element.begin(), element.end()}));
+  }
+  return elements;
+}
+
+Result<Json> parse_number(const Flag& flag, std::string_view text) {
+  text = trim_whitespace(text);
+  text.remove_prefix(text.starts_with('+') ? 1 : 0);
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || !std::isfinite(value)) {
+    return make_error(ErrorCode::invalid_argument, "{}={}: '{}' is not a number", flag.name,
+                      flag.text, text);
+  }
+  return value;
+}
+
+Status set_text(const Flag& flag, Json& query) {
+  query[get_key(flag)] = flag.text;
+  return {};
+}
+
+Status set_integer(const Flag& flag, Json& query) {
+  NEARCUT_ASSIGN_OR_RETURN(query[get_key(flag)], parse_json(flag.text, flag.name));
+  return {};
+}
+
+Status set_list(const Flag& flag, Json& query) {
+  query[get_key(flag)] = split_list(flag.text);
+  return {};
+}
+
+Status set_number_bounds(const Flag& flag, Json& query) {
+  const std::size_t colon_index = flag.text.find(':');
+  NEARCUT_ASSIGN_OR_RETURN(Json first, parse_number(flag, flag.text.substr(0, colon_index)));
+  NEARCUT_ASSIGN_OR_RETURN(Json last, parse_number(flag, flag.text.substr(colon_index + 1)));
+  query["box"][get_key(flag)] = {std::move(first), std::move(last)};
+  return {};
+}
+
+/// A colon that one or two digits follow belongs to a time of day.
+std::size_t find_date_separator(const std::string& text) {
+  std::size_t index = text.find(':');
+  for (; index != std::string::npos; index = text.find(':', index + 1)) {
+    const std::size_t digit_count =
+        std::min(text.find_first_not_of("0123456789", index + 1), text.size()) - index - 1;
+    if (digit_count != 1 && digit_count != 2) {
+      break;
+    }
+  }
+  return index;
+}
+
+Status set_time_bounds(const Flag& flag, Json& query) {
+  const std::size_t colon_index = find_date_separator(flag.text);
+  query["box"]["time"] =
+      Json::array({flag.text.substr(0, colon_index), flag.text.substr(colon_index + 1)});
+  return {};
+}
+
+Status append_mask(const Flag& flag, Json& query) {
+  query["filters"].push_back({{"name", "mask"}, {"keep", flag.text}});
+  return {};
+}
+
+Status append_regrid(const Flag& flag, Json& query) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json resolution, parse_number(flag, flag.text));
+  query["filters"].push_back(
+      {{"name", "regrid"}, {"method", "conservative"}, {"resolution", resolution}});
+  return {};
+}
+
+Status append_time_reduction(const Flag& flag, Json& query) {
+  query["filters"].push_back({{"name", "reduce_time"}, {"statistics", split_list(flag.text)}});
+  return {};
+}
+
+Status append_time_mean(const Flag& flag, Json& query) {
+  return append_time_reduction({flag.name, "mean"}, query);
+}
+
+Status append_filter(const Flag& flag, Json& query) {
+  NEARCUT_ASSIGN_OR_RETURN(Json filter, parse_json(flag.text, flag.name));
+  query["filters"].push_back(std::move(filter));
+  return {};
+}
+
+struct QueryFlag {
+  Status (*apply_flag)(const Flag& flag, Json& query);
+  Parameter parameter;
+};
+
+std::vector<QueryFlag> list_query_flags() {
+  return {
+      {set_text, {.name = "--dataset", .help = "The dataset to read", .value_name = "NAME"}},
+      {set_integer,
+       {.name = "--dataset-version",
+        .help = "A version other than the latest",
+        .type = ValueType::integer,
+        .value_name = "N"}},
+      {set_list, {.name = "--variables", .help = "The output variables", .value_name = "A,B"}},
+      {set_time_bounds,
+       {.name = "--time",
+        .help = "A period such as 2020-03, or the first and last periods",
+        .value_name = "FIRST:LAST"}},
+      {set_number_bounds,
+       {.name = "--level", .help = "A level or a range", .value_name = "MIN:MAX"}},
+      {set_number_bounds, {.name = "--lat", .help = "Degrees north", .value_name = "SOUTH:NORTH"}},
+      {set_number_bounds, {.name = "--lon", .help = "Degrees east", .value_name = "WEST:EAST"}},
+      {append_mask,
+       {.name = "--mask",
+        .help = "Keep the cells where the expression is true",
+        .value_name = "EXPRESSION",
+        .is_repeated = true}},
+      {append_regrid,
+       {.name = "--regrid",
+        .help = "Regrid conservatively to this resolution",
+        .value_name = "DEGREES",
+        .is_repeated = true}},
+      {append_time_mean,
+       {.name = "--time-mean", .help = "Average over time", .type = ValueType::flag}},
+      {append_time_reduction,
+       {.name = "--reduce-time",
+        .help = "Compute statistics over time, such as mean,count,p90",
+        .value_name = "STATISTICS"}},
+      {append_filter,
+       {.name = "--filter",
+        .help = "Any filter. All filters run in the order of their flags",
+        .value_name = "JSON",
+        .is_repeated = true}},
+      {set_text, {.name = "--dtype", .help = "float32 or float64", .value_name = "TYPE"}},
+  };
+}
+
+Result<std::string> read_query_file(const std::string& path) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_file(path == "-" ? "/dev/stdin" : path));
+  const std::string description = fmt::format("the query file '{}'", path);
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    return make_error(ErrorCode::invalid_argument, "{} is encoded as UTF-16; save it as UTF-8",
+                      description);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Json query, parse_json(text, description));
+  return format_json(query);
+}
+
+}  // namespace
+
+std::vector<Parameter> make_query_parameters() {
+  std::vector<Parameter> parameters = {
+      {.name = "QUERY",
+       .help = "A JSON file, or - for standard input, instead of the query flags"}};
+  for (QueryFlag& flag : list_query_flags()) {
+    parameters.push_back(std::move(flag.parameter));
+  }
+  return parameters;
+}
+
+Result<std::string> build_query_text(const Arguments& arguments) {
+  const std::optional<std::string> path = arguments.find_text("QUERY");
+  const std::vector<QueryFlag> definitions = list_query_flags();
+  Json query = Json::object();
+  for (const Flag& flag : arguments.get_values()) {
+    const auto definition = std::ranges::find_if(
+        definitions, [&](const QueryFlag& element) { return element.parameter.name == flag.name; });
+    if (definition == definitions.end()) {
+      continue;
+    }
+    if (path) {
+      return make_error(ErrorCode::invalid_argument,
+                        "{} cannot be combined with the query file '{}'", flag.name, *path);
+    }
+    NEARCUT_RETURN_IF_ERROR(definition->apply_flag(flag, query));
+  }
+  if (path) {
+    return read_query_file(*path);
+  }
+  if (!query.contains("dataset")) {
+    return make_error(ErrorCode::invalid_argument, "a query file or --dataset is required");
+  }
+  return format_json(query);
+}
+
+}  // namespace nearcut

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+
+namespace nearcut {
+
+/// Returns the parameters that state a query: a JSON file, or flags.
+[[nodiscard]] std::vector<Parameter> make_query_parameters();
+
+/// Returns the query that `arguments` state, as a JSON object. The server validates its contents.
+[[nodiscard]] Result<std::string> build_query_text(const Arguments& arguments);
+
+}  // namespace nearcut

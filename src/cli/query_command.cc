@@ -1,0 +1,37 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/download_runner.h"
+#include "cli/query_arguments.h"
+
+namespace nearcut {
+namespace {
+
+Status run_query(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::string query_text, build_query_text(arguments));
+  return run_download(arguments, arguments.get_text("--output"),
+                      [&](const Connection& connection, const DownloadOptions& options) {
+                        return download_query(connection, query_text, options);
+                      });
+}
+
+}  // namespace
+
+Command make_query_command() {
+  Command command{
+      .name = "query",
+      .summary = "Run a query and write its result",
+      .examples = {"nearcut query query.json -o result.nc --stats stats.json",
+                   "nearcut query --dataset sst --lat=-5:5 --lon=-170:-120 --time 2020:2023 "
+                   "--mask 'quality_level >= 4' --regrid 0.5 --time-mean -o nino34.png"},
+      .parameters = make_query_parameters(),
+      .run = run_query};
+  command.parameters.push_back({.name = "-o,--output",
+                                .help = "A path that ends in .nc, .zarr, .csv or .png",
+                                .value_name = "OUTPUT",
+                                .is_required = true});
+  command.parameters.push_back(make_statistics_parameter());
+  return command;
+}
+
+}  // namespace nearcut

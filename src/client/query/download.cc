@@ -1,0 +1,225 @@
+#include "client/query/download.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/hash.h"
+#include "client/query/background_writer.h"
+#include "client/query/partial_output.h"
+#include "client/query/query_stream.h"
+
+namespace nearcut {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string generate_job_id() { return generate_random_hex(/*byte_count=*/8); }
+
+/// A file replaces a file, and a Zarr store replaces a Zarr store or an empty directory.
+Status check_replaceable(const fs::path& path, OutputFormat format) {
+  std::error_code error;
+  if (!fs::exists(path, error)) {
+    return {};
+  }
+  const bool is_zarr = format == OutputFormat::zarr;
+  if (is_zarr ? fs::exists(path / ".zgroup", error) || fs::exists(path / "zarr.json", error) ||
+                    fs::is_empty(path, error)
+              : fs::is_regular_file(path, error)) {
+    return {};
+  }
+  return make_error(ErrorCode::failed_precondition, "the output '{}' exists and is not {}",
+                    path.string(), is_zarr ? "a Zarr store" : "a regular file");
+}
+
+struct Destination {
+  fs::path path;
+  OutputFormat format;
+  PartialOutput partial_output;
+};
+
+Result<Destination> open_destination(fs::path path) {
+  if (!path.has_filename()) {
+    path = path.parent_path();
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const OutputFormat format, get_output_format(path));
+  NEARCUT_RETURN_IF_ERROR(check_replaceable(path, format));
+  NEARCUT_ASSIGN_OR_RETURN(PartialOutput partial_output, PartialOutput::open(path));
+  return Destination{std::move(path), format, std::move(partial_output)};
+}
+
+class Download final : private ResultConsumer {
+ public:
+  /// `is_request_stored` states that `request` was read from the destination.
+  Download(const Destination& destination, const DownloadOptions& options, QueryRequest request,
+           bool is_request_stored)
+      : destination_(destination),
+        options_(options),
+        request_(std::move(request)),
+        mode_(request_.cursor ? WriterMode::resume : WriterMode::create),
+        is_resumption_(is_request_stored),
+        is_request_stored_(is_request_stored) {}
+
+  Result<Json> run_query(const Connection& connection) {
+    Result<Json> statistics = write_output(connection);
+    if (!statistics) {
+      handle_error(statistics.error());
+    }
+    writer_.reset();
+    return statistics;
+  }
+
+  [[nodiscard]] bool was_accepted() const { return progress_.result_bytes > 0; }
+  /// A crash between the output's renaming and the request's removal leaves this state.
+  [[nodiscard]] bool is_staged_output_missing() const { return is_staged_output_missing_; }
+
+ private:
+  Result<Json> write_output(const Connection& connection) {
+    // The partial output of an earlier query is kept until this one has been accepted.
+    if (!destination_.partial_output.has_request()) {
+      NEARCUT_RETURN_IF_ERROR(begin_request());
+    }
+    NEARCUT_ASSIGN_OR_RETURN(Json statistics,
+                             stream_query(connection, request_, *this, options_.is_interrupted));
+    NEARCUT_RETURN_IF_ERROR(writer_->finish_output());
+    NEARCUT_RETURN_IF_ERROR(check_replaceable(destination_.path, destination_.format));
+    NEARCUT_RETURN_IF_ERROR(destination_.partial_output.commit_output());
+    statistics["job_id"] = request_.job_id;
+    return statistics;
+  }
+
+  Status begin_request() {
+    if (!has_begun_request_) {
+      NEARCUT_RETURN_IF_ERROR(destination_.partial_output.begin_request(request_));
+      has_begun_request_ = true;
+      is_request_stored_ = true;
+    }
+    return {};
+  }
+
+  Status accept_description(const ResultDescription& description) override {
+    progress_.result_bytes = description.get_result_bytes();
+    if (writer_) {
+      return {};
+    }
+    if (mode_ == WriterMode::create) {
+      NEARCUT_RETURN_IF_ERROR(begin_request());
+    }
+    auto writer = open_result_writer(destination_.format, description,
+                                     destination_.partial_output.get_staged_path(), mode_);
+    if (!writer) {
+      is_staged_output_missing_ = writer.error().code == ErrorCode::not_found;
+      return tl::unexpected<Error>(writer.error());
+    }
+    writer_.emplace(*std::move(writer));
+    return {};
+  }
+
+  Status accept_progress(const QueryProgress& progress) override {
+    progress_.queue_position = progress.queue_position;
+    progress_.completed_fraction = progress.completed_fraction;
+    finish_frame();
+    return {};
+  }
+
+  Status accept_buffer(const ResultBufferView& buffer, Block frame) override {
+    NEARCUT_RETURN_IF_ERROR(writer_->write_buffer(buffer, std::move(frame)));
+    finish_frame();
+    return {};
+  }
+
+  void finish_frame() {
+    progress_.received_bytes = request_.cursor ? request_.cursor->result_bytes : 0;
+    options_.report_progress(progress_);
+    if (writer_ && progress_.received_bytes < progress_.result_bytes &&
+        writer_->is_checkpoint_due()) {
+      start_checkpoint();
+    }
+  }
+
+  void start_checkpoint() {
+    writer_->start_checkpoint([&output = destination_.partial_output, request = request_] {
+      return output.write_checkpoint(request);
+    });
+  }
+
+  [[nodiscard]] bool is_resumable(ErrorCode code) const {
+    if (is_resumption_ || options_.is_interrupted()) {
+      return true;
+    }
+    return writer_ && code != ErrorCode::invalid_argument && code != ErrorCode::filter_failed &&
+           (request_.cursor->result_bytes > 0 || code == ErrorCode::unavailable ||
+            code == ErrorCode::unreadable_segments);
+  }
+
+  /// Saves or discards the partial output. A failure to do so leaves the last checkpoint valid.
+  void handle_error(Error& error) {
+    if (error.code == ErrorCode::cancelled && options_.is_interrupted()) {
+      error.message = "the query was interrupted";
+    }
+    if (!is_request_stored_) {
+      return;
+    }
+    if (!is_resumable(error.code)) {
+      std::ignore = destination_.partial_output.discard_request();
+      return;
+    }
+    if (writer_) {
+      start_checkpoint();
+      std::ignore = writer_->wait_until_idle();
+    }
+    if (error.code != ErrorCode::failed_precondition && error.code != ErrorCode::not_found) {
+      error.message +=
+          fmt::format("; to continue, run: nearcut resume {}", destination_.path.string());
+    }
+  }
+
+  const Destination& destination_;
+  const DownloadOptions& options_;
+  QueryRequest request_;
+  const WriterMode mode_;
+  const bool is_resumption_;
+  bool is_request_stored_;
+  bool has_begun_request_ = false;
+  bool is_staged_output_missing_ = false;
+  DownloadProgress progress_;
+  std::optional<BackgroundWriter> writer_;
+};
+
+}  // namespace
+
+Result<Json> download_query(const Connection& connection, std::string query_text,
+                            const DownloadOptions& options) {
+  NEARCUT_ASSIGN_OR_RETURN(const Destination destination, open_destination(options.output_path));
+  return Download(destination, options, {std::move(query_text), generate_job_id()},
+                  /*is_request_stored=*/false)
+      .run_query(connection);
+}
+
+Result<Json> resume_download(const Connection& connection, const DownloadOptions& options) {
+  NEARCUT_ASSIGN_OR_RETURN(const Destination destination, open_destination(options.output_path));
+  if (!destination.partial_output.has_request()) {
+    if (std::error_code error; fs::exists(destination.path, error)) {
+      return make_error(ErrorCode::already_exists, "nothing to resume: '{}' is complete",
+                        destination.path.string());
+    }
+    return make_error(ErrorCode::not_found, "nothing to resume: no query was writing '{}'",
+                      destination.path.string());
+  }
+  NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, destination.partial_output.read_request());
+  Download download(destination, options, request, /*is_request_stored=*/true);
+  Result<Json> statistics = download.run_query(connection);
+  if (statistics || options.is_interrupted()) {
+    return statistics;
+  }
+  const ErrorCode code = statistics.error().code;
+  const bool was_job_cancelled_earlier = code == ErrorCode::cancelled && !download.was_accepted();
+  if (download.is_staged_output_missing()) {
+    request.cursor.reset();
+  } else if (!was_job_cancelled_earlier) {
+    return statistics;
+  }
+  request.job_id = generate_job_id();
+  return Download(destination, options, std::move(request), /*is_request_stored=*/true)
+      .run_query(connection);
+}
+
+}  // namespace nearcut

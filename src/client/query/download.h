@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "base/json.h"
+#include "client/connection.h"
+
+namespace nearcut {
+
+struct DownloadProgress {
+  /// Counts from 1; 0 means that the query is running.
+  std::int64_t queue_position = 0;
+  double completed_fraction = 0;
+  std::uint64_t received_bytes = 0;
+  /// 0 until the result has been described.
+  std::uint64_t result_bytes = 0;
+};
+
+struct DownloadOptions {
+  /// Its extension selects the format.
+  std::filesystem::path output_path;
+  /// Is called for every frame.
+  std::function<void(const DownloadProgress&)> report_progress = [](const DownloadProgress&) {};
+  std::function<bool()> is_interrupted = [] { return false; };
+};
+
+/// Runs a query, writes its result, and returns its statistics. The output path changes only when
+/// the result is complete and durable. After a crash, or an error that a later attempt may not
+/// have, resume_download() continues the work; any other error leaves nothing behind.
+[[nodiscard]] Result<Json> download_query(const Connection& connection, std::string query_text,
+                                          const DownloadOptions& options);
+
+/// Returns ErrorCode::already_exists if the output is complete and there is nothing to continue.
+[[nodiscard]] Result<Json> resume_download(const Connection& connection,
+                                           const DownloadOptions& options);
+
+}  // namespace nearcut

@@ -1,0 +1,149 @@
+#include "client/query/partial_output.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+namespace nearcut {
+namespace {
+
+constexpr const char* kDirectorySuffix = ".nearcut-partial";
+constexpr const char* kLockName = "lock";
+/// The name carries the version of the directory's layout.
+constexpr const char* kRequestName = "request-v1.json";
+constexpr const char* kNewRequestName = "new-request";
+constexpr const char* kStagedName = "staged";
+/// A Zarr store has this name while it is being replaced.
+constexpr const char* kReplacedName = "replaced";
+
+bool is_present(const std::filesystem::path& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+Status rename_path(const std::filesystem::path& source, const std::filesystem::path& destination) {
+  if (::rename(source.c_str(), destination.c_str()) != 0) {
+    return make_errno_error(fmt::format("rename '{}' to", source.string()), destination);
+  }
+  return {};
+}
+
+/// On a file system without locks, succeeds without one.
+bool acquire_lock(const File& file) {
+  if (::flock(file.get_descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    return false;
+  }
+  struct stat status = {};
+  return ::fstat(file.get_descriptor(), &status) == 0 && status.st_nlink > 0;
+}
+
+}  // namespace
+
+Result<PartialOutput> PartialOutput::open(const std::filesystem::path& output_path) {
+  const std::filesystem::path directory = output_path.string() + kDirectorySuffix;
+  if (::mkdir(directory.c_str(), ACCESSPERMS) != 0 && errno != EEXIST) {
+    return make_errno_error("create", output_path);
+  }
+  if (std::error_code error; std::filesystem::is_symlink(directory, error)) {
+    return make_error(ErrorCode::failed_precondition, "'{}' must not be a symbolic link",
+                      directory.string());
+  }
+  NEARCUT_ASSIGN_OR_RETURN(File lock_file, File::open(directory / kLockName, O_RDWR | O_CREAT));
+  if (!acquire_lock(lock_file)) {
+    return make_error(ErrorCode::failed_precondition, "another process is writing '{}'",
+                      output_path.string());
+  }
+  PartialOutput output(output_path, directory, std::move(lock_file));
+  NEARCUT_RETURN_IF_ERROR(output.restore_replaced_output());
+  return output;
+}
+
+PartialOutput::~PartialOutput() {
+  const bool is_moved_from = lock_file_->get_descriptor() < 0;
+  if (!is_moved_from && !has_request() && clear_directory()) {
+    ::unlink((directory_ / kLockName).c_str());
+    // NFS keeps an entry for a file until it is closed.
+    lock_file_.reset();
+    ::rmdir(directory_.c_str());
+  }
+}
+
+std::filesystem::path PartialOutput::get_staged_path() const { return directory_ / kStagedName; }
+
+bool PartialOutput::has_request() const { return is_present(directory_ / kRequestName); }
+
+Result<QueryRequest> PartialOutput::read_request() const {
+  const std::filesystem::path path = directory_ / kRequestName;
+  Result<QueryRequest> request = read_file(path).and_then(parse_query_request);
+  if (!request) {
+    return make_error(request.error().code, "cannot resume from '{}', so run the query again: {}",
+                      path.string(), request.error().message);
+  }
+  return request;
+}
+
+Status PartialOutput::begin_request(QueryRequest request) const {
+  // An earlier cursor must not outlive its data. The new request refers to no data yet, so it needs
+  // no sync.
+  if (has_request()) {
+    NEARCUT_RETURN_IF_ERROR(discard_request());
+    NEARCUT_RETURN_IF_ERROR(sync_directory(directory_));
+  }
+  NEARCUT_RETURN_IF_ERROR(clear_directory());
+  request.cursor.reset();
+  NEARCUT_ASSIGN_OR_RETURN(const File file,
+                           File::open(directory_ / kNewRequestName, O_WRONLY | O_CREAT | O_EXCL));
+  NEARCUT_RETURN_IF_ERROR(file.write_at(0, as_byte_span(format_query_request(request))));
+  return rename_path(directory_ / kNewRequestName, directory_ / kRequestName);
+}
+
+Status PartialOutput::write_checkpoint(const QueryRequest& request) const {
+  return write_file_atomically(directory_ / kRequestName, format_query_request(request));
+}
+
+Status PartialOutput::discard_request() const {
+  if (::unlink((directory_ / kRequestName).c_str()) != 0) {
+    return make_errno_error("remove", directory_ / kRequestName);
+  }
+  return {};
+}
+
+Status PartialOutput::commit_output() const {
+  if (std::error_code error;
+      std::filesystem::is_directory(get_staged_path(), error) && is_present(output_path_)) {
+    NEARCUT_RETURN_IF_ERROR(rename_path(output_path_, directory_ / kReplacedName));
+  }
+  if (Status status = rename_path(get_staged_path(), output_path_); !status) {
+    NEARCUT_RETURN_IF_ERROR(restore_replaced_output());
+    return status;
+  }
+  NEARCUT_RETURN_IF_ERROR(discard_request());
+  return sync_directory(output_path_.parent_path());
+}
+
+Status PartialOutput::clear_directory() const {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory_, error);
+       !error && entry != std::filesystem::directory_iterator();) {
+    if (entry->path().filename() != kLockName) {
+      std::filesystem::remove_all(entry->path(), error);
+    }
+    if (!error) {
+      entry.increment(error);
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::io_error, "cannot clear '{}': {}", directory_.string(),
+                      error.message());
+  }
+  return {};
+}
+
+Status PartialOutput::restore_replaced_output() const {
+  if (has_request() && is_present(directory_ / kReplacedName) && !is_present(output_path_)) {
+    return rename_path(directory_ / kReplacedName, output_path_);
+  }
+  return {};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/file.h"
+#include "formats/result/messages.h"
+
+namespace nearcut {
+
+/// The directory "OUTPUT.nearcut-partial", which holds an incomplete output and the request that
+/// continues it. The object holds a lock on it. Its destructor removes the directory unless that
+/// holds a request.
+class PartialOutput {
+ public:
+  /// Creates the directory if necessary. Returns ErrorCode::failed_precondition if another process
+  /// holds the lock.
+  [[nodiscard]] static Result<PartialOutput> open(const std::filesystem::path& output_path);
+  PartialOutput(PartialOutput&&) = default;
+  ~PartialOutput();
+
+  /// Returns the path of the output until commit_output().
+  [[nodiscard]] std::filesystem::path get_staged_path() const;
+
+  [[nodiscard]] bool has_request() const;
+  [[nodiscard]] Result<QueryRequest> read_request() const;
+
+  /// Discards the contents of the directory and stores `request` without its cursor.
+  [[nodiscard]] Status begin_request(QueryRequest request) const;
+
+  /// Stores `request` durably. Requires the buffers in its cursor to be durable.
+  [[nodiscard]] Status write_checkpoint(const QueryRequest& request) const;
+
+  [[nodiscard]] Status discard_request() const;
+
+  /// Gives the staged output its final name durably, replacing any earlier output.
+  [[nodiscard]] Status commit_output() const;
+
+ private:
+  PartialOutput(std::filesystem::path output_path, std::filesystem::path directory, File lock_file)
+      : output_path_(std::move(output_path)),
+        directory_(std::move(directory)),
+        lock_file_(std::move(lock_file)) {}
+
+  /// Removes everything but the lock file.
+  [[nodiscard]] Status clear_directory() const;
+  [[nodiscard]] Status restore_replaced_output() const;
+
+  std::filesystem::path output_path_;
+  std::filesystem::path directory_;
+  std::optional<File> lock_file_;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,166 @@
+#include "client/query/query_stream.h"
+
+#include <nlohmann/json.hpp>
+#include <random>
+#include <thread>
+
+#include "client/query/reconnect_policy.h"
+
+namespace nearcut {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using Cause = FailedAttempt::Cause;
+
+/// One request to one gateway.
+class QueryAttempt final : private ResultConsumer {
+ public:
+  QueryAttempt(QueryRequest& request, ResultConsumer& consumer)
+      : body_(format_query_request(request)),
+        was_accepted_before_(request.cursor.has_value()),
+        consumer_(consumer),
+        decoder_(request.cursor, *this) {}
+
+  Result<ResultManifest> send_request(const Connection& connection, HttpRequest http_request) {
+    http_request.method = "POST";
+    http_request.body = as_byte_span(body_);
+    http_request.on_body = [this](ByteSpan bytes) {
+      outcome_.has_reached_gateway = true;
+      Status status = decoder_.decode_bytes(bytes);
+      outcome_.streaming_duration = get_elapsed_time();
+      is_corrupt_ = !status && !has_consumer_failed_;
+      return status;
+    };
+    const Result<HttpResponse> response = connection.send_to_node(http_request);
+    outcome_.duration = get_elapsed_time();
+    if (decoder_.get_manifest()) {
+      return *decoder_.get_manifest();
+    }
+    if (decoder_.get_failure()) {
+      return classify_server_failure(*decoder_.get_failure());
+    }
+    if (!response) {
+      return classify_transfer_error(response.error(), http_request.stall_timeout);
+    }
+    if (const Status status = check_response(*response); !status) {
+      QueryFailure failure = parse_failure(response->body).value_or(QueryFailure{status.error()});
+      if (response->headers.contains("retry-after") && !failure.retry_after_seconds) {
+        failure.retry_after_seconds = 0;
+      }
+      return classify_server_failure(failure);
+    }
+    return classify_transfer_error({ErrorCode::unavailable, "the result stream has no manifest"},
+                                   http_request.stall_timeout);
+  }
+
+  /// Returns nothing if the error of send_request() is final.
+  [[nodiscard]] std::optional<FailedAttempt> get_retryable_failure() const {
+    return is_retryable_ ? std::optional(outcome_) : std::nullopt;
+  }
+
+  [[nodiscard]] const QueryProgress& get_last_progress() const { return last_progress_; }
+
+ private:
+  Status accept_description(const ResultDescription& description) override {
+    return record_consumer_status(consumer_.accept_description(description));
+  }
+
+  Status accept_progress(const QueryProgress& progress) override {
+    last_progress_ = progress;
+    return record_consumer_status(consumer_.accept_progress(progress));
+  }
+
+  Status accept_buffer(const ResultBufferView& buffer, Block frame) override {
+    outcome_.has_delivered_buffers = true;
+    return record_consumer_status(consumer_.accept_buffer(buffer, std::move(frame)));
+  }
+
+  Status record_consumer_status(Status status) {
+    has_consumer_failed_ = !status;
+    return status;
+  }
+
+  /// A query that was accepted once waits for a temporary refusal to end.
+  tl::unexpected<Error> classify_server_failure(const QueryFailure& failure) {
+    outcome_.cause = Cause::unavailable;
+    is_retryable_ = failure.error.code == ErrorCode::unavailable ||
+                    (was_accepted_before_ && failure.retry_after_seconds);
+    return tl::unexpected<Error>(failure.error);
+  }
+
+  tl::unexpected<Error> classify_transfer_error(const Error& error,
+                                                std::chrono::milliseconds stall_timeout) {
+    if (is_corrupt_) {
+      outcome_.cause = Cause::corrupt;
+    } else if (outcome_.duration - outcome_.streaming_duration >= stall_timeout) {
+      outcome_.cause = Cause::stalled;
+    }
+    is_retryable_ = is_corrupt_ || (!has_consumer_failed_ && error.code == ErrorCode::unavailable);
+    return tl::unexpected<Error>(error);
+  }
+
+  [[nodiscard]] std::chrono::milliseconds get_elapsed_time() const {
+    return std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - start_time_);
+  }
+
+  const std::string body_;
+  const bool was_accepted_before_;
+  const Clock::time_point start_time_ = Clock::now();
+  ResultConsumer& consumer_;
+  ResultStreamDecoder decoder_;
+  QueryProgress last_progress_;
+  FailedAttempt outcome_;
+  bool has_consumer_failed_ = false;
+  bool is_corrupt_ = false;
+  bool is_retryable_ = false;
+};
+
+void add_to_counter(Json& statistics, const char* key, std::uint64_t amount) {
+  Json& counter = statistics[key];
+  counter = (counter.is_number_unsigned() ? counter.get<std::uint64_t>() : 0) + amount;
+}
+
+}  // namespace
+
+Result<Json> stream_query(const Connection& connection, QueryRequest& request,
+                          ResultConsumer& consumer, const std::function<bool()>& is_interrupted) {
+  const std::vector<std::string>& endpoints = connection.get_config().endpoints;
+  const std::size_t first_gateway_index = std::random_device()();
+  const std::uint64_t resumed_bytes = request.cursor ? request.cursor->result_bytes : 0;
+  ReconnectPolicy policy(endpoints.size());
+  QueryProgress failed_work;
+  for (std::size_t attempt_index = 0; !is_interrupted(); ++attempt_index) {
+    QueryAttempt attempt(request, consumer);
+    const Result<ResultManifest> manifest = attempt.send_request(
+        connection,
+        {.url = endpoints[(first_gateway_index + attempt_index) % endpoints.size()] + "/v1/query",
+         .connect_timeout = policy.get_stall_timeout(),
+         .stall_timeout = policy.get_stall_timeout(),
+         .is_cancelled = is_interrupted});
+    if (manifest) {
+      NEARCUT_ASSIGN_OR_RETURN(Json statistics,
+                               parse_json(manifest->statistics_text, "the statistics"));
+      add_to_counter(statistics, "read_bytes", failed_work.read_bytes);
+      add_to_counter(statistics, "network_bytes", failed_work.network_bytes);
+      statistics["result_bytes"] = request.cursor->result_bytes;
+      statistics["resumed_bytes"] = resumed_bytes;
+      statistics["reconnect_count"] = attempt_index;
+      return statistics;
+    }
+    const std::optional<FailedAttempt> failure = attempt.get_retryable_failure();
+    if (!failure) {
+      return tl::unexpected<Error>(manifest.error());
+    }
+    const std::optional<std::chrono::milliseconds> delay = policy.record_failure(*failure);
+    if (!delay) {
+      return make_error(manifest.error().code, "no gateway completed the query in {} attempts: {}",
+                        attempt_index + 1, manifest.error().message);
+    }
+    failed_work.read_bytes += attempt.get_last_progress().read_bytes;
+    failed_work.network_bytes += attempt.get_last_progress().network_bytes;
+    std::this_thread::sleep_for(*delay);
+  }
+  return make_error(ErrorCode::cancelled, "the query was interrupted");
+}
+
+}  // namespace nearcut

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "client/connection.h"
+#include "formats/result/stream_decoder.h"
+
+namespace nearcut {
+
+/// Runs `request` on a random gateway and passes each result buffer to `consumer` exactly once. If
+/// the gateway fails, continues on the next one. `request.cursor` always includes the buffers that
+/// `consumer` has been given.
+///
+/// Returns the statistics as a JSON object once the manifest is verified. Returns
+/// ErrorCode::cancelled soon after `is_interrupted` returns true.
+[[nodiscard]] Result<Json> stream_query(const Connection& connection, QueryRequest& request,
+                                        ResultConsumer& consumer,
+                                        const std::function<bool()>& is_interrupted);
+
+}  // namespace nearcut

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+namespace nearcut {
+
+/// A request for a result stream that failed, and that another gateway may serve.
+struct FailedAttempt {
+  enum class Cause : std::uint8_t {
+    /// The connection was refused, reset or closed.
+    disconnected,
+    /// No byte arrived within the stall timeout.
+    stalled,
+    /// The gateway answered that it cannot serve now.
+    unavailable,
+    corrupt,
+  };
+
+  Cause cause = Cause::disconnected;
+  std::chrono::milliseconds duration{};
+  /// The time from the request to the last byte of its result stream.
+  std::chrono::milliseconds streaming_duration{};
+  bool has_delivered_buffers = false;
+  /// True if this or an earlier attempt received a part of a result stream.
+  bool has_reached_gateway = false;
+};
+
+/// Decides whether and when a query's client reconnects. Has no I/O and no clock.
+class ReconnectPolicy {
+ public:
+  static constexpr std::chrono::milliseconds kMinStallTimeout{1000};
+  static constexpr std::chrono::milliseconds kMaxStallTimeout{16'000};
+  /// The client gives up after this time without progress.
+  static constexpr std::chrono::milliseconds kReconnectTimeout{60'000};
+  /// Replaces kReconnectTimeout while every connection has been refused.
+  static constexpr std::chrono::milliseconds kFirstConnectionTimeout{2000};
+
+  explicit ReconnectPolicy(std::size_t gateway_count) : gateway_count_(gateway_count) {}
+
+  /// Doubles with each stall, so that gateways that are merely slow are not abandoned repeatedly.
+  [[nodiscard]] std::chrono::milliseconds get_stall_timeout() const { return stall_timeout_; }
+
+  /// Returns the delay before the next gateway is tried, or nothing if the client should give up.
+  [[nodiscard]] std::optional<std::chrono::milliseconds> record_failure(
+      const FailedAttempt& attempt);
+
+ private:
+  std::size_t gateway_count_;
+  std::chrono::milliseconds stall_timeout_ = kMinStallTimeout;
+  bool has_connected_ = false;
+  /// These count from the last attempt that made progress.
+  std::chrono::milliseconds failing_duration_{};
+  std::size_t failure_count_ = 0;
+  std::size_t corruption_count_ = 0;
+};
+
+}  // namespace nearcut

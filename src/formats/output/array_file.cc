@@ -1,0 +1,109 @@
+#include "formats/output/array_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "stream/block_pool.h"
+
+namespace nearcut {
+namespace {
+
+// journal/output-layout.md has the measurements behind these values.
+constexpr std::size_t kPageBytes = 4 * kKibibyte;
+/// Reading and rewriting a gap of this size costs less than another system call.
+constexpr std::size_t kMaxGapBytes = 4 * kKibibyte;
+constexpr std::size_t kMaxGroupBytes = 2 * kMebibyte;
+constexpr std::size_t kMinDirectWriteBytes = 128 * kKibibyte;
+constexpr std::size_t kMinDirectResultBytes = 128 * kMebibyte;
+
+/// On these local file systems, preallocation is instant and direct writes have low latency.
+bool is_on_extent_file_system(const File& file) {
+  struct statfs status = {};
+  return ::fstatfs(file.get_descriptor(), &status) == 0 &&
+         (status.f_type == EXT4_SUPER_MAGIC || status.f_type == XFS_SUPER_MAGIC);
+}
+
+/// Returns the number of leading `extents` that one write should cover.
+std::size_t count_grouped_extents(std::span<const FileExtent> extents) {
+  std::size_t count = 1;
+  while (count < extents.size() &&
+         extents[count].offset - extents[count - 1].get_end_offset() <= kMaxGapBytes &&
+         extents[count].get_end_offset() - extents.front().offset <= kMaxGroupBytes) {
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace
+
+Result<ArrayFile> ArrayFile::open(const std::filesystem::path& path, std::uint64_t file_bytes,
+                                  std::uint64_t result_bytes) {
+  NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path, O_RDWR | O_CREAT));
+  NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t current_bytes, file.get_size());
+  const int descriptor = file.get_descriptor();
+  const auto length = static_cast<off_t>(file_bytes);
+  const bool is_direct = result_bytes >= kMinDirectResultBytes && is_on_extent_file_system(file);
+  if (is_direct && ::fallocate(descriptor, 0, 0, length) != 0 && errno != EOPNOTSUPP) {
+    return make_errno_error(fmt::format("allocate {} bytes for", file_bytes), path);
+  }
+  if (current_bytes < file_bytes && ::ftruncate(descriptor, length) != 0) {
+    return make_errno_error("extend", path);
+  }
+  ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+  ArrayFile array_file(std::move(file));
+  if (is_direct) {
+    NEARCUT_ASSIGN_OR_RETURN(array_file.direct_file_, File::open(path, O_WRONLY | O_DIRECT));
+  }
+  return array_file;
+}
+
+Status ArrayFile::write_extents(std::uint64_t base_offset,
+                                std::span<const FileExtent> extents) const {
+  while (!extents.empty()) {
+    const std::size_t count = count_grouped_extents(extents);
+    NEARCUT_RETURN_IF_ERROR(write_extent_group(base_offset, extents.first(count)));
+    extents = extents.subspan(count);
+  }
+  return {};
+}
+
+Status ArrayFile::write_extent_group(std::uint64_t base_offset,
+                                     std::span<const FileExtent> extents) const {
+  const std::uint64_t offset = base_offset + extents.front().offset;
+  const std::size_t group_bytes = extents.back().get_end_offset() - extents.front().offset;
+  std::size_t gap_bytes = group_bytes;
+  for (const FileExtent& extent : extents) {
+    gap_bytes -= extent.bytes.size();
+  }
+
+  // A direct write needs an address that is congruent to the offset modulo the page size.
+  const Block block(group_bytes + kPageBytes);
+  const MutableByteSpan group = block.get_bytes().subspan(
+      (offset - reinterpret_cast<std::uintptr_t>(block.data())) % kPageBytes, group_bytes);
+  if (gap_bytes > 0) {
+    NEARCUT_RETURN_IF_ERROR(file_.read_at(offset, group));
+  }
+  for (const FileExtent& extent : extents) {
+    std::memcpy(&group[extent.offset - extents.front().offset], extent.bytes.data(),
+                extent.bytes.size());
+  }
+  return direct_file_ && gap_bytes == 0 && group_bytes >= kMinDirectWriteBytes
+             ? write_directly(offset, group)
+             : file_.write_at(offset, group);
+}
+
+/// The partial pages at both ends go through the page cache.
+Status ArrayFile::write_directly(std::uint64_t offset, ByteSpan bytes) const {
+  const std::size_t begin = round_up(offset, kPageBytes) - offset;
+  const std::size_t end = bytes.size() - (offset + bytes.size()) % kPageBytes;
+  NEARCUT_RETURN_IF_ERROR(
+      direct_file_->write_at(offset + begin, bytes.subspan(begin, end - begin)));
+  NEARCUT_RETURN_IF_ERROR(file_.write_at(offset, bytes.first(begin)));
+  return file_.write_at(offset + end, bytes.subspan(end));
+}
+
+}  // namespace nearcut

@@ -1,0 +1,62 @@
+#include "formats/output/result_writer.h"
+
+#include "base/text.h"
+#include "formats/output/csv_file.h"
+#include "formats/output/netcdf_writer.h"
+#include "formats/output/spooled_writer.h"
+#include "formats/output/zarr_writer.h"
+#include "formats/plot/plot_file.h"
+
+namespace nearcut {
+namespace {
+
+/// In NetCDF and Zarr, a name is a component of a path.
+Status check_variable_name(const std::string& name) {
+  if (name.empty() || name.front() == '.' ||
+      name.find_first_of(std::string_view("/\\\0", 3)) != std::string::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      "cannot write variable '{}': a name must not be empty, start with '.' or "
+                      "contain a slash",
+                      name);
+  }
+  return {};
+}
+
+Status check_variable_names(const ResultDescription& description) {
+  for (const ResultCoordinate& coordinate : description.coordinates) {
+    NEARCUT_RETURN_IF_ERROR(check_variable_name(coordinate.variable.name));
+  }
+  for (const ResultVariable& variable : description.variables) {
+    NEARCUT_RETURN_IF_ERROR(check_variable_name(variable.name));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<OutputFormat> get_output_format(const std::filesystem::path& path) {
+  static const std::vector<std::string> kExtensions = {".nc", ".zarr", ".csv", ".png"};
+  if (const auto index = find_name(kExtensions, path.extension().string())) {
+    return static_cast<OutputFormat>(*index);
+  }
+  return make_error(ErrorCode::invalid_argument, "the output '{}' must end in one of: {}",
+                    path.string(), join_names(kExtensions));
+}
+
+Result<std::unique_ptr<ResultWriter>> open_result_writer(OutputFormat format,
+                                                         const ResultDescription& description,
+                                                         const std::filesystem::path& path,
+                                                         WriterMode mode) {
+  if (format == OutputFormat::csv) {
+    return open_spooled_writer(description, path, mode, write_csv_file);
+  }
+  if (format == OutputFormat::png) {
+    NEARCUT_RETURN_IF_ERROR(check_plot_shape(description));
+    return open_spooled_writer(description, path, mode, write_plot_file);
+  }
+  NEARCUT_RETURN_IF_ERROR(check_variable_names(description));
+  return format == OutputFormat::netcdf ? open_netcdf_writer(description, path, mode)
+                                        : open_zarr_writer(description, path, mode);
+}
+
+}  // namespace nearcut

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "formats/result/buffer_view.h"
+#include "formats/result/description.h"
+
+namespace nearcut {
+
+enum class OutputFormat : std::uint8_t { netcdf, zarr, csv, png };
+
+/// Returns the format for the extension of `path`, in any letter case.
+[[nodiscard]] Result<OutputFormat> get_output_format(const std::filesystem::path& path);
+
+/// Writes a result in bounded memory. Buffers may arrive in any order and may be written again. A
+/// crash leaves every synced buffer intact.
+class ResultWriter {
+ public:
+  virtual ~ResultWriter() = default;
+
+  /// Requires check_result_buffer() to accept `buffer`. One thread at a time may call it.
+  [[nodiscard]] virtual Status write_buffer(const ResultBufferView& buffer) = 0;
+
+  /// Completes the output, after every buffer has been written.
+  [[nodiscard]] virtual Status finish() { return {}; }
+
+  /// Makes the effects of all earlier calls durable, except the output's own directory entry. May
+  /// run concurrently with write_buffer().
+  [[nodiscard]] virtual Status sync() = 0;
+};
+
+enum class WriterMode : std::uint8_t {
+  /// Requires that the output does not exist.
+  create,
+  /// Continues after a writer of the same description that has been synced. Fails with
+  /// ErrorCode::not_found if its files are missing.
+  resume,
+};
+
+/// Opens a writer of `path`, which is a directory for Zarr. The writer may leave scratch files next
+/// to it, so `path` belongs in a temporary directory. Returns ErrorCode::invalid_argument if
+/// `format` cannot represent the result.
+[[nodiscard]] Result<std::unique_ptr<ResultWriter>> open_result_writer(
+    OutputFormat format, const ResultDescription& description, const std::filesystem::path& path,
+    WriterMode mode);
+
+}  // namespace nearcut

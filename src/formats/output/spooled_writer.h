@@ -1,0 +1,45 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "formats/output/array_file.h"
+#include "formats/output/result_writer.h"
+
+namespace nearcut {
+
+/// A scratch file that holds each variable of a result as one row-major array.
+class ResultSpool {
+ public:
+  [[nodiscard]] static Result<ResultSpool> open(const ResultDescription& description,
+                                                const std::filesystem::path& path, WriterMode mode);
+
+  [[nodiscard]] Status write_buffer(const ResultBufferView& buffer) const;
+  [[nodiscard]] Status sync() const { return file_.get_file().sync(); }
+
+  /// Returns the values of `cells`, which are row-major indices, with NaN for missing ones.
+  [[nodiscard]] Result<std::vector<double>> read_values(std::size_t variable_index,
+                                                        IndexRange cells) const;
+
+  [[nodiscard]] const ResultDescription& get_description() const { return description_; }
+
+ private:
+  ResultSpool(ResultDescription description, ArrayFile file)
+      : description_(std::move(description)), file_(std::move(file)) {}
+
+  [[nodiscard]] std::uint64_t get_variable_offset(std::size_t variable_index) const;
+
+  ResultDescription description_;
+  ArrayFile file_;
+};
+
+/// Writes a complete result to an empty file.
+using SpoolConverter = Status (*)(const ResultSpool& spool, const File& file);
+
+/// Opens a writer of a sequential format: it collects buffers in a spool, and converts that at the
+/// end.
+[[nodiscard]] Result<std::unique_ptr<ResultWriter>> open_spooled_writer(
+    const ResultDescription& description, const std::filesystem::path& path, WriterMode mode,
+    SpoolConverter convert_spool);
+
+}  // namespace nearcut
