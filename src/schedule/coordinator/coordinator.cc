@@ -1,6 +1,7 @@
 #include "schedule/coordinator/coordinator.h"
 
 #include <algorithm>
+#include <array>
 
 #include "schedule/coordinator/statistics.h"
 
@@ -55,7 +56,7 @@ void Coordinator::handle_report(const std::string& node_id, const wire::Report& 
     drop_session(*session);
     return;
   }
-  session->is_confirmed = true;
+  session->is_confirmed = session->was_confirmed = true;
   job_.statistics.network_bytes += report.received_bytes();
   for (const wire::Event& event : report.events()) {
     if (session->session_id == report.session_id()) {
@@ -103,7 +104,7 @@ void Coordinator::handle_tick() {
   if (phase_ == Phase::surveying) {
     survey_->get_dispatcher().handle_tick();
   } else if (phase_ == Phase::running && check_isolation()) {
-    finish_job({make_error(ErrorCode::unavailable, "gateway '{}' cannot reach any other node",
+    finish_job({make_error(ErrorCode::unavailable, "gateway '{}' cannot reach several other nodes",
                            job_.node.options.node_id)});
   } else if (phase_ == Phase::running) {
     segments_.handle_tick();
@@ -280,29 +281,33 @@ void Coordinator::drop_session(Session& session) {
 }
 
 bool Coordinator::check_isolation() {
-  const Time deadline = job_.node.now - job_.node.options.silence_timeout;
-  Session& gateway = job_.sessions.get_session(job_.node.options.node_id);
-  const auto is_isolated_from = [&](bool is_compute) {
-    bool has_peer = false;
-    for (const auto& [node_id, session] : job_.sessions.get_sessions()) {
-      if (session.is_compute_node == is_compute && &session != &gateway) {
-        has_peer = true;
-        if (session.peer->suspected_since.value_or(job_.node.now) >=
-            (is_compute ? job_.node.now : deadline)) {
-          return false;
-        }
-      }
+  const Time now = job_.node.now;
+  // Indexed by Session::is_compute_node.
+  std::array<std::size_t, 2> reachable_counts{};
+  std::size_t unreachable_count = 0;
+  std::size_t lost_count = 0;
+  for (const auto& [node_id, session] : job_.sessions.get_sessions()) {
+    if (now - session.peer->suspected_since.value_or(now) < job_.node.options.silence_timeout) {
+      ++reachable_counts[session.is_compute_node];
+    } else {
+      ++unreachable_count;
+      lost_count += session.was_confirmed ? 1 : 0;
     }
-    return has_peer;
-  };
-  if (!is_isolated_from(/*is_compute=*/false)) {
+  }
+  if (job_.request.compute_node_ids.size() < 2 || unreachable_count == 0) {
     return false;
   }
-  // If other gateways answer, the storage nodes have failed, and this node has not.
+  // Two lost nodes may be a combiner and its checkpoint node. If both have really failed, the next
+  // coordinator never had a session with them, and continues.
+  if (lost_count >= 2 || reachable_counts[0] > 0) {
+    return lost_count >= 2;
+  }
+  // If another gateway answers, the storage nodes have failed, and this node has not.
+  const std::size_t session_count = job_.sessions.get_sessions().size();
   for (const std::string& node_id : job_.request.compute_node_ids) {
     std::ignore = job_.sessions.get_session(node_id);
   }
-  return is_isolated_from(/*is_compute=*/true);
+  return session_count == job_.sessions.get_sessions().size() && reachable_counts[1] == 1;
 }
 
 Dispatcher& Coordinator::get_dispatcher() {

@@ -45,7 +45,7 @@ class Coordinator {
   /// Excludes one end of a broken link between two nodes that both answer the coordinator.
   void handle_link_failure(Session& reporter, Session& unreachable);
   void drop_session(Session& session);
-  /// Returns true if this node reaches no storage node and no other gateway.
+  /// Returns true if so many nodes are unreachable that the fault is probably this node's.
   [[nodiscard]] bool check_isolation();
   [[nodiscard]] Dispatcher& get_dispatcher();
   void finish_job(JobOutcome outcome);

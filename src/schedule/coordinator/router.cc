@@ -55,7 +55,8 @@ std::optional<Route> Router::find_retry_route(Replicas replicas, const Session* 
       substitute = sessions_.find_usable(request_.storage_node_ids, ++fallback_index_, avoided);
     }
     if (substitute == nullptr) {
-      Session* node = sessions_.find_usable(request_.compute_node_ids, ++fallback_index_);
+      Session* node = sessions_.find_usable(request_.compute_node_ids, ++fallback_index_, avoided);
+      node = node != nullptr ? node : sessions_.find_usable(request_.compute_node_ids, 0);
       return node != nullptr ? std::optional(get_local_route(*node)) : std::nullopt;
     }
     replicas = {&substitute, 1};

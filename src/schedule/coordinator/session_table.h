@@ -22,6 +22,7 @@ struct Session {
   bool was_opened = false;
   /// True once the first report, which lists the node's partials, has arrived.
   bool is_confirmed = false;
+  bool was_confirmed = false;
   /// The node gets no commands before this time, although it may answer pings.
   Time excluded_until{};
   int link_failure_count = 0;

@@ -1,0 +1,5 @@
+add_nearcut_module(simulation nearcut_schedule)
+target_include_directories(nearcut_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+add_executable(simulate main.cc)
+target_link_libraries(simulate PRIVATE nearcut_simulation)

@@ -1,0 +1,325 @@
+#include "simulation/performance_scenarios.h"
+
+#include <cmath>
+#include <limits>
+
+#include "simulation/fault_scenario.h"
+
+namespace nearcut::simulation {
+namespace {
+
+constexpr std::uint64_t kSeed = 1;
+constexpr Time kDeadline = 24h;
+constexpr int kLargeJobCount = 40;
+constexpr double kGigabitBytesPerSecond = 1.25e8;
+constexpr std::uint64_t kRunBytes = 256'000'000;
+/// A daily series of 30 years has this many runs per tile, and 20 TB have this many tiles.
+constexpr std::int64_t kRunsPerTile = 43;
+constexpr std::int64_t kLargeQueryTileCount = 1817;
+
+ClusterShape make_cluster(const ScenarioSize& size) {
+  return {.storage_node_count = size.node_count * 2 / 3,
+          .compute_node_count = size.node_count - size.node_count * 2 / 3};
+}
+
+std::int64_t scale_count(std::int64_t count, const ScenarioSize& size) {
+  return std::max<std::int64_t>(1, std::llround(static_cast<double>(count) * size.work_fraction));
+}
+
+double get_disk_bytes(const World& world) {
+  double byte_count = 0;
+  for (const std::unique_ptr<Node>& node : world.nodes) {
+    byte_count += node->disk.total_bytes;
+  }
+  return byte_count;
+}
+
+void raise_figure(Figures& figures, const std::string& name, double value) {
+  const auto entry = figures.try_emplace(name, value).first;
+  entry->second = std::max(entry->second, value);
+}
+
+/// Runs the clients, and returns the figures that all scenarios report.
+Result<Figures> measure_clients(World& world) {
+  world.run_clients(kDeadline);
+  if (world.get_violation()) {
+    return make_error(ErrorCode::internal, "{}", *world.get_violation());
+  }
+  const double seconds = to_seconds(world.events.get_time());
+  Figures figures = {{"seconds", seconds}};
+  for (const std::unique_ptr<Node>& node : world.nodes) {
+    const std::string prefix = node->is_compute_node() ? "compute_node_max_" : "storage_node_max_";
+    raise_figure(figures, prefix + "connections", static_cast<double>(node->figures.peer_count));
+    raise_figure(figures, prefix + "control_messages_per_second",
+                 static_cast<double>(node->figures.control_message_count) / seconds);
+    raise_figure(figures, prefix + "memory_mebibytes",
+                 static_cast<double>(node->figures.peak_memory_bytes) / kMebibyte);
+  }
+  return figures;
+}
+
+void add_large_jobs(World& world, JobShape job) {
+  for (int index = 0; index < kLargeJobCount; ++index) {
+    job.user = fmt::format("user-{}", index);
+    world.add_client(job);
+  }
+}
+
+/// Returns Jain's index of the rates of the jobs that add_large_jobs() added.
+double get_fairness_index(const World& world) {
+  double sum = 0;
+  double square_sum = 0;
+  for (int index = 0; index < kLargeJobCount; ++index) {
+    const double rate = 1 / to_seconds(world.clients[index]->get_elapsed_time());
+    sum += rate;
+    square_sum += rate * rate;
+  }
+  return sum * sum / (kLargeJobCount * square_sum);
+}
+
+Result<Figures> run_straggler(const ScenarioSize& size) {
+  constexpr double kRegridNanoseconds = 20;
+  constexpr double kSlowdown = 5;
+  World world(make_cluster(size), kSeed);
+  world.nodes.back()->cpu_slowdown = kSlowdown;
+  JobShape job{.segment_count = scale_count(1000, size),
+               .tasks_per_segment = 50,
+               .task_input_bytes = 8'000'000,
+               .cut_index = 2};
+  job.stages[2].nanoseconds = kRegridNanoseconds;
+  world.add_client(job);
+
+  NEARCUT_ASSIGN_OR_RETURN(Figures figures, measure_clients(world));
+
+  const double thread_count =
+      static_cast<double>(world.shape.compute_thread_count) *
+      (static_cast<double>(world.shape.compute_node_count) - 1 + 1 / kSlowdown);
+  figures["throughput_over_limit"] =
+      job.get_input_bytes() * kRegridNanoseconds * 1e-9 / thread_count / figures["seconds"];
+  return figures;
+}
+
+Result<Figures> run_reducing_link(const ScenarioSize& size) {
+  ClusterShape cluster = make_cluster(size);
+  cluster.shared_link_bytes_per_second = kGigabitBytesPerSecond;
+  World world(cluster, kSeed);
+  const JobShape job{.segment_count = scale_count(200, size),
+                     .tasks_per_segment = 4,
+                     .partial_bytes = 2'560'000,
+                     .result_frame_count = 2,
+                     .result_frame_bytes = 640'000};
+  add_large_jobs(world, job);
+
+  NEARCUT_ASSIGN_OR_RETURN(Figures figures, measure_clients(world));
+
+  const double result_bytes = kLargeJobCount * job.get_result_bytes();
+  figures["throughput_over_limit"] = result_bytes / kGigabitBytesPerSecond / figures["seconds"];
+  figures["link_bytes_over_minimum"] = world.network.get_shared_link_bytes() / result_bytes;
+  figures["fairness_index"] = get_fairness_index(world);
+  return figures;
+}
+
+/// A disk-bound scan, with or without a fault at 70%.
+struct ScanTrial {
+  ClusterShape cluster;
+  JobShape job;
+  Time ideal_duration;
+  std::optional<Fault> fault;
+  std::size_t failed_node_index = 0;
+};
+
+Result<Figures> run_scan_trial(ScanTrial trial) {
+  constexpr double kFaultFraction = 0.7;
+  const double stored_bytes = trial.job.get_input_bytes() * trial.job.stages.front().input_bytes;
+  const auto storage_count = static_cast<double>(trial.cluster.storage_node_count);
+  double ideal_seconds = to_seconds(trial.ideal_duration);
+  trial.cluster.disk_bytes_per_second = stored_bytes / storage_count / ideal_seconds;
+  World world(trial.cluster, kSeed);
+  world.add_client(trial.job);
+  if (trial.fault) {
+    Node& node = *world.nodes[trial.failed_node_index];
+    world.events.schedule_at(from_seconds(kFaultFraction * ideal_seconds),
+                             [&] { inject_fault(world, *trial.fault, node); });
+    ideal_seconds *= 1 + (node.is_compute_node() ? 0 : (1 - kFaultFraction) / (storage_count - 1));
+  }
+
+  NEARCUT_ASSIGN_OR_RETURN(Figures figures, measure_clients(world));
+
+  figures["reread_fraction"] = get_disk_bytes(world) / stored_bytes - 1;
+  figures["extra_seconds"] = figures["seconds"] - ideal_seconds;
+  figures["throughput_over_limit"] = ideal_seconds / figures["seconds"];
+  return figures;
+}
+
+Result<Figures> run_long_scan(const ScenarioSize& size) {
+  ScanTrial trial{make_cluster(size),
+                  {.segment_count = scale_count(kLargeQueryTileCount, size),
+                   .tasks_per_segment = kRunsPerTile,
+                   .task_input_bytes = kRunBytes},
+                  from_seconds(to_seconds(6h) * size.work_fraction),
+                  Fault::kill};
+  // Six hours of the default ticks would be 500 million events.
+  trial.cluster.options.tick_interval = 1s;
+  trial.cluster.options.silence_timeout = 10s;
+  return run_scan_trial(trial);
+}
+
+Result<Figures> run_faults(const ScenarioSize& size) {
+  const std::int64_t task_count = scale_count(1024, size);
+  Figures worst;
+  for (const std::int64_t tasks_per_segment : {std::int64_t{8}, task_count}) {
+    ScanTrial trial{make_cluster(size),
+                    {.segment_count = task_count / tasks_per_segment,
+                     .tasks_per_segment = tasks_per_segment,
+                     .task_input_bytes = 8'000'000},
+                    20s};
+    // Every storage node, which includes the combiners, and the coordinator.
+    for (; trial.failed_node_index <= trial.cluster.storage_node_count; ++trial.failed_node_index) {
+      for (const Fault fault :
+           {Fault::kill, Fault::pause, Fault::partition, Fault::partial_partition}) {
+        trial.fault = fault;
+        NEARCUT_ASSIGN_OR_RETURN(Figures figures, run_scan_trial(trial));
+        const std::string role =
+            trial.failed_node_index < trial.cluster.storage_node_count ? "storage" : "coordinator";
+        const std::string prefix =
+            fault == Fault::partial_partition ? "partly_partitioned_" + role : role;
+        raise_figure(worst, prefix + "_max_reread_fraction", figures["reread_fraction"]);
+        raise_figure(worst, prefix + "_max_extra_seconds", figures["extra_seconds"]);
+      }
+    }
+  }
+  return worst;
+}
+
+Result<Figures> run_full_load(const ScenarioSize& size) {
+  constexpr double kSmallJobsPerSecond = 20;
+  ClusterShape cluster = make_cluster(size);
+  cluster.steps_per_task = 2;
+  World world(cluster, kSeed);
+  const JobShape job{.segment_count = scale_count(kLargeQueryTileCount * kRunsPerTile / 6, size),
+                     .tasks_per_segment = 6,
+                     .task_input_bytes = kRunBytes,
+                     .partial_bytes = 4 * kMebibyte,
+                     .result_frame_count = 4,
+                     .result_frame_bytes = 960'000};
+  add_large_jobs(world, job);
+  const double disk_seconds =
+      kLargeJobCount * job.get_input_bytes() * job.stages.front().input_bytes /
+      (cluster.disk_bytes_per_second * static_cast<double>(cluster.storage_node_count));
+  const double ideal_seconds = std::max(
+      disk_seconds, kLargeJobCount * job.get_result_bytes() / cluster.client_link_bytes_per_second);
+  for (int index = 0; index < kSmallJobsPerSecond * ideal_seconds; ++index) {
+    world.add_client({.user = "interactive",
+                      .is_small = true,
+                      .tasks_per_segment = 2,
+                      .task_input_bytes = 8'000'000},
+                     {world.random.draw_time(0s, from_seconds(ideal_seconds))});
+  }
+
+  NEARCUT_ASSIGN_OR_RETURN(Figures figures, measure_clients(world));
+
+  std::vector<Time> latencies;
+  for (std::size_t index = kLargeJobCount; index < world.clients.size(); ++index) {
+    latencies.push_back(world.clients[index]->get_elapsed_time());
+  }
+  std::ranges::sort(latencies);
+  figures["small_p99_ms"] = 1000 * to_seconds(latencies[latencies.size() * 99 / 100]);
+  figures["throughput_over_limit"] = ideal_seconds / figures["seconds"];
+  figures["fairness_index"] = get_fairness_index(world);
+  return figures;
+}
+
+Result<Figures> run_single_query(const ScenarioSize& size) {
+  Figures worst;
+  const std::int64_t tile_count = scale_count(kLargeQueryTileCount, size);
+  for (const auto& [name, segment_count] :
+       {std::pair("tiled", tile_count), {"single_segment", 1}}) {
+    ScanTrial trial{make_cluster(size),
+                    {.segment_count = segment_count,
+                     .tasks_per_segment = tile_count * kRunsPerTile / segment_count,
+                     .task_input_bytes = kRunBytes}};
+    trial.ideal_duration =
+        from_seconds(trial.job.get_input_bytes() * trial.job.stages.front().input_bytes /
+                     trial.cluster.disk_bytes_per_second /
+                     static_cast<double>(trial.cluster.storage_node_count));
+    NEARCUT_ASSIGN_OR_RETURN(const Figures figures, run_scan_trial(trial));
+    for (const auto& [figure, value] : figures) {
+      raise_figure(worst,
+                   figure == "throughput_over_limit" ? fmt::format("{}_{}", name, figure) : figure,
+                   value);
+    }
+  }
+  return worst;
+}
+
+std::map<std::string, JobShape> make_placement_chains(const ScenarioSize& size) {
+  const JobShape reducing{.segment_count = scale_count(16, size),
+                          .tasks_per_segment = 4,
+                          .task_input_bytes = 8'000'000,
+                          .partial_bytes = 320'000,
+                          .result_frame_bytes = 160'000};
+  const JobShape expanding{.segment_count = scale_count(64, size),
+                           .task_input_bytes = 2'000'000,
+                           .stages = {{0.29, 0.8}},
+                           .partial_bytes = 0,
+                           .result_frame_count = 4,
+                           .result_frame_bytes = 1'000'000};
+  // The heavy filter is declared as cheap.
+  JobShape heavy = reducing;
+  heavy.declared_stages = heavy.stages;
+  heavy.stages[2].nanoseconds = 30;
+  // The result is smaller than the stored input only in the second half.
+  JobShape changing = reducing;
+  changing.segment_count *= std::exchange(changing.tasks_per_segment, 1);
+  changing.stages.pop_back();
+  changing.declared_stages = changing.stages;
+  changing.stages.front().input_bytes = 0.04;
+  changing.late_stored_bytes = 0.5;
+  changing.partial_bytes = 0;
+  changing.result_frame_bytes = 1'000'000;
+  return {{"reducing", reducing},
+          {"expanding", expanding},
+          {"cpu_heavy", heavy},
+          {"changing", changing}};
+}
+
+Result<Figures> run_placement(const ScenarioSize& size) {
+  ClusterShape cluster = make_cluster(size);
+  cluster.storage_thread_count = 1;
+  cluster.shared_link_bytes_per_second = kGigabitBytesPerSecond;
+  Figures figures;
+  for (auto [name, job] : make_placement_chains(size)) {
+    std::vector<double> seconds;
+    // Every explicit cut, then the automatic placement.
+    for (std::size_t index = 0; index <= job.stages.size() + 1; ++index) {
+      job.cut_index = index <= job.stages.size() ? std::optional(index) : std::nullopt;
+      World world(cluster, kSeed);
+      add_large_jobs(world, job);
+      NEARCUT_ASSIGN_OR_RETURN(Figures trial, measure_clients(world));
+      seconds.push_back(trial["seconds"]);
+    }
+    const double automatic_seconds = figures[name + "_automatic_seconds"] = seconds.back();
+    seconds.pop_back();
+    figures[name + "_best_manual_seconds"] = std::ranges::min(seconds);
+    figures[name + "_worst_manual_seconds"] = std::ranges::max(seconds);
+    figures[name + "_all_on_storage_seconds"] = seconds.back();
+    raise_figure(figures, "auto_over_best_manual", automatic_seconds / std::ranges::min(seconds));
+  }
+  return figures;
+}
+
+}  // namespace
+
+const std::map<std::string, PerformanceScenario>& get_performance_scenarios() {
+  static const std::map<std::string, PerformanceScenario> scenarios = {
+      {"faults", run_faults},
+      {"full-load", run_full_load},
+      {"long-scan", run_long_scan},
+      {"placement", run_placement},
+      {"reducing-link", run_reducing_link},
+      {"single-query", run_single_query},
+      {"straggler", run_straggler}};
+  return scenarios;
+}
+
+}  // namespace nearcut::simulation

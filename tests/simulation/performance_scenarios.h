@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <string>
+
+#include "base/result.h"
+
+namespace nearcut::simulation {
+
+using Figures = std::map<std::string, double>;
+
+struct ScenarioSize {
+  /// Two thirds are storage nodes.
+  std::size_t node_count = 600;
+  /// Scales the number of tasks.
+  double work_fraction = 1;
+};
+
+/// Returns a violation as ErrorCode::internal.
+using PerformanceScenario = Result<Figures> (*)(const ScenarioSize&);
+
+/// docs/simulation.md describes the scenarios.
+[[nodiscard]] const std::map<std::string, PerformanceScenario>& get_performance_scenarios();
+
+}  // namespace nearcut::simulation

@@ -1,0 +1,279 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/fault_scenario.h"
+#include "simulation/performance_scenarios.h"
+
+namespace nearcut::simulation {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+constexpr std::uint64_t kSeed = 1;
+constexpr Time kDeadline = 600s;
+
+/// The pools of a node with a budget of 256 MiB.
+ClusterShape make_small_memory_cluster() {
+  return {.options = {.work_pool_bytes = 80 * kMebibyte,
+                      .combine_pool_bytes = 40 * kMebibyte,
+                      .checkpoint_pool_bytes = 20 * kMebibyte,
+                      .result_pool_bytes = 24 * kMebibyte}};
+}
+
+JobShape make_time_mean(std::int64_t segment_count) {
+  return {.segment_count = segment_count, .tasks_per_segment = 8};
+}
+
+JobShape make_subset(std::int64_t segment_count) {
+  return {.segment_count = segment_count,
+          .task_input_bytes = 8'000'000,
+          .stages = {{0.29, 0.8}},
+          .partial_bytes = 0,
+          .result_frame_count = 16,
+          .result_frame_bytes = 1'000'000};
+}
+
+Figures run_scenario(const std::string& name, const ScenarioSize& size) {
+  const Result<Figures> figures = get_performance_scenarios().at(name)(size);
+  EXPECT_TRUE(figures.has_value()) << figures.error().message;
+  return figures.value_or(Figures());
+}
+
+TEST(SimulationTest, FindsNoViolationInThousandSeeds) {
+  JobStatistics totals;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    const SeedResult result = run_fault_seed(seed);
+    ASSERT_EQ(result.violation, std::nullopt) << "seed " << seed;
+    totals.hedged_task_count += result.totals.hedged_task_count;
+    totals.retried_task_count += result.totals.retried_task_count;
+    totals.restored_partial_count += result.totals.restored_partial_count;
+  }
+  EXPECT_GT(totals.hedged_task_count, 10);
+  EXPECT_GT(totals.retried_task_count, 100);
+  EXPECT_GT(totals.restored_partial_count, 100);
+}
+
+TEST(SimulationTest, ReplaysSeedExactly) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    const std::uint64_t trace_hash = run_fault_seed(seed).trace_hash;
+    EXPECT_NE(run_fault_seed(seed + 1).trace_hash, trace_hash);
+    EXPECT_EQ(run_fault_seed(seed).trace_hash, trace_hash) << "seed " << seed;
+  }
+}
+
+TEST(SimulationTest, DetectsEachInjectedDefect) {
+  for (const auto& [defect, expected_prefix] : {std::pair(Defect::partial_counted_twice, "value:"),
+                                                {Defect::merge_order_swapped, "value:"},
+                                                {Defect::result_frame_dropped, "delivery:"},
+                                                {Defect::result_frame_repeated, "delivery:"},
+                                                {Defect::backpressure_ignored, "memory:"},
+                                                {Defect::disconnect_unreported, "liveness:"}}) {
+    std::optional<std::string> violation;
+    for (std::uint64_t seed = 0; seed < 300 && !violation; ++seed) {
+      violation = run_fault_seed(seed, defect).violation;
+    }
+    EXPECT_THAT(violation.value_or("none"), StartsWith(expected_prefix));
+  }
+}
+
+TEST(SchedulerTest, FinishesOneTaskQueryInOneRoundTrip) {
+  World world({.latency = 10ms, .jitter = 0s}, kSeed);
+  const Client& client = world.add_client(
+      {.is_small = true, .task_input_bytes = 1'000'000, .result_frame_bytes = 1000});
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_LT(client.get_elapsed_time(), 25ms);
+}
+
+TEST(SchedulerTest, FreesEverythingWithinOneSecondOfCancellation) {
+  World world(make_small_memory_cluster(), kSeed);
+  JobShape cut_job = make_time_mean(1000);
+  cut_job.cut_index = 2;
+  for (const JobShape& job : {make_time_mean(1000), make_subset(10000), cut_job}) {
+    Client& client = world.add_client(job);
+    world.events.schedule_at(2s, [&client] { client.cancel_job(); });
+  }
+
+  world.run_clients(kDeadline);
+  world.run_until_idle(1s);
+
+  EXPECT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_FALSE(world.clients.front()->get_outcome().has_value());
+}
+
+TEST(SchedulerTest, StalledClientsSlowOnlyTheirOwnQueries) {
+  const auto measure_seconds = [](int stalled_count) {
+    World world(make_small_memory_cluster(), kSeed);
+    const Client& client = world.add_client(make_time_mean(200), {.start_time = 2s});
+    for (int index = 0; index < stalled_count; ++index) {
+      JobShape job = make_subset(1000);
+      job.user = fmt::format("stalled-{}", index);
+      job.cut_index = 1;
+      Client& stalled = world.add_client(job);
+      stalled.stall_reading(1h);
+      world.events.schedule_at(60s, [&stalled] { stalled.cancel_job(); });
+    }
+    world.run_clients(kDeadline);
+    EXPECT_EQ(world.get_violation(), std::nullopt);
+    return to_seconds(client.get_elapsed_time());
+  };
+
+  const double undisturbed_seconds = measure_seconds(0);
+
+  EXPECT_LT(measure_seconds(3), 1.1 * undisturbed_seconds);
+  EXPECT_LT(measure_seconds(12), 1.1 * undisturbed_seconds + 5);
+}
+
+TEST(SchedulerTest, SharesNodesEquallyBetweenUsersWithUnequalJobCounts) {
+  World world(make_small_memory_cluster(), kSeed);
+  JobShape job = make_time_mean(100);
+  const Client& single = world.add_client(job);
+  job.user = "frequent";
+  for (int index = 0; index < 10; ++index) {
+    world.add_client(job);
+  }
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  // With half of the cluster, the single job takes 2/11 of the total time.
+  EXPECT_NEAR(to_seconds(single.get_elapsed_time()) / to_seconds(world.events.get_time()), 2.0 / 11,
+              0.025);
+}
+
+TEST(SchedulerTest, ListsAllSegmentsOfTwoFailedNodes) {
+  for (const Fault fault : {Fault::kill, Fault::pause}) {
+    World world({}, kSeed);
+    inject_fault(world, fault, *world.nodes[0]);
+    inject_fault(world, fault, *world.nodes[1]);
+    const Client& client = world.add_client(make_time_mean(1000), {.accepts_any_outcome = true});
+
+    world.run_clients(60s);
+
+    ASSERT_EQ(world.get_violation(), std::nullopt);
+    std::vector<std::int64_t> expected_ids;
+    for (std::int64_t id = 0; id < 8000; ++id) {
+      if (std::ranges::max(client.get_job()->get_replicas({id / 8, id % 8})) == 1) {
+        expected_ids.push_back(id);
+      }
+    }
+    ASSERT_FALSE(client.get_outcome()->status.has_value());
+    EXPECT_EQ(client.get_outcome()->status.error().code, ErrorCode::unreadable_segments);
+    EXPECT_EQ(client.get_outcome()->unreadable_segment_ids, expected_ids);
+  }
+}
+
+TEST(SchedulerTest, CompletesIfBothReplicasReturnBeforeTimeout) {
+  World world({}, kSeed);
+  world.add_client(make_time_mean(100));
+  for (Node* node : {world.nodes[0].get(), world.nodes[1].get()}) {
+    world.events.schedule_at(1s, [node] { node->kill_process(); });
+    world.events.schedule_at(25s, [node] { node->start_process(); });
+  }
+
+  world.run_clients(35s);
+
+  EXPECT_EQ(world.get_violation(), std::nullopt);
+}
+
+TEST(SchedulerTest, RefusesWorkThatCanNeverFitWithBothSizes) {
+  World world(make_small_memory_cluster(), kSeed);
+  const Client& client =
+      world.add_client({.work_memory_bytes = kGibibyte}, {.accepts_any_outcome = true});
+
+  world.run_clients(1s);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  ASSERT_FALSE(client.get_outcome()->status.has_value());
+  const Error& error = client.get_outcome()->status.error();
+  EXPECT_EQ(error.code, ErrorCode::resource_exhausted);
+  EXPECT_THAT(error.message, HasSubstr("required_bytes=107"));
+  EXPECT_THAT(error.message, HasSubstr("work_pool_bytes=83886080"));
+}
+
+TEST(SchedulerTest, ReportsExplicitPlacementAndBytes) {
+  World world({}, kSeed);
+  JobShape job = make_time_mean(5);
+  job.cut_index = 3;
+  job.copy_count = 1;
+  const Client& client = world.add_client(job);
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  const JobStatistics& statistics = client.get_outcome()->statistics;
+  EXPECT_THAT(statistics.task_counts_by_cut, ElementsAre(0, 0, 0, 40, 0));
+  EXPECT_EQ(statistics.stages[2].storage_work_count, 40);
+  EXPECT_EQ(statistics.stages[3].compute_work_count, 40);
+  EXPECT_NEAR(static_cast<double>(statistics.read_bytes) / job.get_input_bytes(), 0.29, 1e-6);
+  EXPECT_NEAR(static_cast<double>(statistics.network_bytes) / job.get_input_bytes(), 0.11, 0.005);
+  EXPECT_EQ(statistics.result_bytes, job.get_result_bytes());
+}
+
+TEST(SchedulerTest, DoesNotDuplicateWorkOnRateLimitedDisks) {
+  for (const double disk_bytes_per_second : {5e7, 1e7, 2e6}) {
+    World world({.disk_bytes_per_second = disk_bytes_per_second}, kSeed);
+    const Client& client = world.add_client(make_time_mean(10));
+
+    world.run_clients(kDeadline);
+
+    ASSERT_EQ(world.get_violation(), std::nullopt);
+    EXPECT_EQ(client.get_outcome()->statistics.hedged_task_count, 0) << disk_bytes_per_second;
+  }
+}
+
+TEST(SchedulerTest, HedgesTasksOfNodeWhoseDiskHangs) {
+  World world({}, kSeed);
+  world.nodes[2]->disk.bytes_per_second = 1e3;
+  const Client& client = world.add_client(make_time_mean(100));
+
+  world.run_clients(10s);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_GT(client.get_outcome()->statistics.hedged_task_count, 0);
+}
+
+TEST(ScenarioTest, FaultAtSeventyPercentCostsLittle) {
+  const Figures figures = run_scenario("faults", {.node_count = 7});
+
+  ASSERT_FALSE(figures.empty());
+  for (const auto& [name, value] : figures) {
+    EXPECT_LE(value, name.ends_with("reread_fraction") ? 0.05 : 2) << name;
+  }
+}
+
+TEST(ScenarioTest, SlowCopyTakesLessWorkAndBuffersDoNotGrow) {
+  const Figures short_job = run_scenario("straggler", {.node_count = 7, .work_fraction = 0.02});
+  const Figures long_job = run_scenario("straggler", {.node_count = 7, .work_fraction = 0.2});
+
+  EXPECT_GE(long_job.at("throughput_over_limit"), 0.95);
+  EXPECT_LE(long_job.at("compute_node_max_memory_mebibytes"),
+            1.1 * short_job.at("compute_node_max_memory_mebibytes"));
+}
+
+TEST(ScenarioTest, AutomaticPlacementMatchesBestManualPlacement) {
+  EXPECT_LE(run_scenario("placement", {.node_count = 7, .work_fraction = 0.25})
+                .at("auto_over_best_manual"),
+            1.1);
+}
+
+TEST(ScenarioTest, OnlyResultOfReducingChainCrossesLink) {
+  const Figures figures = run_scenario("reducing-link", {.node_count = 7, .work_fraction = 0.05});
+
+  EXPECT_LE(figures.at("link_bytes_over_minimum"), 1.05);
+  EXPECT_GE(figures.at("fairness_index"), 0.95);
+}
+
+TEST(ScenarioTest, SingleQuerySaturatesAllDisks) {
+  const Figures figures = run_scenario("single-query", {.node_count = 60, .work_fraction = 0.05});
+
+  EXPECT_GE(figures.at("tiled_throughput_over_limit"), 0.9);
+  EXPECT_GE(figures.at("single_segment_throughput_over_limit"), 0.9);
+}
+
+}  // namespace
+}  // namespace nearcut::simulation

@@ -1,0 +1,129 @@
+#include "simulation/symbolic_job.h"
+
+#include <cstring>
+
+#include "simulation/event_queue.h"
+
+namespace nearcut::simulation {
+namespace {
+
+/// As in the placement map, a node shares its runs with twice this many partners.
+constexpr std::size_t kGroupsPerNode = 10;
+
+std::size_t get_block_size(std::size_t byte_count) {
+  return std::max(sizeof(Symbol), byte_count / kMemoryScale);
+}
+
+}  // namespace
+
+Block encode_symbol(const Symbol& symbol) {
+  Block block(get_block_size(symbol.byte_count));
+  std::memcpy(block.data(), &symbol, sizeof(symbol));
+  return block;
+}
+
+Symbol decode_symbol(const Block& block) {
+  Symbol symbol;
+  std::memcpy(&symbol, block.data(), sizeof(symbol));
+  return symbol;
+}
+
+std::size_t get_payload_memory_bytes(std::size_t byte_count) {
+  return get_block_capacity(get_block_size(byte_count)) * kMemoryScale;
+}
+
+std::string make_node_id(std::size_t node_index) { return fmt::format("{:04}", node_index); }
+
+std::size_t parse_node_id(const std::string& node_id) { return std::stoul(node_id); }
+
+SymbolicJob::SymbolicJob(std::size_t job_index, JobShape shape, std::size_t storage_node_count)
+    : job_index_(job_index), shape_(std::move(shape)), storage_node_count_(storage_node_count) {
+  const std::size_t stage_count = shape_.stages.size();
+  profile_ = {.task_stage_count = stage_count,
+              .min_cut_index = shape_.cut_index.value_or(0),
+              .max_cut_index = shape_.cut_index.value_or(stage_count),
+              .copy_count = shape_.copy_count,
+              .input_bytes = shape_.get_input_bytes(),
+              .result_bytes = shape_.get_result_bytes()};
+  if (shape_.cut_index) {
+    profile_.combiner_placement =
+        *shape_.cut_index < stage_count ? Placement::compute : Placement::storage;
+  }
+  for (const StageShape& stage :
+       shape_.declared_stages.empty() ? shape_.stages : shape_.declared_stages) {
+    profile_.cut_bytes.push_back(stage.input_bytes * profile_.input_bytes);
+    profile_.stage_nanoseconds.push_back(stage.nanoseconds * profile_.input_bytes);
+  }
+  if (shape_.has_root_stage) {
+    profile_.stage_nanoseconds.push_back(0);
+  }
+}
+
+std::array<std::size_t, 2> SymbolicJob::get_replicas(TaskId task) const {
+  const std::uint64_t hash = mix_hash(get_task_hash(task), storage_node_count_);
+  const std::size_t first = hash % storage_node_count_;
+  const std::size_t partner_count = std::min(kGroupsPerNode, storage_node_count_ - 1);
+  const std::size_t partner_index = hash / storage_node_count_ % partner_count;
+  const std::size_t distance = partner_count < kGroupsPerNode
+                                   ? partner_index
+                                   : mix_hash(partner_index, 0) % (storage_node_count_ - 1);
+  return {first, (first + 1 + distance) % storage_node_count_};
+}
+
+std::int64_t SymbolicJob::get_input_id(TaskId task) const {
+  return task.segment_id * shape_.tasks_per_segment + task.task_index;
+}
+
+double SymbolicJob::get_stream_bytes(TaskId task, std::size_t stream_index) const {
+  double ratio = shape_.stages[stream_index].input_bytes;
+  if (stream_index == 0 && task.segment_id >= shape_.segment_count / 2) {
+    ratio = shape_.late_stored_bytes.value_or(ratio);
+  }
+  return ratio * static_cast<double>(shape_.task_input_bytes);
+}
+
+std::uint64_t SymbolicJob::get_task_hash(TaskId task) const {
+  return mix_hash(mix_hash(job_index_, task.segment_id), task.task_index);
+}
+
+std::uint64_t SymbolicJob::compute_root_hash(std::int64_t segment_id) const {
+  std::vector<std::uint64_t> level;
+  for (std::int64_t task_index = 0; task_index < shape_.tasks_per_segment; ++task_index) {
+    level.push_back(get_task_hash({segment_id, task_index}));
+  }
+  while (level.size() > 1) {
+    for (std::size_t index = 0; index < level.size(); index += 2) {
+      level[index / 2] =
+          index + 1 < level.size() ? mix_hash(level[index], level[index + 1]) : level[index];
+    }
+    level.resize((level.size() + 1) / 2);
+  }
+  return level.front();
+}
+
+std::int64_t SymbolicJob::get_task_count(std::int64_t /*segment_id*/) const {
+  return shape_.tasks_per_segment;
+}
+
+TaskLocation SymbolicJob::locate_task(TaskId task) const {
+  const auto [first, second] = get_replicas(task);
+  return {{make_node_id(first), make_node_id(second)}, shape_.task_input_bytes};
+}
+
+std::vector<std::int64_t> SymbolicJob::list_run_segment_ids(TaskId task) const {
+  return {get_input_id(task)};
+}
+
+std::size_t SymbolicJob::get_work_memory_bytes(const Work& work) const {
+  return shape_.work_memory_bytes + get_partial_memory_bytes(work.task.segment_id);
+}
+
+std::size_t SymbolicJob::get_partial_memory_bytes(std::int64_t /*segment_id*/) const {
+  return shape_.partial_bytes == 0 ? 0 : get_payload_memory_bytes(shape_.partial_bytes);
+}
+
+std::size_t SymbolicJob::get_frame_memory_bytes(const Block& frame) const {
+  return get_block_capacity(frame.size()) * kMemoryScale;
+}
+
+}  // namespace nearcut::simulation
