@@ -58,6 +58,7 @@ class Cluster:
         self.directory = directory
         self.config_path = directory / "cluster.json"
         self.environment = {**os.environ, **environment, "NEARCUT_CONFIG": str(self.config_path)}
+        self.command_prefix: list[str] = []
         self._up_arguments = up_arguments
 
     def start(self) -> None:
@@ -76,7 +77,7 @@ class Cluster:
     def spawn(self, *arguments: object) -> subprocess.Popen[str]:
         """Starts `nearcut` with `arguments`, capturing its output."""
         return subprocess.Popen(
-            [NEARCUT_BINARY, *map(str, arguments)],
+            [*self.command_prefix, NEARCUT_BINARY, *map(str, arguments)],
             env=self.environment,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,

@@ -13,6 +13,15 @@ constexpr std::chrono::milliseconds kRevocationTimeout{300};
 
 }  // namespace
 
+Status check_unique_id(const Membership& membership, const NodeRecord& record) {
+  const auto existing = membership.find_member(record.id);
+  if (existing && existing->is_live && existing->transport_address != record.transport_address) {
+    return make_error(ErrorCode::already_exists, "a live node at {} already has the id '{}'",
+                      format_address(existing->transport_address), record.id);
+  }
+  return {};
+}
+
 NodeRegistration::NodeRegistration(EtcdOptions etcd_options, const CatalogCache& catalog,
                                    const Membership& membership, const NodeRecord& record)
     : etcd_(std::move(etcd_options)),
@@ -48,11 +57,7 @@ Status NodeRegistration::publish_record() {
   if (!catalog_.is_synchronized()) {
     return make_error(ErrorCode::unavailable, "the catalog (etcd) is unavailable");
   }
-  const auto existing = membership_.find_member(record_.id);
-  if (existing && existing->is_live && existing->transport_address != record_.transport_address) {
-    return make_error(ErrorCode::already_exists, "a live node at {} already has the id '{}'",
-                      format_address(existing->transport_address), record_.id);
-  }
+  NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
   NEARCUT_RETURN_IF_ERROR(etcd_.commit_transaction(
       {.puts = {{get_node_record_key(record_.id), serialize_node_record(record_)},

@@ -14,6 +14,11 @@
 namespace nearcut {
 namespace {
 
+constexpr std::chrono::seconds kConnectTimeout{3};
+/// A node that 1,000 peers dial at once needs about 5 s for their TLS handshakes.
+constexpr std::chrono::seconds kTlsConnectTimeout{10};
+constexpr std::chrono::minutes kIdleConnectionTimeout{15};
+
 /// Blocks SIGTERM and SIGINT in this thread and in those that it starts.
 class ShutdownSignals {
  public:
@@ -87,6 +92,9 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
     }
   }
   NEARCUT_RETURN_IF_ERROR(open_listeners());
+  if (catalog_.is_synchronized()) {
+    NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
+  }
   NEARCUT_RETURN_IF_ERROR(start_services());
   const NodeRegistration registration(make_etcd_options(config_), catalog_, membership_, record_);
   log_info("node '{}' serves at {}: transport_address={} memory={} worker_threads={}", record_.id,
@@ -116,6 +124,9 @@ Status Node::open_listeners() {
                                             .listen_address = config_.transport_address,
                                             .cluster_secret = config_.cluster_secret,
                                             .tls = transport_tls,
+                                            .connect_timeout = transport_tls ? kTlsConnectTimeout
+                                                                             : kConnectTimeout,
+                                            .idle_timeout = kIdleConnectionTimeout,
                                             .max_queued_bytes = layout_.max_send_queue_bytes}));
   record_.transport_address = transport_->get_listen_address();
   record_.http_url = http_server_->get_url();

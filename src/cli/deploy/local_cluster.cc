@@ -31,6 +31,8 @@ struct LocalNode {
         data_directory((get_node_directory(directory, entry) / entry.data_directories.front())
                            .lexically_normal()) {}
 
+  bool has_etcd_data() const { return fs::exists(data_directory / "member" / "wal"); }
+
   InventoryNode& entry;
   Daemon daemon;
   fs::path data_directory;
@@ -173,11 +175,8 @@ class ClusterStarter {
            std::ssize(members_);
   }
 
-  Status start_etcd() {
-    if (!members_.front().daemon.is_running()) {
-      // `etcd_` uses this member's certificate.
-      NEARCUT_RETURN_IF_ERROR(files_.write_node_files(inventory_, members_.front().entry));
-    }
+  Status start_members_with_data() {
+    std::vector<LocalNode*> stopped_members;
     for (LocalNode& member : members_) {
       const auto probe = [&] {
         return HttpClient(files_.get_tls_files(member.entry))
@@ -185,12 +184,23 @@ class ClusterStarter {
                            .stall_timeout = kProbeTimeout})
             .map([](const HttpResponse&) {});
       };
-      const bool has_lost_data =
-          member.entry.is_joining && !fs::exists(member.data_directory / "member" / "wal");
-      if (!is_alive(member, probe) && !has_lost_data) {
-        NEARCUT_RETURN_IF_ERROR(start_member(member));
+      if (!is_alive(member, probe)) {
+        stopped_members.push_back(&member);
       }
     }
+    const bool is_new_cluster = stopped_members.size() == members_.size() &&
+                                std::ranges::none_of(members_, &LocalNode::has_etcd_data);
+    for (LocalNode* member : stopped_members) {
+      member->entry.is_joining &= !is_new_cluster;
+      if (!member->entry.is_joining || member->has_etcd_data()) {
+        NEARCUT_RETURN_IF_ERROR(start_member(*member));
+      }
+    }
+    return {};
+  }
+
+  Status start_etcd() {
+    NEARCUT_RETURN_IF_ERROR(start_members_with_data());
     for (LocalNode& member : members_) {
       Status status = wait_for_member(member);
       // etcd exits if its data directory is damaged or older than what it has acknowledged.

@@ -1,0 +1,36 @@
+# The cached catalog
+
+## Problem
+
+Queries must run, and nodes must restart, while etcd has no quorum. Yet a query that follows an
+acknowledged ingest must see it at any gateway, and 1,000 nodes must not overload etcd.
+
+## Options
+
+| Option | Cost at 1,000 nodes | Outcome |
+|---|---|---|
+| Read etcd for every request | Every request fails without a quorum | Rejected |
+| One watch per kind of record | About 5,000 TLS streams and threads; datasets and placement at different revisions | Rejected |
+| One watch of one prefix, saved to a file | 1,000 streams; one revision for all records | Chosen |
+
+A refresh asks etcd only for the keys that changed after the cached revision, and for the key count.
+A copy that has every put and no extra key has every deletion too. After a failed refresh, queries
+skip the check until the watch thread reaches etcd again, so an outage costs one second once.
+
+## Failures and wrong guesses
+
+- The first design recognized a rebuilt etcd by its cluster id. That id derives from the peer URLs and
+  the cluster token, so it is the same after all members are emptied, and garbage collection would have
+  taken the empty catalog for deleted datasets. The catalog now holds a random identity, which nodes
+  compare with their saved copy and a restore writes last.
+- At the log level `warn`, etcd 3.4 writes a line for every gateway request with a client
+  certificate. The generated configuration uses `error`.
+- Replacing an emptied member right after the cluster has started takes about 5 s, because etcd refuses
+  changes until its members have been connected that long. `strict-reconfig-check` stays on.
+
+## Idle cost
+
+With 120 nodes of 64 MiB on one loaded 8-core machine, `cluster up` took 3.5 s and `cluster status`
+0.2 s. Each node had 19 MiB resident, of which 3 MiB were private. Idle, the three etcd members used
+0.38 cores for lease renewals every 1.5 s and watch notifications every 2 s, and the nodes 0.29 cores,
+over half of it in the watch's 50 ms cancellation poll.

@@ -1,0 +1,42 @@
+# Transport and HTTP
+
+## Problem
+
+A 64 MiB node must hold connections to 1,000 peers, a 256 MiB gateway several hundred waiting
+clients, and a control message must not wait behind megabytes of partials.
+
+## Choices
+
+| Question | Choice | Reason |
+|---|---|---|
+| Asio's SSL stream or OpenSSL on the descriptor | OpenSSL on the descriptor with `SSL_MODE_RELEASE_BUFFERS`; Asio only reports readiness and runs timers | Asio's stream keeps two 17 KiB buffers and a BIO pair per connection, which for 1,000 peers is about the whole budget. Not built. |
+| One queue or lanes | Three lanes, 128 KiB fragments, `TCP_NOTSENT_LOWAT` of one fragment | Priority in user space is useless while the kernel holds megabytes. |
+| Both nodes dial at once | The handshake picks one link before any message is sent | Closing the loser later would lose messages and report a failure that did not happen. |
+| Closing idle links | Request, answer, confirmation | With two messages, a side cannot tell an answer from a simultaneous request, and so whether its last messages arrived. |
+| Asynchronous HTTP or a thread per connection | Threads; Beast only parses headers | Handlers block on admission, disks and slow clients. |
+
+## Measurements
+
+One process with both ends on loopback, on 8 cores that compilers kept at a load of about 6, so the
+rates are lower bounds and vary by a factor of two between runs. Plain figures are from one run,
+TLS figures are the range of three.
+
+| Figure | Plain | TLS |
+|---|---|---|
+| Blocking RPC, median | 166 us | 109 to 217 us |
+| 1 MiB payloads on one link | 3.8 GB/s | 0.8 to 1.2 GB/s |
+| RPC behind 2 GB of queued payloads, median | 0.4 ms | 1.9 to 2.4 ms |
+| Heap per end of an idle link | 1.8 KB | 31 KB |
+| HTTP request on an open connection, median | 104 us | 46 to 113 us |
+| One HTTP response stream | 2.4 GB/s | 0.6 to 1.0 GB/s |
+
+## Failures and wrong guesses
+
+- The guess was that one system call per 16 KiB record limits TLS. `TCP_CORK` around each batch gave
+  0.51 to 0.57 GB per CPU second against 0.46 to 0.63 without, so it was dropped. AES-128-GCM alone
+  ran at 2.4 GB/s on that machine, once at each end.
+- With a connect timeout of 3 s, only 334 to 585 of 1,000 peers that dialed one node at once got a TLS
+  link: a mutual handshake took about 5 ms of the loop. Without TLS all connected in 0.2 s. Nodes with
+  TLS now wait 10 s, and idle links stay for 15 minutes.
+- At 31 KB each, 1,000 TLS links do not fit the overhead of a 64 MiB node. They need a budget of about
+  512 MiB.
