@@ -9,6 +9,8 @@ Command make_root_command() {
   root.subcommands.push_back(make_node_command());
   root.subcommands.push_back(make_generate_command());
   root.subcommands.push_back(make_dataset_command());
+  root.subcommands.push_back(make_explain_command());
+  root.subcommands.push_back(make_job_command());
   root.subcommands.push_back(make_user_command());
   root.subcommands.push_back(make_catalog_command());
   root.subcommands.push_back(make_completion_command());

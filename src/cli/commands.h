@@ -12,7 +12,9 @@ namespace nearcut {
 [[nodiscard]] Command make_cluster_command();
 [[nodiscard]] Command make_completion_command();
 [[nodiscard]] Command make_dataset_command();
+[[nodiscard]] Command make_explain_command();
 [[nodiscard]] Command make_generate_command();
+[[nodiscard]] Command make_job_command();
 [[nodiscard]] Command make_node_command();
 [[nodiscard]] Command make_user_command();
 [[nodiscard]] Command make_query_command();

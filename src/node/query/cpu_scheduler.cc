@@ -48,6 +48,11 @@ std::size_t CpuScheduler::get_waiter_count() const {
   return waiters_.size();
 }
 
+bool CpuScheduler::is_saturated() const {
+  const std::scoped_lock lock(mutex_);
+  return holders_.size() >= permit_count_;
+}
+
 CpuScheduler::Account& CpuScheduler::get_class_account(const CpuPermit& permit) {
   return permit.owner_.is_small ? small_queries_ : large_queries_;
 }
@@ -127,7 +132,8 @@ void CpuScheduler::preempt_for(CpuPermit& permit) {
       victim = holder;
     }
   }
-  if (victim == nullptr || victim->query_ == permit.query_ || !has_precedence(&permit, victim)) {
+  if (victim == nullptr || !has_precedence(&permit, victim) ||
+      (victim->query_ == permit.query_ && permit.sequence_number_ != 0)) {
     return;
   }
   victim->should_yield_ = true;
@@ -138,12 +144,12 @@ void CpuScheduler::preempt_for(CpuPermit& permit) {
   }
 }
 
-CpuPermit::CpuPermit(CpuScheduler& scheduler, WorkOwner owner)
+CpuPermit::CpuPermit(CpuScheduler& scheduler, WorkOwner owner, bool is_urgent)
     : scheduler_(scheduler), owner_(std::move(owner)) {
   const std::scoped_lock lock(scheduler_.mutex_);
   user_ = &scheduler_.get_class_account(*this).attach_child(owner_.user_name);
   query_ = &user_->attach_child(owner_.job_id);
-  sequence_number_ = scheduler_.next_sequence_number_++;
+  sequence_number_ = is_urgent ? 0 : scheduler_.next_sequence_number_++;
 }
 
 CpuPermit::~CpuPermit() {

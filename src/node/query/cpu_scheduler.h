@@ -39,6 +39,7 @@ class CpuScheduler {
   void end_time_slice();
 
   [[nodiscard]] std::size_t get_waiter_count() const;
+  [[nodiscard]] bool is_saturated() const;
 
  private:
   friend class CpuPermit;
@@ -72,7 +73,7 @@ class CpuScheduler {
   Account large_queries_;
   /// The CPU time that small queries took from waiting large ones and have not yet returned.
   std::chrono::nanoseconds small_query_debt_{};
-  std::uint64_t next_sequence_number_ = 0;
+  std::uint64_t next_sequence_number_ = 1;
   std::vector<CpuPermit*> holders_;
   std::vector<CpuPermit*> waiters_;
 };
@@ -80,7 +81,8 @@ class CpuScheduler {
 /// One thread's claim on a CpuScheduler. Starts and must end in the released state.
 class CpuPermit final : public BlockingObserver {
  public:
-  CpuPermit(CpuScheduler& scheduler, WorkOwner owner);
+  /// Urgent work, such as a merge that frees memory, precedes the other work of its query.
+  CpuPermit(CpuScheduler& scheduler, WorkOwner owner, bool is_urgent = false);
   CpuPermit(const CpuPermit&) = delete;
   CpuPermit& operator=(const CpuPermit&) = delete;
   ~CpuPermit() override;
@@ -110,6 +112,7 @@ class CpuPermit final : public BlockingObserver {
   const WorkOwner owner_;
   CpuScheduler::Account* user_;
   CpuScheduler::Account* query_;
+  /// 0 for urgent work.
   std::uint64_t sequence_number_;
   std::chrono::steady_clock::time_point charged_until_;
   bool is_held_ = false;

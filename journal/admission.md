@@ -1,0 +1,38 @@
+# Admission without a central process
+
+## Problem
+
+Slots, per-user limits and fairness must hold across gateways, but no single process may be on every
+query's path, and a reconnecting query must be admitted while etcd has no quorum.
+
+## Options
+
+These were compared by reasoning and arithmetic; only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Slots as etcd keys with leases | A failover takes 1 to 3 s, beyond the 1 s for a decision, and a resumed query would need a quorum. |
+| One elected admission server | It is on every query's path, and electing it needs etcd. |
+| Gossip of per-user counts | 200 gateways need 40,000 messages per round, and limits are exceeded between rounds. |
+| Limits divided by the gateway count | A limit of 16 over 200 gateways is 0 or 200. |
+| Local slots, and a ledger per user on the gateway that the name hashes to | One round trip per large query, and one message per second for each pair of user and gateway. Limits are exact while the ledger answers. |
+
+Slots protect memory and are local, so they need no agreement. Per-user limits protect fairness only,
+so they fail open: after 300 ms without an answer, a gateway counts only its own queries.
+
+## Details that the overload scenario forced
+
+- Three 256 MiB gateways accept 360 queries. When one dies, its 120 clients reach queues that are
+  already full, yet every accepted query must complete. A request with a cursor may therefore fill
+  the queue to twice its length.
+- Ordering by running count and arrival time lets a user with a long backlog take each slot that
+  their own query frees, since their count is then 0 again. Users with equal counts take turns
+  instead.
+- A small input can have a large output (upsampling), which would hold a small slot for minutes.
+  The class therefore also bounds the largest stream.
+
+## Known cost
+
+A gateway can queue a query while another has a free slot. Clients pick gateways at random, and the
+share of at least 4 slots makes this rare: 40 queries on 200 gateways put five on one of them in
+about 0.04% of the cases.

@@ -1,0 +1,99 @@
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/query_arguments.h"
+#include "client/connection.h"
+
+namespace nearcut {
+namespace {
+
+using Table = std::vector<std::vector<std::string>>;
+
+Table make_summary_table(const Json& plan) {
+  const Json& result = plan.at("result");
+  std::vector<std::string> dimensions;
+  for (const Json& dimension : result.at("dimensions")) {
+    dimensions.push_back(dimension.at("name").get<std::string>() + " " +
+                         format_json(dimension.at("size")));
+  }
+  std::vector<std::string> variables;
+  for (const Json& variable : result.at("variables")) {
+    variables.push_back(variable.at("name"));
+  }
+  return {{"Dataset", fmt::format("{}, version {}", plan.at("dataset").get<std::string>(),
+                                  format_json(plan.at("dataset_version")))},
+          {"Input",
+           fmt::format("{} in {} segments and {} tasks: a {} query",
+                       format_byte_size(plan.at("selected_bytes")),
+                       format_json(plan.at("segment_count")), format_json(plan.at("task_count")),
+                       plan.at("is_small") ? "small" : "large")},
+          {"Link", format_byte_size(plan.at("link_bytes")) + " from storage to compute nodes"},
+          {"Result", fmt::format("{}: {} ({})", format_byte_size(plan.at("result_bytes")),
+                                 join_names(variables), join_names(dimensions))},
+          {"Bottleneck", plan.at("bottleneck").get<std::string>()}};
+}
+
+Table make_stage_table(const Json& plan) {
+  Table rows = {{"FILTER", "PLACEMENT", "INPUT", "OUTPUT"}};
+  for (const Json& stage : plan.at("stages")) {
+    const std::string placement = stage.at("placement");
+    rows.push_back({stage.at("name"), placement + (stage.at("is_automatic") ? " (automatic)" : ""),
+                    format_byte_size(stage.at("input_bytes")),
+                    format_byte_size(stage.at("output_bytes"))});
+  }
+  return rows;
+}
+
+Table make_memory_table(const Json& plan) {
+  Table rows = {{"MEMORY", "REQUIRED", "SMALLEST POOL", "FITS"}};
+  for (const Json& demand : plan.at("memory")) {
+    rows.push_back({demand.at("pool"), format_byte_size(demand.at("required_bytes")),
+                    format_byte_size(demand.at("limit_bytes")),
+                    demand.at("required_bytes") <= demand.at("limit_bytes") ? "yes" : "no"});
+  }
+  return rows;
+}
+
+Table make_resource_table(const Json& plan) {
+  Table rows;
+  rows.push_back({"RESOURCE", "TIME ON AN IDLE CLUSTER"});
+  for (const Json& resource : plan.at("resources")) {
+    rows.push_back(
+        {resource.at("name"), fmt::format("{:.3f} s", resource.at("seconds").get<double>())});
+  }
+  return rows;
+}
+
+Status explain_query(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::string query_text, build_query_text(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(const Json query, parse_json(query_text, "the query"));
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const Json plan, connection.request_json("POST", "/v1/explain", query));
+  if (arguments.has_value("--json")) {
+    print_json(plan);
+    return {};
+  }
+  print_table(make_summary_table(plan));
+  for (const auto make_table : {make_stage_table, make_memory_table, make_resource_table}) {
+    fmt::print("\n");
+    print_table(make_table(plan));
+  }
+  return {};
+}
+
+}  // namespace
+
+Command make_explain_command() {
+  std::vector<Parameter> parameters = make_query_parameters();
+  parameters.push_back(make_json_flag());
+  return {.name = "explain",
+          .summary = "Show a query's plan and estimated cost without running it",
+          .examples = {"nearcut explain query.json",
+                       "nearcut explain --dataset sst --time 2020 --regrid 0.5 --time-mean"},
+          .parameters = std::move(parameters),
+          .run = explain_query};
+}
+
+}  // namespace nearcut

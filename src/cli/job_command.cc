@@ -1,0 +1,139 @@
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "client/connection.h"
+
+namespace nearcut {
+namespace {
+
+using Table = std::vector<std::vector<std::string>>;
+
+std::string format_seconds(const Json& seconds) {
+  return fmt::format("{:.2f} s", seconds.get<double>());
+}
+
+std::string format_job_progress(const Json& job) {
+  return job.at("state") == "queued"
+             ? fmt::format("position {}", job.at("queue_position").get<std::int64_t>())
+             : fmt::format("{:.0f}%", 100 * job.at("completed_fraction").get<double>());
+}
+
+void print_jobs(const Json& list) {
+  Table rows = {{"JOB", "USER", "STATE", "PROGRESS", "DATASET", "SELECTED", "ELAPSED", "GATEWAY"}};
+  for (const Json& job : list.at("jobs")) {
+    rows.push_back({job.at("job_id"), job.at("user"), job.at("state"), format_job_progress(job),
+                    job.at("dataset"), format_byte_size(job.at("selected_bytes")),
+                    format_seconds(job.at("elapsed_seconds")), job.at("gateway")});
+  }
+  print_table(rows);
+  if (const Json& gateway_ids = list.at("unreachable_gateways"); !gateway_ids.empty()) {
+    log_warning("the jobs of these unreachable gateways are missing: {}", join_names(gateway_ids));
+  }
+}
+
+void print_stage_statistics(const Json& stages) {
+  Table rows = {{"FILTER", "ON STORAGE", "ON COMPUTE", "INPUT", "ESTIMATED", "BUSY",
+                 "BLOCKED ON INPUT", "BLOCKED ON OUTPUT"}};
+  for (const Json& stage : stages) {
+    rows.push_back({stage.at("name"), format_json(stage.at("storage_work_count")),
+                    format_json(stage.at("compute_work_count")),
+                    format_byte_size(stage.at("input_bytes")),
+                    format_byte_size(stage.at("estimated_input_bytes")),
+                    format_seconds(stage.at("busy_seconds")),
+                    format_seconds(stage.at("input_blocked_seconds")),
+                    format_seconds(stage.at("output_blocked_seconds"))});
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
+void print_job(const Json& job) {
+  Table rows;
+  const auto add_row = [&](std::string label, std::string value) {
+    rows.push_back({std::move(label), std::move(value)});
+  };
+  for (const char* key : {"job_id", "user", "state", "gateway", "submitted_at", "dataset"}) {
+    add_row(key, job.at(key));
+  }
+  add_row("progress", format_job_progress(job));
+  add_row("elapsed", format_seconds(job.at("elapsed_seconds")));
+  const Json& statistics = job.at("statistics");
+  for (const char* key : {"selected_bytes", "read_bytes", "network_bytes", "result_bytes"}) {
+    if (statistics.contains(key)) {
+      add_row(key, format_byte_size(statistics.at(key)));
+    }
+  }
+  if (!job.at("query").is_null()) {
+    add_row("query", format_json(job.at("query")));
+  }
+  if (!job.at("error").is_null()) {
+    add_row("error", job.at("error"));
+  }
+  print_table(rows);
+  if (statistics.contains("stages")) {
+    print_stage_statistics(statistics.at("stages"));
+  }
+}
+
+void print_cancellation(const Json& job) {
+  const std::string state = job.at("state");
+  fmt::print("Job {} {} {}.\n", job.at("job_id").get<std::string>(),
+             state == "cancelled" ? "is" : "has already", state);
+}
+
+Status request_and_print(const Arguments& arguments, std::string_view method, std::string_view path,
+                         void (*print_text)(const Json&)) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const Json response, connection.request_json(method, path));
+  (arguments.has_value("--json") ? print_json : print_text)(response);
+  return {};
+}
+
+std::string get_job_path(const Arguments& arguments) {
+  return "/v1/jobs/" + encode_url_component(trim_whitespace(arguments.get_text("JOB")));
+}
+
+Status list_jobs(const Arguments& arguments) {
+  return request_and_print(arguments, "GET",
+                           "/v1/jobs?finished=" + arguments.get_text("--finished"), print_jobs);
+}
+
+Status show_job(const Arguments& arguments) {
+  return request_and_print(arguments, "GET", get_job_path(arguments), print_job);
+}
+
+Status cancel_job(const Arguments& arguments) {
+  return request_and_print(arguments, "DELETE", get_job_path(arguments), print_cancellation);
+}
+
+}  // namespace
+
+Command make_job_command() {
+  const Parameter job_id{.name = "JOB", .help = "The job's id", .is_required = true};
+  const Parameter finished_count{.name = "--finished",
+                                 .help = "The number of finished jobs to include",
+                                 .type = ValueType::integer,
+                                 .value_name = "N",
+                                 .default_value = "20"};
+  return {.name = "job",
+          .summary = "List, show and cancel queries",
+          .examples = {"nearcut job list", "nearcut job show 5f0c2a9e81d3b476",
+                       "nearcut job cancel 5f0c2a9e81d3b476"},
+          .subcommands = {{.name = "list",
+                           .summary = "List your active and recent jobs; administrators see all",
+                           .parameters = {finished_count, make_json_flag()},
+                           .run = list_jobs},
+                          {.name = "show",
+                           .summary = "Show a job's query, progress and statistics",
+                           .parameters = {job_id, make_json_flag()},
+                           .run = show_job},
+                          {.name = "cancel",
+                           .summary = "Cancel a queued or running job",
+                           .parameters = {job_id, make_json_flag()},
+                           .run = cancel_job}}};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "node/context.h"
+#include "schedule/admission.h"
+
+namespace nearcut {
+
+struct AdmissionLoad {
+  AdmissionCapacity capacity;
+  std::int64_t running_count = 0;
+  std::int64_t queued_count = 0;
+};
+
+/// Runs a gateway's AdmissionController for one size class. The ledger of a user's large queries is
+/// on the gateway that the user's name hashes to; that of small queries is local. Thread-safe.
+class AdmissionService {
+ public:
+  /// Holds a query's queue position or slot until it is destroyed.
+  class Ticket {
+   public:
+    /// `on_change` is called from any thread with each new state, and must not use the service.
+    Ticket(AdmissionService& service, const User& user, bool is_reconnect,
+           std::function<void(AdmissionState)> on_change);
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket();
+
+    [[nodiscard]] AdmissionStatus get_status() const;
+
+   private:
+    AdmissionService& service_;
+    AdmissionController::Ticket number_;
+  };
+
+  AdmissionService(NodeContext& context, bool is_small);
+
+  void start_ticks();
+  void stop_ticks() { timer_.cancel(); }
+
+  [[nodiscard]] AdmissionLoad get_load() const;
+
+ private:
+  struct Observer {
+    std::function<void(AdmissionState)> on_change;
+    AdmissionState reported_state = AdmissionState::undecided;
+  };
+
+  [[nodiscard]] QueryCounts get_user_limits(const User& user) const;
+  [[nodiscard]] NodeId find_ledger_node(const QuotaRequest& request) const;
+  [[nodiscard]] Result<RpcResponse> serve_quota_request(const IncomingMessage& message);
+  void update_capacity();
+
+  // These require the mutex.
+  void advance_controller();
+  void grant_locally(const QuotaRequest& request);
+  void send_quota_request(const NodeId& node_id, const QuotaRequest& request);
+
+  NodeContext& context_;
+  const bool is_small_;
+  mutable std::mutex mutex_;
+  AdmissionController controller_;
+  QuotaLedger ledger_;
+  std::map<AdmissionController::Ticket, Observer> observers_;
+  Timer timer_;
+};
+
+}  // namespace nearcut

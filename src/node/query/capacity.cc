@@ -1,0 +1,155 @@
+#include "node/query/capacity.h"
+
+#include <algorithm>
+#include <set>
+
+#include "node/memory.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::uint64_t kMaxSmallQueryChunkBytes = 32'000'000;
+/// Decoding expands up to 8 times. A chain that expands further, as by upsampling, is not small.
+constexpr std::uint64_t kMaxSmallQueryStreamBytes = 8 * kMaxSmallQueryChunkBytes;
+
+constexpr std::uint64_t kNodeBytesPerSlot = 256 * kMebibyte / 20;
+constexpr std::int64_t kQueueLengthPerSlot = 5;
+/// Clients choose gateways at random, so an exact share of a large cluster's slots would often
+/// queue a query while most gateways are idle.
+constexpr std::int64_t kMinGatewayShare = 4;
+constexpr std::int64_t kMinSmallSlotCount = 4;
+constexpr std::int64_t kMaxSmallSlotCount = 64;
+constexpr std::int64_t kSmallQueueLengthPerSlot = 8;
+
+constexpr std::size_t kObjectOverheadBytes = 8 * kKibibyte;
+/// Filters keep tables, such as regrid weights, that are up to twice as large as the axes.
+constexpr std::size_t kPlanBytesPerAxisByte = 3;
+constexpr std::size_t kPlanBytesPerQueryByte = 8;
+
+std::size_t get_axis_bytes(const std::vector<const Grid*>& grids) {
+  std::set<const Axis*> axes;
+  for (const Grid* grid : grids) {
+    axes.insert({grid->time.get(), grid->level.get(), grid->lat.get(), grid->lon.get()});
+  }
+  std::size_t value_count = 0;
+  for (const Axis* axis : axes) {
+    value_count += axis->values.size() * (1 + axis->auxiliary_coordinates.size()) +
+                   axis->lower_bounds.size() + axis->upper_bounds.size();
+  }
+  return value_count * sizeof(double);
+}
+
+std::int64_t get_max_slot_count(const NodeConfig& config) {
+  return static_cast<std::int64_t>(config.memory_bytes / kNodeBytesPerSlot);
+}
+
+}  // namespace
+
+QueryPools compute_query_pools(const NodeRecord& node) {
+  const MemoryLayout layout = compute_memory_layout(node.role, node.memory_bytes);
+  const std::size_t checkpoint_bytes = layout.combine_bytes / 3;
+  const std::size_t plan_bytes = layout.delivery_bytes / (node.role == NodeRole::compute ? 3 : 1);
+  return {.work_bytes = layout.work_bytes,
+          .combine_bytes = layout.combine_bytes - checkpoint_bytes,
+          .checkpoint_bytes = checkpoint_bytes,
+          .result_bytes = layout.delivery_bytes - plan_bytes,
+          .plan_bytes = plan_bytes};
+}
+
+std::vector<MemoryDemand> list_memory_demands(const PlannedJob& job, const Membership& membership) {
+  const QueryPlan& plan = job.get_plan();
+  const auto members = membership.get_members();
+  const auto make_demand = [&](std::string_view pool_name, std::size_t required_bytes,
+                               std::size_t QueryPools::* pool) {
+    MemoryDemand demand{pool_name, required_bytes, SIZE_MAX};
+    for (const Member& member : *members) {
+      if (const std::size_t limit = compute_query_pools(member).*pool; limit < demand.limit_bytes) {
+        demand.limit_bytes = limit;
+        demand.node_id = member.id;
+      }
+    }
+    return demand;
+  };
+  std::size_t plan_bytes = estimate_plan_memory_bytes(plan);
+  for (const auto& dataset : plan.datasets) {
+    plan_bytes += 2 * estimate_metadata_memory_bytes(*dataset);
+  }
+  return {make_demand("work", plan.max_work_memory_bytes, &QueryPools::work_bytes),
+          make_demand("combine", predict_placement(job, {}).combine_memory_bytes,
+                      &QueryPools::combine_bytes),
+          make_demand("plan", plan_bytes, &QueryPools::plan_bytes)};
+}
+
+Status check_memory_demand(const MemoryDemand& demand) {
+  if (demand.required_bytes > demand.limit_bytes) {
+    return make_error(ErrorCode::resource_exhausted,
+                      "the query can never fit: it needs {} of {} memory (required_bytes={}), but "
+                      "node '{}' has {} (limit_bytes={}); reduce the box, variables or statistics, "
+                      "or raise the nodes' memory",
+                      format_byte_size(demand.required_bytes), demand.pool_name,
+                      demand.required_bytes, demand.node_id, format_byte_size(demand.limit_bytes),
+                      demand.limit_bytes);
+  }
+  return {};
+}
+
+Status check_job_fits(const PlannedJob& job, const Membership& membership) {
+  for (const MemoryDemand& demand : list_memory_demands(job, membership)) {
+    NEARCUT_RETURN_IF_ERROR(check_memory_demand(demand));
+  }
+  return {};
+}
+
+std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
+  std::vector<const Grid*> grids = {&plan.result_schema.grid};
+  for (const Stage& stage : plan.stages) {
+    grids.push_back(&stage.input_schema->grid);
+  }
+  return kObjectOverheadBytes * plan.stages.size() + kPlanBytesPerAxisByte * get_axis_bytes(grids) +
+         kPlanBytesPerQueryByte * plan.query_text.size();
+}
+
+std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {
+  // The factor 2 covers the heap allocation of each element.
+  std::size_t byte_count =
+      get_axis_bytes({&dataset.grid}) + 2 * sizeof(TimeExtent) * dataset.extents.size();
+  for (const DatasetVariable& variable : dataset.variables) {
+    byte_count += kObjectOverheadBytes + 2 * sizeof(Packing) * variable.packings.size();
+  }
+  return byte_count;
+}
+
+bool is_small_query(const QueryPlan& plan) {
+  return plan.chunk_bytes <= kMaxSmallQueryChunkBytes &&
+         std::ranges::max(plan.stream_bytes) <= kMaxSmallQueryStreamBytes;
+}
+
+AdmissionCapacity compute_small_query_capacity(const NodeConfig& config) {
+  const std::int64_t slot_count =
+      std::clamp(get_max_slot_count(config) / 2, kMinSmallSlotCount, kMaxSmallSlotCount);
+  return {slot_count, slot_count * kSmallQueueLengthPerSlot};
+}
+
+AdmissionCapacity compute_large_query_capacity(const NodeConfig& config,
+                                               std::int64_t gateway_count) {
+  const std::int64_t surviving_count = std::max<std::int64_t>(gateway_count - 1, 1);
+  const auto compute_share = [&](std::int64_t total) {
+    return std::max(divide_rounding_up(total, surviving_count), std::min(total, kMinGatewayShare));
+  };
+  const std::int64_t max_slot_count = get_max_slot_count(config);
+  return {std::min(compute_share(config.query_slots), max_slot_count),
+          std::min(compute_share(config.query_queue_length), max_slot_count * kQueueLengthPerSlot)};
+}
+
+std::vector<NodeId> list_node_ids(const Membership& membership, NodeRole role) {
+  const auto members = membership.get_members();
+  std::vector<NodeId> node_ids;
+  for (const Member& member : *members) {
+    if (member.role == role) {
+      node_ids.push_back(member.id);
+    }
+  }
+  return node_ids;
+}
+
+}  // namespace nearcut

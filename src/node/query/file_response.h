@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "node/query/gateway.h"
+
+namespace nearcut {
+
+/// Answers queries with whole NetCDF, CSV or PNG files. A file is complete on disk before its
+/// response starts, so every failure is an HTTP error or a body shorter than its Content-Length.
+/// Thread-safe.
+class FileResponder {
+ public:
+  /// Removes the files that an earlier process left.
+  explicit FileResponder(Gateway& gateway);
+
+  [[nodiscard]] Status serve_query(const QueryRequest& request, std::string_view format_name,
+                                   HttpExchange& exchange);
+
+ private:
+  Gateway& gateway_;
+  const std::filesystem::path directory_;
+  MemoryBudget disk_budget_;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/context.h"
+#include "node/query/job_channel.h"
+#include "node/query/plan_service.h"
+#include "node/query/scheduler_loop.h"
+#include "node/query/work_executor.h"
+
+namespace nearcut {
+
+/// Connects this node's Scheduler to the transport, the clock, plans and threads. The public
+/// methods are thread-safe.
+class NodeScheduler final : private SchedulerHost {
+ public:
+  NodeScheduler(NodeContext& context, DataService& data, PlanService& plans);
+
+  void start_ticks();
+  /// Cancels all work and joins its threads.
+  void stop_work();
+
+  /// Sends the job's frames and then its outcome to `channel`.
+  void start_job(JobRequest request, std::shared_ptr<JobChannel> channel);
+  /// Reports that the oldest unreleased frame has been freed.
+  void release_result_frame(CoordinatorId coordinator_id);
+  [[nodiscard]] JobStatistics get_job_statistics(CoordinatorId coordinator_id) const;
+  /// Must follow each start_job(). Frees the frames that are still in the channel.
+  void stop_job(CoordinatorId coordinator_id, StopMode mode);
+
+  /// Returns the values of the last tick.
+  [[nodiscard]] SchedulerMetrics get_metrics() const;
+
+ private:
+  void handle_tick();
+
+  std::chrono::nanoseconds get_time() override;
+  bool is_cpu_saturated() override;
+  void send_message(const std::string& node_id, std::string message) override;
+  void send_payload(const std::string& node_id, std::string message, Block payload,
+                    SendToken token) override;
+  void prepare_job(std::shared_ptr<const JobIdentity> identity,
+                   const std::string& coordinator_node_id) override;
+  void start_work(WorkRequest request) override { executor_.start_work(std::move(request)); }
+  void cancel_work(WorkId work_id) override;
+  void push_input_frame(WorkId work_id, Block frame) override;
+  void resume_work(WorkId work_id) override;
+  void start_merge(MergeRequest request) override { executor_.start_merge(std::move(request)); }
+  void deliver_result_frame(CoordinatorId coordinator_id, Block frame) override;
+  void finish_job(CoordinatorId coordinator_id, JobOutcome outcome) override;
+
+  NodeContext& context_;
+  PlanService& plans_;
+  SchedulerLoop scheduler_;
+  WorkExecutor executor_;
+  std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;
+  mutable std::mutex metrics_mutex_;
+  SchedulerMetrics metrics_;
+  Timer tick_timer_;
+};
+
+}  // namespace nearcut

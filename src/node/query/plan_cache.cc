@@ -1,0 +1,61 @@
+#include "node/query/plan_cache.h"
+
+#include <algorithm>
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxDatasetCount = 64;
+constexpr std::chrono::milliseconds kReservationTimeout{200};
+
+}  // namespace
+
+Result<Reservation> PlanCache::reserve_bytes(std::size_t byte_count) {
+  if (byte_count > budget_.get_available_bytes()) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(datasets_, [](const auto& dataset) { return dataset.use_count() == 1; });
+  }
+  Result<Reservation> reservation = budget_.reserve_bytes(byte_count, kReservationTimeout);
+  if (!reservation && byte_count <= budget_.get_limit_bytes()) {
+    reservation.error().code = ErrorCode::unavailable;
+  }
+  return reservation;
+}
+
+void PlanCache::add_plan(const std::string& plan_key,
+                         const std::shared_ptr<const PreparedJob>& job) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(plans_, [](const auto& entry) { return entry.second.expired(); });
+  plans_.emplace(plan_key, job);
+}
+
+std::shared_ptr<const PreparedJob> PlanCache::find_plan(const std::string& plan_key) {
+  const std::scoped_lock lock(mutex_);
+  for (auto [entry, end] = plans_.equal_range(plan_key); entry != end; ++entry) {
+    if (auto job = entry->second.lock()) {
+      return job;
+    }
+  }
+  return nullptr;
+}
+
+std::shared_ptr<const Dataset> PlanCache::add_dataset(Dataset dataset, Reservation reservation) {
+  const auto owner =
+      std::make_shared<std::pair<Reservation, Dataset>>(std::move(reservation), std::move(dataset));
+  const std::scoped_lock lock(mutex_);
+  if (datasets_.size() == kMaxDatasetCount) {
+    datasets_.pop_back();
+  }
+  return datasets_.emplace_front(owner, &owner->second);
+}
+
+std::shared_ptr<const Dataset> PlanCache::find_dataset(const std::string& uuid,
+                                                       std::int64_t version) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = std::ranges::find_if(datasets_, [&](const auto& dataset) {
+    return dataset->uuid == uuid && dataset->version == version;
+  });
+  return entry == datasets_.end() ? nullptr : *entry;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "schedule/job_description.h"
+#include "stream/memory_budget.h"
+
+namespace nearcut {
+
+/// A plan whose memory is reserved.
+struct PreparedJob : PlannedJob {
+  using PlannedJob::PlannedJob;
+
+  /// The value of JobIdentity::specification.
+  std::string specification;
+  Reservation reservation;
+};
+
+/// The plans that jobs on this node use, and the dataset versions fetched for recent ones. Must
+/// outlive both. Thread-safe.
+class PlanCache {
+ public:
+  explicit PlanCache(std::size_t limit_bytes) : budget_("plan", limit_bytes) {}
+
+  /// Evicts unused datasets if necessary, and waits briefly for other jobs to end. Returns
+  /// ErrorCode::unavailable if a later attempt can succeed, and resource_exhausted otherwise.
+  [[nodiscard]] Result<Reservation> reserve_bytes(std::size_t byte_count);
+
+  /// A plan can be found for as long as it has another owner.
+  void add_plan(const std::string& plan_key, const std::shared_ptr<const PreparedJob>& job);
+  [[nodiscard]] std::shared_ptr<const PreparedJob> find_plan(const std::string& plan_key);
+
+  [[nodiscard]] std::shared_ptr<const Dataset> add_dataset(Dataset dataset,
+                                                           Reservation reservation);
+  [[nodiscard]] std::shared_ptr<const Dataset> find_dataset(const std::string& uuid,
+                                                            std::int64_t version);
+
+  [[nodiscard]] std::size_t get_used_bytes() const {
+    return budget_.get_limit_bytes() - budget_.get_available_bytes();
+  }
+
+ private:
+  MemoryBudget budget_;
+  std::mutex mutex_;
+  /// Two threads may derive the same plan at once.
+  std::multimap<std::string, std::weak_ptr<const PreparedJob>> plans_;
+  /// The newest is first.
+  std::deque<std::shared_ptr<const Dataset>> datasets_;
+};
+
+}  // namespace nearcut

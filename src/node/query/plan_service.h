@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/thread.h"
+#include "node/context.h"
+#include "node/data/data_service.h"
+#include "node/query/plan_cache.h"
+
+namespace nearcut {
+
+namespace query_wire {
+class PlanSpecification;
+}
+
+/// Resolves registered filters on gateways and workers alike. May be empty.
+using FilterResolver = decltype(PlanCatalog::resolve_filter);
+
+/// Derives plans on its own threads: from the catalog on a gateway, and from the coordinator's copy
+/// of the metadata on the other nodes. Thread-safe.
+class PlanService {
+ public:
+  using PlanResult = Result<std::shared_ptr<const PreparedJob>>;
+  /// Is called once on another thread, unless the service stops first.
+  using Callback = std::function<void(PlanResult)>;
+
+  PlanService(NodeContext& context, DataService& data, FilterResolver resolve_filter);
+
+  /// Checks that `user` may read every dataset that the query mentions.
+  void create_plan(User user, std::string query_text, PinnedVersions pinned_versions,
+                   Callback on_planned);
+
+  /// Derives the plan whose PreparedJob::specification is `specification`.
+  void rebuild_plan(std::string specification, NodeId coordinator_node_id, Callback on_planned);
+
+  [[nodiscard]] std::size_t get_used_bytes() const { return cache_.get_used_bytes(); }
+
+  void join_threads();
+
+ private:
+  using Specification = query_wire::PlanSpecification;
+
+  [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
+                                             const PinnedVersions& pinned_versions);
+  [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
+                                                   const NodeId& coordinator_node_id);
+  [[nodiscard]] PlanResult add_plan(std::shared_ptr<const QueryPlan> plan,
+                                    const Specification& specification, Reservation reservation);
+  [[nodiscard]] Result<std::shared_ptr<const Dataset>> fetch_dataset(
+      const Specification& specification, const NodeId& coordinator_node_id,
+      const std::string& name);
+  [[nodiscard]] Result<Block> fetch_plan_input(const Specification& specification,
+                                               const NodeId& coordinator_node_id,
+                                               const std::string& dataset_name);
+  [[nodiscard]] Result<RpcResponse> serve_plan_input(const IncomingMessage& message);
+
+  NodeContext& context_;
+  DataService& data_;
+  const FilterResolver resolve_filter_;
+  PlanCache cache_;
+  ThreadPool planning_threads_;
+  ThreadPool rebuilding_threads_;
+  /// These never wait for another node, so nodes that fetch from each other cannot deadlock.
+  ThreadPool serving_threads_;
+};
+
+}  // namespace nearcut

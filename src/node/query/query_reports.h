@@ -1,0 +1,27 @@
+#pragma once
+
+// The JSON documents that describe a query before and after it runs (docs/jobs.md).
+
+#include <string>
+
+#include "catalog/membership.h"
+#include "schedule/scheduler.h"
+
+namespace nearcut {
+
+/// What the gateway measures itself.
+struct DeliveryStatistics {
+  std::string job_id;
+  /// Values only, without frame headers.
+  std::uint64_t result_bytes = 0;
+  double elapsed_seconds = 0;
+  double queued_seconds = 0;
+};
+
+[[nodiscard]] std::string format_job_statistics(const QueryPlan& plan,
+                                                const JobStatistics& statistics,
+                                                const DeliveryStatistics& delivery);
+
+[[nodiscard]] std::string format_explanation(const PlannedJob& job, const Membership& membership);
+
+}  // namespace nearcut

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "node/query/gateway.h"
+
+namespace nearcut {
+
+/// Sends `failure` as an HTTP error, with Retry-After if it is temporary.
+[[nodiscard]] Status send_failure(HttpExchange& exchange, const QueryFailure& failure);
+
+/// Adds POST /v1/query and POST /v1/explain.
+void add_query_routes(Gateway& gateway);
+
+/// Adds the routes below /v1/jobs, and the requests with which they reach the other gateways.
+void add_job_routes(Gateway& gateway);
+
+}  // namespace nearcut

@@ -1,0 +1,95 @@
+#include "node/query/work_executor.h"
+
+#include <unistd.h>
+
+#include <limits>
+
+namespace nearcut {
+namespace {
+
+/// The scheduler's memory pools bound the number of threads.
+constexpr std::size_t kMaxThreadCount = std::numeric_limits<std::size_t>::max();
+constexpr int kLargeQueryNiceIncrement = 10;
+
+/// Lets event loops, HTTP handlers and small queries of all nodes on this host run first. On Linux
+/// the nice value belongs to the thread.
+void lower_thread_priority() {
+  [[maybe_unused]] thread_local const int nice_value = nice(kLargeQueryNiceIncrement);
+}
+
+}  // namespace
+
+WorkExecutor::WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, DataService& data)
+    : cpu_scheduler_(config.worker_threads),
+      resources_{scheduler, cpu_scheduler_, data,
+                 static_cast<double>(config.worker_cpu_percent) / 100},
+      small_query_threads_("small-query", kMaxThreadCount),
+      large_query_threads_("large-query", kMaxThreadCount) {}
+
+template <typename Callable>
+void WorkExecutor::run_on_thread(bool is_small, Callable callable) {
+  if (is_small) {
+    small_query_threads_.post(std::move(callable));
+    return;
+  }
+  large_query_threads_.post([callable = std::move(callable)]() mutable {
+    lower_thread_priority();
+    callable();
+  });
+}
+
+void WorkExecutor::start_work(WorkRequest request) {
+  const bool is_small = request.identity->is_small;
+  RunningWork& work = add_work(request.work_id, *request.identity,
+                               /*is_urgent=*/request.work.input == WorkInput::root_partial);
+  run_on_thread(is_small, [this, &work, request = std::move(request)] {
+    resources_.scheduler.post_input(
+        [this, work_id = request.work_id,
+         outcome = work.run_request(request)](Scheduler& scheduler) mutable {
+          running_work_.erase(work_id);
+          scheduler.handle_work_finished(work_id, std::move(outcome));
+        });
+  });
+}
+
+void WorkExecutor::start_merge(MergeRequest request) {
+  const bool is_small = request.identity->is_small;
+  const WorkId work_id = request.work_id;
+  RunningWork& work = add_work(work_id, *request.identity, /*is_urgent=*/true);
+  run_on_thread(is_small, [this, &work, work_id, request = std::move(request)]() mutable {
+    Result<Block> parent = work.run_merge(std::move(request));
+    resources_.scheduler.post_input(
+        [this, work_id, parent = std::move(parent)](Scheduler& scheduler) mutable {
+          running_work_.erase(work_id);
+          scheduler.handle_merge_finished(work_id, std::move(parent));
+        });
+  });
+}
+
+RunningWork* WorkExecutor::find_work(WorkId work_id) {
+  const auto entry = running_work_.find(work_id);
+  return entry == running_work_.end() ? nullptr : &entry->second;
+}
+
+void WorkExecutor::cancel_all_work() {
+  is_stopping_ = true;
+  for (auto& [work_id, work] : running_work_) {
+    work.cancel_work();
+  }
+}
+
+void WorkExecutor::join_threads() {
+  small_query_threads_.stop();
+  large_query_threads_.stop();
+}
+
+RunningWork& WorkExecutor::add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent) {
+  RunningWork& work =
+      running_work_.try_emplace(work_id, resources_, work_id, identity, is_urgent).first->second;
+  if (is_stopping_) {
+    work.cancel_work();
+  }
+  return work;
+}
+
+}  // namespace nearcut

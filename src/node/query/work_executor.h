@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/thread.h"
+#include "node/context.h"
+#include "node/query/running_work.h"
+
+namespace nearcut {
+
+/// Runs each unit of work and each merge on a thread of its own, and reports the results to the
+/// scheduler. Loop thread only, except for join_threads().
+class WorkExecutor {
+ public:
+  WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, DataService& data);
+
+  void start_work(WorkRequest request);
+  void start_merge(MergeRequest request);
+
+  /// Returns nullptr if the work has ended.
+  [[nodiscard]] RunningWork* find_work(WorkId work_id);
+
+  [[nodiscard]] CpuScheduler& get_cpu_scheduler() { return cpu_scheduler_; }
+
+  /// Also cancels work that starts later.
+  void cancel_all_work();
+  void join_threads();
+
+ private:
+  [[nodiscard]] RunningWork& add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent);
+  template <typename Callable>
+  void run_on_thread(bool is_small, Callable callable);
+
+  CpuScheduler cpu_scheduler_;
+  const RunningWork::Resources resources_;
+  std::map<WorkId, RunningWork> running_work_;
+  bool is_stopping_ = false;
+  /// Separate, because an unprivileged thread cannot raise its priority again.
+  ThreadPool small_query_threads_;
+  ThreadPool large_query_threads_;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,203 @@
+"""Slots, queues, per-user limits, cancellation and memory. A stalled client holds its slot."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import start_cluster, wait_until
+from harness.gateway import ResultStream, add_user, list_gateway_clients
+
+LARGE_QUERY = {"dataset": "sst", "variables": ["sst"]}
+SMALL_QUERY = {**LARGE_QUERY, "box": {"lat": [0, 5], "lon": [0, 5]}}
+MAIN_JOB_FILTERS = [
+    {"name": "mask", "keep": "quality_level >= 4"},
+    {"name": "regrid", "resolution": 0.5},
+    {"name": "reduce_time", "statistics": ["mean", "count"]},
+]
+
+
+def generate_dataset(cluster, day_count=16):
+    cluster.run("generate", "sst", "--days", day_count, "--resolution", 0.25)
+
+
+def is_idle(cluster):
+    return not any(
+        node["query"].get(key, 0)
+        for node in cluster.run_json("cluster", "status")["nodes"]
+        if "query" in node
+        for key in ("work_bytes", "result_bytes", "running_work", "large_running", "large_queued")
+    )
+
+
+def get_job_state(gateway, job_id):
+    return gateway.request_json("GET", f"/v1/jobs/{job_id}")["state"]
+
+
+@pytest.fixture(scope="module")
+def one_slot_cluster():
+    settings = {"query_slots": 1, "query_queue_length": 2, "client_stall_timeout_seconds": 600}
+    with start_cluster(storage_count=2, settings=settings) as cluster:
+        generate_dataset(cluster)
+        yield cluster
+
+
+@pytest.fixture
+def cluster(one_slot_cluster):
+    wait_until(lambda: is_idle(one_slot_cluster), "the previous test's jobs have ended")
+    return one_slot_cluster
+
+
+@pytest.fixture
+def gateways(cluster):
+    return list_gateway_clients(cluster)
+
+
+def test_queries_run_then_queue_then_are_refused(gateways):
+    running, first, second = (gateways[0].start_query(LARGE_QUERY) for _ in range(3))
+    assert (first.read_queue_position(), second.read_queue_position()) == (1, 2)
+
+    refusal = gateways[0].send_request("POST", "/v1/query", LARGE_QUERY)
+
+    error = json.load(refusal)["error"]
+    assert refusal.status == 429
+    assert "queue is full (running_count=1, queued_count=2)" in error["message"]
+    assert int(refusal.headers["Retry-After"]) == error["retry_after_seconds"] >= 1
+    statistics = [stream.read_statistics() for stream in (running, first, second)]
+    assert [entry["result_bytes"] for entry in statistics] == [16 * 720 * 1440 * 4] * 3
+    assert [entry["queued_seconds"] > 0 for entry in statistics] == [False, True, True]
+
+
+def test_stalled_client_stops_only_its_own_reads(gateways):
+    stalled = gateways[0].start_query(LARGE_QUERY, "stalled")
+    stalled.skip_to_frame("buffer")
+
+    assert gateways[0].start_query(SMALL_QUERY).read_statistics()["is_small"]
+    complete = gateways[1].start_query(LARGE_QUERY).read_statistics()
+
+    job = gateways[1].request_json("GET", "/v1/jobs/stalled")
+    assert job["state"] == "running"
+    assert job["statistics"]["read_bytes"] < complete["read_bytes"] / 2
+
+
+def test_user_limits_apply_across_gateways(cluster):
+    gateways = add_user(cluster, "limited", "--max-running-queries=1", "--max-queued-queries=1")
+    running = gateways[0].start_query(LARGE_QUERY)
+    queued = gateways[1].start_query(LARGE_QUERY)
+    assert queued.read_queue_position() == 1
+
+    error = gateways[0].request_json("POST", "/v1/query", LARGE_QUERY)["error"]
+
+    assert "user 'limited' has reached the limit of 1 running and 1 queued" in error["message"]
+    running.close()
+    assert queued.skip_to_frame("buffer")
+
+
+def test_user_without_running_query_overtakes_user_with_one_elsewhere(cluster, gateways):
+    busy_user, idle_user = add_user(cluster, "busy"), add_user(cluster, "idle")
+    holders = [gateways[0].start_query(LARGE_QUERY), busy_user[1].start_query(LARGE_QUERY)]
+    earlier = busy_user[0].start_query(LARGE_QUERY, "earlier")
+    later = idle_user[0].start_query(LARGE_QUERY)
+    assert later.read_queue_position() == 1
+
+    holders[0].close()
+
+    assert later.skip_to_frame("buffer")
+    assert get_job_state(busy_user[0], "earlier") == "queued"
+    earlier.close()
+
+
+def test_cancellation_frees_stalled_job_and_refuses_its_reconnection(cluster, gateways):
+    stream = gateways[0].start_query(LARGE_QUERY, "to-cancel")
+    stream.skip_to_frame("buffer")
+    assert not is_idle(cluster)
+
+    assert gateways[1].request_json("DELETE", "/v1/jobs/to-cancel")["state"] == "cancelled"
+
+    wait_until(lambda: is_idle(cluster), "the reservations are free")
+    request = {"query": LARGE_QUERY, "job_id": "to-cancel"}
+    assert gateways[1].request_json("POST", "/v1/query", request)["error"]["code"] == "cancelled"
+
+
+def test_cancelled_command_exits_without_output(cluster, gateways, tmp_path):
+    holders = [gateway.start_query(LARGE_QUERY) for gateway in gateways]
+    process = cluster.spawn("query", "--dataset", "sst", "-o", tmp_path / "output.nc")
+    (job,) = wait_until(
+        lambda: [
+            job for job in cluster.run_json("job", "list")["jobs"] if job["state"] == "queued"
+        ],
+        "the query is queued",
+    )
+    assert "position 1" in cluster.run("job", "list").stdout
+
+    cluster.run("job", "cancel", job["job_id"])
+
+    assert "was cancelled" in process.communicate()[1]
+    assert process.returncode != 0
+    assert not (tmp_path / "output.nc").exists()
+    assert all(holder.skip_to_frame("buffer") for holder in holders)
+
+
+def test_users_see_and_cancel_only_their_own_jobs(cluster):
+    owner, other = add_user(cluster, "owner"), add_user(cluster, "other")
+    stream = owner[0].start_query(LARGE_QUERY, "private")
+
+    assert other[1].request_json("GET", "/v1/jobs")["jobs"] == []
+    for method in ("GET", "DELETE"):
+        assert other[1].send_request(method, "/v1/jobs/private").status == 404
+    other[0].start_query(SMALL_QUERY, "private").read_statistics()
+
+    assert get_job_state(owner[1], "private") == "running"
+    assert stream.read_statistics()["job_id"] == "private"
+
+
+def test_query_is_admitted_while_other_gateway_is_paused(cluster):
+    users = [add_user(cluster, f"user{index}") for index in range(4)]
+    with cluster.pause_node(cluster.get_nodes("compute")[1]):
+        for gateways in users:
+            assert gateways[0].start_query(LARGE_QUERY).skip_to_frame("buffer")
+        assert len(users[0][0].request_json("GET", "/v1/jobs")["unreachable_gateways"]) == 1
+
+
+def test_stalled_client_loses_its_reservations():
+    settings = {"client_stall_timeout_seconds": 0.5}
+    with start_cluster(storage_count=2, compute_count=1, settings=settings) as cluster:
+        generate_dataset(cluster)
+        (gateway,) = list_gateway_clients(cluster)
+        stream = gateway.start_query(LARGE_QUERY, "stalled")
+
+        wait_until(lambda: get_job_state(gateway, "stalled") == "disconnected", "the timeout")
+
+        wait_until(lambda: is_idle(cluster), "the reservations are free")
+        assert "accepted no data" in gateway.request_json("GET", "/v1/jobs/stalled")["error"]
+        stream.close()
+
+
+def test_overload_stays_within_memory_budget():
+    """Each gateway gets 20 stalled subsets, then 100 main jobs to queue and 10 to refuse."""
+    main_job = {**LARGE_QUERY, "box": {"lat": [-20, 20]}, "filters": MAIN_JOB_FILTERS}
+    with start_cluster(storage_count=2, compute_count=3, memory="256MiB") as cluster:
+        generate_dataset(cluster, day_count=64)
+        gateways = list_gateway_clients(cluster)
+        holders = [gateway.start_query(LARGE_QUERY) for gateway in gateways * 20]
+        assert all(holder.skip_to_frame("buffer") for holder in holders)
+
+        def submit_query(gateway):
+            try:
+                return gateway.start_query(main_job)
+            except RuntimeError as error:
+                assert "queue is full" in str(error)
+                return None
+
+        with ThreadPoolExecutor(64) as executor:
+            accepted = list(filter(None, executor.map(submit_query, gateways * 110)))
+        assert len(accepted) == 300
+        assert all(gateway.start_query(SMALL_QUERY).read_statistics() for gateway in gateways)
+        holders.clear()
+        with ThreadPoolExecutor(len(accepted)) as executor:
+            statistics = list(executor.map(ResultStream.read_statistics, accepted))
+
+        assert len({entry["result_bytes"] for entry in statistics}) == 1
+        peak_memory = cluster.get_peak_memory()
+        assert len(peak_memory) == 5
+        assert max(peak_memory.values()) <= 256 * 2**20, peak_memory
