@@ -10,6 +10,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 # Results must be bit-identical on every processor, so the compiler may not fuse a
 # multiplication with an addition.
 add_compile_options(-ffp-contract=off -Wall -Wextra -Wno-missing-field-initializers)
+# On x86, kernels are compiled for AVX-512, AVX2 and scalar code.
+add_compile_definitions("HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SSE4)")
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/chunk_codec.h"
+#include "storage/codec/chunk_codec.h"
 #include "storage/read_protocol.h"
 #include "storage/read_service.h"
 #include "storage/shard_file.h"
@@ -118,6 +118,7 @@ std::size_t compute_reader_memory_bytes(const ScanRequest& scan, const ReadLayou
       layout.slot_row_count * layout.slot_column_count * scan.variable_indices.size();
   std::size_t bytes = get_block_capacity(layout.slot_storage_bytes) +
                       get_block_capacity(layout.read_buffer_bytes + kCodecPaddingBytes) +
+                      get_decoder_stack_bytes(get_cell_count(scan.dataset->layout.chunk_shape)) +
                       slot_count * ReadLayout::kSlotOverheadBytes +
                       layout.get_tile_count() * ReadLayout::kTileOverheadBytes +
                       layout.spans.capacity() * sizeof(TileSpan) +

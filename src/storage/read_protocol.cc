@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "storage/chunk_codec.h"
+#include "storage/codec/chunk_codec.h"
 #include "storage/read_service.h"
 
 namespace nearcut {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/chunk_codec.h"
+#include "storage/codec/chunk_codec.h"
 #include "storage/local_segment.h"
 #include "storage/read_protocol.h"
 

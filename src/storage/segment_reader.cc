@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/blocking_scope.h"
-#include "storage/chunk_codec.h"
+#include "storage/codec/chunk_codec.h"
 #include "storage/local_segment.h"
 #include "storage/read_layout.h"
 #include "storage/read_protocol.h"

@@ -6,8 +6,8 @@
 
 #include "base/hash.h"
 #include "storage/binary_encoding.h"
-#include "storage/chunk_codec.h"
 #include "storage/chunk_grid.h"
+#include "storage/codec/chunk_codec.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {

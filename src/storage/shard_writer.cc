@@ -5,11 +5,14 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "storage/chunk_codec.h"
+#include "storage/codec/chunk_codec.h"
+#include "storage/staged_shard.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {
 namespace {
+
+static_assert(kMaxChunkCellCount <= lz4::kMaxBlockBytes);
 
 /// Copies `cells` from `source`, which holds `source_region`, into `destination`, which holds
 /// `destination_region` dense and row-major.
@@ -186,9 +189,8 @@ Status ShardWriter::compress_chunk(const ChunkPosition& position, const Region& 
               element_bytes, grid_.get_chunk_region(position), padded_values.data());
     values = padded_values.get_bytes();
   }
-  const Block stored(get_max_stored_chunk_bytes(descriptor));
-  const std::size_t frame_bytes =
-      encode_chunk(values, element_bytes, stored.get_bytes().first(stored.size() - kChecksumBytes));
+  const Block stored = allocate_padded_block(get_max_stored_chunk_bytes(descriptor));
+  const std::size_t frame_bytes = encode_chunk(values, element_bytes, stored.data());
   const std::uint32_t checksum = compute_crc32c(stored.get_bytes().first(frame_bytes));
   std::memcpy(stored.data() + frame_bytes, &checksum, kChecksumBytes);
   return append_chunk(position, stored.get_bytes().first(frame_bytes + kChecksumBytes), statistics);
@@ -215,7 +217,9 @@ std::size_t get_writer_memory_bytes(const ShardDescriptor& descriptor) {
   // A merge holds an input chunk and the dense, padded, shuffled and compressed forms of its
   // output, and the metadata of both sides.
   constexpr std::size_t kChunkBufferCount = 5;
-  return kChunkBufferCount *
+  const bool is_buffered = get_max_shard_bytes(descriptor) > StagedShard::kBufferBytes;
+  return (is_buffered ? StagedShard::kBufferBytes : 0) +
+         kChunkBufferCount *
              get_block_capacity(get_max_stored_chunk_bytes(descriptor) + kCodecPaddingBytes) +
          2 * get_metadata_memory_bytes(descriptor.segment_shape, descriptor.chunk_shape);
 }

@@ -58,7 +58,7 @@ class ShardWriter {
   std::uint64_t next_offset_;
 };
 
-/// Returns the most memory that a writer holds during a call, without that of its output.
+/// Returns the most memory that a writer holds during a call, with the buffer of a StagedShard.
 [[nodiscard]] std::size_t get_writer_memory_bytes(const ShardDescriptor& descriptor);
 
 }  // namespace nearcut

@@ -4,10 +4,13 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <cstring>
 #include <optional>
+#include <utility>
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "stream/block_pool.h"
 
 namespace nearcut {
 
@@ -19,6 +22,9 @@ struct StagedShard::State {
   /// Open until the shard is sealed.
   std::optional<File> file;
   ShardDescriptor sealed_descriptor;
+  Block buffer;
+  std::uint64_t buffer_offset = 0;
+  std::size_t buffered_bytes = 0;
 
   ~State() {
     if (!path.empty()) {
@@ -26,12 +32,41 @@ struct StagedShard::State {
     }
   }
 
-  [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes) const {
+  [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes) {
     if (!file) {
       return make_error(ErrorCode::failed_precondition, "cannot write to sealed shard [{}]",
                         format_shard_key(key));
     }
-    return file->write_at(offset, bytes);
+    while (!bytes.empty()) {
+      const ByteSpan piece =
+          bytes.first(std::min(bytes.size(), kBufferBytes - offset % kBufferBytes));
+      NEARCUT_RETURN_IF_ERROR(write_piece(offset, piece));
+      offset += piece.size();
+      bytes = bytes.subspan(piece.size());
+    }
+    return {};
+  }
+
+  /// `piece` lies within one aligned range of kBufferBytes.
+  [[nodiscard]] Status write_piece(std::uint64_t offset, ByteSpan piece) {
+    if (offset != buffer_offset + buffered_bytes || offset % kBufferBytes == 0) {
+      NEARCUT_RETURN_IF_ERROR(flush_buffer());
+      buffer_offset = offset;
+    }
+    if (offset < kBufferBytes || piece.size() == kBufferBytes) {
+      return file->write_at(offset, piece);
+    }
+    if (buffer.empty()) {
+      buffer = Block(kBufferBytes);
+    }
+    std::memcpy(buffer.data() + buffered_bytes, piece.data(), piece.size());
+    buffered_bytes += piece.size();
+    return {};
+  }
+
+  [[nodiscard]] Status flush_buffer() {
+    return file->write_at(buffer_offset,
+                          buffer.get_bytes().first(std::exchange(buffered_bytes, 0)));
   }
 };
 
@@ -63,6 +98,8 @@ ShardOutput StagedShard::get_output() { return std::bind_front(&State::write_at,
 
 Result<ShardDescriptor> StagedShard::seal() {
   if (state_->file) {
+    NEARCUT_RETURN_IF_ERROR(state_->flush_buffer());
+    state_->buffer = Block();
     NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, state_->file->get_size());
     NEARCUT_ASSIGN_OR_RETURN(state_->sealed_descriptor,
                              verify_shard({size, std::bind_front(&File::read_at, &*state_->file)}));

@@ -12,6 +12,11 @@ namespace nearcut {
 /// Not thread-safe.
 class StagedShard {
  public:
+  /// Writes are gathered into aligned ranges of this size, because the page cache then uses large
+  /// folios, which are two to three times faster to read. A shard that is larger than this holds
+  /// one buffer until it is sealed.
+  static constexpr std::size_t kBufferBytes = 256 * kKibibyte;
+
   StagedShard(StagedShard&&) noexcept;
   StagedShard& operator=(StagedShard&&) noexcept;
   ~StagedShard();

@@ -4,13 +4,18 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "storage/chunk_values.h"
+#include "storage/codec/chunk_values.h"
+#include "storage/codec/lz4.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {
 
-/// The bytes after a frame and after a chunk's values that the decoder may access.
-inline constexpr std::size_t kCodecPaddingBytes = 128;
+inline constexpr std::size_t kFrameHeaderBytes = 16;
+
+/// Returns the stack memory that decode_chunk() touches at most.
+[[nodiscard]] constexpr std::size_t get_decoder_stack_bytes(std::size_t cell_count) {
+  return cell_count + kCodecPaddingBytes;
+}
 
 /// Returns a block of `size` bytes that kCodecPaddingBytes follow.
 [[nodiscard]] inline Block allocate_padded_block(std::size_t size) {
@@ -21,17 +26,17 @@ inline constexpr std::size_t kCodecPaddingBytes = 128;
 
 /// Returns the size of the Blosc frame of an incompressible chunk.
 [[nodiscard]] constexpr std::size_t get_max_frame_bytes(std::size_t chunk_bytes) {
-  return chunk_bytes + 16;
+  return kFrameHeaderBytes + chunk_bytes;
 }
 
-/// Compresses `values` into `frame`, which holds get_max_frame_bytes(), and returns the frame's
-/// size.
+/// Compresses at most lz4::kMaxBlockBytes elements into a Blosc frame, and returns its size.
+/// `frame` holds get_max_frame_bytes() and kCodecPaddingBytes.
 [[nodiscard]] std::size_t encode_chunk(ByteSpan values, std::size_t element_bytes,
-                                       MutableByteSpan frame);
+                                       std::byte* frame);
 
 /// Decompresses `frame` into `storage`, which has the chunk's size. kCodecPaddingBytes must be
-/// readable after `frame` and writable after `storage`. Returns ErrorCode::data_loss for a
-/// malformed frame.
+/// readable after `frame` and writable after `storage`. Returns ErrorCode::data_loss for a frame
+/// that is malformed or uses Blosc features that encode_chunk() does not.
 [[nodiscard]] Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes,
                                                MutableByteSpan storage);
 

@@ -13,6 +13,8 @@ enum class ValueLayout : std::uint8_t {
   constant,
   /// One element after another.
   plain,
+  /// Byte 0 of every element, then byte 1, and so on.
+  byte_planes,
 };
 
 /// The row-major values of a block of cells, in the layout that decompression leaves them in.
@@ -21,6 +23,21 @@ struct ChunkValues {
   std::size_t element_bytes = 1;
   ByteSpan bytes;
 };
+
+/// Calls `visitor` with a zero of the unsigned type of `element_bytes` bytes.
+template <typename Visitor>
+void visit_element_size(std::size_t element_bytes, const Visitor& visitor) {
+  switch (element_bytes) {
+    case 1:
+      return visitor(std::uint8_t{});
+    case 2:
+      return visitor(std::uint16_t{});
+    case 4:
+      return visitor(std::uint32_t{});
+    default:
+      return visitor(std::uint64_t{});
+  }
+}
 
 /// Copies the cells of `selection` out of `values`, which holds `region`. The rows of all time
 /// steps follow each other in `destination`, `row_stride` elements apart. Writes no other byte.
