@@ -235,9 +235,15 @@ TEST(GradientTest, UsesOneSidedDifferencesAtEdgesAndPropagatesMissingCells) {
                      {per_degree, 2 * per_degree, 4 * per_degree, kMissing, 2 * per_degree,
                       4 * per_degree, kMissing, kMissing},
                      1e-16);
-  expect_values_near(chain.run().at("v"), data.values[0]);
   EXPECT_EQ(get_text_attribute(chain.get_variable("v_gradient"), "units"), "K km-1");
   EXPECT_FALSE(chain.get_variable("v").is_output);
+}
+
+TEST(GradientTest, PassesPackedInputsOnUnchanged) {
+  const TestDataset data = TestDataset(3, make_sequence(0, 1, 9), make_sequence(0, 2, 180))
+                               .add_random_variable("v", DataType::int16, 1);
+
+  expect_same_bits(plan_chain(data, R"({"name": "gradient"})").run(), plan_chain(data, "[]").run());
 }
 
 TEST(StrideTest, KeepsEveryNthCellAndReadsOnlyTheKeptSteps) {

@@ -277,6 +277,25 @@ TEST(ExpressionTest, RandomExpressionsGiveTheSameBitsOnEveryInstructionSet) {
   EXPECT_GT(valid_count, 1000);
 }
 
+TEST(ExpressionTest, CorruptedExpressionsCompileOrReportAPosition) {
+  const TestChain chain = plan_chain(TestDataset(1, {0}, {0})
+                                         .add_variable("a", DataType::float32, {1})
+                                         .add_variable("b", DataType::uint8, {1})
+                                         .add_variable("k", DataType::int64, {1}),
+                                     "[]");
+  std::mt19937_64 generator(4);
+  for (int index = 0; index < 20000; ++index) {
+    std::string text = generate_expression(generator, 3);
+    text[generator() % text.size()] = static_cast<char>(generator() % 140);
+    text.erase(generator() % text.size(), index % 3);
+    if (const auto program = compile_condition(text, chain.get_schema())) {
+      ASSERT_EQ(program->result_type, ExpressionType::boolean) << text;
+    } else {
+      ASSERT_THAT(program.error().message, HasSubstr("at position"));
+    }
+  }
+}
+
 void expect_relative_error(double actual, double expected, double tolerance) {
   EXPECT_TRUE(actual == expected || (std::isnan(actual) && std::isnan(expected)) ||
               std::abs(actual / expected - 1) <= tolerance ||

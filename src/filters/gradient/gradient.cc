@@ -132,6 +132,7 @@ class GradientFilter final : public Filter {
   void copy_input_row(const Buffer& input, std::int64_t row) {
     const IndexRange cells{region_.lon.begin - input.lon.begin, region_.lon.end - input.lon.begin};
     for (std::size_t index = 0; index < input.columns.size(); ++index) {
+      output_buffer_.copy_packing(index, input.columns[index]);
       copy_row_cells(get_buffer_row(input, index, row), input.lon.size(), cells,
                      output_buffer_.get_next_row(index));
     }

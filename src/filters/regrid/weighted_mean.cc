@@ -120,8 +120,9 @@ class WeightedMeanFilter final : public Filter {
     for (; next_row_ < rows_.end && is_row_complete(next_row_, input); ++next_row_) {
       for (std::size_t index = 0; index < sums_.size(); ++index) {
         compute_row_means(accumulate_row(input, index, next_row_), columns_,
-                          weights_.row_threshold_factors[next_row_], input.columns[index],
+                          weights_.row_threshold_factors[next_row_], input.columns[index].type,
                           output_buffer_.get_next_row(index));
+        output_buffer_.copy_packing(index, input.columns[index]);
       }
       NEARCUT_RETURN_IF_ERROR(output_buffer_.commit_row(input.time_index, next_row_, output));
     }

@@ -163,15 +163,14 @@ HWY_INLINE DoubleVector round_near_integers(DoubleVector means) {
 
 template <bool kIsInteger, std::int64_t kMaxSpan>
 void write_means(RowSums sums, const TargetColumns columns, double row_threshold_factor,
-                 const Column source, MutableColumn output) {
+                 MutableColumn output) {
   for (std::int64_t first = 0; first < columns.width; first += 64) {
     std::uint64_t word = 0;
     for (std::int64_t cell = first; cell < std::min(first + 64, columns.width); cell += kLanes) {
       const Sums total = sum_taps<kIsInteger, kMaxSpan>(sums, columns, cell);
-      DoubleVector means = hn::Div(total.values, total.weights);
-      means = apply_packing(kIsInteger ? round_near_integers(means) : means, source.scale,
-                            source.offset);
-      hn::Store(means, kDoubles, static_cast<double*>(output.values) + cell);
+      const DoubleVector means = hn::Div(total.values, total.weights);
+      hn::Store(kIsInteger ? round_near_integers(means) : means, kDoubles,
+                static_cast<double*>(output.values) + cell);
       const DoubleVector min_weights =
           hn::Mul(hn::Set(kDoubles, row_threshold_factor),
                   hn::Load(kDoubles, &columns.threshold_factors[cell]));
@@ -199,10 +198,10 @@ void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_cont
 }
 
 void compute_row_means(RowSums sums, const TargetColumns& columns, double row_threshold_factor,
-                       const Column& source, MutableColumn output) {
-  const auto kernel = is_floating_point(source.type) ? select_mean_kernel<false>(columns.max_span)
+                       DataType source_type, MutableColumn output) {
+  const auto kernel = is_floating_point(source_type) ? select_mean_kernel<false>(columns.max_span)
                                                      : select_mean_kernel<true>(columns.max_span);
-  kernel(sums, columns, row_threshold_factor, source, output);
+  kernel(sums, columns, row_threshold_factor, output);
 }
 
 }  // namespace nearcut::HWY_NAMESPACE
@@ -216,8 +215,8 @@ void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_cont
 }
 
 void compute_row_means(RowSums sums, const TargetColumns& columns, double row_threshold_factor,
-                       const Column& source, MutableColumn output) {
-  NEARCUT_DISPATCH(compute_row_means)(sums, columns, row_threshold_factor, source, output);
+                       DataType source_type, MutableColumn output) {
+  NEARCUT_DISPATCH(compute_row_means)(sums, columns, row_threshold_factor, source_type, output);
 }
 
 }  // namespace nearcut

@@ -43,9 +43,8 @@ struct TargetColumns {
   std::span<double> threshold_factors;
 };
 
-/// Sums `sums` along longitude, and writes one row of float64 means. `source` gives the type, scale
-/// and offset of the accumulated values.
+/// Sums `sums` along longitude, and writes one row of float64 means of the stored values.
 void compute_row_means(RowSums sums, const TargetColumns& columns, double row_threshold_factor,
-                       const Column& source, MutableColumn output);
+                       DataType source_type, MutableColumn output);
 
 }  // namespace nearcut
