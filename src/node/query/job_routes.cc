@@ -112,9 +112,10 @@ Result<Json> find_job(Gateway& gateway, const HttpExchange& exchange) {
   const ClusterJobs jobs =
       job_id.empty() ? ClusterJobs{} : collect_jobs(gateway, user, job_id, kDefaultFinishedCount);
   if (jobs.records.empty()) {
-    const std::string unreachable = join_names(jobs.unreachable_gateway_ids);
-    return make_error(ErrorCode::not_found, "no active or recent job has job_id='{}'{}", job_id,
-                      unreachable.empty() ? "" : "; unreachable gateways: " + unreachable);
+    const std::vector<NodeId>& gateway_ids = jobs.unreachable_gateway_ids;
+    return make_error(
+        ErrorCode::not_found, "no active or recent job has job_id='{}'{}", job_id,
+        gateway_ids.empty() ? "" : "; unreachable gateways: " + join_names(gateway_ids));
   }
   const auto own_record = std::ranges::find(jobs.records, user.name, &JobRecord::user_name);
   const JobRecord& record = own_record != jobs.records.end() ? *own_record : jobs.records.front();
@@ -134,14 +135,13 @@ Status serve_job_list(Gateway& gateway, HttpExchange& exchange) {
     }
   }
   const ClusterJobs jobs = collect_jobs(gateway, exchange.get_user(), "", finished_count);
-  std::vector<std::string> summaries;
+  std::string summaries;
   for (const JobRecord& record : jobs.records) {
-    summaries.push_back(record.summary());
+    summaries += (summaries.empty() ? "" : ",") + record.summary();
   }
   return exchange.send_response(
-      kJsonContentType,
-      fmt::format(R"({{"jobs":[{}],"unreachable_gateways":{}}})", join_names(summaries),
-                  format_json(jobs.unreachable_gateway_ids)));
+      kJsonContentType, fmt::format(R"({{"jobs":[{}],"unreachable_gateways":{}}})", summaries,
+                                    format_json(jobs.unreachable_gateway_ids)));
 }
 
 Status serve_job(Gateway& gateway, HttpExchange& exchange) {
