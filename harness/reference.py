@@ -39,7 +39,10 @@ class Field:
 
 
 def decode_variable(variable: netCDF4.Variable, raw: np.ndarray) -> np.ndarray:
-    attributes = variable.__dict__
+    return decode_values(raw, variable.__dict__)
+
+
+def decode_values(raw: np.ndarray, attributes: JsonObject) -> np.ndarray:
     valid_min, valid_max = attributes.get(
         "valid_range", (attributes.get("valid_min", -np.inf), attributes.get("valid_max", np.inf))
     )

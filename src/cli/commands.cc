@@ -7,6 +7,7 @@ Command make_root_command() {
                .summary = "Subset and reduce gridded archives next to the disks that hold them"};
   root.subcommands.push_back(make_cluster_command());
   root.subcommands.push_back(make_node_command());
+  root.subcommands.push_back(make_ingest_command());
   root.subcommands.push_back(make_generate_command());
   root.subcommands.push_back(make_dataset_command());
   root.subcommands.push_back(make_explain_command());

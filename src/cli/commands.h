@@ -15,6 +15,7 @@ namespace nearcut {
 [[nodiscard]] Command make_explain_command();
 [[nodiscard]] Command make_generate_command();
 [[nodiscard]] Command make_job_command();
+[[nodiscard]] Command make_ingest_command();
 [[nodiscard]] Command make_node_command();
 [[nodiscard]] Command make_user_command();
 [[nodiscard]] Command make_query_command();

@@ -38,7 +38,7 @@ Status ChunkTaskReader::read_cells(const ChunkTask& task, const CellConsumer& co
           destination += slab.lon.size() * element_bytes;
         }
       }
-      NEARCUT_RETURN_IF_ERROR(consume_cells(position, slab, {values_.data(), slab_bytes}));
+      NEARCUT_RETURN_IF_ERROR(consume_cells(task, position, slab, {values_.data(), slab_bytes}));
     }
   }
   return {};

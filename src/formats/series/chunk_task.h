@@ -30,8 +30,8 @@ struct ChunkTask {
 };
 
 /// Receives the dense, row-major values of a region within one segment, in the dataset's type.
-using CellConsumer =
-    std::function<Status(const SegmentPosition& position, const Region& region, ByteSpan values)>;
+using CellConsumer = std::function<Status(const ChunkTask& task, const SegmentPosition& position,
+                                          const Region& region, ByteSpan values)>;
 
 /// The largest region that a CellConsumer receives, unless it is a single row.
 inline constexpr std::int64_t kMaxConsumedCellCount = 128 * 1024;

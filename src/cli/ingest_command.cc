@@ -1,0 +1,182 @@
+#include <cstdio>
+#include <sstream>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "cli/progress_line.h"
+#include "cli/segment_shape_option.h"
+#include "client/ingest/ingest.h"
+
+namespace nearcut {
+namespace {
+
+Result<IngestMode> parse_mode(const Arguments& arguments) {
+  const bool is_append = arguments.has_value("--append");
+  if (is_append && arguments.has_value("--replace")) {
+    return make_error(ErrorCode::invalid_argument, "--append and --replace exclude each other");
+  }
+  if (arguments.has_value("--skip-existing")) {
+    return is_append ? Result<IngestMode>(IngestMode::append_new_steps)
+                     : make_error(ErrorCode::invalid_argument, "--skip-existing requires --append");
+  }
+  if (is_append) {
+    return IngestMode::append;
+  }
+  return arguments.has_value("--replace") ? IngestMode::replace : IngestMode::create;
+}
+
+Result<CfOptions> parse_cf_options(const Arguments& arguments) {
+  CfOptions options;
+  for (const std::string& text : arguments.get_texts("--variables")) {
+    std::istringstream names(text);
+    for (std::string name; std::getline(names >> std::ws, name, ',');) {
+      options.variable_names.emplace_back(trim_whitespace(name));
+    }
+  }
+  if (const std::optional<std::string> text = arguments.find_text("--valid-range")) {
+    const std::vector<std::string> names = {"stored", "unpacked", "ignore"};
+    constexpr ValidRangeMode kModes[] = {ValidRangeMode::stored, ValidRangeMode::unpacked,
+                                         ValidRangeMode::ignore};
+    const std::optional<std::size_t> index = find_name(names, *text);
+    if (!index) {
+      return make_error(ErrorCode::invalid_argument, "--valid-range is '{}'; valid choices: {}",
+                        *text, join_names(names));
+    }
+    options.valid_range_mode = kModes[*index];
+  }
+  return options;
+}
+
+Status parse_part(const std::string& text, IngestOptions& options) {
+  int number = 0;
+  int count = 0;
+  char surplus = 0;
+  if (std::sscanf(text.c_str(), "%5d /%5d %c", &number, &count, &surplus) != 2 || number < 1 ||
+      number > count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--part is '{}', expected I/N with 1 <= I <= N <= 99999", text);
+  }
+  options.part_index = number - 1;
+  options.part_count = count;
+  return {};
+}
+
+Result<IngestOptions> parse_options(const Arguments& arguments) {
+  IngestOptions options{.dataset_name = arguments.get_text("DATASET"),
+                        .path_arguments = arguments.get_texts("PATH")};
+  NEARCUT_ASSIGN_OR_RETURN(options.mode, parse_mode(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(options.cf_options, parse_cf_options(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(options.segment_shape, parse_segment_shape(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(options.memory_bytes, parse_byte_size(arguments.get_text("--memory")));
+  NEARCUT_RETURN_IF_ERROR(parse_part(arguments.get_text("--part"), options));
+  options.max_reader_count = arguments.find_integer("--readers");
+  if (options.max_reader_count.value_or(1) < 1) {
+    return make_error(ErrorCode::invalid_argument, "--readers is {}, expected at least 1",
+                      *options.max_reader_count);
+  }
+  return options;
+}
+
+std::string format_summary(const IngestOptions& options, const IngestSummary& summary) {
+  if (summary.new_step_count == 0) {
+    return fmt::format(
+        "version {} of dataset '{}' already has all {} time steps of the sources; nothing was "
+        "appended",
+        summary.version, options.dataset_name, summary.existing_step_count);
+  }
+  std::string text =
+      summary.version == 0
+          ? fmt::format(
+                "stored part {}/{} of dataset '{}'; the version is committed when the other parts "
+                "have stored {} more shards",
+                options.part_index + 1, options.part_count, options.dataset_name,
+                summary.missing_shard_count)
+          : fmt::format(
+                "committed version {} of dataset '{}': {} new time steps of {} from {} sources",
+                summary.version, options.dataset_name, summary.new_step_count,
+                join_names(summary.variable_names), summary.file_count);
+  text += fmt::format("; uploaded {} segments ({} uncompressed)", summary.uploaded_segment_count,
+                      format_byte_size(summary.uploaded_bytes));
+  if (summary.reused_segment_count > 0) {
+    text += fmt::format("; reused {} segments of an earlier run", summary.reused_segment_count);
+  }
+  if (summary.existing_step_count > 0) {
+    text += fmt::format("; skipped {} existing time steps", summary.existing_step_count);
+  }
+  if (summary.spill_file_bytes > 0) {
+    text += fmt::format("; used {} of temporary disk space",
+                        format_byte_size(summary.spill_file_bytes));
+  }
+  return text;
+}
+
+Result<IngestSummary> ingest_with_progress(IngestOptions options) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  std::optional<ProgressLine> progress(std::in_place);
+  options.report_progress = [&](double fraction, std::string_view text) {
+    progress->show_fraction(fraction, text);
+  };
+  options.report_warning = [&](std::string_view message) {
+    progress.emplace();
+    fmt::print(stderr, "warning: {}\n", escape_control_characters(message));
+  };
+  return ingest_sources(connection, options);
+}
+
+Status run_ingest(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const IngestOptions options, parse_options(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(const IngestSummary summary, ingest_with_progress(options));
+  fmt::print(stderr, "{}\n", escape_control_characters(format_summary(options, summary)));
+  return {};
+}
+
+}  // namespace
+
+Command make_ingest_command() {
+  return {
+      .name = "ingest",
+      .summary = "Load NetCDF files and Zarr stores into a dataset",
+      .examples = {"nearcut ingest sst /archive/sst --variables sst,quality_level",
+                   "nearcut ingest sst /archive/sst/20240101.nc --append",
+                   "nearcut ingest sst paths.txt --part 2/8"},
+      .parameters =
+          {{.name = "DATASET", .help = "The dataset to create or extend", .is_required = true},
+           {.name = "PATH",
+            .help = "NetCDF files, Zarr stores, directories, or lists of paths (*.txt, or - for "
+                    "standard input), in any order",
+            .is_required = true,
+            .is_repeated = true},
+           {.name = "--variables",
+            .help = "The variables to load; the default is all on the grid",
+            .value_name = "A,B",
+            .is_repeated = true},
+           make_segment_shape_option(),
+           {.name = "--append",
+            .help = "Add time steps after the dataset's last one",
+            .type = ValueType::flag},
+           {.name = "--skip-existing",
+            .help = "With --append, skip existing time steps without comparing their values",
+            .type = ValueType::flag},
+           {.name = "--replace",
+            .help =
+                "Replace the dataset even if it has time steps or variables that the files lack",
+            .type = ValueType::flag},
+           {.name = "--valid-range",
+            .help = "The units of the files' valid ranges; CF specifies stored",
+            .value_name = "stored|unpacked|ignore"},
+           {.name = "--part",
+            .help = "Upload one of N parts, each from any host; the last to finish commits",
+            .value_name = "I/N",
+            .default_value = "1/1"},
+           {.name = "--readers",
+            .help = "The most threads that read source chunks; the default is one per processor",
+            .type = ValueType::integer,
+            .value_name = "N"},
+           {.name = "--memory",
+            .help = "The memory limit, without one source chunk per reading thread",
+            .value_name = "SIZE",
+            .default_value = "1GiB"}},
+      .run = run_ingest};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/connection.h"
+#include "formats/cf/cf_file.h"
+
+namespace nearcut {
+
+enum class IngestMode : std::uint8_t {
+  /// Replaces an existing dataset only if the sources have all its variables and time steps.
+  create,
+  replace,
+  /// Steps that the dataset already has must have the same values in the sources.
+  append,
+  /// Steps that the dataset already has are not read.
+  append_new_steps,
+};
+
+struct IngestOptions {
+  std::string dataset_name;
+  /// The arguments of find_source_paths().
+  std::vector<std::string> path_arguments;
+  IngestMode mode = IngestMode::create;
+  CfOptions cf_options;
+  std::optional<BlockShape> segment_shape;
+  std::size_t memory_bytes = kGibibyte;
+  /// The most threads that read at once. The default is one per processor.
+  std::optional<std::int64_t> max_reader_count;
+  /// Several hosts can each upload one part of the segments. The index starts at 0.
+  std::int64_t part_index = 0;
+  std::int64_t part_count = 1;
+  /// These are called by one thread at a time.
+  std::function<void(double fraction, std::string_view text)> report_progress;
+  std::function<void(std::string_view message)> report_warning;
+};
+
+struct IngestSummary {
+  /// The version that holds the sources, or 0 while other parts are missing.
+  std::int64_t version = 0;
+  std::int64_t missing_shard_count = 0;
+  std::size_t file_count = 0;
+  std::vector<std::string> variable_names;
+  std::int64_t new_step_count = 0;
+  /// The steps of the sources that the dataset had before an append.
+  std::int64_t existing_step_count = 0;
+  std::int64_t uploaded_segment_count = 0;
+  /// The segments that an interrupted ingest had already stored.
+  std::int64_t reused_segment_count = 0;
+  /// Before compression.
+  std::uint64_t uploaded_bytes = 0;
+  std::uint64_t spill_file_bytes = 0;
+};
+
+/// Stores NetCDF and Zarr sources as a new version of a dataset. After an error or a crash, the
+/// dataset is unchanged, and the same call continues the work if the sources are unchanged too.
+[[nodiscard]] Result<IngestSummary> ingest_sources(const Connection& connection,
+                                                   const IngestOptions& options);
+
+}  // namespace nearcut

@@ -1,0 +1,163 @@
+#include "client/ingest/overlap_check.h"
+
+#include <atomic>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "base/hash.h"
+#include "base/mix_bits.h"
+#include "client/ingest/chunk_workers.h"
+#include "client/query/query_stream.h"
+
+namespace nearcut {
+namespace {
+
+std::uint64_t hash_cell(std::uint64_t cell_index, double value) {
+  // Adding 0 turns -0 into +0.
+  return mix_bits(1, mix_bits(mix_bits(1, cell_index), std::bit_cast<std::uint64_t>(value + 0.0)));
+}
+
+/// For each variable and step, the sum of the hashes of the valid cells, which does not depend on
+/// the shapes or the order of the regions in which they arrive. Thread-safe.
+class StepDigests {
+ public:
+  StepDigests(const Dataset& dataset, IndexRange time)
+      : grid_(dataset.grid), time_(time), digests_(dataset.variables.size() * time.size()) {}
+
+  std::atomic<std::uint64_t>& get_digest(std::size_t variable_index, std::int64_t time_index) {
+    return digests_[variable_index * time_.size() + time_index - time_.begin];
+  }
+
+  void add_cells(std::size_t variable_index, DataType type, const Packing& packing,
+                 const Region& region, ByteSpan values) {
+    const std::size_t row_bytes = region.lon.size() * get_element_bytes(type);
+    for (std::int64_t time_index = region.time.begin; time_index < region.time.end; ++time_index) {
+      std::uint64_t sum = 0;
+      for (std::int64_t row = region.lat.begin; row < region.lat.end; ++row) {
+        const std::int64_t first_cell_index =
+            (region.level_index * grid_.lat->size() + row) * grid_.lon->size() + region.lon.begin;
+        sum += visit_data_type(type, [&]<typename T>(T) {
+          return hash_row<T>(values.first(row_bytes), packing, first_cell_index);
+        });
+        values = values.subspan(row_bytes);
+      }
+      get_digest(variable_index, time_index) += sum;
+    }
+  }
+
+ private:
+  template <typename T>
+  static std::uint64_t hash_row(ByteSpan row, const Packing& packing, std::int64_t cell_index) {
+    std::uint64_t sum = 0;
+    for (std::size_t offset = 0; offset < row.size(); offset += sizeof(T), ++cell_index) {
+      T element;
+      std::memcpy(&element, &row[offset], sizeof(T));
+      const auto stored = static_cast<double>(element);
+      if (packing.valid_min <= stored && stored <= packing.valid_max &&
+          std::ranges::count(packing.missing_values, stored) == 0) {
+        sum += hash_cell(cell_index, stored * packing.scale + packing.offset);
+      }
+    }
+    return sum;
+  }
+
+  const Grid& grid_;
+  const IndexRange time_;
+  std::vector<std::atomic<std::uint64_t>> digests_;
+};
+
+/// Adds the result of make_subset_query() to StepDigests.
+class DigestConsumer final : public ResultConsumer {
+ public:
+  DigestConsumer(const Dataset& dataset, IndexRange time, StepDigests& digests)
+      : dataset_(dataset), time_(time), digests_(digests) {}
+
+  Status accept_description(const ResultDescription& description) override {
+    if (description.origin.dataset_uuid != dataset_.uuid ||
+        description.axes[kTimeAxis].size() != time_.size() ||
+        !std::ranges::equal(description.variables, dataset_.variables, {}, &ResultVariable::name,
+                            &DatasetVariable::name)) {
+      return make_error(ErrorCode::failed_precondition,
+                        "dataset '{}' changed during the append; run the command again",
+                        dataset_.name);
+    }
+    variables_ = description.variables;
+    return {};
+  }
+
+  Status accept_progress(const QueryProgress& /*progress*/) override { return {}; }
+
+  Status accept_buffer(const ResultBufferView& buffer, Block /*frame*/) override {
+    Region region = buffer.header.region;
+    region.time = {time_.begin + region.time.begin, time_.begin + region.time.end};
+    const ResultVariable& variable = variables_[buffer.header.variable_index];
+    Packing packing;
+    if (variable.fill_value) {
+      packing.missing_values.push_back(static_cast<double>(*variable.fill_value));
+    }
+    digests_.add_cells(buffer.header.variable_index, variable.type, packing, region, buffer.values);
+    return {};
+  }
+
+ private:
+  const Dataset& dataset_;
+  const IndexRange time_;
+  StepDigests& digests_;
+  std::vector<ResultVariable> variables_;
+};
+
+QueryRequest make_subset_query(const Dataset& dataset, IndexRange time) {
+  const Grid& grid = dataset.grid;
+  Json query = {{"dataset", dataset.name}, {"version", dataset.version}, {"dtype", "float64"}};
+  query["box"]["time"] =
+      Json::array({format_time_value(grid.calendar, grid.time->values[time.begin]),
+                   format_time_value(grid.calendar, grid.time->values[time.end - 1])});
+  for (const DatasetVariable& variable : dataset.variables) {
+    query["variables"].push_back(variable.name);
+  }
+  return {.query_text = format_json(query), .job_id = generate_random_hex(8)};
+}
+
+}  // namespace
+
+Status check_overlapping_steps(const Connection& connection, const SourceSeries& series,
+                               IndexRange time, const IngestResourcePlan& plan) {
+  const Dataset& dataset = series.dataset;
+  StepDigests stored_digests(dataset, time);
+  DigestConsumer consumer(dataset, time, stored_digests);
+  QueryRequest request = make_subset_query(dataset, time);
+  NEARCUT_RETURN_IF_ERROR(stream_query(connection, request, consumer, [] { return false; }));
+
+  StepDigests source_digests(dataset, time);
+  ChunkWorkers workers(
+      series, plan,
+      [&](const ChunkTask& task, const SegmentPosition&, const Region& region, ByteSpan values) {
+        source_digests.add_cells(task.variable_index,
+                                 dataset.variables[task.variable_index].stored_type,
+                                 task.source_variable->metadata.packings.front(), region, values);
+        return Status();
+      });
+  NEARCUT_RETURN_IF_ERROR(
+      workers.process_chunks({time, [](const SegmentPosition&) { return true; }}));
+
+  for (std::int64_t time_index = time.begin; time_index < time.end; ++time_index) {
+    for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
+      if (source_digests.get_digest(index, time_index) !=
+          stored_digests.get_digest(index, time_index)) {
+        return make_error(
+            ErrorCode::invalid_argument,
+            "'{}' conflicts with dataset '{}', which already has time step {} with other values of "
+            "'{}'; "
+            "pass --skip-existing to keep those and append only new steps",
+            series.files[series.file_indices[index][time_index]].path, dataset.name,
+            format_time_value(dataset.grid.calendar, dataset.grid.time->values[time_index]),
+            dataset.variables[index].name);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,31 @@
+#include "client/ingest/resource_plan.h"
+
+#include <algorithm>
+
+#include "client/ingest_session.h"
+
+namespace nearcut {
+namespace {
+
+/// Code, dataset metadata, the block cache and the open source files.
+constexpr std::size_t kProcessOverheadBytes = 160 * kMebibyte;
+/// Slabs, codec state and the stack.
+constexpr std::size_t kThreadBytes = 4 * kMebibyte;
+
+}  // namespace
+
+IngestResourcePlan plan_ingest_resources(std::size_t memory_bytes, std::size_t processor_count,
+                                         std::size_t max_chunk_bytes) {
+  const std::size_t available_bytes = memory_bytes - kProcessOverheadBytes - kUploadBufferBytes;
+  IngestResourcePlan plan;
+  // Surplus threads use the processors while others wait for storage nodes.
+  plan.thread_count = std::min(2 * processor_count, available_bytes / 2 / kThreadBytes);
+  // A reader holds its chunk both compressed and decompressed.
+  plan.reader_count = std::clamp<std::size_t>(memory_bytes / (2 * max_chunk_bytes), 1,
+                                              std::min(processor_count, plan.thread_count));
+  plan.upload_bytes = available_bytes / 4;
+  plan.staging_bytes = available_bytes - plan.upload_bytes - plan.thread_count * kThreadBytes;
+  return plan;
+}
+
+}  // namespace nearcut

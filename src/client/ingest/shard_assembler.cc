@@ -1,0 +1,74 @@
+#include "client/ingest/shard_assembler.h"
+
+#include <cstring>
+
+#include "formats/series/chunk_task.h"
+
+namespace nearcut {
+namespace {
+
+/// Keeps a slab in the processor's cache until it is compressed.
+constexpr std::int64_t kMaxSlabCellCount = 256 * 1024;
+
+/// Returns the row-major index in `region` of a cell in dataset indices.
+std::int64_t get_cell_index(const Region& region, std::int64_t time, std::int64_t lat,
+                            std::int64_t lon) {
+  return ((time - region.time.begin) * region.lat.size() + lat - region.lat.begin) *
+             region.lon.size() +
+         lon - region.lon.begin;
+}
+
+MutableByteSpan reserve_block_bytes(Block& block, std::size_t byte_count) {
+  if (block.size() < byte_count) {
+    block = Block(byte_count);
+  }
+  return block.get_bytes().first(byte_count);
+}
+
+}  // namespace
+
+Result<bool> ShardAssembler::add_cells(const Region& region, ByteSpan values) {
+  const std::lock_guard lock(mutex_);
+  NEARCUT_RETURN_IF_ERROR(values_.write_at(cell_count_ * element_bytes_, values));
+  pieces_.push_back({region, cell_count_});
+  cell_count_ += region.get_cell_count();
+  return cell_count_ == region_.get_cell_count();
+}
+
+Status ShardAssembler::move_cells(ShardWriter& writer) {
+  Block slab_values;
+  for (const Region& slab :
+       split_into_slabs(region_, writer.get_descriptor().chunk_shape, kMaxSlabCellCount)) {
+    reserve_block_bytes(slab_values, slab.get_cell_count() * element_bytes_);
+    for (const Piece& piece : pieces_) {
+      if (!intersect_regions(piece.region, slab).empty()) {
+        NEARCUT_RETURN_IF_ERROR(copy_piece(piece, slab, slab_values.data()));
+      }
+    }
+    NEARCUT_RETURN_IF_ERROR(writer.add_cells(
+        slab, {slab_values.data(), slab.lon.size(), slab.lat.size() * slab.lon.size()}));
+  }
+  values_.clear();
+  return {};
+}
+
+Status ShardAssembler::copy_piece(const Piece& piece, const Region& slab, std::byte* slab_values) {
+  const auto [time, level_index, lat, lon] = intersect_regions(piece.region, slab);
+  const std::int64_t first_index = get_cell_index(piece.region, time.begin, lat.begin, lon.begin);
+  const std::int64_t end_index = get_cell_index(piece.region, time.end - 1, lat.end - 1, lon.end);
+  const MutableByteSpan source =
+      reserve_block_bytes(read_buffer_, (end_index - first_index) * element_bytes_);
+  NEARCUT_RETURN_IF_ERROR(
+      values_.read_at((piece.first_index + first_index) * element_bytes_, source));
+  for (std::int64_t step = time.begin; step < time.end; ++step) {
+    for (std::int64_t row = lat.begin; row < lat.end; ++row) {
+      std::memcpy(slab_values + get_cell_index(slab, step, row, lon.begin) * element_bytes_,
+                  &source[(get_cell_index(piece.region, step, row, lon.begin) - first_index) *
+                          element_bytes_],
+                  lon.size() * element_bytes_);
+    }
+  }
+  return {};
+}
+
+}  // namespace nearcut

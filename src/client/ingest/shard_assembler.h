@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <vector>
+
+#include "client/ingest/spill_buffer.h"
+#include "storage/shard_writer.h"
+
+namespace nearcut {
+
+/// Collects the uncompressed cells of one shard, which arrive as regions of any shape in any order.
+class ShardAssembler {
+ public:
+  ShardAssembler(const Region& region, DataType type, SpillPool& pool)
+      : region_(region), element_bytes_(get_element_bytes(type)), values_(pool) {}
+
+  /// Adds the dense `values` of `region`, which must not overlap an earlier one. Returns true from
+  /// the call that completes the shard. Thread-safe.
+  [[nodiscard]] Result<bool> add_cells(const Region& region, ByteSpan values);
+
+  /// Moves all cells of the complete shard to `writer`.
+  [[nodiscard]] Status move_cells(ShardWriter& writer);
+
+ private:
+  struct Piece {
+    Region region;
+    /// The index of its first element in `values_`.
+    std::int64_t first_index = 0;
+  };
+
+  /// Copies the cells of `piece` that lie in `slab` to `slab_values`.
+  [[nodiscard]] Status copy_piece(const Piece& piece, const Region& slab, std::byte* slab_values);
+
+  const Region region_;
+  const std::size_t element_bytes_;
+  std::mutex mutex_;
+  SpillBuffer values_;
+  std::vector<Piece> pieces_;
+  std::int64_t cell_count_ = 0;
+  Block read_buffer_;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,153 @@
+"""Appends, replacement, parallel and interrupted ingests, and the memory limit."""
+
+import shutil
+import subprocess
+
+import netCDF4
+import numpy as np
+import pytest
+from ingest_support import (
+    assert_dataset_equals,
+    assert_ingest_refused,
+    decode_sources,
+    make_source,
+    query_subset,
+    write_netcdf,
+)
+
+from harness.cluster import NEARCUT_BINARY
+
+
+def write_days(directory, day_count):
+    sources = [make_source([day]) for day in range(day_count)]
+    return sources, [
+        write_netcdf(source, directory / f"{day}.nc") for day, source in enumerate(sources)
+    ]
+
+
+def test_append_is_safe_to_repeat(cluster, dataset_name, tmp_path):
+    sources, paths = write_days(tmp_path, 7)
+    cluster.run(
+        "ingest", dataset_name, *paths[:2], "--variables", "sst,quality", "--segment-shape", "4,6,8"
+    )
+    assert "committed version 2" in cluster.run("ingest", dataset_name, paths[2], "--append").stderr
+    assert (
+        "nothing was appended" in cluster.run("ingest", dataset_name, paths[2], "--append").stderr
+    )
+    output = cluster.run("ingest", dataset_name, paths[0], *paths[2:], "--append")
+    assert "skipped 2 existing time steps" in output.stderr
+    assert_dataset_equals(
+        cluster, dataset_name, *(source[["sst", "quality"]] for source in sources)
+    )
+
+
+def test_append_takes_the_new_steps_of_a_file_that_grew(cluster, dataset_name, tmp_path):
+    source = make_source(range(9))
+    path = write_netcdf(source.isel(time=slice(3)), tmp_path / "a.nc")
+    cluster.run("ingest", dataset_name, path, "--segment-shape", "4,6,8")
+    flipped = source.isel(lat=slice(None, None, -1)).roll(lon=5, roll_coords=True)
+    cluster.run("ingest", dataset_name, write_netcdf(flipped, path), "--append")
+    assert_dataset_equals(cluster, dataset_name, source)
+
+
+def test_append_refuses_other_values_for_an_existing_step(cluster, dataset_name, tmp_path):
+    sources, paths = write_days(tmp_path, 3)
+    cluster.run("ingest", dataset_name, *paths[:2])
+    with netCDF4.Dataset(paths[1], "a") as file:
+        file["quality"][0, 4, 5] += 1
+    assert_ingest_refused(
+        cluster, dataset_name, [tmp_path, "--append"], "1.nc", "other values of 'quality'"
+    )
+    cluster.run("ingest", dataset_name, tmp_path, "--append", "--skip-existing")
+    assert_dataset_equals(cluster, dataset_name, *sources)
+
+
+def test_append_refuses_what_the_dataset_cannot_hold(cluster, dataset_name, tmp_path):
+    path = write_netcdf(make_source([0, 2]), tmp_path / "a.nc")
+    cluster.run("ingest", dataset_name, path)
+    later = make_source([3])
+    for source, options, cause in (
+        (make_source([1]), [], "precedes the dataset's last time step"),
+        (later.assign(sst=(later.sst.dims, decode_sources(later).sst.values)), [], "is float64"),
+        (later, ["--segment-shape", "2,2,2"], "cannot change the segment shape"),
+    ):
+        assert_ingest_refused(
+            cluster, dataset_name, [write_netcdf(source, path), "--append", *options], cause
+        )
+
+
+def test_ingest_discards_time_steps_only_with_replace(cluster, dataset_name, tmp_path):
+    sources, paths = write_days(tmp_path, 3)
+    for _ in range(2):
+        cluster.run("ingest", dataset_name, *paths[:2])
+    assert_ingest_refused(cluster, dataset_name, [paths[2]], "--append", "--replace")
+    cluster.run("ingest", dataset_name, paths[2], "--replace")
+    assert_dataset_equals(cluster, dataset_name, sources[2])
+
+
+@pytest.mark.parametrize("segment_shape", ["2,6,8", "64,6,8"])
+def test_parallel_parts_commit_one_version(cluster, dataset_name, tmp_path, segment_shape):
+    (tmp_path / "1").mkdir()
+    sources, _ = write_days(tmp_path / "1", 9)
+    for part in "23":
+        shutil.copytree(tmp_path / "1", tmp_path / part)
+    processes = [
+        cluster.spawn(
+            "ingest",
+            dataset_name,
+            tmp_path / part,
+            "--part",
+            f"{part}/3",
+            "--segment-shape",
+            segment_shape,
+        )
+        for part in "123"
+    ]
+    messages = [process.communicate()[1] for process in processes]
+    assert [process.returncode for process in processes] == [0, 0, 0], messages
+    assert cluster.run_json("dataset", "show", dataset_name)["version"] == 1
+    assert_dataset_equals(cluster, dataset_name, *sources)
+
+
+@pytest.mark.parametrize("is_source_modified", [False, True])
+def test_incomplete_ingest_continues_only_with_unchanged_sources(
+    cluster, dataset_name, tmp_path, is_source_modified
+):
+    sources, paths = write_days(tmp_path, 8)
+    arguments = ["ingest", dataset_name, tmp_path, "--segment-shape", "2,7,9"]
+    cluster.run(*arguments, "--part", "1/2")
+    assert cluster.run("dataset", "show", dataset_name, check=False).returncode != 0
+    if is_source_modified:
+        sources[1] = make_source([1], seed=1)
+        write_netcdf(sources[1], paths[1])
+
+    output = cluster.run(*arguments)
+
+    assert f"uploaded {16 if is_source_modified else 8} segments" in output.stderr
+    assert_dataset_equals(cluster, dataset_name, *sources)
+
+
+def test_memory_stays_within_the_limit_when_one_segment_time_exceeds_it(
+    cluster, dataset_name, tmp_path
+):
+    """64 steps of this grid are 507 MiB, and each source chunk is a whole step of 8 MiB."""
+    source = make_source(lat=np.arange(-89.9375, 90, 0.125), lon=np.arange(0, 360, 0.125))[["sst"]]
+    source.sst[100:] = source.sst.values[100:, :1]
+    encoding = {"sst": {"zlib": True, "complevel": 1, "chunksizes": source.sst.shape}}
+    first_path = write_netcdf(source, tmp_path / "0.nc", encoding=encoding)
+    for day in range(1, 70):
+        with netCDF4.Dataset(shutil.copy(first_path, tmp_path / f"{day}.nc"), "a") as file:
+            file["time"][0] = day
+
+    # A direct child would inherit the peak resident size of the test process.
+    command = ["/usr/bin/time", "-f", "%M", NEARCUT_BINARY, "ingest", dataset_name, tmp_path]
+    command += ["--memory", "256MiB", "--readers", "4"]
+    output = subprocess.run(
+        command, env=cluster.environment, capture_output=True, text=True, check=True
+    )
+
+    assert "temporary disk space" in output.stderr
+    assert int(output.stderr.split()[-1]) * 1024 <= 256 * 2**20 + 4 * source.sst.nbytes
+    actual = query_subset(cluster, dataset_name, ["sst"], lon=[100, 101]).sst
+    expected = decode_sources(source.sel(lon=slice(100, 101))).sst.values
+    np.testing.assert_array_equal(actual, np.repeat(expected, 70, axis=0))
