@@ -2,6 +2,7 @@ import uuid
 
 import pytest
 
+import nearcut
 from harness.cluster import SAMPLES_DIRECTORY, start_cluster
 
 
@@ -23,3 +24,16 @@ def samples_directory():
     if not SAMPLES_DIRECTORY.is_dir():
         pytest.skip(f"the sample files are absent: {SAMPLES_DIRECTORY}")
     return SAMPLES_DIRECTORY
+
+
+@pytest.fixture(scope="session")
+def tiled_dataset(cluster):
+    """A synthetic dataset of 40 x 90 x 180 cells in 18 segments. Tests must not change it."""
+    cluster.run("generate", "tiled", "--days", 40, "--resolution", 2, "--segment-shape", "16,50,64")
+    return "tiled"
+
+
+@pytest.fixture
+def client(cluster):
+    with nearcut.connect(cluster.config_path) as connected_client:
+        yield connected_client

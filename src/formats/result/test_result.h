@@ -29,18 +29,18 @@ inline ResultDescription describe_test_result(const TestResultShape& shape) {
     }
     return axis;
   };
-  const Schema schema{
-      .grid = {.time = std::make_shared<Axis>(
-                   make_axis("time", shape.time_edges.back(), kSecondsPerDay)),
-               .level = std::make_shared<Axis>(shape.level_count == 0
-                                                   ? make_absent_axis("level")
-                                                   : make_axis("level", shape.level_count, 10)),
-               .lat = std::make_shared<Axis>(
-                   make_latitude_axis(make_axis("lat", shape.lat_edges.back(), 0.125))),
-               .lon = std::make_shared<Axis>(
-                   make_longitude_axis(make_axis("lon", shape.lon_edges.back(), 0.125)))},
-      .variables = {{.name = "sst", .attributes = {{"units", "K"}}},
-                    {.name = "flags", .output_type = DataType::int32, .fill_value = 1}}};
+  Schema schema;
+  Grid& grid = schema.grid;
+  grid.time = std::make_shared<Axis>(make_axis("time", shape.time_edges.back(), kSecondsPerDay));
+  grid.level =
+      std::make_shared<Axis>(shape.level_count == 0 ? make_absent_axis("level")
+                                                    : make_axis("level", shape.level_count, 10));
+  grid.lat =
+      std::make_shared<Axis>(make_latitude_axis(make_axis("lat", shape.lat_edges.back(), 0.125)));
+  grid.lon =
+      std::make_shared<Axis>(make_longitude_axis(make_axis("lon", shape.lon_edges.back(), 0.125)));
+  schema.variables = {{.name = "sst"},
+                      {.name = "flags", .output_type = DataType::int32, .fill_value = 1}};
   return describe_result({.computation_id = "computation", .pinned_versions = {{"dataset/sst", 3}}},
                          schema, shape.time_edges, shape.lat_edges, shape.lon_edges)
       .value();

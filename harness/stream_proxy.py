@@ -1,0 +1,124 @@
+"""A loopback proxy that injects one fault at an exact frame of each result stream."""
+
+import contextlib
+import json
+import struct
+import tempfile
+import threading
+import urllib.request
+from collections.abc import Iterable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any, BinaryIO, Literal
+from urllib.error import HTTPError
+
+import google_crc32c
+
+from harness.cluster import Cluster, JsonObject
+
+FRAME_HEADER = struct.Struct("<4xII4x")
+BUFFER_FRAME_TYPE = 3
+HEARTBEAT_SECONDS = 0.05
+
+# "close" ends the response, "stall" goes silent, and "hold" sends only heartbeats from then on.
+# "corrupt", "drop" and "repeat" apply to one buffer.
+Fault = Literal["close", "stall", "hold", "corrupt", "drop", "repeat"]
+
+
+def make_heartbeat_frame() -> bytes:
+    progress = {"queue_position": 7, "completed_fraction": 0, "read_bytes": 0, "network_bytes": 0}
+    payload = json.dumps(progress).encode()
+    return struct.pack("<4sIII", b"NCR1", 2, len(payload), google_crc32c.value(payload)) + payload
+
+
+class StreamProxy(ThreadingHTTPServer):
+    """Applies the n-th of `faults`, after that many buffers, to the n-th query request."""
+
+    def __init__(self, gateway_url: str, faults: Iterable[tuple[Fault, int]]) -> None:
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.gateway_url = gateway_url
+        self.faults = iter(faults)
+        self.requests: list[JsonObject] = []
+        self.deleted_paths: list[str] = []
+        self.fault_injected = threading.Event()
+        self.stopped = threading.Event()
+
+
+class ProxyHandler(BaseHTTPRequestHandler):
+    server: StreamProxy
+
+    def do_POST(self) -> None:
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.requests.append(json.loads(body))
+        with self.forward_request(body) as response, contextlib.suppress(ConnectionError):
+            fault = next(self.server.faults, None)
+            if (
+                fault is None
+                or isinstance(response, HTTPError)
+                or self.inject_fault(response, *fault)
+            ):
+                while piece := response.read1():
+                    self.wfile.write(piece)
+
+    def do_DELETE(self) -> None:
+        self.server.deleted_paths.append(self.path)
+        with self.forward_request(None) as response:
+            self.wfile.write(response.read())
+
+    def forward_request(self, body: bytes | None) -> Any:
+        headers = {"Authorization": self.headers["Authorization"]}
+        request = urllib.request.Request(
+            self.server.gateway_url + self.path, body, headers, method=self.command
+        )
+        try:
+            response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+        except HTTPError as error:
+            response = error
+        self.send_response_only(response.status)
+        self.end_headers()
+        return response
+
+    def inject_fault(self, response: BinaryIO, fault: Fault, buffer_count: int) -> bool:
+        """Returns whether the response continues."""
+        while header := response.read(FRAME_HEADER.size):
+            frame_type, payload_bytes = FRAME_HEADER.unpack(header)
+            frame = header + response.read(payload_bytes)
+            buffer_count -= frame_type == BUFFER_FRAME_TYPE
+            if buffer_count < 0:
+                self.server.fault_injected.set()
+                return self.replace_frame(frame, fault)
+            self.wfile.write(frame)
+        return False
+
+    def replace_frame(self, frame: bytes, fault: Fault) -> bool:
+        replacements = {
+            "corrupt": frame[:-1] + bytes([frame[-1] ^ 1]),
+            "drop": b"",
+            "repeat": 2 * frame,
+        }
+        self.wfile.write(replacements.get(fault, b""))
+        while fault in ("stall", "hold") and not self.server.stopped.wait(HEARTBEAT_SECONDS):
+            self.wfile.write(make_heartbeat_frame() if fault == "hold" else b"")
+        return fault in replacements
+
+
+@contextlib.contextmanager
+def start_stream_proxy(
+    cluster: Cluster, faults: Iterable[tuple[Fault, int]]
+) -> Iterator[tuple[Cluster, StreamProxy]]:
+    """Yields a view of `cluster` whose only endpoint is the proxy, and the proxy."""
+    config = cluster.read_config()
+    with (
+        StreamProxy(config["endpoints"][0], faults) as proxy,
+        tempfile.TemporaryDirectory() as directory,
+    ):
+        view = Cluster(Path(directory), [], {})
+        view.config_path.write_text(
+            json.dumps(config | {"endpoints": [f"http://127.0.0.1:{proxy.server_port}"]})
+        )
+        threading.Thread(target=proxy.serve_forever, args=(HEARTBEAT_SECONDS,)).start()
+        try:
+            yield view, proxy
+        finally:
+            proxy.stopped.set()
+            proxy.shutdown()

@@ -1,0 +1,47 @@
+"""Client of nearcut, which subsets and reduces gridded archives next to the disks."""
+
+from nearcut.client import Client, Dataset, Job, connect
+from nearcut.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    DataLossError,
+    FailedPreconditionError,
+    FilterError,
+    InvalidQueryError,
+    NearcutError,
+    NotFoundError,
+    PermissionDeniedError,
+    QueryCancelledError,
+    ResourceExhaustedError,
+    UnavailableError,
+    UnreadableSegmentsError,
+)
+from nearcut.frames import ResultBuffer
+from nearcut.query import Query
+from nearcut.stream import Progress, ResultStream
+
+__version__ = "0.1.0"
+
+__all__ = [
+    "AuthenticationError",
+    "Client",
+    "ConfigurationError",
+    "DataLossError",
+    "Dataset",
+    "FailedPreconditionError",
+    "FilterError",
+    "InvalidQueryError",
+    "Job",
+    "NearcutError",
+    "NotFoundError",
+    "PermissionDeniedError",
+    "Progress",
+    "Query",
+    "QueryCancelledError",
+    "ResourceExhaustedError",
+    "ResultBuffer",
+    "ResultStream",
+    "UnavailableError",
+    "UnreadableSegmentsError",
+    "connect",
+]

@@ -1,0 +1,153 @@
+"""The entry points: a cluster, its datasets and its jobs."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, Self
+from urllib.parse import quote, urlencode
+
+from nearcut.config import ClientConfig, PathLike, load_config
+from nearcut.connection import Connection
+from nearcut.display import render_section
+from nearcut.errors import ConfigurationError, JsonObject
+from nearcut.query import Query
+from nearcut.query_values import Bounds, convert_bounds, flatten_names, omit_absent_values
+
+
+class Dataset:
+    """A dataset of the cluster. Without a `version`, each query reads the latest one."""
+
+    def __init__(self, connection: Connection, name: str, version: int | None) -> None:
+        self.name = name
+        self.version = version
+        self._connection = connection
+
+    def select(
+        self,
+        *variables: str | Sequence[str],
+        time: Bounds = None,
+        level: Bounds = None,
+        lat: Bounds = None,
+        lon: Bounds = None,
+    ) -> Query:
+        """Starts a query. An axis takes a pair or a slice of inclusive bounds, or one value."""
+        axes = omit_absent_values(time=time, level=level, lat=lat, lon=lon)
+        box = {axis_name: convert_bounds(axis_name, bounds) for axis_name, bounds in axes.items()}
+        document = omit_absent_values(
+            dataset=self.name,
+            version=self.version,
+            variables=flatten_names(variables),
+            box=box or None,
+        )
+        return Query(self._connection, document)
+
+    def describe(self, coordinates: bool = False) -> JsonObject:
+        """Returns the axes, variables and layout, and with `coordinates` every axis value."""
+        parameters = urlencode(omit_absent_values(coordinates=coordinates, version=self.version))
+        return self._connection.request_json(
+            "GET", f"/v1/datasets/{quote(self.name, safe='')}?{parameters}"
+        )
+
+    def __repr__(self) -> str:
+        return f"nearcut.Dataset({self.name!r}, version={self.version})"
+
+    def _repr_html_(self) -> str:
+        description = self.describe()
+        summary = {key: description[key] for key in ("version", "uncompressed_bytes", "calendar")}
+        summary["axes"] = [
+            {"name": name} | {key: axis[key] for key in ("size", "first", "last")}
+            for name, axis in description["axes"].items()
+        ]
+        summary["variables"] = [
+            {"name": name}
+            | {key: variable["attributes"].get(key) for key in ("units", "long_name")}
+            for name, variable in description["variables"].items()
+        ]
+        return render_section(f"nearcut dataset {self.name}", summary)
+
+
+class Job:
+    """A queued, running or recently finished query."""
+
+    def __init__(self, connection: Connection, job_id: str) -> None:
+        self.job_id = job_id
+        self._connection = connection
+        self._path = f"/v1/jobs/{quote(job_id, safe='')}"
+
+    def describe(self) -> JsonObject:
+        """Returns the current state, progress, query and statistics."""
+        return self._connection.request_json("GET", self._path)
+
+    def cancel(self) -> JsonObject:
+        return self._connection.request_json("DELETE", self._path)
+
+    def __repr__(self) -> str:
+        return f"nearcut.Job({self.job_id!r})"
+
+    def _repr_html_(self) -> str:
+        return render_section("nearcut job", self.describe())
+
+
+class Client:
+    """Access to a cluster. Thread-safe and picklable."""
+
+    def __init__(self, config: ClientConfig) -> None:
+        self._connection = Connection(config)
+
+    def dataset(self, name: str, version: int | None = None) -> Dataset:
+        return Dataset(self._connection, name, version)
+
+    def query(self, query: Mapping[str, Any]) -> Query:
+        """Wraps a query in its JSON form."""
+        return Query(self._connection, query)
+
+    def job(self, job_id: str) -> Job:
+        return Job(self._connection, job_id)
+
+    def list_datasets(self) -> list[JsonObject]:
+        return self._connection.request_json("GET", "/v1/datasets")
+
+    def list_jobs(self) -> list[JsonObject]:
+        """Returns the user's active and recent jobs; for an administrator, those of all users."""
+        return self._connection.request_json("GET", "/v1/jobs")["jobs"]
+
+    def close(self) -> None:
+        """Closes the idle connections. The client stays usable."""
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"nearcut.Client(endpoints={list(self._connection.config.endpoints)})"
+
+    def _repr_html_(self) -> str:
+        keys = ("name", "version", "variable_names", "uncompressed_bytes")
+        datasets = [{key: dataset[key] for key in keys} for dataset in self.list_datasets()]
+        endpoints = list(self._connection.config.endpoints)
+        return render_section("nearcut cluster", {"endpoints": endpoints, "datasets": datasets})
+
+
+def connect(
+    config_path: PathLike | None = None,
+    *,
+    endpoints: str | Sequence[str] | None = None,
+    token: str | None = None,
+    ca_file: PathLike | None = None,
+) -> Client:
+    """Returns a client of `endpoints`, or of the cluster in a configuration file. Sends nothing.
+
+    `config_path` defaults to NEARCUT_CONFIG. `token` and `ca_file` override the file's values.
+    """
+    if endpoints is None:
+        config = load_config(config_path)
+        endpoints, token, ca_file = (
+            config.endpoints,
+            token or config.token,
+            ca_file or config.ca_file,
+        )
+    elif config_path is not None:
+        raise ConfigurationError("pass either config_path or endpoints, not both")
+    urls = (endpoints,) if isinstance(endpoints, str) else tuple(endpoints)
+    return Client(ClientConfig(urls, (token or "").strip(), ca_file))

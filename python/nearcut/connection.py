@@ -1,0 +1,141 @@
+"""HTTP requests to the gateways of a cluster."""
+
+import contextlib
+import functools
+import json
+import os
+import secrets
+import ssl
+import threading
+import weakref
+from collections.abc import Iterator
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
+from typing import Any
+from urllib.parse import urlsplit
+
+from nearcut.config import ClientConfig
+from nearcut.errors import ConfigurationError, parse_server_error
+from nearcut.reconnect import REQUEST_ERRORS, Attempt, ReconnectPolicy
+
+# Unlike a result stream, these responses have no heartbeat.
+JSON_STALL_TIMEOUT_SECONDS = 2.0
+
+# The key is the process id, because a forked child must not share a socket, and the gateway index.
+IdleConnections = dict[tuple[int, int], list[HTTPConnection]]
+
+
+def close_connections(idle_connections: IdleConnections) -> None:
+    while idle_connections:
+        for http_connection in idle_connections.popitem()[1]:
+            http_connection.close()
+
+
+class Connection:
+    """Uses one gateway, chosen at random, until it fails. Thread-safe and picklable."""
+
+    def __init__(self, config: ClientConfig) -> None:
+        self.config = config
+        self.gateway_index = secrets.randbelow(len(config.endpoints))
+        self._lock = threading.Lock()
+        self._idle_connections: IdleConnections = {}
+        weakref.finalize(self, close_connections, self._idle_connections)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Connection, (self.config,)
+
+    def close(self) -> None:
+        with self._lock:
+            close_connections(self._idle_connections)
+
+    def leave_gateway(self, gateway_index: int) -> int:
+        """Returns the gateway after a failed one, where later requests start as well."""
+        self.gateway_index = next_index = (gateway_index + 1) % len(self.config.endpoints)
+        return next_index
+
+    def request_json(self, method: str, path: str, body: Any = None) -> Any:
+        """Sends an idempotent request to one gateway after another, until one answers."""
+        policy = ReconnectPolicy(len(self.config.endpoints), JSON_STALL_TIMEOUT_SECONDS)
+        gateway_index = self.gateway_index
+        while True:
+            try:
+                with self.open_response(
+                    gateway_index, method, path, body, policy.stall_timeout_seconds
+                ) as response:
+                    return json.loads(response.read() or "null")
+            except REQUEST_ERRORS as error:
+                policy.wait_for_retry(error, Attempt(), was_accepted=False)
+                gateway_index = self.leave_gateway(gateway_index)
+
+    @contextlib.contextmanager
+    def open_response(
+        self, gateway_index: int, method: str, path: str, body: Any, timeout_seconds: float
+    ) -> Iterator[HTTPResponse]:
+        """Sends one request. The connection is reused if the response is read to its end."""
+        http_connection = self._acquire_connection(gateway_index, timeout_seconds)
+        target = urlsplit(self.config.endpoints[gateway_index]).path.rstrip("/") + path
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(http_connection.close)
+            response = cleanup.enter_context(
+                self._send_request(http_connection, method, target, body)
+            )
+            check_response(response)
+            yield response
+            if response.isclosed():
+                cleanup.pop_all()
+                with self._lock:
+                    key = (os.getpid(), gateway_index)
+                    self._idle_connections.setdefault(key, []).append(http_connection)
+
+    @functools.cached_property
+    def _tls_context(self) -> ssl.SSLContext:
+        try:
+            return ssl.create_default_context(cafile=self.config.ca_file)
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot load ca_file='{self.config.ca_file}': {error}"
+            ) from error
+
+    def _acquire_connection(self, gateway_index: int, timeout_seconds: float) -> HTTPConnection:
+        with self._lock:
+            if idle_connections := self._idle_connections.get((os.getpid(), gateway_index)):
+                http_connection = idle_connections.pop()
+                http_connection.timeout = timeout_seconds
+                if http_connection.sock:
+                    http_connection.sock.settimeout(timeout_seconds)
+                return http_connection
+        url = urlsplit(self.config.endpoints[gateway_index])
+        if url.scheme == "https":
+            return HTTPSConnection(url.netloc, timeout=timeout_seconds, context=self._tls_context)
+        return HTTPConnection(url.netloc, timeout=timeout_seconds)
+
+    def _send_request(
+        self, http_connection: HTTPConnection, method: str, target: str, body: Any
+    ) -> HTTPResponse:
+        headers = {
+            "Authorization": f"Bearer {self.config.token}",
+            "Content-Type": "application/json",
+        }
+        payload = None if body is None else json.dumps(body, separators=(",", ":")).encode()
+        is_reused = http_connection.sock is not None
+        try:
+            # A server that refuses an oversized body answers before it has read it.
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+                http_connection.request(method, target, payload, headers)
+            return http_connection.getresponse()
+        except ssl.SSLCertVerificationError as error:
+            raise ConfigurationError(f"cannot verify {http_connection.host}: {error}") from error
+        except (ConnectionError, ssl.SSLError):
+            if not is_reused:
+                raise
+        # The server closed the idle connection.
+        http_connection.close()
+        return self._send_request(http_connection, method, target, body)
+
+
+def check_response(response: HTTPResponse) -> None:
+    if response.status >= HTTPStatus.MULTIPLE_CHOICES:
+        error = parse_server_error(response.read())
+        if (retry_after := response.getheader("Retry-After", "")).isdecimal():
+            error.details.setdefault("retry_after_seconds", float(retry_after))
+        raise error

@@ -1,0 +1,93 @@
+"""The description frame: a result as a CF dataset, less the values of its data variables."""
+
+import json
+import math
+import struct
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import numpy as np
+
+from nearcut.errors import JsonObject
+
+T = TypeVar("T")
+
+DOCUMENT_SIZE = struct.Struct("<I")
+BOUNDS_DIMENSION = "bnds"
+# CF requires these attributes to have the type of their variable.
+VARIABLE_TYPED_ATTRIBUTES = frozenset(
+    ("flag_masks", "flag_values", "missing_value", "valid_max", "valid_min", "valid_range")
+)
+
+
+@dataclass(frozen=True)
+class ResultAxis:
+    name: str
+    is_dimension: bool
+    edges: list[int]
+    chunk_size: int
+
+
+@dataclass(frozen=True, eq=False)
+class ResultVariable:
+    name: str
+    dtype: np.dtype[Any]
+    dimensions: tuple[str, ...]
+    attributes: JsonObject
+    # NaN for a floating-point data variable; None if no cell can be missing.
+    fill_value: float | None
+
+
+class ResultDescription:
+    def __init__(self, payload: np.ndarray) -> None:
+        values_offset = DOCUMENT_SIZE.size + DOCUMENT_SIZE.unpack_from(payload.data)[0]
+        document = json.loads(payload[DOCUMENT_SIZE.size : values_offset].tobytes())
+        self.computation_id: str = document["computation_id"]
+        self.pinned_versions: dict[str, int] = document["pinned_versions"]
+        self.dataset: JsonObject = document["dataset"]
+        self.attributes = parse_attributes(document["attributes"], np.dtype(float))
+        self.axes = [ResultAxis(**axis) for axis in document["axes"]]
+        self.sizes = {axis.name: axis.edges[-1] for axis in self.axes if axis.is_dimension}
+        self.shape = tuple(self.sizes.values())
+        self.chunk_shape = self.select_dimensions([axis.chunk_size for axis in self.axes])
+        self.segment_count = math.prod(len(axis.edges) - 1 for axis in self.axes)
+        self.variables = [parse_variable(item, is_data=True) for item in document["variables"]]
+        cell_bytes = sum(variable.dtype.itemsize for variable in self.variables)
+        self.result_bytes = math.prod(self.shape) * cell_bytes
+
+        self.coordinates: dict[ResultVariable, np.ndarray] = {}
+        values = payload[values_offset:].view("<f8")
+        sizes = {**self.sizes, BOUNDS_DIMENSION: 2}
+        for item in document["coordinates"]:
+            variable = parse_variable(item, is_data=False)
+            shape = [sizes[name] for name in variable.dimensions]
+            own_values, values = values[: math.prod(shape)], values[math.prod(shape) :]
+            self.coordinates[variable] = own_values.astype(variable.dtype).reshape(shape)
+
+    def select_dimensions(self, values: Sequence[T]) -> tuple[T, ...]:
+        """Of one value for each of the four axes, returns those of the dimensions."""
+        return tuple(
+            value for value, axis in zip(values, self.axes, strict=True) if axis.is_dimension
+        )
+
+
+def parse_variable(item: JsonObject, is_data: bool) -> ResultVariable:
+    dtype = np.dtype(item["dtype"])
+    fill_value = math.nan if is_data and dtype.kind == "f" else item["fill_value"]
+    attributes = parse_attributes(item["attributes"], dtype)
+    return ResultVariable(item["name"], dtype, tuple(item["dimensions"]), attributes, fill_value)
+
+
+def parse_attributes(attributes: JsonObject, variable_dtype: np.dtype[Any]) -> JsonObject:
+    def parse_numbers(name: str, value: Any) -> Any:
+        numbers = np.array(value, float)
+        if name in VARIABLE_TYPED_ATTRIBUTES:
+            return numbers.astype(variable_dtype)[()]
+        is_int32 = np.all((np.trunc(numbers) == numbers) & (np.abs(numbers) < 2**31))
+        return numbers.astype(np.int32 if is_int32 else float)[()]
+
+    return {
+        name: value if isinstance(value, str) else parse_numbers(name, value)
+        for name, value in attributes.items()
+    }

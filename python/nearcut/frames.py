@@ -1,0 +1,117 @@
+"""Reads and verifies the frames of a result stream (docs/result-stream.md)."""
+
+import enum
+import io
+import json
+import math
+import struct
+from dataclasses import dataclass, field
+
+import google_crc32c
+import numpy as np
+
+from nearcut.cursor import Cursor
+from nearcut.description import ResultDescription
+from nearcut.errors import DataLossError
+
+FRAME_MAGIC = b"NCR1"
+FRAME_HEADER = struct.Struct("<4sIII")
+BUFFER_HEADER = struct.Struct("<4q56s56s")
+REGION = struct.Struct("<7q")
+MAX_PAYLOAD_BYTES = 2**30
+
+
+class FrameType(enum.IntEnum):
+    DESCRIPTION = 1
+    PROGRESS = 2
+    BUFFER = 3
+    MANIFEST = 4
+    ERROR = 5
+
+
+@dataclass(frozen=True, eq=False)
+class ResultBuffer:
+    """A block of one variable: `result[variable][index]` is `data`."""
+
+    segment_id: int
+    sequence_number: int
+    variable: str
+    index: tuple[slice, ...]
+    data: np.ndarray = field(repr=False)
+    # The time, level, lat and lon positions of the dataset segments that the data derive from.
+    input_segments: tuple[range, ...]
+    next_cursor: Cursor = field(repr=False)
+
+    @property
+    def cursor(self) -> str:
+        """Text with which `Query.stream` continues after this buffer, in any process."""
+        return json.dumps(self.next_cursor.to_json(), separators=(",", ":"))
+
+
+def read_exactly(source: io.BufferedIOBase, byte_count: int) -> np.ndarray:
+    payload = np.empty(byte_count, np.uint8)
+    remaining = payload.data
+    while remaining:
+        if not (received_bytes := source.readinto(remaining)):
+            raise ConnectionError("the result stream ended before its manifest")
+        remaining = remaining[received_bytes:]
+    return payload
+
+
+def read_frame(source: io.BufferedIOBase) -> tuple[int, np.ndarray, int]:
+    """Returns the type, the payload and the checksum of the next frame."""
+    header = read_exactly(source, FRAME_HEADER.size).tobytes()
+    magic, frame_type, payload_bytes, checksum = FRAME_HEADER.unpack(header)
+    if magic != FRAME_MAGIC or not 0 < payload_bytes <= MAX_PAYLOAD_BYTES:
+        raise DataLossError(
+            f"the response is corrupt or not a result stream of version 1: {header=}"
+        )
+    payload = read_exactly(source, payload_bytes)
+    if (actual := google_crc32c.value(payload)) != checksum:
+        raise DataLossError(f"result frame has checksum={actual:08x}; expected {checksum:08x}")
+    return frame_type, payload, checksum
+
+
+def parse_region(encoded_region: bytes) -> tuple[range, ...]:
+    fields = REGION.unpack(encoded_region)
+    level_range = range(fields[2], fields[2] + 1)
+    return range(*fields[0:2]), level_range, range(*fields[3:5]), range(*fields[5:7])
+
+
+def is_inside_segment(
+    region: tuple[range, ...], segment_id: int, description: ResultDescription
+) -> bool:
+    for cells, axis in zip(reversed(region), reversed(description.axes), strict=True):
+        segment_id, position = divmod(segment_id, len(axis.edges) - 1)
+        if not axis.edges[position] <= cells.start < cells.stop <= axis.edges[position + 1]:
+            return False
+    return segment_id == 0
+
+
+def decode_buffer(
+    payload: np.ndarray, checksum: int, description: ResultDescription, cursor: Cursor
+) -> ResultBuffer:
+    segment_id, sequence_number, buffer_count, variable_index, *regions = BUFFER_HEADER.unpack_from(
+        payload.data
+    )
+    region, input_segments = map(parse_region, regions)
+    values = payload[BUFFER_HEADER.size :]
+    shape = description.select_dimensions([len(cells) for cells in region])
+    if not (
+        0 <= variable_index < len(description.variables)
+        and is_inside_segment(region, segment_id, description)
+        and values.size == math.prod(shape) * description.variables[variable_index].dtype.itemsize
+    ):
+        raise DataLossError(
+            f"result buffer does not match the description: {segment_id=}, {sequence_number=}"
+        )
+    variable = description.variables[variable_index]
+    return ResultBuffer(
+        segment_id,
+        sequence_number,
+        variable.name,
+        description.select_dimensions([slice(cells.start, cells.stop) for cells in region]),
+        values.view(variable.dtype.newbyteorder("<")).reshape(shape),
+        input_segments,
+        cursor.add_buffer(segment_id, sequence_number, buffer_count, checksum, values.size),
+    )

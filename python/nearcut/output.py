@@ -1,0 +1,101 @@
+"""Streams a result to a path, which changes only when the result is complete and durable."""
+
+import abc
+import collections
+import contextlib
+import os
+import tempfile
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import ClassVar
+
+from nearcut.config import PathLike
+from nearcut.description import ResultDescription
+from nearcut.errors import InvalidQueryError
+from nearcut.frames import ResultBuffer
+from nearcut.stream import ResultStream
+
+MAX_PENDING_BUFFER_COUNT = 24
+
+
+class OutputWriter(abc.ABC):
+    is_directory: ClassVar[bool]
+
+    @abc.abstractmethod
+    def __init__(self, description: ResultDescription, path: Path) -> None:
+        """Creates `path` with the metadata and the coordinates."""
+
+    @abc.abstractmethod
+    def write_buffer(self, buffer: ResultBuffer) -> None: ...
+
+    @abc.abstractmethod
+    def close(self) -> None: ...
+
+
+def write_buffers_in_background(
+    buffers: Iterable[ResultBuffer], write_buffer: Callable[[ResultBuffer], None]
+) -> None:
+    pending_writes: collections.deque[Future[None]] = collections.deque()
+    with ThreadPoolExecutor(max_workers=1) as executor:
+        for buffer in buffers:
+            pending_writes.append(executor.submit(write_buffer, buffer))
+            if len(pending_writes) > MAX_PENDING_BUFFER_COUNT:
+                pending_writes.popleft().result()
+        for pending_write in pending_writes:
+            pending_write.result()
+
+
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def check_replaceable(path: Path, is_directory: bool) -> None:
+    """A file replaces a file, and a Zarr store replaces a Zarr store or an empty directory."""
+    if not path.exists():
+        return
+    if not is_directory and not path.is_file():
+        raise FileExistsError(f"the output '{path}' exists and is not a regular file")
+    if is_directory and (names := set(os.listdir(path))) and not names & {".zgroup", "zarr.json"}:
+        raise FileExistsError(f"the output '{path}' exists and is not a Zarr store")
+
+
+def check_variable_names(description: ResultDescription) -> None:
+    """In NetCDF and Zarr, a name is a component of a path."""
+    for variable in (*description.coordinates, *description.variables):
+        if variable.name[:1] in ("", ".") or set(variable.name) & set("/\\\0"):
+            raise InvalidQueryError(
+                f"cannot write variable {variable.name!r}: a name must not be empty, "
+                "start with '.' or contain a slash"
+            )
+
+
+def commit_output(staged_path: Path, path: Path) -> None:
+    for entry in (*staged_path.rglob("*"), staged_path):
+        sync_path(entry)
+    replaced_path = staged_path.with_name("replaced")
+    try:
+        if path.is_dir():
+            path.rename(replaced_path)
+        staged_path.replace(path)
+    finally:
+        if replaced_path.exists() and not path.exists():
+            replaced_path.rename(path)
+    sync_path(path.parent)
+
+
+def write_output(stream: ResultStream, path: PathLike, writer_type: type[OutputWriter]) -> None:
+    path = Path(path).expanduser().absolute()
+    check_replaceable(path, writer_type.is_directory)
+    with tempfile.TemporaryDirectory(".tmp", f"{path.name}.", path.parent) as directory:
+        staged_path = Path(directory, "staged")
+        description = stream.read_description()
+        check_variable_names(description)
+        with contextlib.closing(writer_type(description, staged_path)) as writer:
+            write_buffers_in_background(stream, writer.write_buffer)
+        check_replaceable(path, writer_type.is_directory)
+        commit_output(staged_path, path)

@@ -1,0 +1,106 @@
+"""A query and the ways to run it."""
+
+import contextlib
+import copy
+import json
+from collections.abc import Iterator, Mapping
+from typing import TYPE_CHECKING, Any, Self
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from nearcut.config import PathLike
+from nearcut.connection import Connection
+from nearcut.cursor import parse_cursor
+from nearcut.display import Explanation, render_section
+from nearcut.errors import JsonObject
+from nearcut.filter_methods import FilterMethods
+from nearcut.output import OutputWriter, write_output
+from nearcut.progress import ProgressOption, open_progress_callback
+from nearcut.query_values import convert_to_json, omit_absent_values
+from nearcut.stream import ProgressCallback, QueryRun, ResultStream
+
+# The libraries of the output formats take up to a second to import, so each is imported on use.
+if TYPE_CHECKING:
+    import xarray as xr
+
+
+class Query(FilterMethods):
+    """An immutable query. Each filter method returns a new one.
+
+    The `progress` argument of a method is True or False to show or hide a progress bar, None to
+    show one in terminals and notebooks, or a function that receives each `Progress`.
+    """
+
+    def __init__(self, connection: Connection, document: Mapping[str, Any]) -> None:
+        self._connection = connection
+        self._document: JsonObject = convert_to_json(dict(document))
+
+    def filter(self, name: str, /, **parameters: Any) -> Self:
+        """Appends a built-in or registered filter. A parameter that is None is omitted."""
+        filters = [
+            *(self._document.get("filters") or []),
+            omit_absent_values(name=name, **parameters),
+        ]
+        return type(self)(self._connection, self._document | {"filters": filters})
+
+    def astype(self, dtype: DTypeLike) -> Self:
+        """Sets the type of the floating-point outputs: float32 or float64."""
+        return type(self)(self._connection, self._document | {"dtype": np.dtype(dtype).name})
+
+    def to_dict(self) -> JsonObject:
+        """Returns the JSON form, which `nearcut query` accepts as a file."""
+        return copy.deepcopy(self._document)
+
+    def explain(self) -> Explanation:
+        """Validates and plans the query without running it."""
+        return Explanation(
+            self._connection.request_json("POST", "/v1/explain", {"query": self._document})
+        )
+
+    def stream(
+        self, cursor: str | None = None, progress: ProgressCallback | None = None
+    ) -> ResultStream:
+        """Returns an iterator that yields each buffer after `cursor` exactly once."""
+        run = QueryRun(
+            self._connection, self._document, None if cursor is None else parse_cursor(cursor)
+        )
+        return ResultStream(run, progress)
+
+    def to_xarray(self, progress: ProgressOption = None, **decode_options: Any) -> "xr.Dataset":
+        """Returns the result in memory. `decode_options` are those of `xarray.decode_cf`."""
+        from nearcut.xarray_result import load_result
+
+        with self._open_stream(progress) as stream:
+            return load_result(stream, **decode_options)
+
+    def to_netcdf(self, path: PathLike, progress: ProgressOption = None) -> JsonObject:
+        """Streams the result to a NetCDF-4 file, and returns the query's statistics."""
+        from nearcut.netcdf_writer import NetcdfWriter
+
+        return self._write_output(path, NetcdfWriter, progress)
+
+    def to_zarr(self, path: PathLike, progress: ProgressOption = None) -> JsonObject:
+        """Streams the result to a Zarr store, and returns the query's statistics."""
+        from nearcut.zarr_writer import ZarrWriter
+
+        return self._write_output(path, ZarrWriter, progress)
+
+    def __repr__(self) -> str:
+        return f"nearcut.Query({json.dumps(self._document)})"
+
+    def _repr_html_(self) -> str:
+        return render_section("nearcut query", self._document)
+
+    @contextlib.contextmanager
+    def _open_stream(self, progress: ProgressOption) -> Iterator[ResultStream]:
+        with open_progress_callback(progress) as callback, self.stream(progress=callback) as stream:
+            yield stream
+
+    def _write_output(
+        self, path: PathLike, writer_type: type[OutputWriter], progress: ProgressOption
+    ) -> JsonObject:
+        with self._open_stream(progress) as stream:
+            write_output(stream, path, writer_type)
+        assert stream.statistics is not None
+        return stream.statistics

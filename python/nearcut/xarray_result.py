@@ -1,0 +1,41 @@
+"""Converts a result to an xarray dataset."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from nearcut.description import ResultVariable
+from nearcut.errors import JsonObject
+from nearcut.stream import ResultStream
+
+
+def make_encoded_variable(variable: ResultVariable, data: Any) -> xr.Variable:
+    encoded = xr.Variable(variable.dimensions, data, dict(variable.attributes))
+    if variable.fill_value is not None:
+        # NaN needs no decoding, and as an attribute it could cause a copy.
+        target = encoded.encoding if variable.dtype.kind == "f" else encoded.attrs
+        target["_FillValue"] = variable.dtype.type(variable.fill_value)
+    return encoded
+
+
+def decode_dataset(
+    arrays: Mapping[ResultVariable, Any], attributes: JsonObject, **decode_options: Any
+) -> xr.Dataset:
+    """Returns what `xarray.open_dataset` returns for a file with these contents."""
+    variables = {
+        variable.name: make_encoded_variable(variable, data) for variable, data in arrays.items()
+    }
+    return xr.decode_cf(xr.Dataset(variables, attrs=attributes), **decode_options)
+
+
+def load_result(stream: ResultStream, **decode_options: Any) -> xr.Dataset:
+    description = stream.read_description()
+    arrays = {item.name: np.empty(description.shape, item.dtype) for item in description.variables}
+    for buffer in stream:
+        arrays[buffer.variable][buffer.index] = buffer.data
+    data = {variable: arrays[variable.name] for variable in description.variables}
+    return decode_dataset(
+        description.coordinates | data, description.attributes, **decode_options
+    ).load()
