@@ -32,14 +32,21 @@ def create_tls_context(trusted_cluster, certificate_cluster=None):
     return context
 
 
-def send_request(context, node, path, token=None, method="GET"):
+def open_connection(context, node):
+    return http.client.HTTPSConnection(urlsplit(node["http_url"]).netloc, context=context)
+
+
+def exchange_request(connection, path, token, method="GET"):
     """Returns the status and the body."""
-    connection = http.client.HTTPSConnection(urlsplit(node["http_url"]).netloc, context=context)
-    with contextlib.closing(connection):
-        headers = {} if token is None else {"Authorization": f"Bearer {token}"}
-        connection.request(method, re.sub(r"\{.*?\}", "name", path), headers=headers)
-        response = connection.getresponse()
-        return response.status, response.read()
+    headers = {} if token is None else {"Authorization": f"Bearer {token}"}
+    connection.request(method, re.sub(r"\{.*?\}", "name", path), headers=headers)
+    response = connection.getresponse()
+    return response.status, response.read()
+
+
+def send_request(context, node, path, token=None):
+    with contextlib.closing(open_connection(context, node)) as connection:
+        return exchange_request(connection, path, token)
 
 
 def add_user(cluster, name, *options):
@@ -64,17 +71,19 @@ def test_every_route_refuses_invalid_credentials(tls_cluster):
         tls_cluster.run("user", command, command)
 
     for node in tls_cluster.get_nodes("storage", "compute"):
-        routes = json.loads(send_request(context, node, "/v1/routes", root_token)[1])["routes"]
+        connection = open_connection(context, node)
+        routes = json.loads(exchange_request(connection, "/v1/routes", root_token)[1])["routes"]
         assert "/metrics" in [route["path"] for route in routes if route["role"]]
         for route in routes:
             if route["role"] is None:
                 assert route["method"] == "GET" and not route["path"].startswith("/v1/"), route
                 continue
             statuses = [
-                send_request(context, node, route["path"], token, route["method"])[0]
+                exchange_request(connection, route["path"], token, route["method"])[0]
                 for token in [*invalid_tokens, tokens_without_role[route["role"]]]
             ]
             assert statuses == [401] * len(invalid_tokens) + [403], route
+        connection.close()
 
 
 def test_new_token_and_roles_apply_on_every_node_at_once(tls_cluster):

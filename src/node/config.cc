@@ -175,7 +175,7 @@ Result<NodeConfig> parse_node_config(std::string_view toml_text,
   }
   config.role = role == "storage" ? NodeRole::storage : NodeRole::compute;
   for (const auto& path : reader.get_required<std::vector<std::string>>("data_directories")) {
-    config.data_directories.push_back(base_directory / path);
+    config.data_directories.push_back((base_directory / path).lexically_normal());
   }
   config.etcd_endpoints = reader.get_required<std::vector<std::string>>("etcd_endpoints");
   config.cluster_secret_file =

@@ -104,6 +104,8 @@ class StatusService final : public Service {
     status["state"] = readiness ? "ready" : "starting";
     if (!readiness) {
       status["reason"] = readiness.error().message;
+    } else if (!context_.catalog.is_synchronized()) {
+      status["reason"] = "it serves from its cached catalog; its log gives the cause";
     }
     const auto member = context_.membership.find_member(context_.self.id);
     if (member && member->is_live && member->incarnation == context_.self.incarnation) {

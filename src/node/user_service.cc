@@ -62,6 +62,11 @@ class UserService final : public Service {
     return exchange.send_json({{"users", users}});
   }
 
+  Result<CatalogCache::Entry> read_current_entry(const std::string& key) {
+    NEARCUT_RETURN_IF_ERROR(context_.catalog.refresh(key));
+    return context_.catalog.find_entry(key);
+  }
+
   /// Repeating a request changes nothing and succeeds.
   Status store_user(bool is_new, HttpExchange& exchange) {
     NEARCUT_ASSIGN_OR_RETURN(const std::string name, get_user_name(exchange));
@@ -69,7 +74,7 @@ class UserService final : public Service {
     const std::string key = get_user_key(name);
     UserRecord record{.user = {.name = name, .roles = {Role::read}}};
     for (TransactionResult result; !result.is_committed;) {
-      NEARCUT_ASSIGN_OR_RETURN(const std::optional<KeyValue> entry, context_.etcd.get_key(key));
+      NEARCUT_ASSIGN_OR_RETURN(const auto entry, read_current_entry(key));
       if (!is_new) {
         NEARCUT_ASSIGN_OR_RETURN(record,
                                  entry ? parse_user_record(*entry) : make_unknown_user_error(name));
@@ -90,7 +95,7 @@ class UserService final : public Service {
 
   Status delete_user(HttpExchange& exchange) {
     NEARCUT_ASSIGN_OR_RETURN(const std::string name, get_user_name(exchange));
-    NEARCUT_ASSIGN_OR_RETURN(const auto entry, context_.etcd.get_key(get_user_key(name)));
+    NEARCUT_ASSIGN_OR_RETURN(const auto entry, read_current_entry(get_user_key(name)));
     if (!entry) {
       return make_unknown_user_error(name);
     }
