@@ -29,6 +29,7 @@ TLS figures are the range of three.
 | Heap per end of an idle link | 1.8 KB | 31 KB |
 | HTTP request on an open connection, median | 104 us | 46 to 113 us |
 | One HTTP response stream | 2.4 GB/s | 0.6 to 1.0 GB/s |
+| Resident memory per HTTP connection of a node, at 512 (one run each) | 30 KiB | 65 KiB |
 
 ## Failures and wrong guesses
 
