@@ -6,7 +6,7 @@ namespace nearcut::schedule {
 namespace {
 
 /// Bounds the ping rate of a node with hundreds of peers.
-constexpr Time kPingSpacing = std::chrono::microseconds(500);
+constexpr std::int64_t kMaxPingsPerSilenceTimeout = 500;
 /// How long a peer's state is kept for the next job.
 constexpr Time kRetentionTime = std::chrono::seconds(30);
 constexpr double kMaxTimeoutFactor = 16;
@@ -113,7 +113,8 @@ bool PeerMonitor::check_peer(MonitoredPeer& peer, Time now, Time own_stall) {
     }
   }
   const Time min_interval = Time(options_.silence_timeout) / (peer.silent_since ? 1 : 4);
-  if (now - peer.ping_time < std::max<Time>(min_interval, kPingSpacing * monitored_count_)) {
+  const Time spacing = Time(options_.silence_timeout) / kMaxPingsPerSilenceTimeout;
+  if (now - peer.ping_time < std::max<Time>(min_interval, spacing * monitored_count_)) {
     return false;
   }
   peer.ping_time = now;

@@ -18,8 +18,11 @@ constexpr std::int64_t kRunsPerTile = 43;
 constexpr std::int64_t kLargeQueryTileCount = 1817;
 
 ClusterShape make_cluster(const ScenarioSize& size) {
-  return {.storage_node_count = size.node_count * 2 / 3,
-          .compute_node_count = size.node_count - size.node_count * 2 / 3};
+  ClusterShape cluster{.storage_node_count = size.node_count * 2 / 3,
+                       .compute_node_count = size.node_count - size.node_count * 2 / 3};
+  cluster.options.tick_interval *= size.timer_factor;
+  cluster.options.silence_timeout *= size.timer_factor;
+  return cluster;
 }
 
 std::int64_t scale_count(std::int64_t count, const ScenarioSize& size) {
@@ -158,9 +161,6 @@ Result<Figures> run_long_scan(const ScenarioSize& size) {
                    .task_input_bytes = kRunBytes},
                   from_seconds(to_seconds(6h) * size.work_fraction),
                   Fault::kill};
-  // Six hours of the default ticks would be 500 million events.
-  trial.cluster.options.tick_interval = 1s;
-  trial.cluster.options.silence_timeout = 10s;
   return run_scan_trial(trial);
 }
 

@@ -15,6 +15,9 @@ struct ScenarioSize {
   std::size_t node_count = 600;
   /// Scales the number of tasks.
   double work_fraction = 1;
+  /// Lengthens the tick interval and the silence timeout, since ticks and pings are most of the
+  /// events of a long run.
+  int timer_factor = 1;
 };
 
 /// Returns a violation as ErrorCode::internal.

@@ -48,7 +48,8 @@ Dispatcher::Dispatcher(JobContext& job, TaskOwner& owner)
     : job_(job),
       owner_(owner),
       capacity_(std::max<std::int64_t>(
-          kMinWaitingTaskCount, kWaitingTasksPerNode * std::ssize(job.request.storage_node_ids))) {}
+          kMinWaitingTaskCount, kWaitingTasksPerNode * std::ssize(job.request.storage_node_ids))),
+      routed_cut_index_(job.model.get_preferred_cut()) {}
 
 std::int64_t Dispatcher::get_free_capacity() const {
   return capacity_ - waiting_count_ - failing_count_;
@@ -149,6 +150,10 @@ void Dispatcher::handle_tick() {
 
 bool Dispatcher::dispatch_tasks() {
   retry_due_tasks();
+  if (routed_cut_index_ != job_.model.get_preferred_cut()) {
+    routed_cut_index_ = job_.model.get_preferred_cut();
+    recall_queued_tasks();
+  }
   // The oldest task goes first, since the merge trees and the client wait for it.
   using Entry = std::tuple<TaskId, std::string_view, Session*>;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> candidates;
@@ -173,12 +178,7 @@ bool Dispatcher::dispatch_tasks() {
     return true;
   }
   if (std::exchange(should_rebalance_, false)) {
-    for (auto& [task_id, task] : tasks_) {
-      if (task.attempt_ids.size() == 1) {
-        const Attempt& attempt = *job_.attempts.find_attempt(task.attempt_ids.front());
-        attempt.is_started ? hedge_running_task(task, attempt) : move_queued_task(task, attempt);
-      }
-    }
+    rebalance_tasks();
   }
   return false;
 }
@@ -299,14 +299,32 @@ Time Dispatcher::get_expected_duration(const Task& task, const Session& node) co
   return Time(static_cast<Time::rep>(rate * static_cast<double>(task.input_bytes)));
 }
 
+void Dispatcher::recall_queued_tasks() {
+  for (auto& [task_id, task] : tasks_) {
+    if (task.attempt_ids.size() == 1 && task.is_movable() &&
+        !job_.attempts.find_attempt(task.attempt_ids.front())->is_started) {
+      release_attempts(task);
+      enqueue_task(task);
+    }
+  }
+}
+
+void Dispatcher::rebalance_tasks() {
+  for (auto& [task_id, task] : tasks_) {
+    if (task.attempt_ids.size() == 1) {
+      const Attempt& attempt = *job_.attempts.find_attempt(task.attempt_ids.front());
+      attempt.is_started ? hedge_running_task(task, attempt) : move_queued_task(task, attempt);
+    }
+  }
+}
+
 void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
   const Time age = job_.node.now - attempt.start_time;
   if (attempt.route.node->peer->has_free_slot && age < job_.node.options.silence_timeout) {
     return;
   }
-  // A task that is being retried or adopted is on its node for a reason.
   const bool is_overdue = age > kOverdueFactor * job_.node.options.silence_timeout;
-  if ((task.failure_count > 0 || task.is_adopted) && !is_overdue) {
+  if (!task.is_movable() && !is_overdue) {
     return;
   }
   const std::optional<Route> route = job_.router.find_route(task.replicas, [&](Session& node) {
@@ -321,16 +339,23 @@ void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
 void Dispatcher::hedge_running_task(Task& task, const Attempt& attempt) {
   const Time silence_timeout = job_.node.options.silence_timeout;
   const Time age = job_.node.now - std::max(attempt.start_time, task.hedge_time);
-  if (age < silence_timeout || (attempt.writes_result && job_.results.has_requests())) {
+  // A node that is known to be slow need not be waited for. Only the last tasks are worth that.
+  const bool is_predictable = waiting_count_ == 0 && attempt.route.node->nanoseconds_per_byte > 0;
+  const Time duration =
+      is_predictable ? std::max(age, get_expected_duration(task, *attempt.route.node) - age) : age;
+  if (duration < silence_timeout || (attempt.writes_result && job_.results.has_requests())) {
     return;
   }
   const bool has_budget =
       !attempt.has_output && job_.statistics.hedged_task_count <
                                  kMinHedgeBudget + finished_count_ / kFinishedTasksPerHedge;
+  if (!has_budget && age < kOverdueFactor * silence_timeout) {
+    return;
+  }
   const auto accepts = [&](Session& node) {
     const Time expected = get_expected_duration(task, node);
     return &node != attempt.route.node &&
-           ((has_budget && is_idle(node) && age > kHedgeDurationFactor * expected) ||
+           ((has_budget && is_idle(node) && duration > kHedgeDurationFactor * expected) ||
             (has_demand(node) && age > kOverdueFactor * std::max(expected, silence_timeout)));
   };
   const auto route =

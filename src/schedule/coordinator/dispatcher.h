@@ -62,6 +62,9 @@ class Dispatcher {
     const Session* failed_node = nullptr;
     Time first_failure_time{};
     Time retry_time{};
+
+    /// A retried or adopted task is on its node for a reason other than demand.
+    [[nodiscard]] bool is_movable() const { return failure_count == 0 && !is_adopted; }
   };
 
   void enqueue_task(Task& task);
@@ -76,6 +79,9 @@ class Dispatcher {
   [[nodiscard]] bool dispatch_first_task(Session& storage_node);
   void record_duration(const Attempt& attempt);
   [[nodiscard]] Time get_expected_duration(const Task& task, const Session& node) const;
+  /// Takes back the tasks that have not started, since their placement is out of date.
+  void recall_queued_tasks();
+  void rebalance_tasks();
   void move_queued_task(Task& task, const Attempt& attempt);
   void hedge_running_task(Task& task, const Attempt& attempt);
 
@@ -90,6 +96,8 @@ class Dispatcher {
   std::set<std::pair<Time, TaskId>> retry_schedule_;
   std::vector<Session*> dispatchable_nodes_;
   bool should_rebalance_ = false;
+  /// The preferred cut when the queued attempts were routed.
+  std::size_t routed_cut_index_;
   /// Session::nanoseconds_per_byte over all nodes.
   double nanoseconds_per_byte_ = 0;
 };

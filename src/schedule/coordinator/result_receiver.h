@@ -40,6 +40,10 @@ class ResultReceiver {
   void grant_credit();
 
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
+  /// Returns true if no frame waits for the client.
+  [[nodiscard]] bool is_drained() const {
+    return requests_.empty() && delivered_frame_bytes_.empty();
+  }
   [[nodiscard]] Time get_grant_time() const { return grant_time_; }
   [[nodiscard]] std::uint64_t get_released_count() const { return released_count_; }
   [[nodiscard]] std::uint64_t get_delivered_count() const {

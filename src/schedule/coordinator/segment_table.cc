@@ -49,8 +49,8 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
   job_.statistics.restored_partial_count += segment->restorations.contains(subtree) ? 1 : 0;
   release_restorations(*segment, subtree);
   if (subtree == segment->get_root()) {
-    ++finalization_count_;
-    start_finalization(*segment);
+    merged_segment_ids_.insert(segment->id);
+    unfinalized_segment_ids_.insert(segment->id);
   }
 }
 
@@ -108,7 +108,7 @@ void SegmentTable::handle_attempt_progress(const Attempt& attempt) {
   } else if (attempt.writes_result && segment.next_frame_index >= *attempt.frame_count &&
              (attempt.route.source == nullptr || attempt.is_source_finished)) {
     if (attempt.kind == AttemptKind::finalization) {
-      --finalization_count_;
+      merged_segment_ids_.erase(segment.id);
       job_.attempts.release_attempt(std::exchange(segment.finalization_id, 0));
     } else {
       dispatcher_.finish_task({segment.id, 0});
@@ -120,6 +120,7 @@ void SegmentTable::handle_attempt_progress(const Attempt& attempt) {
 }
 
 bool SegmentTable::fail_attempt(const Attempt& attempt, const Session* failed_node) {
+  is_paused_ |= failed_node == nullptr && attempt.writes_result;
   if (attempt.kind == AttemptKind::task) {
     return dispatcher_.fail_attempt(attempt, failed_node);
   }
@@ -137,7 +138,7 @@ bool SegmentTable::fail_attempt(const Attempt& attempt, const Session* failed_no
     }
   } else {
     segment.finalization_failure_count += failed_node != nullptr ? 1 : 0;
-    start_finalization(segment);
+    unfinalized_segment_ids_.insert(segment.id);
   }
   return segment.finalization_failure_count < kMaxFinalizationFailureCount;
 }
@@ -176,6 +177,13 @@ void SegmentTable::advance_segments() {
          delivered_segments_.front().first <= job_.results.get_released_count()) {
     close_segment(segments_.at(delivered_segments_.front().second));
     delivered_segments_.pop_front();
+  }
+  is_paused_ &= !job_.results.is_drained();
+  if (is_paused_) {
+    return;
+  }
+  for (const std::int64_t segment_id : std::exchange(unfinalized_segment_ids_, {})) {
+    start_finalization(segments_.at(segment_id));
   }
   for (const std::int64_t segment_id : std::exchange(unassigned_segment_ids_, {})) {
     request_slots(segments_.at(segment_id));
@@ -239,7 +247,7 @@ bool SegmentTable::can_open_segment() const {
   return next_segment_id_ < job_.description.get_segment_count() &&
          unassigned_segment_ids_.empty() &&
          dispatcher_.get_free_capacity() > expected_task_count_ &&
-         finalization_count_ < dispatcher_.get_capacity() / 2;
+         std::ssize(merged_segment_ids_) < dispatcher_.get_capacity() / 2;
 }
 
 void SegmentTable::open_next_segment() {
@@ -385,7 +393,8 @@ void SegmentTable::reset_segment(Segment& segment) {
     job_.attempts.release_attempt(attempt_id);
   }
   job_.attempts.release_attempt(segment.finalization_id);
-  finalization_count_ -= segment.finalization_id != 0 ? 1 : 0;
+  merged_segment_ids_.erase(segment.id);
+  unfinalized_segment_ids_.erase(segment.id);
   if (segment.destination.combiner != nullptr) {
     --segment.destination.combiner->combined_segment_count;
     expected_task_count_ -= segment.slot_count == 0 ? segment.task_count : 0;

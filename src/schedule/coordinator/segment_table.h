@@ -103,7 +103,12 @@ class SegmentTable : private TaskOwner {
   std::set<std::int64_t> filling_segment_ids_;
   /// The tasks of the segments that wait for slots.
   std::int64_t expected_task_count_ = 0;
-  std::int64_t finalization_count_ = 0;
+  /// The segments with an undelivered root, and those among them without a finalization attempt.
+  std::set<std::int64_t> merged_segment_ids_;
+  std::set<std::int64_t> unfinalized_segment_ids_;
+  /// Set when a node has evicted work that waited for the client. Nothing starts until the client
+  /// has caught up.
+  bool is_paused_ = false;
   /// Delivered segments, each with the number of frames that the host must release before the
   /// segment's partials are freed.
   std::deque<std::pair<std::uint64_t, std::int64_t>> delivered_segments_;

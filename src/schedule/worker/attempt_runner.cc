@@ -20,7 +20,7 @@ std::optional<int> get_stall_limit(const WorkerAttempt& attempt, bool is_oldest)
   }
   switch (attempt.get_work().output) {
     case WorkOutput::result:
-      return is_oldest ? 20 : 2;
+      return is_oldest ? 8 : 2;
     case WorkOutput::cut_stream:
       // A cut stream restarts from its first frame, so one of them must always continue.
       return is_oldest ? std::nullopt : std::optional(20);
@@ -188,6 +188,7 @@ void AttemptRunner::enqueue_attempt(const WorkerAttempt& attempt) {
   };
   queue.insert(std::ranges::upper_bound(queue, get_rank(attempt.get_work_id()), {}, get_rank),
                attempt.get_work_id());
+  attempt.get_job().next_work = attempts_.at(queue.front()).get_work();
 }
 
 void AttemptRunner::dequeue_attempt(const WorkerAttempt& attempt) {
@@ -197,6 +198,8 @@ void AttemptRunner::dequeue_attempt(const WorkerAttempt& attempt) {
   queue.erase(std::ranges::find(queue, attempt.get_work_id()));
   if (job.queued_work_ids.empty()) {
     std::erase(waiting_jobs_, &job);
+  } else {
+    job.next_work = attempts_.at(job.queued_work_ids.front()).get_work();
   }
 }
 
@@ -207,9 +210,12 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
   const WorkerJob* selected = nullptr;
   std::tuple<bool, double, double> best_priority;
   for (const WorkerJob* job : waiting_jobs_) {
-    if (used_slot_counts_[job->is_small()] >= context_.options.work_slot_count ||
-        (job->backlog_bytes >= kMaxBacklogBytes &&
-         attempts_.at(job->queued_work_ids.front()).get_work().output == WorkOutput::result)) {
+    const Work& work = job->next_work;
+    // A root reads no input, so it does not wait for work that a slow disk delays.
+    const bool lacks_slot = work.input != WorkInput::root_partial &&
+                            used_slot_counts_[job->is_small()] >= context_.options.work_slot_count;
+    if (lacks_slot ||
+        (job->backlog_bytes >= kMaxBacklogBytes && work.output == WorkOutput::result)) {
       continue;
     }
     const std::tuple priority(!job->is_small(),
@@ -228,8 +234,7 @@ void AttemptRunner::run_attempt(WorkerAttempt& attempt) {
   if (attempt.is_transfer() || attempt.get_work().input == WorkInput::root_partial) {
     partial = find_partial_(attempt.get_job(), attempt.get_subtree());
     if (partial == nullptr) {
-      attempt.get_job().report_attempt_failure(attempt.get_attempt_id());
-      abandon_attempt(attempt);
+      evict_attempt(attempt);
       return;
     }
   }
@@ -260,12 +265,25 @@ void AttemptRunner::evict_stalled_attempt() {
       youngest = &attempt;
     }
   }
-  if (youngest != nullptr) {
-    if (youngest->get_owner() == Owner::coordinator) {
-      youngest->get_job().report_attempt_failure(youngest->get_attempt_id());
-    }
-    abandon_attempt(*youngest);
+  if (youngest == nullptr) {
+    return;
   }
+  if (youngest->get_owner() == Owner::coordinator &&
+      youngest->get_work().output == WorkOutput::result) {
+    // The job's queued work would stall likewise.
+    const WorkerJob& job = youngest->get_job();
+    while (!job.queued_work_ids.empty()) {
+      evict_attempt(attempts_.at(job.queued_work_ids.front()));
+    }
+  }
+  evict_attempt(*youngest);
+}
+
+void AttemptRunner::evict_attempt(WorkerAttempt& attempt) {
+  if (attempt.get_owner() == Owner::coordinator) {
+    attempt.get_job().report_attempt_failure(attempt.get_attempt_id());
+  }
+  abandon_attempt(attempt);
 }
 
 void AttemptRunner::fail_unreachable_attempts(

@@ -62,6 +62,7 @@ class AttemptRunner {
 
   // These may destroy `attempt`.
   void orphan_attempt(WorkerAttempt& attempt);
+  void evict_attempt(WorkerAttempt& attempt);
   void abandon_attempt(WorkerAttempt& attempt);
   /// Sends what the credit permits and updates the accounts.
   void advance_attempt(WorkerAttempt& attempt);

@@ -146,11 +146,12 @@ void Worker::handle_tick() {
 void Worker::flush() {
   combiner_.grant_slots();
   runner_.start_queued_attempts();
-  for (const auto& [job_id, job] : jobs_) {
-    if (job->report && job->is_session_open) {
+  for (const CoordinatorId coordinator_id : reporting_coordinator_ids_) {
+    if (const JobPointer job = find_open_job(coordinator_id); job && job->report) {
       send_report(*job);
     }
   }
+  reporting_coordinator_ids_.clear();
 }
 
 wire::NodeLoad Worker::get_load() const {
@@ -178,6 +179,7 @@ Worker::JobPointer Worker::get_job(const wire::OpenSession& request) {
   JobPointer& job = jobs_[request.job_id()];
   if (!job) {
     job = std::make_shared<WorkerJob>();
+    job->reporting_coordinator_ids = &reporting_coordinator_ids_;
     job->identity = std::make_shared<const JobIdentity>(
         JobIdentity{request.job_id(), request.user(), request.is_small(), request.specification()});
     std::shared_ptr<ResourceUsage>& usage = usage_by_user_[request.user()];
@@ -211,7 +213,7 @@ void Worker::open_session(const std::string& node_id, CoordinatorId coordinator_
   job->is_resumed = request.is_resumed();
   job->session_id = commands.session_id();
   job->is_session_open = true;
-  job->report.emplace();
+  job->start_report();
   checkpoints_.report_partials(*job);
   for (const auto& [leaf, work_id] : job->orphan_work_ids) {
     encode_subtree(leaf, *job->add_event().mutable_orphan());

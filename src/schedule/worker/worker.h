@@ -65,6 +65,7 @@ class Worker {
   std::map<std::string, JobPointer> jobs_;
   /// Includes superseded coordinators.
   std::map<CoordinatorId, JobPointer> jobs_by_coordinator_;
+  std::vector<CoordinatorId> reporting_coordinator_ids_;
   std::map<std::string, std::shared_ptr<ResourceUsage>> usage_by_user_;
   /// The recent fraction of ticks at which every CPU permit was taken.
   double saturated_fraction_ = 0;

@@ -62,6 +62,8 @@ struct CombinedSegment {
 
 /// A job's state on one node. It outlives the sessions of the job's coordinators.
 struct WorkerJob {
+  /// Shared by all jobs of the node: the coordinators to which the next flush sends a report.
+  std::vector<CoordinatorId>* reporting_coordinator_ids = nullptr;
   std::shared_ptr<const JobIdentity> identity;
   /// Null until the host has prepared the job.
   std::shared_ptr<const JobDescription> description;
@@ -87,6 +89,8 @@ struct WorkerJob {
   std::map<AttemptId, WorkId> attached_work_ids;
   std::multimap<Subtree, WorkId> orphan_work_ids;
   std::deque<WorkId> queued_work_ids;
+  /// A copy of the first queued work, which every flush examines.
+  Work next_work;
   /// Result frames that wait for credit.
   std::size_t backlog_bytes = 0;
 
@@ -95,7 +99,14 @@ struct WorkerJob {
 
   [[nodiscard]] bool is_small() const { return identity->is_small; }
   [[nodiscard]] wire::Event& add_event() {
-    return *(report ? *report : report.emplace()).add_events();
+    if (!report) {
+      start_report();
+    }
+    return *report->add_events();
+  }
+  void start_report() {
+    report.emplace();
+    reporting_coordinator_ids->push_back(coordinator_id);
   }
   void report_job_failure(const Error& error) {
     encode_error(error, *add_event().mutable_job_failed());
