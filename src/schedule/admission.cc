@@ -20,8 +20,9 @@ AdmissionController::Ticket AdmissionController::add_query(const AdmissionReques
   const Ticket ticket = next_sequence_number_++;
   Query& query = queries_[ticket] = {.request = request};
   const std::int64_t waiting_count = get_waiting_count();
-  const std::int64_t queue_length = capacity_.queue_length * (request.is_reconnect ? 2 : 1);
-  if (running_count_ + waiting_count >= capacity_.slot_count + queue_length) {
+  const std::int64_t max_count =
+      (capacity_.slot_count + capacity_.queue_length) * (request.is_reconnect ? 2 : 1);
+  if (running_count_ + waiting_count >= max_count) {
     refuse_query(query,
                  fmt::format("the gateway's queue is full (running_count={}, queued_count={})",
                              running_count_, waiting_count),

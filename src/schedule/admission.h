@@ -15,7 +15,7 @@ namespace nearcut {
 /// What one gateway offers to one size class of queries.
 struct AdmissionCapacity {
   std::int64_t slot_count = 1;
-  /// Queries that reconnect after a failure may fill the queue to twice this length.
+  /// Reconnecting queries may exceed this by all the queries that a failed gateway had.
   std::int64_t queue_length = 0;
 };
 

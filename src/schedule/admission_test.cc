@@ -143,6 +143,7 @@ TEST_F(AdmissionTest, QueuesReconnectingQueryFirstWhenQueueIsFull) {
   const Handle reconnected = add_query(0, {.user_name = "eve", .is_reconnect = true});
 
   EXPECT_EQ(get_status(reconnected).queue_position, 1);
+  EXPECT_EQ(get_status(add_query(0, {.user_name = "eve", .is_reconnect = true})).state, queued);
   EXPECT_EQ(get_status(add_query(0, {.user_name = "eve", .is_reconnect = true})).state, refused);
 }
 

@@ -105,7 +105,8 @@ class QueryRun {
     if (state == AdmissionState::refused) {
       const AdmissionStatus status = ticket_->get_status();
       failure_.retry_after_seconds = status.retry_after.count();
-      return make_error(ErrorCode::resource_exhausted,
+      // A query that was accepted before must keep trying, also at other gateways.
+      return make_error(request_.cursor ? ErrorCode::unavailable : ErrorCode::resource_exhausted,
                         "the {} query was refused: {}; retry in {} s", is_small ? "small" : "large",
                         status.refusal_reason, status.retry_after.count());
     }
