@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/simd_target.h"
 #include "base/text.h"
-#include "filters/common/simd_target.h"
 #include "plan/query_plan.h"
 #include "plan/work_regions.h"
 #include "storage/synthetic_dataset.h"

@@ -4,8 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "base/simd_target.h"
 #include "filters/common/column_kernels.h"
-#include "filters/common/simd_target.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 

@@ -4,7 +4,7 @@
 #include <numbers>
 #include <numeric>
 
-#include "filters/common/simd_target.h"
+#include "base/simd_target.h"
 #include "filters/common/variables.h"
 #include "filters/testing/test_chain.h"
 

@@ -1,5 +1,5 @@
 add_nearcut_module(storage nearcut_stream)
-link_pkg_config_packages(storage libhwy)
+target_compile_options(nearcut_storage PRIVATE -fopenmp-simd)
 # Tests check the codec against the reference implementation of Blosc.
 pkg_check_modules(blosc REQUIRED QUIET IMPORTED_TARGET blosc)
 target_link_libraries(storage_test PRIVATE PkgConfig::blosc)

@@ -6,7 +6,15 @@
 #include <limits>
 #include <utility>
 
-namespace nearcut {
+#include "base/simd_target.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "storage/chunk_statistics.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace nearcut::HWY_NAMESPACE {
 namespace {
 
 template <typename T>
@@ -16,19 +24,12 @@ ValueBits to_bits(T value) {
   return bits;
 }
 
-double to_double(ValueBits bits, DataType type) {
-  return visit_data_type(type, [&](auto value) {
-    std::memcpy(&value, &bits, sizeof(value));
-    return static_cast<double>(value);
-  });
-}
-
 /// Returns the minimum and the maximum of the values for which `is_included` is true. Without such
 /// a value, the minimum exceeds the maximum. `is_included` accepts scalars and vectors.
 template <typename T, typename Predicate>
 std::pair<T, T> find_extremes(std::span<const T> values, const Predicate& is_included) {
   using Limits = std::numeric_limits<T>;
-  using Vector [[gnu::vector_size(16)]] = T;
+  using Vector [[gnu::vector_size(HWY_MIN(HWY_MAX_BYTES, 64))]] = T;
   constexpr std::size_t kLaneCount = sizeof(Vector) / sizeof(T);
   static constexpr T kHighest = Limits::has_infinity ? Limits::infinity() : Limits::max();
   static constexpr T kLowest = Limits::has_infinity ? -Limits::infinity() : Limits::lowest();
@@ -55,7 +56,8 @@ std::pair<T, T> find_extremes(std::span<const T> values, const Predicate& is_inc
   for (const T value : values) {
     update_extremes(value, minimum, maximum);
   }
-  return {minimum, maximum};
+  // Adding zero removes the sign of a zero, which depends on the vector width.
+  return {minimum + T{}, maximum + T{}};
 }
 
 template <typename T>
@@ -72,6 +74,29 @@ ChunkStatistics compute_typed_statistics(std::span<const T> values) {
   }
   return {false, to_bits(outer.first), to_bits(inner.first), to_bits(inner.second),
           to_bits(outer.second)};
+}
+
+}  // namespace
+
+ChunkStatistics compute_chunk_statistics(DataType type, ByteSpan values) {
+  return visit_data_type(type, [&]<typename T>(T) {
+    return compute_typed_statistics<T>(
+        {reinterpret_cast<const T*>(values.data()), values.size() / sizeof(T)});
+  });
+}
+
+}  // namespace nearcut::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nearcut {
+namespace {
+
+double to_double(ValueBits bits, DataType type) {
+  return visit_data_type(type, [&](auto value) {
+    std::memcpy(&value, &bits, sizeof(value));
+    return static_cast<double>(value);
+  });
 }
 
 /// Tests the stored values from `low` to `high`. Decoding is monotonic, so the ends decide. A
@@ -96,10 +121,7 @@ bool is_missing_value(double value, DataType type, const Packing& packing) {
 }  // namespace
 
 ChunkStatistics compute_chunk_statistics(DataType type, ByteSpan values) {
-  return visit_data_type(type, [&]<typename T>(T) {
-    return compute_typed_statistics<T>(
-        {reinterpret_cast<const T*>(values.data()), values.size() / sizeof(T)});
-  });
+  return NEARCUT_DISPATCH(compute_chunk_statistics)(type, values);
 }
 
 bool may_satisfy_constraint(const ChunkStatistics& statistics, DataType type,
@@ -115,3 +137,4 @@ bool may_satisfy_constraint(const ChunkStatistics& statistics, DataType type,
 }
 
 }  // namespace nearcut
+#endif

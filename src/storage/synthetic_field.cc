@@ -8,11 +8,18 @@
 
 #include "base/bytes.h"
 #include "base/mix_bits.h"
+#include "base/simd_target.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "storage/synthetic_field.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
 
 // All arithmetic is on integers, so the values do not depend on the processor. Benchmarks compare
 // versions on these values: do not change them. journal/synthetic-data.md has the calibration.
 
-namespace nearcut {
+HWY_BEFORE_NAMESPACE();
+namespace nearcut::HWY_NAMESPACE {
 namespace {
 
 /// Noise is a sum of octaves, whose lattice points are 64, 16 and 4 cells apart.
@@ -22,6 +29,8 @@ using OctaveAmplitudes = std::array<std::int32_t, 3>;
 constexpr OctaveAmplitudes kCloudAmplitudes = {900, 560, 400};
 /// In hundredths of a kelvin, like the other temperatures.
 constexpr OctaveAmplitudes kEddyAmplitudes = {120, 50, 20};
+/// The lattice points of the land are 22.5, 5.6 and 1.4 degrees apart.
+constexpr OctaveAmplitudes kLandAmplitudes = {1000, 400, 120};
 /// A cell is cloudy above this cloudiness. Its quality level rises by 1 per step below it.
 constexpr std::int32_t kCloudThreshold = 230;
 constexpr int kQualityStepShift = 7;
@@ -65,44 +74,78 @@ class LatticeRow {
   std::int32_t lower_weight_;
 };
 
-/// Replaces the lattice points in `values` by points four times as dense.
-void refine_row(std::vector<std::int32_t>& values) {
-  const std::size_t interval_count = values.size() - 1;
-  values.resize(4 * interval_count + 1);
-  values.back() = values[interval_count];
-  for (std::size_t index = interval_count; index-- > 0;) {
-    const std::int32_t first = values[index];
-    const std::int32_t difference = values[index + 1] - first;
-    values[4 * index] = first;
-    values[4 * index + 1] = first + (difference >> 2);
-    values[4 * index + 2] = first + (difference >> 1);
-    values[4 * index + 3] = first + (3 * difference >> 2);
+/// Values at evenly spaced points of a row, which are refined until there is one per cell.
+class SampledRow {
+ public:
+  explicit SampledRow(std::int64_t width)
+      : values_(width + (2 << kCoarsestShift) + 1), refined_(values_.size()) {}
+
+  /// Starts with zeros at the points, 2^shift cells apart, that enclose `columns`.
+  void reset_points(IndexRange columns, int shift) {
+    columns_ = columns;
+    shift_ = shift;
+    points_ = {columns.begin >> shift, ((columns.end - 1) >> shift) + 2};
+    std::fill_n(values_.begin(), points_.size(), 0);
   }
-}
 
-/// Sets `values` to zero at the points, 2^shift cells apart, that enclose `columns`, and returns
-/// the column of the first.
-std::int64_t reset_row(IndexRange columns, int shift, std::vector<std::int32_t>& values) {
-  values.assign(((columns.end - 1) >> shift) - (columns.begin >> shift) + 2, 0);
-  return columns.begin >> shift << shift;
-}
+  /// Adds get_value(x) to each point, whose column is x * 2^shift.
+  template <typename Function>
+  void add_values(const Function& get_value) {
+    std::int32_t* values = values_.data();
+    const IndexRange points = points_;
+#pragma omp simd
+    for (std::int64_t x = points.begin; x < points.end; ++x) {
+      values[x - points.begin] += get_value(x);
+    }
+  }
 
-/// Returns the noise of one row, stored in `values`.
-std::span<const std::int32_t> sample_noise(std::uint64_t key, const OctaveAmplitudes& amplitudes,
-                                           std::int64_t row, IndexRange columns,
-                                           std::vector<std::int32_t>& values) {
+  /// Makes the points four times as dense.
+  void refine_points() {
+    const std::int64_t interval_count = points_.size() - 1;
+    const std::int32_t* values = values_.data();
+    std::int32_t* refined = refined_.data();
+#pragma omp simd simdlen(8)
+    for (std::int64_t index = 0; index < interval_count; ++index) {
+      const std::int32_t first = values[index];
+      const std::int32_t difference = values[index + 1] - first;
+      refined[4 * index] = first;
+      refined[4 * index + 1] = first + (difference >> 2);
+      refined[4 * index + 2] = first + (difference >> 1);
+      refined[4 * index + 3] = first + (3 * difference >> 2);
+    }
+    refined[4 * interval_count] = values[interval_count];
+    values_.swap(refined_);
+    points_ = {4 * points_.begin, 4 * (points_.end - 1) + 1};
+    shift_ -= 2;
+  }
+
+  /// Returns one value per column.
+  const std::int32_t* finish_row() {
+    while (shift_ > 0) {
+      refine_points();
+    }
+    return &values_[columns_.begin - points_.begin];
+  }
+
+ private:
+  std::vector<std::int32_t> values_;
+  std::vector<std::int32_t> refined_;
+  IndexRange columns_;
+  IndexRange points_;
+  int shift_ = 0;
+};
+
+const std::int32_t* sample_noise(std::uint64_t key, const OctaveAmplitudes& amplitudes,
+                                 std::int64_t row, IndexRange columns, SampledRow& samples) {
   int shift = kCoarsestShift;
-  const std::int64_t first_column = reset_row(columns, shift, values);
+  samples.reset_points(columns, shift);
   for (const std::int32_t amplitude : amplitudes) {
     const LatticeRow lattice(key, row, shift, amplitude);
-    std::int64_t lattice_x = first_column >> shift;
-    for (std::int32_t& value : values) {
-      value += lattice.get_value(lattice_x++);
-    }
-    refine_row(values);
+    samples.add_values([lattice](std::int64_t x) { return lattice.get_value(x); });
+    samples.refine_points();
     shift -= 2;
   }
-  return std::span(values).subspan(columns.begin - first_column, columns.size());
+  return samples.finish_row();
 }
 
 /// Returns the position of a cell's centre, with kUnit per 180 degrees.
@@ -118,33 +161,28 @@ std::int32_t get_base_elevation(std::int64_t x, std::int64_t y) {
                                    std::max<std::int64_t>(kUnit * 3 / 8 - pacific_distance, 0) / 8);
 }
 
-/// Returns the elevation of one row, stored in `values`. The continents are the same for every seed
-/// and resolution.
-std::span<const std::int32_t> sample_elevation(std::int64_t lat_count, std::int64_t row,
-                                               IndexRange columns,
-                                               std::vector<std::int32_t>& values) {
+/// The continents are the same for every seed and resolution.
+const std::int32_t* sample_elevation(std::int64_t lat_count, std::int64_t row, IndexRange columns,
+                                     SampledRow& samples) {
   const int sample_shift = lat_count >= 1440 ? 4 : lat_count >= 360 ? 2 : 0;
-  const std::int64_t first_column = reset_row(columns, sample_shift, values);
   const std::int64_t y = get_angle(row, lat_count);
-  for (std::int64_t index = 0; index < std::ssize(values); ++index) {
-    values[index] =
-        get_base_elevation(get_angle(first_column + (index << sample_shift), lat_count), y);
-  }
-  for (const auto& [shift, amplitude] : {std::pair(13, 1000), {11, 400}, {9, 120}}) {
+  samples.reset_points(columns, sample_shift);
+  samples.add_values([&](std::int64_t point) {
+    return get_base_elevation(get_angle(point << sample_shift, lat_count), y);
+  });
+  int shift = 13;
+  for (const std::int32_t amplitude : kLandAmplitudes) {
     const LatticeRow lattice(get_layer_key(/*seed=*/0, Layer::land, /*day=*/0), y, shift,
                              amplitude);
     const std::int64_t period_mask = (2 * kUnit >> shift) - 1;
-    for (std::int64_t index = 0; index < std::ssize(values); ++index) {
-      const std::int64_t x = get_angle(first_column + (index << sample_shift), lat_count);
-      values[index] +=
-          interpolate_linearly(lattice.get_value(x >> shift & period_mask),
-                               lattice.get_value(((x >> shift) + 1) & period_mask), x, shift);
-    }
+    samples.add_values([&](std::int64_t point) {
+      const std::int64_t x = get_angle(point << sample_shift, lat_count);
+      return interpolate_linearly(lattice.get_value(x >> shift & period_mask),
+                                  lattice.get_value(((x >> shift) + 1) & period_mask), x, shift);
+    });
+    shift -= 2;
   }
-  for (int shift = sample_shift; shift > 0; shift -= 2) {
-    refine_row(values);
-  }
-  return std::span(values).subspan(columns.begin - first_column, columns.size());
+  return samples.finish_row();
 }
 
 /// Approximates kUnit * sin(2 pi * position / period) by parabolas.
@@ -170,20 +208,22 @@ std::int32_t get_zonal_temperature(std::int64_t lat_count, std::int64_t row, std
 /// Generates rows of one field.
 class RowGenerator {
  public:
-  explicit RowGenerator(const SyntheticField& field) : field_(field) {}
+  RowGenerator(const SyntheticField& field, std::int64_t width)
+      : field_(field), elevation_(width), clouds_(width), eddies_(width) {}
 
   void generate_row(std::int64_t day, std::int64_t row, IndexRange columns, std::int16_t* sst,
                     std::int8_t* quality_level) {
-    const auto elevation = sample_elevation(field_.lat_count, row, columns, elevation_);
-    const auto clouds = sample_noise(get_layer_key(field_.seed, Layer::cloud, day),
-                                     kCloudAmplitudes, row, columns, clouds_);
+    const auto* elevation = sample_elevation(field_.lat_count, row, columns, elevation_);
+    const auto* clouds = sample_noise(get_layer_key(field_.seed, Layer::cloud, day),
+                                      kCloudAmplitudes, row, columns, clouds_);
     // Eddies drift west by one cell in two days.
-    const auto eddies =
+    const auto* eddies =
         sample_noise(get_layer_key(field_.seed, Layer::eddy, 0), kEddyAmplitudes, row,
                      {columns.begin + day / 2, columns.end + day / 2}, eddies_);
     const std::int32_t zonal_temperature = get_zonal_temperature(field_.lat_count, row, day);
     const std::uint64_t speckle_key =
         mix_bits(get_layer_key(field_.seed, Layer::speckle, day), row);
+#pragma omp simd
     for (std::int64_t index = 0; index < columns.size(); ++index) {
       const std::uint64_t speckle = mix_bits(speckle_key, columns.begin + index);
       const std::int32_t cloudiness =
@@ -205,16 +245,16 @@ class RowGenerator {
 
  private:
   SyntheticField field_;
-  std::vector<std::int32_t> elevation_;
-  std::vector<std::int32_t> clouds_;
-  std::vector<std::int32_t> eddies_;
+  SampledRow elevation_;
+  SampledRow clouds_;
+  SampledRow eddies_;
 };
 
 }  // namespace
 
 void generate_synthetic_cells(const SyntheticField& field, const Region& region, std::int16_t* sst,
                               std::int8_t* quality_level) {
-  RowGenerator generator(field);
+  RowGenerator generator(field, region.lon.size());
   for (std::int64_t day = region.time.begin; day < region.time.end; ++day) {
     for (std::int64_t row = region.lat.begin; row < region.lat.end; ++row) {
       generator.generate_row(day, row, region.lon, sst, quality_level);
@@ -224,4 +264,16 @@ void generate_synthetic_cells(const SyntheticField& field, const Region& region,
   }
 }
 
+}  // namespace nearcut::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nearcut {
+
+void generate_synthetic_cells(const SyntheticField& field, const Region& region, std::int16_t* sst,
+                              std::int8_t* quality_level) {
+  NEARCUT_DISPATCH(generate_synthetic_cells)(field, region, sst, quality_level);
+}
+
 }  // namespace nearcut
+#endif

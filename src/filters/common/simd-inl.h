@@ -13,7 +13,7 @@
 #include <cstdint>
 #include <type_traits>
 
-#include "filters/common/simd_target.h"
+#include "base/simd_target.h"
 #include "stream/buffer.h"
 
 HWY_BEFORE_NAMESPACE();

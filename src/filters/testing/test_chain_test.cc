@@ -8,8 +8,8 @@
 #include <numeric>
 #include <random>
 
+#include "base/simd_target.h"
 #include "filters/common/columns.h"
-#include "filters/common/simd_target.h"
 #include "filters/registry.h"
 #include "grid/axis_factory.h"
 

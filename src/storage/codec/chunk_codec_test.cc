@@ -1,8 +1,8 @@
 #include "storage/codec/chunk_codec.h"
 
 #include <blosc.h>
-#include <hwy/targets.h>
 
+#include "base/simd_target.h"
 #include "storage/synthetic_field.h"
 #include "storage/test_support.h"
 
@@ -72,12 +72,11 @@ std::size_t draw_cell_count(std::mt19937_64& random) {
 }
 
 void for_each_instruction_set(const std::function<void()>& run) {
-  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
-    SCOPED_TRACE(hwy::TargetName(target));
-    hwy::GetChosenTarget().Update(target);
+  for (const SimdTarget target : kSimdTargets) {
+    SCOPED_TRACE(get_simd_target_name(target));
+    set_simd_target_limit(target);
     run();
   }
-  hwy::GetChosenTarget().Update(hwy::SupportedTargets());
 }
 
 TEST(ChunkCodecTest, EveryInstructionSetWritesTheSameStandardFrameAndReadsItBack) {

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/simd_target.h"
 #include "storage/chunk_grid.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -114,11 +115,9 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut {
 
-HWY_EXPORT(copy_selected_cells);
-
 void copy_cells(const ChunkValues& values, const Region& region, const Region& selection,
                 std::byte* destination, std::int64_t row_stride) {
-  HWY_DYNAMIC_DISPATCH(copy_selected_cells)(values, region, selection, destination, row_stride);
+  NEARCUT_DISPATCH(copy_selected_cells)(values, region, selection, destination, row_stride);
 }
 
 }  // namespace nearcut

@@ -1,6 +1,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/simd_target.h"
 #include "storage/codec/lz4.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -169,10 +170,8 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut::lz4 {
 
-HWY_EXPORT(decode_block);
-
 bool decompress_block(ByteSpan input, MutableByteSpan output) {
-  return HWY_DYNAMIC_DISPATCH(decode_block)(input, output);
+  return NEARCUT_DISPATCH(decode_block)(input, output);
 }
 
 }  // namespace nearcut::lz4

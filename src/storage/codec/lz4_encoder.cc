@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/simd_target.h"
 #include "storage/codec/lz4.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -249,10 +250,8 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut::lz4 {
 
-HWY_EXPORT(encode_block);
-
 std::optional<std::size_t> compress_block(ByteSpan input, MutableByteSpan output) {
-  return HWY_DYNAMIC_DISPATCH(encode_block)(input, output);
+  return NEARCUT_DISPATCH(encode_block)(input, output);
 }
 
 }  // namespace nearcut::lz4

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/simd_target.h"
 #include "storage/codec/chunk_values.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -177,23 +178,19 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut {
 
-HWY_EXPORT(split_byte_planes);
-HWY_EXPORT(split_bit_planes);
-HWY_EXPORT(merge_bit_planes);
-
 void shuffle_bytes(ByteSpan values, std::size_t element_bytes, std::byte* planes) {
-  HWY_DYNAMIC_DISPATCH(split_byte_planes)(values, element_bytes,
-                                          reinterpret_cast<std::uint8_t*>(planes));
+  NEARCUT_DISPATCH(split_byte_planes)(values, element_bytes,
+                                      reinterpret_cast<std::uint8_t*>(planes));
 }
 
 void shuffle_bits(ByteSpan values, std::byte* planes) {
-  HWY_DYNAMIC_DISPATCH(split_bit_planes)(reinterpret_cast<const std::uint8_t*>(values.data()),
-                                         values.size(), reinterpret_cast<std::uint8_t*>(planes));
+  NEARCUT_DISPATCH(split_bit_planes)(reinterpret_cast<const std::uint8_t*>(values.data()),
+                                     values.size(), reinterpret_cast<std::uint8_t*>(planes));
 }
 
 void unshuffle_bits(ByteSpan planes, std::byte* values) {
-  HWY_DYNAMIC_DISPATCH(merge_bit_planes)(reinterpret_cast<const std::uint8_t*>(planes.data()),
-                                         planes.size(), reinterpret_cast<std::uint8_t*>(values));
+  NEARCUT_DISPATCH(merge_bit_planes)(reinterpret_cast<const std::uint8_t*>(planes.data()),
+                                     planes.size(), reinterpret_cast<std::uint8_t*>(values));
 }
 
 }  // namespace nearcut

@@ -1,4 +1,4 @@
-#include "filters/common/simd_target.h"
+#include "base/simd_target.h"
 
 #include <algorithm>
 #include <atomic>
