@@ -63,7 +63,7 @@ def test_regrid_agrees_with_cdo_remapcon(cluster, dataset_name, tmp_path, resolu
         f"xfirst={result.lon.values[0]}\nxinc={resolution}\n"
         f"yfirst={result.lat.values[0]}\nyinc={resolution}\n"
     )
-    command = ["cdo", "-s", "-b", "F64", "remapcon,grid", path, "cdo.nc"]
+    command = ["cdo", "-s", "-b", "F64", "remapcon,grid", "-setmissval,nan", path, "cdo.nc"]
     subprocess.run(command, cwd=tmp_path, check=True)
 
     expected = xr.load_dataset(tmp_path / "cdo.nc")["wind"]
