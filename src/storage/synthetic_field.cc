@@ -223,13 +223,14 @@ class RowGenerator {
     const std::int32_t zonal_temperature = get_zonal_temperature(field_.lat_count, row, day);
     const std::uint64_t speckle_key =
         mix_bits(get_layer_key(field_.seed, Layer::speckle, day), row);
+    const std::int64_t width = columns.size();
 #pragma omp simd
-    for (std::int64_t index = 0; index < columns.size(); ++index) {
+    for (std::int64_t index = 0; index < width; ++index) {
       const std::uint64_t speckle = mix_bits(speckle_key, columns.begin + index);
       const std::int32_t cloudiness =
           clouds[index] + (static_cast<std::int8_t>(speckle >> 56) >> 3);
-      const std::int32_t quality =
-          std::clamp(2 + ((kCloudThreshold - cloudiness) >> kQualityStepShift), 1, 5);
+      const std::int32_t clearness = 2 + ((kCloudThreshold - cloudiness) >> kQualityStepShift);
+      const std::int32_t quality = HWY_MIN(HWY_MAX(clearness, 1), 5);
       // Cells near clouds read too cold.
       const std::int32_t temperature = zonal_temperature + eddies[index] - 15 * (5 - quality) +
                                        (static_cast<std::int8_t>(speckle >> 48) >> 3);

@@ -1,0 +1,62 @@
+"""Stored shards are standard Zarr v3, whichever transform the codec chooses for a chunk."""
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import zarr
+
+from harness.cluster import wait_until
+from harness.source_files import write_source_file
+
+DATA_TYPES = ["int8", "uint8", "int16", "uint16", "int32", "uint32", "int64", "float32", "float64"]
+SHAPE = (7, 150, 250)
+
+
+def make_values(data_type):
+    """Returns time steps of a few distinct values, of noise with gaps, of noise, and constant."""
+    generator = np.random.default_rng(1)
+    values = generator.integers(0, 2**62, SHAPE).astype(data_type)
+    values[:2] = np.repeat(generator.integers(0, 6, (2, 150, 50)), 5, axis=2)
+    values[2:5, :, np.arange(250) % 70 < 30] = 7
+    values[6] = 3
+    return values
+
+
+def open_stored_array(cluster, relative_path, output_directory):
+    """Gathers one variable of one generation from all nodes."""
+    for node in cluster.get_nodes("storage"):
+        directory = Path(node["data_dir"], "shards", relative_path)
+        if directory.is_dir():
+            wait_until((directory / "zarr.json").exists, "the node has written zarr.json")
+            shutil.copytree(directory, output_directory / relative_path, dirs_exist_ok=True)
+    return zarr.open_array(output_directory / relative_path, mode="r")
+
+
+def test_zarr_python_reads_every_data_type_with_edge_and_tail_shards(
+    cluster, dataset_name, tmp_path
+):
+    expected = {f"values_{data_type}": make_values(data_type) for data_type in DATA_TYPES}
+    for days, options in (
+        (np.arange(5), ["--segment-shape", "4,120,200"]),
+        (np.arange(5, 7), ["--append"]),
+    ):
+        variables = {name: (values[days], {}) for name, values in expected.items()}
+        path = write_source_file(
+            tmp_path / f"{days[0]}.nc", variables, np.arange(150) / 4, np.arange(250) / 4, days
+        )
+        cluster.run("ingest", dataset_name, path, *options)
+    description = cluster.run_json("dataset", "show", dataset_name)
+
+    compared_step_count = 0
+    for extent in description["extents"]:
+        for index in range(len(expected)):
+            relative_path = Path(description["uuid"], extent["generation"], str(index))
+            array = open_stored_array(cluster, relative_path, tmp_path)
+            steps = slice(array.attrs["time_begin"], array.attrs["time_end"])
+            stored = array[steps, 0]
+            np.testing.assert_array_equal(
+                stored, expected[array.attrs["variable"]][steps], strict=True
+            )
+            compared_step_count += len(stored)
+    assert compared_step_count == len(DATA_TYPES) * SHAPE[0]
