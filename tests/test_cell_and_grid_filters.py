@@ -175,12 +175,12 @@ def test_p14_bilinear_wraps_only_on_a_global_grid(cluster, dataset_name, tmp_pat
 def test_cf_flags_by_name_on_a_ghrsst_file(cluster, dataset_name, samples_directory):
     path = samples_directory / "ghrsst_l3s_daily" / "srs-2.nc"
     cluster.run("ingest", dataset_name, path)
-    keep = "not flag(quality_level, 'best_quality') and not flag(l2p_flags, 'land')"
+    keep = "flag(quality_level, 'low_quality') and not flag(l2p_flags, 'land')"
 
     result = run_filters(cluster, ["l2p_flags"], [{"name": "mask", "keep": keep}], dataset_name)
 
     file = xr.load_dataset(path, decode_timedelta=False).sortby("lat")
-    expected = file.l2p_flags.where((file.quality_level < 5) & (file.l2p_flags // 2 % 2 == 0))
+    expected = file.l2p_flags.where((file.quality_level == 3) & (file.l2p_flags // 2 % 2 == 0))
     assert expected.count() < file.l2p_flags.count()
     assert_close(result.l2p_flags, expected)
 

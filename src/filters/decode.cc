@@ -114,7 +114,7 @@ void describe_decoded_variable(StreamVariable& variable) {
 
 Result<std::unique_ptr<FilterPlan>> create_decode_plan(const FilterArguments& arguments) {
   NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
-  // Every chain starts with `decode`, so this precedes the first call of any kernel.
+  // Every chain starts with `decode`, so this precedes the first call of any filter kernel.
   NEARCUT_RETURN_IF_ERROR(apply_simd_target_variable());
   Schema schema = arguments.input_schema;
   for (StreamVariable& variable : schema.variables) {

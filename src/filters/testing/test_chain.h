@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/simd_test_support.h"
 #include "grid/box.h"
 #include "grid/dataset.h"
 #include "stream/pipeline.h"
@@ -86,8 +87,5 @@ void expect_values_near(const std::vector<double>& actual, const std::vector<dou
                         double tolerance = 0);
 
 void expect_same_bits(const TestResult& actual, const TestResult& expected);
-
-/// Calls `function` with the kernels limited to each instruction set in turn.
-void for_each_simd_target(const std::function<void()>& function);
 
 }  // namespace nearcut

@@ -334,15 +334,4 @@ void expect_same_bits(const TestResult& actual, const TestResult& expected) {
   }
 }
 
-void for_each_simd_target(const std::function<void()>& function) {
-  const SimdTarget best_target = get_simd_target();
-  for (const SimdTarget target : kSimdTargets) {
-    if (target <= best_target) {
-      SCOPED_TRACE(get_simd_target_name(target));
-      set_simd_target_limit(target);
-      function();
-    }
-  }
-}
-
 }  // namespace nearcut

@@ -2,7 +2,7 @@
 
 #include <blosc.h>
 
-#include "base/simd_target.h"
+#include "base/simd_test_support.h"
 #include "storage/synthetic_field.h"
 #include "storage/test_support.h"
 
@@ -71,14 +71,6 @@ std::size_t draw_cell_count(std::mt19937_64& random) {
   return random() % 2 == 0 ? round_up(count, 8) : count;
 }
 
-void for_each_instruction_set(const std::function<void()>& run) {
-  for (const SimdTarget target : kSimdTargets) {
-    SCOPED_TRACE(get_simd_target_name(target));
-    set_simd_target_limit(target);
-    run();
-  }
-}
-
 TEST(ChunkCodecTest, EveryInstructionSetWritesTheSameStandardFrameAndReadsItBack) {
   std::mt19937_64 random(1);
   for (int iteration = 0; iteration < 3000 && !HasFailure(); ++iteration) {
@@ -88,7 +80,7 @@ TEST(ChunkCodecTest, EveryInstructionSetWritesTheSameStandardFrameAndReadsItBack
     const std::string frame = encode_values(values, element_bytes);
     EXPECT_LE(frame.size(), get_max_frame_bytes(values.size()));
     EXPECT_TRUE(decode_with_libblosc(frame, values.size()) == values);
-    for_each_instruction_set([&] {
+    for_each_simd_target([&] {
       EXPECT_TRUE(encode_values(values, element_bytes) == frame);
       EXPECT_TRUE(decode_values(frame, element_bytes, values.size()) == values);
     });
