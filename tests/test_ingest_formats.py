@@ -18,8 +18,10 @@ NETCDF_CHUNKS = {"chunksizes": CHUNKS}
 
 
 def write_zarr(source, path, zarr_format, encoding):
-    encodings = {name: {"chunks": CHUNKS, **encoding} for name in source.data_vars}
-    source.to_zarr(path, zarr_format=zarr_format, encoding=encodings, consolidated=False)
+    encoding = {"chunks": CHUNKS, **encoding}
+    with zarr.config.set({"array.order": encoding.pop("order", "C")}):
+        encodings = dict.fromkeys(source.data_vars, encoding)
+        source.to_zarr(path, zarr_format=zarr_format, encoding=encodings, consolidated=False)
     return path
 
 
