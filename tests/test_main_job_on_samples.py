@@ -63,7 +63,10 @@ def test_regrid_agrees_with_cdo_remapcon(cluster, dataset_name, tmp_path, resolu
         f"xfirst={result.lon.values[0]}\nxinc={resolution}\n"
         f"yfirst={result.lat.values[0]}\nyinc={resolution}\n"
     )
-    command = ["cdo", "-s", "-b", "F64", "remapcon,grid", "-setmissval,nan", path, "cdo.nc"]
+    # CDO takes NaN for a valid value unless the file declares a fill value.
+    wind = xr.load_dataset(path)["wind"]
+    wind.to_netcdf(tmp_path / "wind.nc", encoding={"wind": {"_FillValue": -999.0}})
+    command = ["cdo", "-s", "-b", "F64", "remapcon,grid", "wind.nc", "cdo.nc"]
     subprocess.run(command, cwd=tmp_path, check=True)
 
     expected = xr.load_dataset(tmp_path / "cdo.nc")["wind"]
