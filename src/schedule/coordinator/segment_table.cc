@@ -8,6 +8,9 @@ namespace {
 
 /// A segment asks for this multiple of the dispatcher's capacity: waiting, dispatched and unmerged.
 constexpr std::int64_t kSlotsPerWaitingTask = 8;
+/// Tiny results that wait for a slow client would otherwise be bounded only by the workers' memory.
+constexpr std::int64_t kOpenSegmentsPerWaitingTask = 4;
+constexpr std::int64_t kMinOpenSegmentLimit = 1024;
 constexpr int kMaxFinalizationFailureCount = 8;
 /// A lost combiner costs the work of one checkpoint interval, which is this fraction of the job's
 /// age.
@@ -245,6 +248,8 @@ SegmentTable::Segment* SegmentTable::find_segment(std::int64_t segment_id,
 bool SegmentTable::can_open_segment() const {
   // Roots that wait for a slow client hold combiner memory, so their number is bounded too.
   return next_segment_id_ < job_.description.get_segment_count() &&
+         std::ssize(segments_) < std::max(kMinOpenSegmentLimit, kOpenSegmentsPerWaitingTask *
+                                                                    dispatcher_.get_capacity()) &&
          unassigned_segment_ids_.empty() &&
          dispatcher_.get_free_capacity() > expected_task_count_ &&
          std::ssize(merged_segment_ids_) < dispatcher_.get_capacity() / 2;
