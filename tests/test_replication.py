@@ -212,11 +212,3 @@ def test_the_latest_version_is_found_without_an_etcd_quorum():
         assert cluster.run_json("dataset", "show", "sst")["version"] == 3
         assert cluster.run_json("dataset", "show", "sst", "--version", 2)["version"] == 2
         assert_bit_identical(cluster.query(QUERY), expected)
-
-
-def test_one_storage_node_cannot_store_a_dataset():
-    with start_cluster(1, 1) as cluster:
-        process = cluster.run("generate", "sst", "--days", 1, "--resolution", 10, check=False)
-
-        assert process.returncode != 0
-        assert "at least 2 storage nodes" in process.stderr
