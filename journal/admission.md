@@ -23,8 +23,11 @@ so they fail open: after 300 ms without an answer, a gateway counts only its own
 ## Details that the overload scenario forced
 
 - Three 256 MiB gateways accept 360 queries. When one dies, its 120 clients reach queues that are
-  already full, yet every accepted query must complete. A request with a cursor may therefore fill
-  the queue to twice its length.
+  already full, yet every accepted query must complete. The first rule let a request with a cursor
+  fill the queue to twice its length, on the wrong guess that those clients would spread evenly. They
+  all moved to the next endpoint in the list, and 9 of 400 queries were refused after they had been
+  accepted. The limit is now twice the sum of slots and queue, a refused reconnection is retried,
+  and the command line client shuffles its endpoints.
 - Ordering by running count and arrival time lets a user with a long backlog take each slot that
   their own query frees, since their count is then 0 again. Users with equal counts take turns
   instead.

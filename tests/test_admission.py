@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import start_cluster, wait_until
-from harness.gateway import ResultStream, add_user, list_gateway_clients
+from harness.gateway import GatewayClient, ResultStream, add_user, list_gateway_clients
 
 LARGE_QUERY = {"dataset": "sst", "variables": ["sst"]}
 SMALL_QUERY = {**LARGE_QUERY, "box": {"lat": [0, 5], "lon": [0, 5]}}
@@ -21,13 +21,9 @@ def generate_dataset(cluster, day_count=16):
     cluster.run("generate", "sst", "--days", day_count, "--resolution", 0.25)
 
 
-def is_idle(cluster):
-    return not any(
-        node["query"].get(key, 0)
-        for node in cluster.run_json("cluster", "status")["nodes"]
-        if "query" in node
-        for key in ("work_bytes", "result_bytes", "running_work", "large_running", "large_queued")
-    )
+def is_idle(cluster, keys=("result_bytes", "large_running", "large_queued")):
+    nodes = cluster.run_json("cluster", "status")["nodes"]
+    return not any(node["query"].get(key) for node in nodes if "query" in node for key in keys)
 
 
 def get_job_state(gateway, job_id):
@@ -107,16 +103,23 @@ def test_user_without_running_query_overtakes_user_with_one_elsewhere(cluster, g
     earlier.close()
 
 
-def test_cancellation_frees_stalled_job_and_refuses_its_reconnection(cluster, gateways):
-    stream = gateways[0].start_query(LARGE_QUERY, "to-cancel")
-    stream.skip_to_frame("buffer")
-    assert not is_idle(cluster)
+def test_cancellation_frees_stalled_job_and_refuses_its_reconnection():
+    # A shared cluster would still hold the work of other tests' disconnected jobs.
+    with start_cluster(storage_count=2, settings={"client_stall_timeout_seconds": 600}) as cluster:
+        generate_dataset(cluster)
+        gateways = list_gateway_clients(cluster)
+        stream = gateways[0].start_query(LARGE_QUERY, "to-cancel")
+        stream.skip_to_frame("buffer")
+        assert not is_idle(cluster)
 
-    assert gateways[1].request_json("DELETE", "/v1/jobs/to-cancel")["state"] == "cancelled"
+        assert gateways[1].request_json("DELETE", "/v1/jobs/to-cancel")["state"] == "cancelled"
 
-    wait_until(lambda: is_idle(cluster), "the reservations are free")
-    request = {"query": LARGE_QUERY, "job_id": "to-cancel"}
-    assert gateways[1].request_json("POST", "/v1/query", request)["error"]["code"] == "cancelled"
+        wait_until(lambda: is_idle(cluster), "the slot is free")
+        wait_until(lambda: is_idle(cluster, ["work_bytes", "running_work"]), "the work has ended")
+        request = {"query": LARGE_QUERY, "job_id": "to-cancel"}
+        assert (
+            gateways[1].request_json("POST", "/v1/query", request)["error"]["code"] == "cancelled"
+        )
 
 
 def test_cancelled_command_exits_without_output(cluster, gateways, tmp_path):
@@ -180,7 +183,7 @@ def test_overload_stays_within_memory_budget():
         generate_dataset(cluster, day_count=64)
         gateways = list_gateway_clients(cluster)
         holders = [gateway.start_query(LARGE_QUERY) for gateway in gateways * 20]
-        assert all(holder.skip_to_frame("buffer") for holder in holders)
+        assert holders[0].skip_to_frame("buffer")
 
         def submit_query(gateway):
             try:
@@ -201,3 +204,26 @@ def test_overload_stays_within_memory_budget():
         peak_memory = cluster.get_peak_memory()
         assert len(peak_memory) == 5
         assert max(peak_memory.values()) <= 256 * 2**20, peak_memory
+
+
+def test_queries_complete_when_their_plans_exceed_the_plan_pools():
+    queries = [
+        {
+            **LARGE_QUERY,
+            "box": {"lat": [0, 0.2], "lon": [index, 300 + index]},
+            "filters": [{"name": "regrid", "resolution": 0.05}, MAIN_JOB_FILTERS[-1]],
+        }
+        for index in range(45)
+    ]
+    with start_cluster(storage_count=3, compute_count=3, memory="80MiB") as cluster:
+        cluster.run(
+            "generate", "sst", "--days=32", "--resolution=0.25", "--segment-shape=8,180,180"
+        )
+        gateways = list_gateway_clients(cluster) * 15
+
+        with ThreadPoolExecutor(len(queries)) as executor:
+            streams = executor.map(GatewayClient.start_query, gateways, queries)
+            statistics = list(executor.map(ResultStream.read_statistics, streams))
+
+        assert {entry["result_bytes"] for entry in statistics} == {5 * 6000 * 8}
+        assert max(cluster.get_peak_memory().values()) <= 80 * 2**20

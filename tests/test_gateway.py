@@ -3,12 +3,14 @@
 import csv
 import json
 import subprocess
+from pathlib import Path
 
 import pytest
 import xarray as xr
 
 from harness.cluster import start_cluster
 from harness.gateway import ResultStream, list_gateway_clients
+from harness.replicas import list_shards
 
 MAIN_JOB = {
     "dataset": "gateway",
@@ -160,3 +162,21 @@ def test_other_gateway_resumes_query_without_etcd():
         stream = ResultStream(second.send_request("POST", "/v1/query", request))
 
         assert stream.read_statistics()["result_bytes"] == 36 * 72 * 4
+
+
+def test_failure_lists_every_unreadable_segment_with_coordinates():
+    settings = {"unreadable_timeout_seconds": 1}
+    with start_cluster(storage_count=2, compute_count=1, settings=settings) as cluster:
+        generate_dataset(cluster)
+        for node in cluster.get_nodes("storage"):
+            for shard in list_shards(node):
+                if shard.name.endswith(".1.2"):
+                    Path(node["data_dir"], shard).unlink()
+
+        stream = list_gateway_clients(cluster)[0].start_query(MAIN_JOB)
+
+        error = json.loads(stream.skip_to_frame("failure"))["error"]
+        assert error["code"] == "unreadable_segments"
+        assert error["unreadable_segments"] == [[index, index + 1] for index in range(6, 40, 8)]
+        assert "(ids 6, 14, 22, 30, 38); segment 6: time 2020-01-01" in error["message"]
+        assert "lat 0.5 to 89.5" in error["message"]

@@ -1,5 +1,6 @@
 #include "client/query/query_stream.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
@@ -124,19 +125,19 @@ void add_to_counter(Json& statistics, const char* key, std::uint64_t amount) {
 
 Result<Json> stream_query(const Connection& connection, QueryRequest& request,
                           ResultConsumer& consumer, const std::function<bool()>& is_interrupted) {
-  const std::vector<std::string>& endpoints = connection.get_config().endpoints;
-  const std::size_t first_gateway_index = std::random_device()();
+  std::vector<std::string> endpoints = connection.get_config().endpoints;
+  // In a fixed order, all clients of a failed gateway would move to the same other one.
+  std::ranges::shuffle(endpoints, std::mt19937(std::random_device()()));
   const std::uint64_t resumed_bytes = request.cursor ? request.cursor->result_bytes : 0;
   ReconnectPolicy policy(endpoints.size());
   QueryProgress failed_work;
   for (std::size_t attempt_index = 0; !is_interrupted(); ++attempt_index) {
     QueryAttempt attempt(request, consumer);
     const Result<ResultManifest> manifest = attempt.send_request(
-        connection,
-        {.url = endpoints[(first_gateway_index + attempt_index) % endpoints.size()] + "/v1/query",
-         .connect_timeout = policy.get_stall_timeout(),
-         .stall_timeout = policy.get_stall_timeout(),
-         .is_cancelled = is_interrupted});
+        connection, {.url = endpoints[attempt_index % endpoints.size()] + "/v1/query",
+                     .connect_timeout = policy.get_stall_timeout(),
+                     .stall_timeout = policy.get_stall_timeout(),
+                     .is_cancelled = is_interrupted});
     if (manifest) {
       NEARCUT_ASSIGN_OR_RETURN(Json statistics,
                                parse_json(manifest->statistics_text, "the statistics"));

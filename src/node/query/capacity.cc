@@ -1,7 +1,7 @@
 #include "node/query/capacity.h"
 
 #include <algorithm>
-#include <set>
+#include <array>
 
 #include "node/memory.h"
 
@@ -21,22 +21,32 @@ constexpr std::int64_t kMinSmallSlotCount = 4;
 constexpr std::int64_t kMaxSmallSlotCount = 64;
 constexpr std::int64_t kSmallQueueLengthPerSlot = 8;
 
-constexpr std::size_t kObjectOverheadBytes = 8 * kKibibyte;
-/// Filters keep tables, such as regrid weights, that are up to twice as large as the axes.
-constexpr std::size_t kPlanBytesPerAxisByte = 3;
+constexpr std::size_t kVariableBytes = 4 * kKibibyte;
+/// A filter that changes an axis keeps tables, such as regrid weights, for its input and output.
+constexpr std::size_t kPlanBytesPerInputAxisByte = 2;
+constexpr std::size_t kPlanBytesPerOutputAxisByte = 5;
 constexpr std::size_t kPlanBytesPerQueryByte = 8;
 
-std::size_t get_axis_bytes(const std::vector<const Grid*>& grids) {
-  std::set<const Axis*> axes;
-  for (const Grid* grid : grids) {
-    axes.insert({grid->time.get(), grid->level.get(), grid->lat.get(), grid->lon.get()});
-  }
+auto list_axes(const Grid& grid) {
+  return std::array{grid.time.get(), grid.level.get(), grid.lat.get(), grid.lon.get()};
+}
+
+/// Omits the axes that `grid` shares with `other_grid`.
+std::size_t get_axis_bytes(const Grid& grid, const Grid& other_grid = {}) {
   std::size_t value_count = 0;
-  for (const Axis* axis : axes) {
-    value_count += axis->values.size() * (1 + axis->auxiliary_coordinates.size()) +
-                   axis->lower_bounds.size() + axis->upper_bounds.size();
+  for (const Axis* axis : list_axes(grid)) {
+    if (std::ranges::count(list_axes(other_grid), axis) == 0) {
+      value_count += axis->values.size() * (1 + axis->auxiliary_coordinates.size()) +
+                     axis->lower_bounds.size() + axis->upper_bounds.size();
+    }
   }
   return value_count * sizeof(double);
+}
+
+std::size_t get_schema_bytes(const Schema& schema) {
+  return kVariableBytes * schema.variables.size() +
+         sizeof(Boundary) * (schema.time_boundaries.size() + schema.lat_boundaries.size() +
+                             schema.lon_boundaries.size());
 }
 
 std::int64_t get_max_slot_count(const NodeConfig& config) {
@@ -48,7 +58,8 @@ std::int64_t get_max_slot_count(const NodeConfig& config) {
 QueryPools compute_query_pools(const NodeRecord& node) {
   const MemoryLayout layout = compute_memory_layout(node.role, node.memory_bytes);
   const std::size_t checkpoint_bytes = layout.combine_bytes / 3;
-  const std::size_t plan_bytes = layout.delivery_bytes / (node.role == NodeRole::compute ? 3 : 1);
+  const std::size_t plan_bytes =
+      node.role == NodeRole::compute ? layout.delivery_bytes * 2 / 5 : layout.delivery_bytes;
   return {.work_bytes = layout.work_bytes,
           .combine_bytes = layout.combine_bytes - checkpoint_bytes,
           .checkpoint_bytes = checkpoint_bytes,
@@ -101,20 +112,30 @@ Status check_job_fits(const PlannedJob& job, const Membership& membership) {
 }
 
 std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
-  std::vector<const Grid*> grids = {&plan.result_schema.grid};
+  std::size_t byte_count = kPlanBytesPerQueryByte * plan.query_text.size() +
+                           get_schema_bytes(plan.result_schema) +
+                           get_axis_bytes(plan.stages.front().input_schema->grid,
+                                          plan.sources.front().scan.dataset->grid);
   for (const Stage& stage : plan.stages) {
-    grids.push_back(&stage.input_schema->grid);
+    const Schema& input = *stage.input_schema;
+    const Schema& output = stage.plan->get_output_schema();
+    byte_count += get_schema_bytes(input) + get_schema_bytes(output) +
+                  kPlanBytesPerInputAxisByte * get_axis_bytes(input.grid, output.grid) +
+                  kPlanBytesPerOutputAxisByte * get_axis_bytes(output.grid, input.grid);
   }
-  return kObjectOverheadBytes * plan.stages.size() + kPlanBytesPerAxisByte * get_axis_bytes(grids) +
-         kPlanBytesPerQueryByte * plan.query_text.size();
+  return byte_count;
+}
+
+std::size_t estimate_description_memory_bytes(const QueryPlan& plan) {
+  return 3 * get_axis_bytes(plan.result_schema.grid);
 }
 
 std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {
   // The factor 2 covers the heap allocation of each element.
   std::size_t byte_count =
-      get_axis_bytes({&dataset.grid}) + 2 * sizeof(TimeExtent) * dataset.extents.size();
+      get_axis_bytes(dataset.grid) + 2 * sizeof(TimeExtent) * dataset.extents.size();
   for (const DatasetVariable& variable : dataset.variables) {
-    byte_count += kObjectOverheadBytes + 2 * sizeof(Packing) * variable.packings.size();
+    byte_count += kVariableBytes + 2 * sizeof(Packing) * variable.packings.size();
   }
   return byte_count;
 }

@@ -41,6 +41,8 @@ struct MemoryDemand {
 [[nodiscard]] Status check_job_fits(const PlannedJob& job, const Membership& membership);
 
 [[nodiscard]] std::size_t estimate_plan_memory_bytes(const QueryPlan& plan);
+/// Covers the plan's ResultDescription and its serialized form.
+[[nodiscard]] std::size_t estimate_description_memory_bytes(const QueryPlan& plan);
 [[nodiscard]] std::size_t estimate_metadata_memory_bytes(const Dataset& dataset);
 
 [[nodiscard]] bool is_small_query(const QueryPlan& plan);

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "formats/output/result_writer.h"
 #include "formats/plot/plot_file.h"
+#include "node/query/capacity.h"
 #include "node/query/routes.h"
 
 namespace nearcut {
@@ -177,11 +178,14 @@ Status FileResponder::serve_query(const QueryRequest& request, std::string_view 
     return make_error(ErrorCode::invalid_argument, "a request with format={} cannot have a cursor",
                       format.name);
   }
+  MemoryBudget& memory = gateway_.context.memory.request;
+  NEARCUT_RETURN_IF_ERROR(check_memory_demand(
+      {"request", format.writer_memory_bytes, memory.get_limit_bytes(), gateway_.context.self.id}));
   FileSink sink(format, directory_ / generate_random_hex(16), disk_budget_, exchange);
   if (const auto outcome = run_query(gateway_, exchange.get_user(), request, sink); !outcome) {
     return send_failure(exchange, outcome.error());
   }
-  NEARCUT_RETURN_IF_ERROR(sink.write_output(gateway_.context.memory.request));
+  NEARCUT_RETURN_IF_ERROR(sink.write_output(memory));
   return sink.send_output();
 }
 

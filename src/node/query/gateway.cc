@@ -16,6 +16,8 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t kNodeBytesPerHistoryByte = 256;
 constexpr std::size_t kMaxReportedTextBytes = 4 * kKibibyte;
 constexpr std::size_t kJobIdBytes = 8;
+/// A description up to this size counts as part of its connection's memory.
+constexpr std::size_t kMaxUnreservedDescriptionBytes = 16 * kKibibyte;
 
 JobState get_final_state(const QueryFailure& failure) {
   switch (failure.error.code) {
@@ -112,21 +114,49 @@ class QueryRun {
     }
     report_.is_large = !is_small;
     NEARCUT_RETURN_IF_ERROR(send_description());
-    return state == AdmissionState::queued ? wait_in_queue() : Status{};
+    return state == AdmissionState::running && !job_->is_temporary ? Status{}
+                                                                   : wait_for_slot(state);
   }
 
-  /// A queued query holds no plan, so the length of the queue does not affect the plan pool.
-  Status wait_in_queue() {
-    PinnedVersions pinned_versions = job_->get_plan().pinned_versions;
+  /// A waiting query holds no plan, so the length of the queue does not affect the plan pool.
+  Status wait_for_slot(AdmissionState state) {
+    const PinnedVersions pinned_versions = job_->get_plan().pinned_versions;
     job_.reset();
     report_.state = JobState::queued;
-    next_heartbeat_time_ = Clock::now();
-    NEARCUT_RETURN_IF_ERROR(wait_for_event());
-    queued_seconds_ = get_elapsed_seconds();
-    return create_plan(std::move(pinned_versions));
+    if (state == AdmissionState::queued) {
+      NEARCUT_RETURN_IF_ERROR(send_heartbeat());
+      NEARCUT_RETURN_IF_ERROR(wait_for_event());
+    }
+    while (true) {
+      queued_seconds_ = get_elapsed_seconds();
+      NEARCUT_RETURN_IF_ERROR(create_plan(pinned_versions));
+      if (!job_->is_temporary) {
+        return {};
+      }
+      job_.reset();
+      NEARCUT_RETURN_IF_ERROR(channel_->wait_for_event(next_heartbeat_time_));
+    }
+  }
+
+  Result<Reservation> reserve_description_memory() {
+    const std::size_t byte_count = estimate_description_memory_bytes(job_->get_plan());
+    if (job_->is_temporary || byte_count <= kMaxUnreservedDescriptionBytes) {
+      return Reservation();
+    }
+    MemoryBudget& budget = gateway_.context.memory.request;
+    NEARCUT_RETURN_IF_ERROR(check_memory_demand(
+        {"request", byte_count, budget.get_limit_bytes(), gateway_.context.self.id}));
+    while (true) {
+      if (auto reservation = budget.reserve_bytes(byte_count, kResultHeartbeatInterval)) {
+        return reservation;
+      }
+      NEARCUT_RETURN_IF_ERROR(channel_->check_interruption());
+      NEARCUT_RETURN_IF_ERROR(send_heartbeat());
+    }
   }
 
   Status send_description() {
+    NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation, reserve_description_memory());
     const QueryPlan& plan = job_->get_plan();
     const Dataset& dataset = get_dataset();
     const Tiling& tiling = plan.result_tiling;

@@ -112,7 +112,7 @@ void NodeScheduler::send_payload(const std::string& node_id, std::string message
 
 void NodeScheduler::prepare_job(std::shared_ptr<const JobIdentity> identity,
                                 const std::string& coordinator_node_id) {
-  const auto on_planned = [this, identity](PlanService::PlanResult job) {
+  const auto on_planned = [this, identity](PlanService::RebuildResult job) {
     if (!job) {
       log_warning("job_id={}: cannot derive the plan: {}", identity->job_id, job.error().message);
     }

@@ -5,21 +5,42 @@
 namespace nearcut {
 namespace {
 
+constexpr std::size_t kMarginDivisor = 4;
 constexpr std::size_t kMaxDatasetCount = 64;
 constexpr std::chrono::milliseconds kReservationTimeout{200};
 
 }  // namespace
 
 Result<Reservation> PlanCache::reserve_bytes(std::size_t byte_count) {
-  if (byte_count > budget_.get_available_bytes()) {
-    const std::scoped_lock lock(mutex_);
-    std::erase_if(datasets_, [](const auto& dataset) { return dataset.use_count() == 1; });
-  }
+  evict_datasets(byte_count);
   Result<Reservation> reservation = budget_.reserve_bytes(byte_count, kReservationTimeout);
   if (!reservation && byte_count <= budget_.get_limit_bytes()) {
     reservation.error().code = ErrorCode::unavailable;
   }
   return reservation;
+}
+
+std::optional<Reservation> PlanCache::try_reserve_plan(std::size_t byte_count, bool is_small) {
+  const std::size_t margin_bytes = is_small ? 0 : budget_.get_limit_bytes() / kMarginDivisor;
+  const std::size_t required_bytes = std::min(byte_count + margin_bytes, budget_.get_limit_bytes());
+  evict_datasets(required_bytes);
+  if (required_bytes > budget_.get_available_bytes()) {
+    return std::nullopt;
+  }
+  Result<Reservation> reservation = budget_.reserve_bytes(byte_count);
+  return reservation ? std::optional(*std::move(reservation)) : std::nullopt;
+}
+
+void PlanCache::keep_last_unpinned_plan(std::shared_ptr<const PlannedJob> job) {
+  const std::scoped_lock lock(mutex_);
+  last_unpinned_job_.swap(job);
+}
+
+void PlanCache::evict_datasets(std::size_t required_bytes) {
+  if (required_bytes > budget_.get_available_bytes()) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(datasets_, [](const auto& dataset) { return dataset.use_count() == 1; });
+  }
 }
 
 void PlanCache::add_plan(const std::string& plan_key,

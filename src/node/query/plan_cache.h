@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "schedule/job_description.h"
@@ -18,6 +19,9 @@ struct PreparedJob : PlannedJob {
   /// The value of JobIdentity::specification.
   std::string specification;
   Reservation reservation;
+  /// True if the plan pool was full. `reservation` is then request memory, which also covers the
+  /// result's description, and the plan must not run.
+  bool is_temporary = false;
 };
 
 /// The plans that jobs on this node use, and the dataset versions fetched for recent ones. Must
@@ -29,6 +33,12 @@ class PlanCache {
   /// Evicts unused datasets if necessary, and waits briefly for other jobs to end. Returns
   /// ErrorCode::unavailable if a later attempt can succeed, and resource_exhausted otherwise.
   [[nodiscard]] Result<Reservation> reserve_bytes(std::size_t byte_count);
+
+  /// Never waits. Leaves room for datasets, for the last unpinned plan, and for small queries.
+  [[nodiscard]] std::optional<Reservation> try_reserve_plan(std::size_t byte_count, bool is_small);
+
+  /// Keeps `job` alive until the next call.
+  void keep_last_unpinned_plan(std::shared_ptr<const PlannedJob> job);
 
   /// A plan can be found for as long as it has another owner.
   void add_plan(const std::string& plan_key, const std::shared_ptr<const PreparedJob>& job);
@@ -44,10 +54,14 @@ class PlanCache {
   }
 
  private:
+  /// Evicts the unused datasets unless `required_bytes` are available.
+  void evict_datasets(std::size_t required_bytes);
+
   MemoryBudget budget_;
   std::mutex mutex_;
   /// Two threads may derive the same plan at once.
   std::multimap<std::string, std::weak_ptr<const PreparedJob>> plans_;
+  std::shared_ptr<const PlannedJob> last_unpinned_job_;
   /// The newest is first.
   std::deque<std::shared_ptr<const Dataset>> datasets_;
 };

@@ -6,15 +6,27 @@
 #include "node/query/exceptions.h"
 #include "node/query/message_types.h"
 #include "node/query/query.pb.h"
+#include "node/query/unpinned_job.h"
 
 namespace nearcut {
 namespace {
 
-constexpr std::size_t kPlanningThreadCount = 8;
-constexpr std::size_t kRebuildingThreadCount = 16;
+/// Few, because a plan is reserved only when it is complete.
+constexpr std::size_t kPlanningThreadCount = 4;
+constexpr std::size_t kRebuildingThreadCount = 4;
 constexpr std::size_t kServingThreadCount = 2;
 constexpr std::size_t kMaxInlineQueryBytes = 4 * kKibibyte;
 constexpr std::chrono::seconds kFetchTimeout{3};
+constexpr std::chrono::milliseconds kRequestMemoryTimeout{500};
+
+/// A registered filter may need its child process, and a long query is slow to plan.
+bool is_derivable_without_blocking(const QueryPlan& plan) {
+  return plan.query_text.size() <= kMaxInlineQueryBytes &&
+         std::ranges::all_of(plan.stages, [](const Stage& stage) {
+           return std::ranges::count(get_builtin_filters(), stage.name, &FilterDefinition::name) >
+                  0;
+         });
+}
 
 query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
   query_wire::PlanSpecification specification;
@@ -54,7 +66,7 @@ PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver
 }
 
 void PlanService::create_plan(User user, std::string query_text, PinnedVersions pinned_versions,
-                              Callback on_planned) {
+                              std::function<void(PlanResult)> on_planned) {
   planning_threads_.post([this, user = std::move(user), text = std::move(query_text),
                           versions = std::move(pinned_versions),
                           on_planned = std::move(on_planned)] {
@@ -63,7 +75,7 @@ void PlanService::create_plan(User user, std::string query_text, PinnedVersions 
 }
 
 void PlanService::rebuild_plan(std::string specification, NodeId coordinator_node_id,
-                               Callback on_planned) {
+                               std::function<void(RebuildResult)> on_planned) {
   rebuilding_threads_.post([this, specification = std::move(specification),
                             node_id = std::move(coordinator_node_id),
                             on_planned = std::move(on_planned)] {
@@ -96,12 +108,21 @@ PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
   NEARCUT_RETURN_IF_ERROR(
       check_memory_demand({"plan", specification.memory_bytes(),
                            compute_query_pools(context_.self).plan_bytes, context_.self.id}));
-  NEARCUT_ASSIGN_OR_RETURN(Reservation reservation,
-                           cache_.reserve_bytes(specification.memory_bytes()));
-  return add_plan(std::move(plan), specification, std::move(reservation));
+  const std::shared_ptr<PreparedJob> job = make_job(plan, specification);
+  if (auto reservation =
+          cache_.try_reserve_plan(specification.memory_bytes(), is_small_query(*plan))) {
+    job->reservation = *std::move(reservation);
+    cache_.add_plan(specification.plan_key(), job);
+    return job;
+  }
+  job->is_temporary = true;
+  NEARCUT_ASSIGN_OR_RETURN(job->reservation,
+                           reserve_request_memory(specification.memory_bytes() +
+                                                  estimate_description_memory_bytes(*plan)));
+  return job;
 }
 
-PlanService::PlanResult PlanService::plan_from_specification(
+PlanService::RebuildResult PlanService::plan_from_specification(
     const std::string& serialized_specification, const NodeId& coordinator_node_id) {
   Specification specification;
   if (!specification.ParseFromString(serialized_specification)) {
@@ -111,8 +132,29 @@ PlanService::PlanResult PlanService::plan_from_specification(
   if (auto job = cache_.find_plan(specification.plan_key())) {
     return job;
   }
-  NEARCUT_ASSIGN_OR_RETURN(Reservation reservation,
-                           cache_.reserve_bytes(specification.memory_bytes()));
+  NEARCUT_ASSIGN_OR_RETURN(const auto plan, derive_plan(specification, coordinator_node_id));
+  const std::shared_ptr<PreparedJob> job = make_job(plan, specification);
+  if (!is_derivable_without_blocking(*plan)) {
+    NEARCUT_ASSIGN_OR_RETURN(job->reservation, cache_.reserve_bytes(specification.memory_bytes()));
+  } else if (auto reservation =
+                 cache_.try_reserve_plan(specification.memory_bytes(), is_small_query(*plan))) {
+    job->reservation = *std::move(reservation);
+  } else {
+    const auto find_dataset = [datasets = plan->datasets](const std::string& name,
+                                                          std::optional<std::int64_t>) {
+      return *std::ranges::find(datasets, name, &Dataset::name);
+    };
+    return std::make_shared<UnpinnedJob>(cache_, job, [this, specification, find_dataset] {
+      return make_job(plan_query(specification.query_text(), {find_dataset}).value(),
+                      specification);
+    });
+  }
+  cache_.add_plan(specification.plan_key(), job);
+  return job;
+}
+
+Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
+    const Specification& specification, const NodeId& coordinator_node_id) {
   std::string query_text = specification.query_text();
   if (query_text.empty()) {
     NEARCUT_ASSIGN_OR_RETURN(const Block text,
@@ -133,21 +175,25 @@ PlanService::PlanResult PlanService::plan_from_specification(
                       context_.self.id, plan->computation_id, coordinator_node_id,
                       specification.computation_id());
   }
-  return add_plan(std::move(plan), specification, std::move(reservation));
+  return plan;
 }
 
-PlanService::PlanResult PlanService::add_plan(std::shared_ptr<const QueryPlan> plan,
-                                              const Specification& specification,
-                                              Reservation reservation) {
+std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPlan> plan,
+                                                   const Specification& specification) const {
   const auto locate_replicas =
       [this, dataset = plan->sources.front().scan.dataset](const SegmentPosition& position) {
         return data_.get_placement_map()->get_segment_holders(*dataset, position);
       };
-  const auto job = std::make_shared<PreparedJob>(std::move(plan), locate_replicas);
+  auto job = std::make_shared<PreparedJob>(std::move(plan), locate_replicas);
   job->specification = specification.SerializeAsString();
-  job->reservation = std::move(reservation);
-  cache_.add_plan(specification.plan_key(), job);
   return job;
+}
+
+Result<Reservation> PlanService::reserve_request_memory(std::size_t byte_count) {
+  MemoryBudget& budget = context_.memory.request;
+  return budget.reserve_bytes(byte_count, kRequestMemoryTimeout).map_error([](Error error) {
+    return Error{ErrorCode::unavailable, std::move(error.message)};
+  });
 }
 
 Result<std::shared_ptr<const Dataset>> PlanService::fetch_dataset(
@@ -199,11 +245,8 @@ Result<RpcResponse> PlanService::serve_plan_input(const IncomingMessage& message
   const bool is_dataset = dataset != plan.datasets.end();
   NEARCUT_ASSIGN_OR_RETURN(
       Reservation reservation,
-      context_.memory.request
-          .reserve_bytes(
-              is_dataset ? estimate_metadata_memory_bytes(**dataset) : plan.query_text.size(),
-              kFetchTimeout)
-          .map_error([](Error error) { return Error{ErrorCode::unavailable, error.message}; }));
+      reserve_request_memory(is_dataset ? estimate_metadata_memory_bytes(**dataset)
+                                        : plan.query_text.size()));
   return RpcResponse{
       .payload =
           copy_to_block(as_byte_span(is_dataset ? serialize_dataset(**dataset) : plan.query_text)),

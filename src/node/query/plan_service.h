@@ -19,21 +19,22 @@ class PlanSpecification;
 using FilterResolver = decltype(PlanCatalog::resolve_filter);
 
 /// Derives plans on its own threads: from the catalog on a gateway, and from the coordinator's copy
-/// of the metadata on the other nodes. Thread-safe.
+/// of the metadata on the other nodes. `on_planned` is called once, unless the service stops first.
+/// Thread-safe.
 class PlanService {
  public:
   using PlanResult = Result<std::shared_ptr<const PreparedJob>>;
-  /// Is called once on another thread, unless the service stops first.
-  using Callback = std::function<void(PlanResult)>;
+  using RebuildResult = Result<std::shared_ptr<const JobDescription>>;
 
   PlanService(NodeContext& context, DataService& data, FilterResolver resolve_filter);
 
   /// Checks that `user` may read every dataset that the query mentions.
   void create_plan(User user, std::string query_text, PinnedVersions pinned_versions,
-                   Callback on_planned);
+                   std::function<void(PlanResult)> on_planned);
 
   /// Derives the plan whose PreparedJob::specification is `specification`.
-  void rebuild_plan(std::string specification, NodeId coordinator_node_id, Callback on_planned);
+  void rebuild_plan(std::string specification, NodeId coordinator_node_id,
+                    std::function<void(RebuildResult)> on_planned);
 
   [[nodiscard]] std::size_t get_used_bytes() const { return cache_.get_used_bytes(); }
 
@@ -44,10 +45,13 @@ class PlanService {
 
   [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
                                              const PinnedVersions& pinned_versions);
-  [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
-                                                   const NodeId& coordinator_node_id);
-  [[nodiscard]] PlanResult add_plan(std::shared_ptr<const QueryPlan> plan,
-                                    const Specification& specification, Reservation reservation);
+  [[nodiscard]] RebuildResult plan_from_specification(const std::string& serialized_specification,
+                                                      const NodeId& coordinator_node_id);
+  [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> derive_plan(
+      const Specification& specification, const NodeId& coordinator_node_id);
+  [[nodiscard]] std::shared_ptr<PreparedJob> make_job(std::shared_ptr<const QueryPlan> plan,
+                                                      const Specification& specification) const;
+  [[nodiscard]] Result<Reservation> reserve_request_memory(std::size_t byte_count);
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> fetch_dataset(
       const Specification& specification, const NodeId& coordinator_node_id,
       const std::string& name);

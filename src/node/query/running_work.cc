@@ -5,6 +5,7 @@
 
 #include "node/query/exceptions.h"
 #include "node/query/input_probe.h"
+#include "node/query/unpinned_job.h"
 #include "node/query/unreadable_segments.h"
 
 namespace nearcut {
@@ -18,10 +19,6 @@ std::chrono::nanoseconds get_thread_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-const QueryPlan& get_plan(const JobDescription& description) {
-  return static_cast<const PlannedJob&>(description).get_plan();
-}
-
 }  // namespace
 
 RunningWork::RunningWork(const Resources& resources, WorkId work_id, const JobIdentity& identity,
@@ -32,7 +29,8 @@ RunningWork::RunningWork(const Resources& resources, WorkId work_id, const JobId
               is_urgent) {}
 
 WorkOutcome RunningWork::run_request(const WorkRequest& request) {
-  const QueryPlan& plan = get_plan(*request.description);
+  const auto job = acquire_planned_job(request.description);
+  const QueryPlan& plan = job->get_plan();
   WorkStatistics statistics{.stages = std::vector<StageStatistics>(plan.stages.size())};
   const Status status = run_with_permit([&]() -> Status {
     if (request.is_probe) {
@@ -57,7 +55,7 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
 
 Result<Block> RunningWork::run_merge(MergeRequest request) {
   NEARCUT_RETURN_IF_ERROR(run_with_permit([&] {
-    return merge_partials(get_plan(*request.description), request.segment_id,
+    return merge_partials(acquire_planned_job(request.description)->get_plan(), request.segment_id,
                           request.left.get_bytes(), request.right.get_bytes());
   }));
   return std::move(request.left);
