@@ -18,7 +18,7 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-/// A sequence takes as long to decode as 40 bytes take to read, so short matches stay literals.
+/// A sequence takes as long to decode as 30 bytes take to read, so short matches stay literals.
 constexpr int kMinMatchLength = 12;
 /// A match up to this length is split into pieces that need no branch in the decoder.
 constexpr int kMaxSplitMatchLength = 256;
