@@ -34,7 +34,11 @@ constexpr double kDurationSampleWeight = 1.0 / 16;
 /// Beyond this many tasks, they are examined only at ticks.
 constexpr std::size_t kMaxEagerRebalanceCount = 256;
 
-bool has_demand(const Session& /*node*/) { return true; }
+bool has_demand(const Session& node) {
+  const std::size_t running_count = node.attempt_count - node.queued_count;
+  return node.queued_count < kMaxQueuedCount &&
+         (node.queued_count < 2 + running_count / 4 || node.queued_input_bytes < kMinQueuedBytes);
+}
 
 bool is_idle(const Session& node) { return node.queued_count == 0 && node.peer->has_free_slot; }
 
@@ -172,6 +176,9 @@ bool Dispatcher::dispatch_tasks() {
   }
   if (waiting_count_ < initial_waiting_count) {
     return true;
+  }
+  if (std::exchange(should_rebalance_, false)) {
+    rebalance_tasks();
   }
   return false;
 }

@@ -119,13 +119,17 @@ Session* Router::select_checkpoint_node(const Session& combiner, std::int64_t se
 }
 
 Session* Router::select_least_loaded(Replicas nodes, const NodePredicate& accepts) const {
-  for (std::size_t count = 0; count < nodes.size(); ++count) {
-    Session* node = nodes[round_robin_index_++ % nodes.size()];
-    if (sessions_.is_usable(*node) && accepts(*node)) {
-      return node;
+  const auto get_backlog = [](const Session* node) {
+    return std::tuple(node->queued_count, !node->peer->has_free_slot, node->attempt_count);
+  };
+  Session* selected = nullptr;
+  for (Session* node : nodes) {
+    if (sessions_.is_usable(*node) && accepts(*node) &&
+        (selected == nullptr || get_backlog(node) < get_backlog(selected))) {
+      selected = node;
     }
   }
-  return nullptr;
+  return selected;
 }
 
 std::optional<Route> Router::find_cut_route(std::size_t cut_index, Replicas replicas,

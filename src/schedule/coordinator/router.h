@@ -55,7 +55,6 @@ class Router {
   /// Spreads the combiners of different jobs.
   std::size_t job_hash_;
   std::size_t fallback_index_ = 0;
-  mutable std::size_t round_robin_index_ = 0;
 };
 
 }  // namespace nearcut::schedule
