@@ -39,3 +39,14 @@ so they fail open: after 300 ms without an answer, a gateway counts only its own
 A gateway can queue a query while another has a free slot. Clients pick gateways at random, and the
 share of at least 4 slots makes this rare: 40 queries on 200 gateways put five on one of them in
 about 0.04% of the cases.
+
+Queued queries do not move between gateways. After a failure, one gateway was seen with 56 queries
+queued while the other was idle, when the clients tried endpoints in a fixed order.
+
+## Measurements
+
+Four storage and three compute nodes of 256 MiB on one shared 8-core machine. 400 queries of 88 MB
+from 300 users arrived at once, and one gateway was killed after a second. All 364 accepted queries
+completed, with identical bytes for equal computations, and 36 were refused. The slowest decision took
+0.23 s, and the highest peak resident memory of the surviving nodes was 73 MiB. In 20 cancellations of
+a job with a stalled client, all of its reservations were free after 0.10 to 0.18 s.
