@@ -39,11 +39,11 @@ Status add_nodes(std::string_view role, std::optional<std::int64_t> requested_co
       std::ranges::count(inventory.nodes, role, &InventoryNode::role);
   const std::int64_t count =
       requested_count.value_or(current_count > 0 ? current_count : default_count);
-  // Every segment is stored twice.
   const std::int64_t minimum = role == kStorageRole ? 2 : 1;
   if (count < minimum || count > kMaxCountPerRole) {
-    return make_error(ErrorCode::invalid_argument, "--{} {} is outside the range {} to {}", role,
-                      count, minimum, kMaxCountPerRole);
+    return make_error(ErrorCode::invalid_argument, "--{} {} is outside the range {} to {}{}", role,
+                      count, minimum, kMaxCountPerRole,
+                      count == 1 ? "; every segment is stored on two nodes" : "");
   }
   if (count < current_count) {
     return make_error(ErrorCode::invalid_argument,
