@@ -53,7 +53,8 @@ class GatewayClient:
     def send_request(self, method: str, path: str, body: Any = None) -> http.client.HTTPResponse:
         connection = http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=300)
         headers = {"Authorization": f"Bearer {self.token}", "Connection": "close"}
-        connection.request(method, path, None if body is None else json.dumps(body), headers)
+        encoded = body if body is None or isinstance(body, bytes) else json.dumps(body)
+        connection.request(method, path, encoded, headers)
         return connection.getresponse()
 
     def request_json(self, method: str, path: str, body: Any = None) -> Any:

@@ -3,8 +3,6 @@
 import json
 import shutil
 import subprocess
-import urllib.error
-import urllib.request
 from pathlib import Path
 
 import netCDF4
@@ -13,6 +11,7 @@ import pytest
 import zarr
 
 from harness.cluster import start_cluster, wait_until
+from harness.gateway import GatewayClient
 from harness.reference import assert_bit_identical, assert_matches_reference, compute_reference
 from harness.replicas import (
     count_replicas,
@@ -131,14 +130,10 @@ def test_a_node_refuses_corrupt_and_misplaced_uploads(cluster, dataset_name, tmp
     segment_id = (time * 3 + lat) * 4 + lon
 
     def upload_body(method, suffix, body):
-        url = f"{node['http_url']}/v1/ingests/{shard.parts[2]}/shards{suffix}"
-        headers = {"Authorization": f"Bearer {cluster.read_config()['token']}"}
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        try:
-            opener.open(urllib.request.Request(url, body, headers, method=method)).close()
-        except urllib.error.HTTPError as error:
-            return json.load(error)["error"]["code"]
-        return "stored"
+        client = GatewayClient(node["http_url"], cluster.read_config()["token"])
+        response = client.send_request(method, f"/v1/ingests/{shard.parts[2]}/shards{suffix}", body)
+        with response:
+            return "stored" if response.status == 204 else json.load(response)["error"]["code"]
 
     assert upload_body("PUT", f"/{segment_id}/0", contents) == "stored"
     assert upload_body("PUT", f"/{segment_id}/0", contents[:-1]) == "data_loss"
