@@ -1,0 +1,43 @@
+# Dispatch and hedging
+
+## Problem
+
+One query must keep 400 disks or 200 copies busy, a slow node must take less work, and the coordinator
+knows neither the nodes' speeds nor what other gateways send them.
+
+## Options
+
+All figures are simulated with the real state machines: `simulate scenario straggler --work-fraction
+0.1`, which is 5,000 tasks with regrid on compute nodes, one of them 5 times slower. They are throughput
+over the sum of the copies' rates.
+
+| Dispatch | 4 + 3 nodes | 40 + 20 nodes |
+|---|---|---|
+| Round-robin, bounded only by combiner slots (commit e22f069) | 0.27 | 0.21 |
+| By demand | 0.969 | 0.865 |
+| By demand, and queued tasks move to idle nodes | 0.983 | 0.866 |
+| By demand, moves and hedging (chosen) | 0.996 | 0.969 |
+
+Round-robin also raised a compute node's peak memory from 125 to 510 MiB, because merge trees waited
+for the slow copy.
+
+The design started from 8 outstanding tasks per node. That is too few for 16 cores and too many for one,
+so demand is a short queue instead: the worker reports each start, and the coordinator keeps 2 tasks plus
+a quarter of the running ones queued. The window then grows to whatever the node gives the job. Tasks of a
+few KiB finish within a round trip, so they queue up to 4 MiB of input or 16 tasks. A lookahead of 8
+waiting tasks per node lets one query use 98% of 400 disks. None of these values was swept.
+
+## What went wrong
+
+- Hedging by age alone reached 0.89 with 400 + 200 nodes, since the job took 5 s and waited 2.5 task
+  durations at its end. Hedging the last tasks at once, if their node is already known to be slow, gave 0.97.
+- With one disk hung, the job did not finish in twice its ideal time, although its tasks were hedged. The
+  node was also a combiner, and its roots waited for slots that the hung reads held. Roots now need memory
+  but no slot.
+- Twelve stalled clients kept a 7.5 s query waiting until they were cancelled, a minute later. Their work was
+  evicted, dispatched again at once, and so received its fair share of memory time. Pausing an evicted job
+  until its client has caught up gave 15.5 s. Evicting a job's oldest work after 2 s instead of 5 s brought
+  that below 13 s.
+
+Hedging has a budget and needs an idle node, because elapsed time alone cannot tell a slow node from a
+busy or rate-limited cluster. A test checks that disks of 2 to 50 MB/s cause no duplicate.

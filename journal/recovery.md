@@ -1,0 +1,52 @@
+# Recovery of running queries
+
+## Problem
+
+A fault at 70% of a 20 s scan may cost 5% in re-read bytes and 2 s, in any role, also when the result is one
+segment. Messages are lost when a connection breaks, and a paused node returns with old state.
+
+## Options
+
+1. **Reliable sessions** with acknowledgements, retransmission and reconciliation, plus a takeover protocol for a
+   new coordinator. Not built: it has several recovery paths, each rarely exercised.
+2. **End the session on any doubt.** Chosen. The worker keeps what it has under the job id, and the next session
+   starts with a list of it. A lost message, a wrong suspicion, a lost combiner and a new coordinator all take
+   this path. Correctness rests on two local rules only: a combiner holds disjoint subtrees, and a coordinator
+   delivers only the next sequence number.
+
+Worst simulated cost over kill, pause and partition of each storage node and of the coordinator, for a tiled and
+a single-segment result (`simulate scenario faults --nodes 7`, 1,024 tasks). The first two rows disabled
+`start_checkpoints` and `can_become_orphan`.
+
+| Mechanisms | Storage node or combiner | Coordinator |
+|---|---|---|
+| Without checkpoints | 70% re-read, 18.6 s | 0%, 0.2 s |
+| Without orphans | 5.3%, 1.3 s | 3.0%, 0.7 s |
+| Both | 2.9%, 0.7 s | 0%, 0.3 s |
+
+Measured on 4 + 3 real processes, once each, with disks limited to 250 kB/s for a scan of 22 s. All results
+equalled the fault-free one.
+
+| Fault | 8 result segments, 1,024 tasks | 1 result segment, 511 tasks |
+|---|---|---|
+| Combiner killed | 0.6%, 0.1 s | 2.9%, 0.9 s |
+| Combiner paused | 0.8%, 0.1 s | 1.9%, 0.3 s |
+| Coordinator killed | 0.0%, 0.1 s | 0.1%, -0.2 s |
+| Coordinator paused | 0.1%, 0.1 s | 0.1%, 0.1 s |
+
+## What went wrong
+
+- A second copy is not enough against one faulty node. A coordinator that was cut off from both the combiner and
+  its checkpoint node finished correctly but re-read 74%. A gateway that loses two nodes now assumes that the
+  fault is its own and lets the client resume elsewhere: 1.0% and 0.3 s.
+- Two of the first 6,000 seeds failed a job with unreadable segments under a single fault. They passed after that
+  change, made together with one that stops a retry from returning to the compute node where it last failed.
+
+## Combiner memory
+
+Partials could wait on their producers until a combiner pulls them. Then the producers' pools can fill with
+partials whose siblings cannot start, across several jobs, which is a deadlock. Merging pairwise where partials
+are produced has the same problem and connects every pair of storage nodes. Instead, a segment reserves its slots
+before any task starts, and tasks take slots in order. Once all started tasks have finished, the merged prefix
+holds one subtree per set bit of its length, so log2(tasks) + 2 slots always leave room for the next task and a
+hedge. The cost is that a queued task holds a slot that it does not use yet.
