@@ -40,7 +40,11 @@ equalled the fault-free one.
   its checkpoint node finished correctly but re-read 74%. A gateway that loses two nodes now assumes that the
   fault is its own and lets the client resume elsewhere: 1.0% and 0.3 s.
 - Two of the first 6,000 seeds failed a job with unreadable segments under a single fault. They passed after that
-  change, made together with one that stops a retry from returning to the compute node where it last failed.
+  change and one to the choice of a retry's node, but the cause remained: 32 of 100,000 seeds failed alike. A gateway
+  that reached no replica kept retrying a compute task on itself. Such a task now goes to any other node first, even
+  against its explicit placement.
+- Five of those 100,000 seeds held memory beyond their reservations. A restored subtree replaced descendants that were
+  still being merged, and their slots were released at once. The subtree now waits for those merges.
 
 ## Combiner memory
 

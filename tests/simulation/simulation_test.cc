@@ -55,6 +55,13 @@ TEST(SimulationTest, FindsNoViolationInThousandSeeds) {
   EXPECT_GT(totals.restored_partial_count, 100);
 }
 
+TEST(SimulationTest, FindsNoViolationInSeedsThatOnceFailed) {
+  // The gateway reaches only a storage node without a replica; a restored subtree covers a merge.
+  for (const std::uint64_t seed : {6955, 7217, 19050, 28638}) {
+    EXPECT_EQ(run_fault_seed(seed).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
 TEST(SimulationTest, ReplaysSeedExactly) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     const std::uint64_t trace_hash = run_fault_seed(seed).trace_hash;

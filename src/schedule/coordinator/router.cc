@@ -48,16 +48,13 @@ std::optional<Route> Router::find_route(Replicas replicas, const NodePredicate& 
 }
 
 std::optional<Route> Router::find_retry_route(Replicas replicas, const Session* avoided) {
-  std::size_t cut_index = model_.get_preferred_cut();
+  const std::size_t cut_index = model_.get_preferred_cut();
   Session* substitute = nullptr;
   if (std::ranges::none_of(replicas, [&](Session* node) { return sessions_.is_usable(*node); })) {
-    if (cut_index > 0) {
-      substitute = sessions_.find_usable(request_.storage_node_ids, ++fallback_index_, avoided);
-    }
-    if (substitute == nullptr) {
-      Session* node = sessions_.find_usable(request_.compute_node_ids, ++fallback_index_, avoided);
-      node = node != nullptr ? node : sessions_.find_usable(request_.compute_node_ids, 0);
-      return node != nullptr ? std::optional(get_local_route(*node)) : std::nullopt;
+    substitute = select_remote_reader(/*prefers_compute=*/cut_index == 0);
+    if (substitute->is_compute_node || cut_index == 0) {
+      return sessions_.is_usable(*substitute) ? std::optional(get_local_route(*substitute))
+                                              : std::nullopt;
     }
     replicas = {&substitute, 1};
   }
@@ -116,6 +113,18 @@ Session* Router::select_checkpoint_node(const Session& combiner, std::int64_t se
   return node != nullptr
              ? node
              : sessions_.find_usable(get_node_ids(!combiner.is_compute_node), job_hash_);
+}
+
+Session* Router::select_remote_reader(bool prefers_compute) {
+  // The gateway is the last choice, since it is known not to reach the replicas.
+  ++fallback_index_;
+  for (const bool is_compute : {prefers_compute, !prefers_compute}) {
+    if (Session* node =
+            sessions_.find_usable(get_node_ids(is_compute), fallback_index_, gateway_)) {
+      return node;
+    }
+  }
+  return gateway_;
 }
 
 Session* Router::select_least_loaded(Replicas nodes, const NodePredicate& accepts) const {

@@ -38,6 +38,8 @@ class Router {
   [[nodiscard]] Session* select_checkpoint_node(const Session& combiner, std::int64_t segment_id);
 
  private:
+  /// Returns a node for a task of which no replica is usable.
+  [[nodiscard]] Session* select_remote_reader(bool prefers_compute);
   [[nodiscard]] Session* select_least_loaded(Replicas nodes, const NodePredicate& accepts) const;
   [[nodiscard]] std::optional<Route> find_cut_route(std::size_t cut_index, Replicas replicas,
                                                     const NodePredicate& accepts,

@@ -63,10 +63,8 @@ void Combiner::receive_partial(const std::shared_ptr<WorkerJob>& job,
   if (entry == job->segments.end() || entry->second.epoch != header.segment_epoch()) {
     return;
   }
-  CombinedSegment& segment = entry->second;
-  if (is_tree_node(subtree, segment.task_count) &&
-      find_covering_entry(segment.partials, subtree) == segment.partials.end()) {
-    insert_partial(job, segment, subtree, std::move(partial));
+  if (is_tree_node(subtree, entry->second.task_count)) {
+    accept_partial(job, entry->second, subtree, std::move(partial));
   }
 }
 
@@ -77,9 +75,12 @@ void Combiner::finish_merge(WorkId work_id, Result<Block> parent) {
     resize_reservation(*merge.job, merge.reserved_bytes, 0);
   } else if (!parent) {
     merge.job->report_job_failure(parent.error());
-  } else if (CombinedSegment& segment = merge.job->segments.at(merge.parent.segment_id);
-             segment.partials.contains(merge.parent)) {
+  } else {
+    CombinedSegment& segment = merge.job->segments.at(merge.parent.segment_id);
     insert_partial(merge.job, segment, merge.parent, *std::move(parent));
+    for (auto& [subtree, partial] : std::exchange(segment.deferred_partials, {})) {
+      accept_partial(merge.job, segment, subtree, std::move(partial));
+    }
   }
 }
 
@@ -128,6 +129,20 @@ const Block* Combiner::find_partial(const WorkerJob& job, const Subtree& subtree
   }
   const auto entry = segment->second.partials.find(subtree);
   return entry == segment->second.partials.end() || !entry->second ? nullptr : &*entry->second;
+}
+
+void Combiner::accept_partial(const std::shared_ptr<WorkerJob>& job, CombinedSegment& segment,
+                              const Subtree& subtree, Block partial) {
+  if (find_covering_entry(segment.partials, subtree) != segment.partials.end()) {
+    return;
+  }
+  if (std::all_of(segment.partials.lower_bound({subtree.segment_id, subtree.begin, 0}),
+                  segment.partials.lower_bound({subtree.segment_id, subtree.end, 0}),
+                  [](const auto& descendant) { return descendant.second.has_value(); })) {
+    insert_partial(job, segment, subtree, std::move(partial));
+  } else {
+    segment.deferred_partials[subtree] = std::move(partial);
+  }
 }
 
 void Combiner::insert_partial(const std::shared_ptr<WorkerJob>& job, CombinedSegment& segment,

@@ -47,6 +47,9 @@ class Combiner {
     std::size_t reserved_bytes = 0;
   };
 
+  /// Drops a partial that the segment already covers.
+  void accept_partial(const std::shared_ptr<WorkerJob>& job, CombinedSegment& segment,
+                      const Subtree& subtree, Block partial);
   void insert_partial(const std::shared_ptr<WorkerJob>& job, CombinedSegment& segment,
                       const Subtree& subtree, Block partial);
   void resize_reservation(WorkerJob& job, std::size_t& reserved_bytes, std::size_t byte_count);

@@ -58,6 +58,8 @@ struct CombinedSegment {
   std::size_t reserved_bytes = 0;
   /// Disjoint. A subtree has no block while its children are being merged.
   std::map<Subtree, std::optional<Block>> partials;
+  /// Restored subtrees that wait for a merge inside them, whose slots are not free until it ends.
+  std::map<Subtree, Block> deferred_partials;
 };
 
 /// A job's state on one node. It outlives the sessions of the job's coordinators.
