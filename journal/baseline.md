@@ -1,0 +1,31 @@
+# Baseline
+
+Commit `2017e8ebc301`, tagged `baseline`, is the first on which the main job matches the NumPy
+reference and CDO on a real cluster and both benchmarks run. The workloads of `./run bench scan` and
+of the first phase of `./run bench mixed` are fixed from this commit on.
+
+Six runs on 8 cores of an otherwise idle AMD EPYC machine; 4 storage and 3 compute nodes of 512 MiB;
+4.98 GB in 72 segments, Blosc LZ4 (1.69 GB stored), page cache:
+
+| Figure | Runs |
+|---|---|
+| `scan` `gigabytes_per_cpu_second` (target 0.7) | 2.10, 2.17, 2.32, 2.34, 2.09, 2.32 |
+| `scan` `gigabytes_per_second` | 15.7, 16.2, 17.5, 16.9, 15.5, 18.0 |
+| `mixed` `gigabytes_per_second` | 11.7, 12.4, 11.8, 11.3, 12.4, 11.6 |
+| `mixed` `small_p99_ms` | 69, 70, 65, 66, 68, 65 |
+| `mixed` peak memory | 86 to 91 MB on storage nodes, 49 to 57 MB on compute nodes |
+
+The baseline already has our own LZ4 codec and the packed-integer kernels, because they were written
+while the cluster was being integrated. Their separate gains are in `chunk-codec.md` and
+`filter-kernels.md`, and do not show in comparisons with this commit.
+
+## Verifying benchmark answers
+
+The NumPy reference needs minutes for the 515 distinct queries of `mixed`. Checking only sample
+windows would miss a dropped tile, so the benchmarks use a Numba form of the same computation on the
+whole of every answer. Timed clients keep a digest; each distinct query runs once more afterwards,
+and that answer must match both the reference and every digest.
+
+The reference reads its input from the cluster as plain subsets. A fault in the codec that altered
+both paths alike would not show here; the tests that compare with source files and with zarr-python
+cover that.
