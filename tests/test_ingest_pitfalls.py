@@ -205,12 +205,18 @@ def test_scalar_valid_time_takes_precedence_over_reference_time(cluster, dataset
     assert_dataset_equals(cluster, dataset_name, source)
 
 
+def test_absolute_time_axis_of_cdo_is_decoded(ingest_values):
+    result = ingest_values([1.0], time=[20200229.25], time_units="day as %Y%m%d.%f")()
+    assert get_dates(result.time)[0].isoformat() == "2020-02-29T06:00:00"
+
+
 def test_file_without_any_time_has_no_time_dimension(cluster, dataset_name, tmp_path):
     source = make_source().squeeze("time", drop=True)
     cluster.run("ingest", dataset_name, write_netcdf(source.expand_dims("band"), tmp_path / "a.nc"))
     result = query_subset(cluster, dataset_name, ["sst"])
     assert result.sst.dims == ("lat", "lon")
     assert_array_equal(result.sst, decode_sources(source).sst)
+    assert_ingest_refused(cluster, dataset_name, [tmp_path, "--append"], "no time axis")
 
 
 def test_fields_without_time_or_level_repeat_along_it(cluster, dataset_name, tmp_path):

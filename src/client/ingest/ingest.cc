@@ -146,6 +146,10 @@ class SourceIngest {
 
   Status prepare_append() {
     NEARCUT_ASSIGN_OR_RETURN(Dataset existing, fetch_dataset(connection_, options_.dataset_name));
+    if (!existing.grid.time->is_dimension) {
+      return make_error(ErrorCode::invalid_argument, "dataset '{}' has no time axis to append to",
+                        existing.name);
+    }
     if (options_.segment_shape) {
       NEARCUT_ASSIGN_OR_RETURN(
           const SegmentLayout layout,

@@ -1,5 +1,7 @@
 #include "client/ingest/resource_plan.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "client/ingest_session.h"
@@ -24,7 +26,9 @@ IngestResourcePlan plan_ingest_resources(std::size_t memory_bytes, std::size_t p
   plan.reader_count = std::clamp<std::size_t>(memory_bytes / (2 * max_chunk_bytes), 1,
                                               std::min(processor_count, plan.thread_count));
   plan.upload_bytes = available_bytes / 4;
-  plan.staging_bytes = available_bytes - plan.upload_bytes - plan.thread_count * kThreadBytes;
+  const std::size_t host_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  plan.staging_bytes = std::min(
+      available_bytes - plan.upload_bytes - plan.thread_count * kThreadBytes, host_bytes / 2);
   return plan;
 }
 

@@ -22,7 +22,9 @@ struct CoordinateLabels {
         units(to_lower_case(get_attribute_text(array.attributes, "units"))),
         axis(to_lower_case(get_attribute_text(array.attributes, "axis"))) {}
 
-  [[nodiscard]] bool has_time_units() const { return units.find(" since ") != std::string::npos; }
+  [[nodiscard]] bool has_time_units() const {
+    return units.find(" since ") != std::string::npos || units.find(" as %") != std::string::npos;
+  }
 
   /// `direction` is "north" or "east".
   [[nodiscard]] bool denotes_angle(std::string_view full_name, std::string_view axis_letter,

@@ -24,13 +24,26 @@ constexpr std::pair<InstantAttributes, InstantAttributes> kCoverageAttributes[] 
     {{"RangeBeginningDate", "RangeBeginningTime"}, {"RangeEndingDate", "RangeEndingTime"}},
 };
 
+/// The units of CDO's absolute time axis, on which 20200131.5 is noon of 2020-01-31.
+constexpr std::string_view kAbsoluteTimeUnits = "day as %Y%m%d.%f";
+
+Result<double> decode_absolute_time(Calendar calendar, double coordinate) {
+  const double date = std::floor(coordinate);
+  NEARCUT_ASSIGN_OR_RETURN(const TimePeriod day,
+                           parse_time_period(calendar, fmt::format("{:08.0f}", date)));
+  return day.inclusive_min + std::round((coordinate - date) * kSecondsPerDay);
+}
+
 Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceArray& coordinate,
                                         std::vector<std::string>& warnings) {
   const std::string_view calendar_name = get_attribute_text(coordinate.attributes, "calendar");
   NEARCUT_ASSIGN_OR_RETURN(const Calendar calendar,
                            parse_calendar(calendar_name.empty() ? "standard" : calendar_name));
   const std::string_view units_text = get_attribute_text(coordinate.attributes, "units");
-  NEARCUT_ASSIGN_OR_RETURN(const TimeUnits units, parse_time_units(calendar, units_text));
+  std::optional<TimeUnits> units;
+  if (units_text != kAbsoluteTimeUnits) {
+    NEARCUT_ASSIGN_OR_RETURN(units, parse_time_units(calendar, units_text));
+  }
   NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings));
   Axis& axis = result.axis;
   // A float32 has the error of one rounding; a float64 may have that of a few operations.
@@ -39,7 +52,9 @@ Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceA
                                         : std::numeric_limits<double>::epsilon() * 2;
   for (std::vector<double>* values : {&axis.values, &axis.lower_bounds, &axis.upper_bounds}) {
     for (double& value : *values) {
-      const double time_value = decode_time_coordinate(units, value, relative_precision);
+      NEARCUT_ASSIGN_OR_RETURN(const double time_value,
+                               units ? decode_time_coordinate(*units, value, relative_precision)
+                                     : decode_absolute_time(calendar, value));
       if (!(std::abs(time_value) <= kMaxTimeValue)) {
         return make_error(ErrorCode::invalid_argument, "coordinate '{}' is out of range: {} {}",
                           coordinate.name, value, units_text);
@@ -84,6 +99,9 @@ Axis read_time_coverage(const SourceAttributes& attributes, std::vector<std::str
               .upper_bounds = {*end}};
     }
   }
+  warnings.emplace_back(
+      "no coordinate has units 'UNIT since DATE' and no attribute states a time, so the dataset "
+      "has no time axis");
   return make_absent_axis("time");
 }
 
