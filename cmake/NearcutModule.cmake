@@ -1,4 +1,5 @@
 add_custom_target(unit_tests)
+add_custom_target(fuzzers)
 
 # Defines the library nearcut_<name> from the sources below the current directory, linked to the
 # remaining arguments, and the executable <name>_test from its *_test.cc files. Files named
@@ -15,6 +16,16 @@ function(add_nearcut_module name)
                              ${PROJECT_SOURCE_DIR}/include)
   target_include_directories(nearcut_${name} SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/src)
   target_link_libraries(nearcut_${name} PUBLIC ${ARGN})
+
+  if(NEARCUT_BUILD_FUZZERS)
+    file(GLOB_RECURSE fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
+    foreach(source ${fuzzer_sources})
+      cmake_path(GET source STEM fuzzer)
+      add_executable(${fuzzer} ${source})
+      target_link_libraries(${fuzzer} PRIVATE nearcut_${name} -fsanitize=fuzzer)
+      add_dependencies(fuzzers ${fuzzer})
+    endforeach()
+  endif()
 
   if(test_sources)
     add_executable(${name}_test EXCLUDE_FROM_ALL ${test_sources})
