@@ -5,7 +5,9 @@ import datetime
 import json
 import os
 import sys
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from harness.cluster import Cluster, JsonObject
 
@@ -66,3 +68,14 @@ def make_main_job(
         ],
         "dtype": "float64",
     }
+
+
+def measure_seconds(function: Callable[[], object]) -> float:
+    start_time = time.perf_counter()
+    function()
+    return time.perf_counter() - start_time
+
+
+def list_shard_files(cluster: Cluster) -> list[Path]:
+    """Returns both replicas of every shard."""
+    return sorted(cluster.directory.glob("data/*/shards/*/*/*/c.*"))

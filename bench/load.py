@@ -6,7 +6,6 @@ from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import nearcut
-
 from bench.verification import compute_digest
 from harness.cluster import JsonObject
 

@@ -11,10 +11,10 @@ import zlib
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
-import nearcut
 import numba
 import numpy as np
 
+import nearcut
 from bench.common import CORE_COUNT, FIRST_DATE, log_progress
 from harness.cluster import JsonObject
 from harness.reference import Axis, assert_values_match, compute_overlaps

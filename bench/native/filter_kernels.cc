@@ -17,7 +17,7 @@ namespace {
 constexpr std::int64_t kDayCount = 32;
 constexpr SyntheticField kField{.seed = 1, .lat_count = 1800};
 constexpr Region kGeneratedRegion{{0, 2}, 0, {0, kField.lat_count}, {0, 2 * kField.lat_count}};
-constexpr int kRepeatCount = 15;
+constexpr int kRepeatCount = 301;
 
 struct SyntheticCells {
   std::vector<std::int16_t> sst = std::vector<std::int16_t>(kGeneratedRegion.get_cell_count());
@@ -100,24 +100,23 @@ class PreparedSource final : public BufferSource {
   std::vector<std::vector<std::byte>> columns_;
 };
 
-/// Returns the statistics of the fastest repetition of each stage. A repetition lasts a few
-/// milliseconds, so some run without preemption even on a busy machine.
+/// Returns the statistics of the median repetition of each stage.
 std::vector<StageStatistics> measure_stages(Pipeline pipeline, BufferSource& source) {
-  std::vector<StageStatistics> fastest(pipeline.stages.size());
-  for (int repetition = 0; repetition < kRepeatCount; ++repetition) {
-    std::vector<StageStatistics> statistics(fastest.size());
+  std::vector<StageStatistics> medians(pipeline.stages.size());
+  std::vector repetitions(kRepeatCount, medians);
+  for (std::vector<StageStatistics>& statistics : repetitions) {
     pipeline.statistics = statistics;
     pipeline.compute_partial(source).value();
-    for (std::size_t stage = 0; stage < fastest.size(); ++stage) {
-      if (repetition == 0 || statistics[stage].busy_nanoseconds < fastest[stage].busy_nanoseconds) {
-        fastest[stage] = statistics[stage];
-      }
-    }
   }
-  return fastest;
+  for (std::size_t stage = 0; stage < medians.size(); ++stage) {
+    std::ranges::sort(repetitions, {}, [&](const auto& statistics) { return statistics[stage].busy_nanoseconds; });
+    medians[stage] = repetitions[kRepeatCount / 2][stage];
+  }
+  return medians;
 }
 
-double run_scenario(const SyntheticCells& cells, const Scenario& scenario) {
+/// Returns JSON members with the rate of the chain and of each stage.
+std::string run_scenario(const SyntheticCells& cells, const Scenario& scenario) {
   Dataset dataset =
       describe_synthetic_dataset(kDayCount, 180.0 / kField.lat_count, kField.seed).value();
   dataset.variables[0].stored_type = scenario.sst_type;
@@ -135,17 +134,20 @@ double run_scenario(const SyntheticCells& cells, const Scenario& scenario) {
   const std::vector<StageStatistics> statistics = measure_stages(pipeline, source);
 
   std::string details;
+  std::string members;
   double total_nanoseconds = 0;
   for (std::size_t stage = 0; stage < statistics.size(); ++stage) {
     const auto nanoseconds = static_cast<double>(statistics[stage].busy_nanoseconds);
     total_nanoseconds += nanoseconds;
+    members += fmt::format(R"("{}.{}": {:.1f}, )", scenario.name, pipeline.stages[stage].name,
+                           static_cast<double>(statistics[0].input_bytes) / nanoseconds);
     details += fmt::format(" {} {:.0f}", pipeline.stages[stage].name,
                            1000 * nanoseconds / static_cast<double>(region.get_cell_count()));
   }
   const double rate = static_cast<double>(statistics[0].input_bytes) / total_nanoseconds;
   fmt::print("{:22} {} {:5.1f} GB/s; ps per input cell:{}\n", scenario.name,
              get_simd_target_name(get_simd_target()), rate, details);
-  return rate;
+  return members + fmt::format(R"("{}": {:.2f})", scenario.name, rate);
 }
 
 }  // namespace
@@ -160,8 +162,7 @@ int main(int argument_count, char** arguments) {
   for (const nearcut::Scenario& scenario : nearcut::list_scenarios()) {
     if (argument_count == 1 ||
         std::count(arguments + 1, arguments + argument_count, scenario.name) != 0) {
-      members.push_back(
-          fmt::format(R"("{}": {:.1f})", scenario.name, nearcut::run_scenario(cells, scenario)));
+      members.push_back(nearcut::run_scenario(cells, scenario));
     }
   }
   fmt::print("{{{}}}\n", nearcut::join_names(members));

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "storage/codec/chunk_codec.h"
 #include "storage/segment_reader.h"
 #include "storage/segment_store.h"
 #include "storage/synthetic_dataset.h"
@@ -69,6 +70,7 @@ class StorageBenchmark {
       NEARCUT_ASSIGN_OR_RETURN(timing, time_items(segment_count, scan));
     }
     std::ranges::sort(scans, {}, &Timing::cpu_seconds);
+    NEARCUT_RETURN_IF_ERROR(time_items(segment_count, std::bind_front(&StorageBenchmark::time_stages, this)));
     NEARCUT_ASSIGN_OR_RETURN(const double stored_bytes, evict_page_cache());
     NEARCUT_ASSIGN_OR_RETURN(const Timing cold, time_items(segment_count, scan));
 
@@ -78,12 +80,13 @@ class StorageBenchmark {
         R"({{"compression_ratio": {:.2f}, "write_gigabytes_per_cpu_second": {:.3f}, )"
         R"("write_segments_per_second": {:.1f}, "scan_gigabytes_per_cpu_second": {:.2f}, )"
         R"("slowest_scan": {:.2f}, "fastest_scan": {:.2f}, )"
-        R"("cold_stored_gigabytes_per_second": {:.2f}, "cold_gigabytes_per_cpu_second": {:.2f}}})"
+        R"("cold_stored_gigabytes_per_second": {:.2f}, "cold_gigabytes_per_cpu_second": {:.2f}, )"
+        R"("stages": {{"page_cache_read": {:.1f}, "checksum": {:.1f}, "decompression": {:.2f}}}}})"
         "\n",
         gigabytes * 1e9 / stored_bytes, gigabytes / write.cpu_seconds,
         segment_count / write.elapsed_seconds, gigabytes / scans[scans.size() / 2].cpu_seconds,
         gigabytes / scans.back().cpu_seconds, gigabytes / scans.front().cpu_seconds,
-        stored_bytes / 1e9 / cold.elapsed_seconds, gigabytes / cold.cpu_seconds);
+        stored_bytes / 1e9 / cold.elapsed_seconds, gigabytes / cold.cpu_seconds, gigabytes / stage_seconds_[0], gigabytes / stage_seconds_[1], gigabytes / stage_seconds_[2]);
     return {};
   }
 
@@ -145,6 +148,42 @@ class StorageBenchmark {
     });
   }
 
+  /// Times the read, the checksum, and the decompression into rows of every chunk that is not constant.
+  Status time_stages(std::int64_t segment_id) {
+    const BlockShape& shape = dataset_->layout.chunk_shape;
+    const Region cells{{0, shape.time}, 0, {0, shape.lat}, {0, shape.lon}};
+    std::array<double, kStageCount> seconds{};
+    for (const std::size_t variable_index : {0, 1}) {
+      const ShardDescriptor shard = describe_shard(*dataset_, variable_index, get_segment_position(*dataset_, segment_id), dataset_->extents[0]);
+      NEARCUT_ASSIGN_OR_RETURN(const auto file, store_.open_shard(shard.key));
+      const Block buffer = allocate_padded_block(get_max_stored_chunk_bytes(shard));
+      const Block planes = allocate_padded_block(shard.get_chunk_bytes());
+      const Block rows(shard.get_chunk_bytes());
+      auto start_time = std::chrono::steady_clock::now();
+      const auto end_stage = [&](std::size_t stage_index) {
+        const auto now = std::chrono::steady_clock::now();
+        seconds[stage_index] += std::chrono::duration<double>(now - std::exchange(start_time, now)).count();
+      };
+      for (const ChunkEntry& chunk : file->get_metadata().chunks) {
+        if (chunk.statistics.is_constant) {
+          continue;
+        }
+        const MutableByteSpan stored = buffer.get_bytes().first(chunk.stored_bytes);
+        NEARCUT_RETURN_IF_ERROR(file->read_at(chunk.offset, stored));
+        end_stage(0);
+        NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame, verify_chunk(chunk, stored));
+        end_stage(1);
+        NEARCUT_ASSIGN_OR_RETURN(const ChunkValues values, decode_chunk(frame, get_element_bytes(shard.type), planes.get_bytes()));
+        copy_cells(values, cells, cells, rows.data(), shape.lon);
+        end_stage(2);
+      }
+    }
+    for (std::size_t index = 0; index < kStageCount; ++index) {
+      stage_seconds_[index] += seconds[index];
+    }
+    return {};
+  }
+
   /// Returns the size of the evicted files.
   Result<std::uint64_t> evict_page_cache() const {
     std::uint64_t stored_bytes = 0;
@@ -158,6 +197,9 @@ class StorageBenchmark {
     return stored_bytes;
   }
 
+  static constexpr std::size_t kStageCount = 3;
+
+  std::array<std::atomic<double>, kStageCount> stage_seconds_{};
   const BenchmarkOptions& options_;
   const std::shared_ptr<const Dataset> dataset_;
   SegmentStore& store_;

@@ -6,9 +6,9 @@ import random
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-import nearcut
 import numpy as np
 
+import nearcut
 from bench.common import (
     CORE_COUNT,
     create_argument_parser,

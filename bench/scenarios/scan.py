@@ -7,7 +7,6 @@ import resource
 import statistics
 
 import nearcut
-
 from bench.common import create_argument_parser, generate_dataset, make_main_job, print_figures
 from bench.verification import MainJobReference
 from harness.cluster import Cluster, start_cluster

@@ -1,0 +1,119 @@
+"""A scan from the disk, a plain subset of 10 GB, and queries of one chunk on an idle cluster."""
+
+import json
+import os
+import random
+import statistics
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+
+import nearcut
+from bench.common import (
+    CORE_COUNT,
+    create_argument_parser,
+    generate_dataset,
+    list_shard_files,
+    make_main_job,
+    measure_seconds,
+    print_figures,
+)
+from bench.hardware import measure_disk_read_rate, measure_disk_write_rate
+from bench.load import get_answers, run_query
+from bench.verification import MISSING_CODE, MainJobReference
+from harness.cluster import Cluster, JsonObject, start_cluster
+
+COLD_ROUND_COUNT = 3
+SMALL_QUERY_COUNT = 200
+
+
+def evict_page_cache(paths: list[Path]) -> None:
+    for path in paths:
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def measure_cold_scan(cluster: Cluster, reference: MainJobReference, day_count: int) -> JsonObject:
+    client = nearcut.connect(cluster.config_path)
+    paths = list_shard_files(cluster)
+    outcomes, disk_rates, scan_rates, cpu_utilizations = [], [], [], []
+    for _ in range(COLD_ROUND_COUNT):
+        evict_page_cache(paths)
+        disk_rates.append(measure_disk_read_rate(paths))
+        start_cpu_seconds = cluster.get_cpu_seconds()
+        outcome = run_query(client, make_main_job(range(day_count)))
+        cpu_seconds = cluster.get_cpu_seconds() - start_cpu_seconds
+        outcomes.append(outcome)
+        scan_rates.append(outcome.statistics["read_bytes"] / 1e9 / outcome.latency_seconds)
+        cpu_utilizations.append(cpu_seconds / outcome.latency_seconds / CORE_COUNT)
+    reference.verify_digests(get_answers(outcomes))
+    return {
+        "cold_fraction_of_disk": statistics.median(scan_rates) / statistics.median(disk_rates),
+        "cold_cpu_utilization": statistics.median(cpu_utilizations),
+        "cold_stored_gigabytes_per_second": scan_rates,
+        "disk_read_gigabytes_per_second": disk_rates,
+    }
+
+
+def measure_large_result(cluster: Cluster, reference: MainJobReference) -> JsonObject:
+    query = {"dataset": "sst", "variables": ["sst"], "dtype": "float32"}
+    query_path, output_path, memory_path = (
+        cluster.directory / name for name in ("query.json", "subset.nc", "memory.txt")
+    )
+    query_path.write_text(json.dumps(query))
+    cluster.command_prefix = ["/usr/bin/time", "--format=%M", f"--output={memory_path}"]
+    file_seconds = measure_seconds(lambda: cluster.run("query", query_path, "-o", output_path))
+    cluster.command_prefix = []
+    expected_by_code = reference.kelvin_by_code.astype(np.float32)
+    expected_by_code[MISSING_CODE] = np.nan
+    with netCDF4.Dataset(output_path) as file:
+        for day, codes in enumerate(reference.codes):
+            assert np.array_equal(
+                file["sst"][day].filled(np.nan), expected_by_code[codes], equal_nan=True
+            ), f"day {day} differs"
+    output_path.unlink()
+    # The client verifies the checksum of each frame and the manifest.
+    stream = nearcut.connect(cluster.config_path).query(query).stream()
+    stream_seconds = measure_seconds(lambda: sum(1 for _ in stream))
+    gigabytes = reference.codes.size * expected_by_code.itemsize / 1e9
+    return {
+        "subset_gigabytes_per_second": gigabytes / file_seconds,
+        "subset_client_peak_mebibytes": int(memory_path.read_text()) / 1024,
+        "subset_stream_gigabytes_per_second": gigabytes / stream_seconds,
+        "subset_gigabytes": gigabytes,
+        "disk_write_gigabytes_per_second": measure_disk_write_rate([output_path]),
+    }
+
+
+def measure_small_queries(
+    cluster: Cluster, reference: MainJobReference, day_count: int, seed: int
+) -> JsonObject:
+    client = nearcut.connect(cluster.config_path)
+    generator = random.Random(seed)
+    outcomes = []
+    for _ in range(SMALL_QUERY_COUNT):
+        day = generator.randrange(day_count)
+        south, west = generator.randrange(-90, 90, 10), generator.randrange(-180, 180, 30)
+        query = make_main_job(range(day, day + 1), (south, south + 10), (west, west + 30))
+        outcomes.append(run_query(client, query))
+    reference.verify_digests(get_answers(outcomes))
+    milliseconds = [1000 * outcome.latency_seconds for outcome in outcomes]
+    return {f"small_p{rank}_ms": np.percentile(milliseconds, rank) for rank in (50, 99)}
+
+
+def main() -> None:
+    parser = create_argument_parser(__doc__)
+    parser.add_argument("--days", type=int, default=386, help="each day adds 25.9 MB to the subset")
+    options = parser.parse_args()
+    with start_cluster(storage_count=4, compute_count=3) as cluster:
+        generate_dataset(cluster, options.days, options.seed)
+        reference = MainJobReference(nearcut.connect(cluster.config_path))
+        figures = measure_small_queries(cluster, reference, options.days, options.seed)
+        figures |= measure_large_result(cluster, reference)
+        figures |= measure_cold_scan(cluster, reference, options.days)
+    print_figures(figures)
+
+
+if __name__ == "__main__":
+    main()
