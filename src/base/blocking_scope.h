@@ -1,24 +1,38 @@
 #pragma once
 
+#include <cstdint>
+
 namespace nearcut {
+
+enum class WaitCause : std::uint8_t { local_disk, other };
 
 /// Is told when its thread starts and stops waiting, so that another thread can use the CPU.
 class BlockingObserver {
  public:
   virtual ~BlockingObserver() = default;
-  virtual void begin_blocking() = 0;
+  /// May return on another thread (storage/shared_scan.h).
+  virtual void begin_blocking(WaitCause cause) = 0;
   /// May itself wait.
   virtual void end_blocking() = 0;
 };
 
+/// Sets the calling thread's observer, which may be null, and returns the previous one. Never
+/// inlined, so that no caller keeps the address of the thread-local variable.
+[[gnu::noinline]] inline BlockingObserver* exchange_thread_observer(BlockingObserver* observer) {
+  thread_local BlockingObserver* thread_observer = nullptr;
+  BlockingObserver* previous = thread_observer;
+  thread_observer = observer;
+  return previous;
+}
+
 /// Marks a wait for a disk, a socket or another thread. Has no effect on a thread without an
-/// observer. The destructor may wait for a CPU, so it must run after any lock is released.
+/// observer. No lock may be held when it is constructed or destroyed.
 class BlockingScope {
  public:
-  BlockingScope() : observer_(thread_observer_) {
+  explicit BlockingScope(WaitCause cause = WaitCause::other)
+      : observer_(exchange_thread_observer(nullptr)) {
     if (observer_ != nullptr) {
-      thread_observer_ = nullptr;
-      observer_->begin_blocking();
+      observer_->begin_blocking(cause);
     }
   }
   BlockingScope(const BlockingScope&) = delete;
@@ -26,15 +40,11 @@ class BlockingScope {
   ~BlockingScope() {
     if (observer_ != nullptr) {
       observer_->end_blocking();
-      thread_observer_ = observer_;
+      exchange_thread_observer(observer_);
     }
   }
 
-  /// `observer` may be null.
-  static void set_thread_observer(BlockingObserver* observer) { thread_observer_ = observer; }
-
  private:
-  static inline thread_local BlockingObserver* thread_observer_ = nullptr;
   BlockingObserver* observer_;
 };
 

@@ -2,10 +2,18 @@
 
 #include <pthread.h>
 
+#include <ctime>
+
 namespace nearcut {
 
 void set_thread_name(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+}
+
+std::chrono::nanoseconds get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 bool sleep_unless_stopped(const std::stop_token& stop_token, std::chrono::nanoseconds duration) {

@@ -18,6 +18,8 @@ namespace nearcut {
 /// Names the calling thread for debuggers and profilers. The kernel keeps 15 characters.
 void set_thread_name(const std::string& name);
 
+[[nodiscard]] std::chrono::nanoseconds get_thread_cpu_time();
+
 /// Sleeps for `duration`. Returns false, at once, when a stop is requested.
 bool sleep_unless_stopped(const std::stop_token& stop_token, std::chrono::nanoseconds duration);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+#include "base/mix_bits.h"
 #include "plan/sources.h"
 
 namespace nearcut {
@@ -32,6 +34,21 @@ void apply_explicit_placement(const QueryPlan& plan, ChainProfile& profile) {
   }
 }
 
+bool can_share_scans(const QueryPlan& plan, const ChainProfile& profile) {
+  constexpr double kMaxFilterCostOverReadCost = 4;
+  double filter_nanoseconds = 0;
+  for (std::size_t index = 0; index < profile.task_stage_count; ++index) {
+    // A filter in another process waits for it at every buffer.
+    if (plan.stages[index].plan->get_external_memory_bytes() > 0) {
+      return false;
+    }
+    filter_nanoseconds += profile.stage_nanoseconds[index];
+  }
+  // Without a merge stage, tasks run at the speed of their clients.
+  return plan.merge_stage_index &&
+         filter_nanoseconds <= kMaxFilterCostOverReadCost * profile.read_nanoseconds;
+}
+
 ChainProfile build_chain_profile(const QueryPlan& plan) {
   const auto chunk_bytes = static_cast<double>(plan.chunk_bytes);
   ChainProfile profile{.task_stage_count = plan.get_task_stage_count(),
@@ -50,6 +67,7 @@ ChainProfile build_chain_profile(const QueryPlan& plan) {
     profile.stage_nanoseconds.push_back(cell_count * stage.plan->get_nanoseconds_per_input_cell());
   }
   apply_explicit_placement(plan, profile);
+  profile.can_share_scans = can_share_scans(plan, profile);
   return profile;
 }
 
@@ -88,6 +106,12 @@ std::vector<std::int64_t> PlannedJob::list_run_segment_ids(TaskId task) const {
     segment_ids.push_back(get_segment_id(dataset, position));
   }
   return segment_ids;
+}
+
+std::uint64_t PlannedJob::get_scan_key(TaskId task) const {
+  const Dataset& dataset = *plan_->sources.front().scan.dataset;
+  return mix_bits(mix_bits(compute_crc32c(as_byte_span(dataset.uuid)), dataset.version),
+                  get_segment_id(dataset, plan_->describe_task(task).primary_segment));
 }
 
 std::size_t PlannedJob::get_work_memory_bytes(const Work& work) const {

@@ -24,6 +24,8 @@ struct ChainProfile {
   Placement combiner_placement = Placement::automatic;
   /// The number of compute nodes that run copies; 0 is automatic.
   std::size_t copy_count = 0;
+  /// True if reading is a large part of the tasks' cost, so that they gain from shared scans.
+  bool can_share_scans = false;
 
   // Estimated totals of the whole query.
 
@@ -38,7 +40,7 @@ struct ChainProfile {
 };
 
 struct TaskLocation {
-  /// The storage nodes that hold most of the task's input.
+  /// The storage nodes that hold most of the task's input. Shared scans prefer the first.
   std::vector<std::string> replica_node_ids;
   std::uint64_t input_bytes = 0;
 };
@@ -55,6 +57,8 @@ class JobDescription {
   [[nodiscard]] virtual TaskLocation locate_task(TaskId task) const = 0;
   /// Returns the input segments of the query in the run that locate_task() refers to.
   [[nodiscard]] virtual std::vector<std::int64_t> list_run_segment_ids(TaskId task) const = 0;
+  /// Returns a hash of the segment that locate_task() refers to, the same in every job.
+  [[nodiscard]] virtual std::uint64_t get_scan_key(TaskId task) const = 0;
 
   [[nodiscard]] virtual std::size_t get_work_memory_bytes(const Work& work) const = 0;
   [[nodiscard]] virtual std::size_t get_partial_memory_bytes(std::int64_t segment_id) const = 0;
@@ -77,6 +81,7 @@ class PlannedJob : public JobDescription {
   [[nodiscard]] std::int64_t get_task_count(std::int64_t segment_id) const override;
   [[nodiscard]] TaskLocation locate_task(TaskId task) const override;
   [[nodiscard]] std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override;
+  [[nodiscard]] std::uint64_t get_scan_key(TaskId task) const override;
   [[nodiscard]] std::size_t get_work_memory_bytes(const Work& work) const override;
   [[nodiscard]] std::size_t get_partial_memory_bytes(std::int64_t segment_id) const override;
   [[nodiscard]] std::size_t get_frame_memory_bytes(const Block& frame) const override;

@@ -19,6 +19,7 @@ struct Peer {
   std::optional<Time> suspected_since;
   /// The peer's last reported load.
   bool has_free_slot = true;
+  bool has_concurrent_scans = false;
   bool is_cpu_saturated = false;
 };
 
@@ -34,7 +35,8 @@ class PeerMonitor {
   void record_pong(const std::string& node_id, Time now);
   /// A payload shows that the peer's link is busy, not broken.
   void record_payload(const std::string& node_id, Time now);
-  void record_load(const std::string& node_id, bool has_free_slot, bool is_cpu_saturated);
+  void record_load(const std::string& node_id, bool has_free_slot, bool is_cpu_saturated,
+                   bool has_concurrent_scans);
   void record_disconnect(const std::string& node_id, Time now);
 
   /// Updates the suspicions and returns the peers to ping.

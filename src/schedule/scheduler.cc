@@ -117,7 +117,8 @@ class Scheduler::Implementation {
 
  private:
   void record_load(const std::string& node_id, const wire::NodeLoad& load) {
-    context_.peers.record_load(node_id, load.has_free_slot(), load.is_cpu_saturated());
+    context_.peers.record_load(node_id, load.has_free_slot(), load.is_cpu_saturated(),
+                               load.has_concurrent_scans());
   }
 
   void deliver_local_messages() {

@@ -95,6 +95,9 @@ struct WorkOutcome {
   /// Stored bytes that the work read, even if it failed, and the part that other nodes sent.
   std::uint64_t read_bytes = 0;
   std::uint64_t remote_read_bytes = 0;
+  /// As in ReadStatistics.
+  std::uint64_t decompressed_bytes = 0;
+  std::uint64_t shared_bytes = 0;
   /// The CPU time of the work's thread and child processes, including any configured slowdown.
   std::uint64_t cpu_nanoseconds = 0;
   /// Input segments of which no replica could be read.
@@ -128,6 +131,8 @@ struct JobStatistics {
   /// Finished tasks by cut index (see ChainProfile).
   std::vector<std::int64_t> task_counts_by_cut;
   std::uint64_t read_bytes = 0;
+  std::uint64_t decompressed_bytes = 0;
+  std::uint64_t shared_bytes = 0;
   /// Payload between nodes: remote reads, cut streams, partials, checkpoints and result frames.
   std::uint64_t network_bytes = 0;
   /// The size of the delivered frames, headers included.
@@ -185,6 +190,9 @@ class SchedulerHost {
   /// Runs the work, whose memory is reserved, and calls Scheduler::handle_work_finished() exactly
   /// once, after the work's memory and unread input frames are freed.
   virtual void start_work(WorkRequest request) = 0;
+  /// Like start_work() for each of `requests`, which read the same local segment and together take
+  /// one slot.
+  virtual void start_shared_scan(std::vector<WorkRequest> requests) = 0;
   /// Makes the work fail soon, even if it is blocked. Like the next two methods, this ignores work
   /// that has already ended.
   virtual void cancel_work(WorkId work_id) = 0;

@@ -10,6 +10,8 @@ struct ReadStatistics {
   std::uint64_t read_bytes = 0;
   /// Uncompressed bytes of the chunks that were decompressed.
   std::uint64_t decompressed_bytes = 0;
+  /// Uncompressed bytes of the chunks that another member of a shared scan decompressed.
+  std::uint64_t shared_bytes = 0;
   /// Uncompressed bytes of the chunks that were not read: constant, or excluded by a constraint.
   std::uint64_t skipped_bytes = 0;
   /// Bytes of remote read requests and replies.

@@ -10,10 +10,19 @@
 #include "storage/local_segment.h"
 #include "storage/read_layout.h"
 #include "storage/read_protocol.h"
+#include "storage/shared_scan.h"
 #include "stream/buffer.h"
 
 namespace nearcut {
 namespace {
+
+enum class ChunkOrigin : std::uint8_t {
+  /// A constant or cropped chunk, which is valid only for this reader's constraints and region.
+  substituted,
+  decompressed,
+  /// The values are in the slot of another member of a shared scan.
+  borrowed,
+};
 
 /// Holds one decompressed chunk of one variable.
 struct ChunkSlot {
@@ -23,6 +32,7 @@ struct ChunkSlot {
   /// The cells that `values` spans, and those among them that were loaded.
   Region region;
   Region loaded_region;
+  ChunkOrigin origin = ChunkOrigin::substituted;
 
   /// `requested_region` contains the cells that a cropped chunk holds.
   Status load_chunk(const EncodedChunk& chunk, const ShardDescriptor& shard,
@@ -30,6 +40,8 @@ struct ChunkSlot {
     const std::size_t element_bytes = get_element_bytes(shard.type);
     const bool is_cropped = chunk.form == ChunkForm::cropped;
     loaded_region = {};
+    origin =
+        chunk.form == ChunkForm::compressed ? ChunkOrigin::decompressed : ChunkOrigin::substituted;
     region = is_cropped ? intersect_regions(chunk_region, requested_region) : chunk_region;
     if (chunk.form == ChunkForm::compressed) {
       NEARCUT_ASSIGN_OR_RETURN(values, decode_chunk(chunk.bytes, element_bytes, storage));
@@ -65,14 +77,25 @@ struct OpenSegment {
   std::optional<LocalSegment> local;
 };
 
-class SegmentReader final : public RegionReader {
+class SegmentReader final : public RegionReader, private ChunkHolder {
  public:
   SegmentReader(ScanRequest scan, std::shared_ptr<ReplicaAccess> replicas,
-                ReadStatistics* statistics)
+                ReadStatistics* statistics, ScanMember* member)
       : scan_(std::move(scan)),
         dataset_(*scan_.dataset),
         replicas_(std::move(replicas)),
-        statistics_(statistics != nullptr ? *statistics : unobserved_statistics_) {}
+        statistics_(statistics != nullptr ? *statistics : unobserved_statistics_),
+        member_(member) {
+    if (member_ != nullptr) {
+      member_->add_holder(*this);
+    }
+  }
+
+  ~SegmentReader() override {
+    if (member_ != nullptr) {
+      member_->remove_holder(*this);
+    }
+  }
 
   Status open_region(const Region& region) override {
     NEARCUT_RETURN_IF_ERROR(validate_region(region));
@@ -99,6 +122,13 @@ class SegmentReader final : public RegionReader {
     for (std::int64_t row = lat.begin; row < lat.end;) {
       const IndexRange rows{row, std::min(lat.end, round_up(row + 1, chunk_height))};
       const std::int64_t row_offset = (row - lat.begin) * get_row_stride(layout_.region.lon.size());
+      if (member_ != nullptr) {
+        // Where a chunk serves several time steps, readers hold all rows of chunks at once.
+        const std::int64_t chunk_depth = dataset_.layout.chunk_shape.time;
+        member_->advance_position(
+            {time_index / chunk_depth, chunk_depth > 1 ? 0 : row / chunk_height},
+            layout_.slot_storage_bytes);
+      }
       for (const TileSpan& span : layout_.spans) {
         for (std::size_t shard_index = 0; shard_index < scan_.variable_indices.size();
              ++shard_index) {
@@ -112,6 +142,59 @@ class SegmentReader final : public RegionReader {
   }
 
  private:
+  [[nodiscard]] const ChunkValues* find_chunk(const Dataset& dataset, std::size_t variable_index,
+                                              const Region& cells) const override {
+    const auto match = std::ranges::find(scan_.variable_indices, variable_index);
+    if (match == scan_.variable_indices.end() || dataset.version != dataset_.version ||
+        dataset.uuid != dataset_.uuid) {
+      return nullptr;
+    }
+    const std::size_t slot_count = slots_.size() / scan_.variable_indices.size();
+    for (const ChunkSlot& slot : std::span(slots_).subspan(
+             (match - scan_.variable_indices.begin()) * slot_count, slot_count)) {
+      if (slot.origin == ChunkOrigin::decompressed && slot.loaded_region == cells) {
+        return &slot.values;
+      }
+    }
+    return nullptr;
+  }
+
+  void discard_borrowed_chunks() override {
+    for (ChunkSlot& slot : slots_) {
+      if (slot.origin == ChunkOrigin::borrowed) {
+        slot.loaded_region = {};
+      }
+    }
+  }
+
+  /// Returns true if `slot` now refers to the chunk in another member of the shared scan.
+  bool borrow_chunk(const ShardDescriptor& shard, const ChunkPosition& position, ChunkSlot& slot) {
+    if (member_ == nullptr) {
+      return false;
+    }
+    const Region region = ChunkGrid(shard.region, shard.chunk_shape).get_chunk_region(position);
+    const Region cells = intersect_regions(region, shard.region);
+    const ChunkValues* values = member_->borrow_chunk(dataset_, shard.key.variable_index, cells);
+    if (values != nullptr) {
+      slot = {slot.storage, *values, region, cells, ChunkOrigin::borrowed};
+      statistics_.shared_bytes += shard.get_chunk_bytes();
+    }
+    return values != nullptr;
+  }
+
+  /// Fills `first_slot`, and the following slots of `row` up to the first that can be borrowed.
+  Status fill_slots(OpenSegment& segment, ChunkRow row, const TileSpan& span,
+                    ChunkSlot* first_slot) {
+    const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
+    for (std::int64_t index = 0; index < row.chunk_count; ++index) {
+      if (borrow_chunk(shard, {row.first.time, row.first.lat, row.first.lon + index},
+                       first_slot[index])) {
+        row.chunk_count = index;
+      }
+    }
+    return row.chunk_count == 0 ? Status() : load_chunks(segment, row, span, first_slot);
+  }
+
   [[nodiscard]] Status validate_region(const Region& region) const {
     const std::int64_t time_count = dataset_.extents.empty() ? 0 : dataset_.extents.back().time.end;
     const Region bounds{
@@ -170,7 +253,7 @@ class SegmentReader final : public RegionReader {
           intersect_ranges(span.lon, get_block_cells(position.lon, chunk_shape.lon))};
       if (!contains_region(slot.loaded_region, cells)) {
         const ChunkRow row{shard_index, position, span.chunks.end - position.lon};
-        NEARCUT_RETURN_IF_ERROR(load_chunks(open_segment(cells), row, span, &slot));
+        NEARCUT_RETURN_IF_ERROR(fill_slots(open_segment(cells), row, span, &slot));
       }
       const std::int64_t cell_offset =
           row_offset + span.cell_offset + (cells.lon.begin - span.lon.begin);
@@ -285,6 +368,7 @@ class SegmentReader final : public RegionReader {
   const std::shared_ptr<ReplicaAccess> replicas_;
   ReadStatistics unobserved_statistics_;
   ReadStatistics& statistics_;
+  ScanMember* const member_;
 
   ReadLayout layout_;
   Block read_buffer_;
@@ -301,8 +385,9 @@ class SegmentReader final : public RegionReader {
 
 std::unique_ptr<RegionReader> create_segment_reader(ScanRequest scan,
                                                     std::shared_ptr<ReplicaAccess> replicas,
-                                                    ReadStatistics* statistics) {
-  return std::make_unique<SegmentReader>(std::move(scan), std::move(replicas), statistics);
+                                                    ReadStatistics* statistics,
+                                                    ScanMember* member) {
+  return std::make_unique<SegmentReader>(std::move(scan), std::move(replicas), statistics, member);
 }
 
 std::size_t get_reader_memory_bytes(const ScanRequest& scan, const Region& region) {

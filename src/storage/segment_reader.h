@@ -11,6 +11,7 @@
 
 namespace nearcut {
 
+class ScanMember;
 class SegmentStore;
 
 /// Locates the replicas of one dataset's segments for one reader, on the reader's thread.
@@ -31,10 +32,11 @@ class ReplicaAccess {
                                                   ByteSpan request) = 0;
 };
 
-/// `statistics` is incremented as the reader works. Unless null, it must outlive the reader.
+/// `statistics` is incremented as the reader works. With a `member`, the reader shares chunks
+/// with the other members of its scan. Unless null, both must outlive the reader.
 [[nodiscard]] std::unique_ptr<RegionReader> create_segment_reader(
-    ScanRequest scan, std::shared_ptr<ReplicaAccess> replicas,
-    ReadStatistics* statistics = nullptr);
+    ScanRequest scan, std::shared_ptr<ReplicaAccess> replicas, ReadStatistics* statistics = nullptr,
+    ScanMember* member = nullptr);
 
 /// Returns the most memory that a reader holds for `region`, remote replies included, wherever the
 /// segments are. A reader used for several regions holds at most the maximum over them.

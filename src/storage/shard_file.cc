@@ -19,7 +19,7 @@ Result<std::shared_ptr<const ShardFile>> ShardFile::open(File file, ReadMeter& r
 Status ShardFile::read_at(std::uint64_t offset, MutableByteSpan destination) const {
   if (const auto delay = read_meter_->schedule_read(destination.size(), ReadMeter::Clock::now());
       delay.count() > 0) {
-    const BlockingScope blocking;
+    const BlockingScope blocking(WaitCause::local_disk);
     std::this_thread::sleep_for(delay);
   }
   // The thread keeps its CPU permit for bytes that are in the page cache.
@@ -34,7 +34,7 @@ Status ShardFile::read_at(std::uint64_t offset, MutableByteSpan destination) con
     return file_.read_at(offset, destination);
   }
   const std::size_t cached_bytes = std::max<ssize_t>(result, 0);
-  const BlockingScope blocking;
+  const BlockingScope blocking(WaitCause::local_disk);
   return file_.read_at(offset + cached_bytes, destination.subspan(cached_bytes));
 }
 

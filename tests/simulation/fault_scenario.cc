@@ -51,6 +51,7 @@ JobShape draw_job(RandomSource& random) {
     job.cut_index = random.draw_integer(0, std::ssize(job.stages));
     job.copy_count = random.draw_integer(0, 2);
   }
+  job.can_share_scans = job.partial_bytes > 0;
   return job;
 }
 

@@ -169,6 +169,13 @@ void Node::start_work(WorkRequest request) {
   work->wake_work();
 }
 
+void Node::start_shared_scan(std::vector<WorkRequest> requests) {
+  // The saving of a shared scan is not simulated.
+  for (WorkRequest& request : requests) {
+    start_work(std::move(request));
+  }
+}
+
 void Node::cancel_work(WorkId work_id) {
   if (SimulatedWork* work = find_work(work_id)) {
     work->cancel_work();

@@ -43,6 +43,7 @@ SymbolicJob::SymbolicJob(std::size_t job_index, JobShape shape, std::size_t stor
               .min_cut_index = shape_.cut_index.value_or(0),
               .max_cut_index = shape_.cut_index.value_or(stage_count),
               .copy_count = shape_.copy_count,
+              .can_share_scans = shape_.can_share_scans,
               .input_bytes = shape_.get_input_bytes(),
               .result_bytes = shape_.get_result_bytes()};
   if (shape_.cut_index) {

@@ -51,6 +51,7 @@ struct JobShape {
   /// 0 without a merge stage.
   std::size_t partial_bytes = 256 * kKibibyte;
   bool has_root_stage = false;
+  bool can_share_scans = false;
   std::int64_t result_frame_count = 1;
   std::size_t result_frame_bytes = 128 * kKibibyte;
   std::size_t work_memory_bytes = 8 * kMebibyte;
@@ -89,6 +90,9 @@ class SymbolicJob : public JobDescription {
   [[nodiscard]] std::int64_t get_task_count(std::int64_t segment_id) const override;
   [[nodiscard]] TaskLocation locate_task(TaskId task) const override;
   [[nodiscard]] std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override;
+  [[nodiscard]] std::uint64_t get_scan_key(TaskId task) const override {
+    return get_input_id(task);
+  }
   [[nodiscard]] std::size_t get_work_memory_bytes(const Work& work) const override;
   [[nodiscard]] std::size_t get_partial_memory_bytes(std::int64_t segment_id) const override;
   [[nodiscard]] std::size_t get_frame_memory_bytes(const Block& frame) const override;

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <random>
 
+#include "base/bytes.h"
+#include "base/processors.h"
+
 namespace nearcut {
 namespace {
 
@@ -69,6 +72,14 @@ Status add_nodes(std::string_view role, std::optional<std::int64_t> requested_co
   return {};
 }
 
+/// The nodes share this host. Half of the storage nodes can still use all its processors.
+std::int64_t choose_thread_count(const Inventory& inventory) {
+  const std::int64_t storage_count =
+      std::ranges::count(inventory.nodes, kStorageRole, &InventoryNode::role);
+  return std::max<std::int64_t>(2,
+                                divide_rounding_up(2 * count_usable_processors(), storage_count));
+}
+
 }  // namespace
 
 Result<std::uint16_t> PortAllocator::allocate_port(const Inventory& inventory) {
@@ -101,6 +112,7 @@ Status extend_local_inventory(const LocalClusterOptions& options, PortAllocator&
   }
   NEARCUT_RETURN_IF_ERROR(
       add_nodes(kStorageRole, options.storage_count, kDefaultStorageCount, ports, inventory));
+  inventory.settings.emplace("worker_threads", std::to_string(choose_thread_count(inventory)));
   NEARCUT_RETURN_IF_ERROR(
       add_nodes(kComputeRole, options.compute_count, kDefaultComputeCount, ports, inventory));
   return add_nodes(kMetadataRole, std::nullopt, kMetadataCount, ports, inventory);

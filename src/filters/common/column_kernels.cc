@@ -137,6 +137,15 @@ void select_range_in_passes(Column column, ValueRange stored_range,
     std::ranges::fill(output, 0);
     return;
   }
+  if constexpr (std::is_integral_v<T> && sizeof(T) < sizeof(double)) {
+    // A fill value is usually an extreme of its type, and then needs no comparison of its own.
+    for (const double excluded_value : excluded_values) {
+      if (range->minimum < range->maximum) {
+        range->minimum += excluded_value == range->minimum ? 1 : 0;
+        range->maximum -= excluded_value == range->maximum ? 1 : 0;
+      }
+    }
+  }
   bool is_range_applied = false;
   for (const double excluded_value : excluded_values) {
     if (range->contains(excluded_value)) {

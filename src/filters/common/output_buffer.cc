@@ -42,6 +42,13 @@ Status OutputBuffer::commit_row(std::int64_t time_index, std::int64_t lat_index,
   if (++committed_row_count_ < get_row_capacity() && lat_end < region_.lat.end) {
     return {};
   }
+  return flush_rows(time_index, lat_end, sink);
+}
+
+Status OutputBuffer::flush_rows(std::int64_t time_index, std::int64_t lat_end, BufferSink& sink) {
+  if (committed_row_count_ == 0) {
+    return {};
+  }
   return write_rows(time_index, {lat_end - std::exchange(committed_row_count_, 0), lat_end}, sink);
 }
 

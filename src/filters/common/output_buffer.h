@@ -36,6 +36,9 @@ class OutputBuffer {
   }
   [[nodiscard]] Status commit_row(std::int64_t time_index, std::int64_t lat_index,
                                   BufferSink& sink);
+  /// Writes the committed rows, which end at `lat_end`, so that their memory is reused while
+  /// cached.
+  [[nodiscard]] Status flush_rows(std::int64_t time_index, std::int64_t lat_end, BufferSink& sink);
 
  private:
   Region region_;

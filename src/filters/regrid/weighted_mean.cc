@@ -133,7 +133,7 @@ class WeightedMeanFilter final : public Filter {
         accumulate_row(input, index, row);
       }
     }
-    return {};
+    return output_buffer_.flush_rows(input.time_index, next_row_, output);
   }
 
  private:

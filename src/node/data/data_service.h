@@ -17,10 +17,14 @@ namespace nearcut {
 
 inline constexpr std::size_t kMaxBlobBytes = 16 * kMebibyte;
 
+class ScanMember;
+
 /// Connects region readers to their owner. It may serve several readers on one thread.
 struct ReadContext {
   /// If this is not null and becomes true, a blocked read returns ErrorCode::cancelled.
   const std::atomic<bool>* is_cancelled = nullptr;
+  /// Null unless the readers take part in a shared scan.
+  ScanMember* scan_member = nullptr;
   ReadStatistics statistics;
   /// Appended to when a read returns ErrorCode::unreadable_segments.
   std::vector<std::int64_t> unreadable_segment_ids;

@@ -74,7 +74,7 @@ std::unique_ptr<RegionReader> create_replica_reader(DataContext& data, SegmentSt
   return create_segment_reader(scan,
                                std::make_shared<ClusterReplicas>(
                                    data, store, std::move(report_bad_shard), scan.dataset, context),
-                               &context.statistics);
+                               &context.statistics, context.scan_member);
 }
 
 }  // namespace nearcut

@@ -101,7 +101,7 @@ class CpuPermit final : public BlockingObserver {
   /// from any thread.
   void interrupt_waits();
 
-  void begin_blocking() override { release(); }
+  void begin_blocking(WaitCause /*cause*/) override { release(); }
   void end_blocking() override { acquire(); }
 
  private:

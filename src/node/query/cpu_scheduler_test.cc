@@ -87,7 +87,7 @@ TEST_F(CpuSchedulerTest, ReleasesPermitInsideBlockingScope) {
   CpuPermit blocked(scheduler_, {"ada", "1"});
   CpuPermit other(scheduler_, {"ada", "1"});
   blocked.acquire();
-  BlockingScope::set_thread_observer(&blocked);
+  exchange_thread_observer(&blocked);
   const std::jthread other_thread([&] {
     other.acquire();
     other.release();
@@ -99,7 +99,7 @@ TEST_F(CpuSchedulerTest, ReleasesPermitInsideBlockingScope) {
     EXPECT_EQ(scheduler_.get_waiter_count(), 0U);
   }
 
-  BlockingScope::set_thread_observer(nullptr);
+  exchange_thread_observer(nullptr);
   blocked.release();
 }
 

@@ -43,6 +43,9 @@ class NodeScheduler final : private SchedulerHost {
   void prepare_job(std::shared_ptr<const JobIdentity> identity,
                    const std::string& coordinator_node_id) override;
   void start_work(WorkRequest request) override { executor_.start_work(std::move(request)); }
+  void start_shared_scan(std::vector<WorkRequest> requests) override {
+    executor_.start_shared_scan(std::move(requests));
+  }
   void cancel_work(WorkId work_id) override;
   void push_input_frame(WorkId work_id, Block frame) override;
   void resume_work(WorkId work_id) override;

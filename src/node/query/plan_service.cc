@@ -182,7 +182,11 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
                                                    const Specification& specification) const {
   const auto locate_replicas =
       [this, dataset = plan->sources.front().scan.dataset](const SegmentPosition& position) {
-        return data_.get_placement_map()->get_segment_holders(*dataset, position);
+        auto holders = data_.get_placement_map()->get_segment_holders(*dataset, position);
+        if (holders.size() >= kReplicaCount) {
+          std::swap(holders.front(), holders[choose_replica_index(position)]);
+        }
+        return holders;
       };
   auto job = std::make_shared<PreparedJob>(std::move(plan), locate_replicas);
   job->specification = specification.SerializeAsString();

@@ -120,6 +120,8 @@ std::string format_job_statistics(const QueryPlan& plan, const JobStatistics& st
                       {"selected_bytes", plan.selected_bytes},
                       {"chunk_bytes", plan.chunk_bytes},
                       {"read_bytes", statistics.read_bytes},
+                      {"decompressed_bytes", statistics.decompressed_bytes},
+                      {"shared_bytes", statistics.shared_bytes},
                       {"network_bytes", statistics.network_bytes},
                       {"result_bytes", delivery.result_bytes},
                       {"elapsed_seconds", delivery.elapsed_seconds},

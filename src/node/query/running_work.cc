@@ -1,6 +1,5 @@
 #include "node/query/running_work.h"
 
-#include <ctime>
 #include <thread>
 
 #include "node/query/exceptions.h"
@@ -12,12 +11,6 @@ namespace nearcut {
 namespace {
 
 constexpr std::chrono::milliseconds kMinThrottleSleep{2};
-
-std::chrono::nanoseconds get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 }  // namespace
 
@@ -39,12 +32,14 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
     NEARCUT_ASSIGN_OR_RETURN(statistics, run_work(plan, request.work, *this));
     return {};
   });
-  const auto cpu_time = get_thread_cpu_time() - start_cpu_time_ + throttled_time_;
+  const auto cpu_time = get_cpu_time() + throttled_time_;
   WorkOutcome outcome{.statistics = status.map([&] { return std::move(statistics); }),
                       .cpu_nanoseconds = static_cast<std::uint64_t>(cpu_time.count())};
   for (std::int64_t index = 0; index < std::ssize(plan.sources); ++index) {
     const ReadContext& context = read_contexts_[&plan.sources[index].scan];
     outcome.read_bytes += context.statistics.read_bytes;
+    outcome.decompressed_bytes += context.statistics.decompressed_bytes;
+    outcome.shared_bytes += context.statistics.shared_bytes;
     outcome.remote_read_bytes += context.statistics.network_bytes;
     for (const std::int64_t id : context.unreadable_segment_ids) {
       outcome.unreadable_segment_ids.push_back(index * kSegmentIdsPerSource + id);
@@ -59,6 +54,23 @@ Result<Block> RunningWork::run_merge(MergeRequest request) {
                           request.left.get_bytes(), request.right.get_bytes());
   }));
   return std::move(request.left);
+}
+
+ScanWork RunningWork::make_scan_work(WorkRequest request, CpuPermit& scan_permit,
+                                     std::function<void(WorkOutcome)> report_outcome) {
+  scan_permit_ = &scan_permit;
+  const auto outcome = std::make_shared<WorkOutcome>();
+  return {.function =
+              [this, outcome, request = std::move(request)](ScanMember& member) {
+                scan_member_ = &member;
+                *outcome = run_request(request);
+              },
+          .observer = &permit_,
+          .is_cancelled = &is_cancelled_,
+          .report_completion =
+              [outcome, report_outcome = std::move(report_outcome)] {
+                report_outcome(std::move(*outcome));
+              }};
 }
 
 void RunningWork::cancel_work() {
@@ -85,6 +97,7 @@ void RunningWork::permit_output_frame() {
 Result<std::unique_ptr<RegionReader>> RunningWork::create_reader(const ScanRequest& scan) {
   ReadContext& context = read_contexts_[&scan];
   context.is_cancelled = &is_cancelled_;
+  context.scan_member = scan_member_;
   return resources_.data.create_reader(scan, context);
 }
 
@@ -115,16 +128,23 @@ Status RunningWork::yield_cpu() {
   if (resources_.cpu_fraction < 1) {
     throttle_cpu();
   }
-  permit_.yield_if_requested();
+  const bool is_in_scan = scan_member_ != nullptr && !scan_member_->has_left();
+  (is_in_scan ? *scan_permit_ : permit_).yield_if_requested();
   return check_cancellation();
 }
 
 Status RunningWork::run_with_permit(const std::function<Status()>& function) {
+  const auto run_function = [&] {
+    return convert_exceptions([&] { return check_cancellation().and_then(function); });
+  };
+  if (scan_member_ != nullptr) {
+    return run_function();  // The shared scan acquires and releases the permits.
+  }
   start_cpu_time_ = get_thread_cpu_time();
   permit_.acquire();
-  BlockingScope::set_thread_observer(&permit_);
-  Status status = convert_exceptions([&] { return check_cancellation().and_then(function); });
-  BlockingScope::set_thread_observer(nullptr);
+  exchange_thread_observer(&permit_);
+  Status status = run_function();
+  exchange_thread_observer(nullptr);
   permit_.release();
   return status;
 }
@@ -146,10 +166,13 @@ Status RunningWork::check_cancellation() const {
   return {};
 }
 
+std::chrono::nanoseconds RunningWork::get_cpu_time() const {
+  return scan_member_ != nullptr ? scan_member_->get_cpu_time()
+                                 : get_thread_cpu_time() - start_cpu_time_;
+}
+
 void RunningWork::throttle_cpu() {
-  const auto sleep_time =
-      (get_thread_cpu_time() - start_cpu_time_) * (1 / resources_.cpu_fraction - 1) -
-      throttled_time_;
+  const auto sleep_time = get_cpu_time() * (1 / resources_.cpu_fraction - 1) - throttled_time_;
   if (sleep_time >= kMinThrottleSleep) {
     const auto start_time = std::chrono::steady_clock::now();
     std::this_thread::sleep_for(sleep_time);

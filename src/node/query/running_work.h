@@ -10,6 +10,7 @@
 #include "node/data/data_service.h"
 #include "node/query/cpu_scheduler.h"
 #include "node/query/scheduler_loop.h"
+#include "storage/shared_scan.h"
 
 namespace nearcut {
 
@@ -30,6 +31,10 @@ class RunningWork final : private WorkEnvironment {
 
   [[nodiscard]] WorkOutcome run_request(const WorkRequest& request);
   [[nodiscard]] Result<Block> run_merge(MergeRequest request);
+  /// Returns work that calls run_request() in a shared scan that holds `scan_permit`, and then
+  /// passes the outcome to `report_outcome`.
+  [[nodiscard]] ScanWork make_scan_work(WorkRequest request, CpuPermit& scan_permit,
+                                        std::function<void(WorkOutcome)> report_outcome);
 
   void cancel_work();
   void push_input_frame(Block frame);
@@ -46,11 +51,15 @@ class RunningWork final : private WorkEnvironment {
   /// Evaluates `condition` under the mutex. Only this thread may make it false.
   [[nodiscard]] Status wait_until(const std::function<bool()>& condition);
   [[nodiscard]] Status check_cancellation() const;
+  [[nodiscard]] std::chrono::nanoseconds get_cpu_time() const;
   void throttle_cpu();
 
   const Resources resources_;
   const WorkId work_id_;
   CpuPermit permit_;
+  /// Set for the member of a shared scan. `scan_permit_` is valid until the member leaves.
+  ScanMember* scan_member_ = nullptr;
+  CpuPermit* scan_permit_ = nullptr;
   std::atomic<bool> is_cancelled_ = false;
   std::map<const ScanRequest*, ReadContext> read_contexts_;
   std::chrono::nanoseconds start_cpu_time_{};

@@ -28,6 +28,9 @@ class UnpinnedJob final : public JobDescription {
   std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override {
     return acquire_job()->list_run_segment_ids(task);
   }
+  std::uint64_t get_scan_key(TaskId task) const override {
+    return acquire_job()->get_scan_key(task);
+  }
   /// Includes the plan, which running work keeps alive.
   std::size_t get_work_memory_bytes(const Work& work) const override {
     return acquire_job()->get_work_memory_bytes(work) + plan_bytes_;

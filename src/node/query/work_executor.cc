@@ -43,13 +43,41 @@ void WorkExecutor::start_work(WorkRequest request) {
   RunningWork& work = add_work(request.work_id, *request.identity,
                                /*is_urgent=*/request.work.input == WorkInput::root_partial);
   run_on_thread(is_small, [this, &work, request = std::move(request)] {
-    resources_.scheduler.post_input(
-        [this, work_id = request.work_id,
-         outcome = work.run_request(request)](Scheduler& scheduler) mutable {
-          running_work_.erase(work_id);
-          scheduler.handle_work_finished(work_id, std::move(outcome));
-        });
+    report_outcome(request.work_id, work.run_request(request));
   });
+}
+
+void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
+  const JobIdentity& identity = *requests.front().identity;
+  auto permit =
+      std::make_unique<CpuPermit>(cpu_scheduler_, WorkOwner{identity.user, identity.job_id});
+  std::vector<ScanWork> members;
+  for (WorkRequest& request : requests) {
+    const WorkId work_id = request.work_id;
+    RunningWork& work = add_work(work_id, *request.identity, /*is_urgent=*/false);
+    members.push_back(
+        work.make_scan_work(std::move(request), *permit,
+                            std::bind_front(&WorkExecutor::report_outcome, this, work_id)));
+  }
+  run_on_thread(/*is_small=*/false,
+                [this, permit = std::move(permit), members = std::move(members)]() mutable {
+                  const auto start_thread = [this](std::function<void()> function) {
+                    run_on_thread(/*is_small=*/false, std::move(function));
+                  };
+                  SharedScan scan({.start_thread = start_thread}, *permit);
+                  for (ScanWork& member : members) {
+                    scan.add_member(std::move(member));
+                  }
+                  scan.run_members();
+                });
+}
+
+void WorkExecutor::report_outcome(WorkId work_id, WorkOutcome outcome) {
+  resources_.scheduler.post_input(
+      [this, work_id, outcome = std::move(outcome)](Scheduler& scheduler) mutable {
+        running_work_.erase(work_id);
+        scheduler.handle_work_finished(work_id, std::move(outcome));
+      });
 }
 
 void WorkExecutor::start_merge(MergeRequest request) {

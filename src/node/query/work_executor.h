@@ -9,13 +9,14 @@
 
 namespace nearcut {
 
-/// Runs each unit of work and each merge on a thread of its own, and reports the results to the
-/// scheduler. Loop thread only, except for join_threads().
+/// Runs each unit of work, shared scan and merge on a thread of its own, and reports the results to
+/// the scheduler. Loop thread only, except for join_threads().
 class WorkExecutor {
  public:
   WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, DataService& data);
 
   void start_work(WorkRequest request);
+  void start_shared_scan(std::vector<WorkRequest> requests);
   void start_merge(MergeRequest request);
 
   /// Returns nullptr if the work has ended.
@@ -29,6 +30,8 @@ class WorkExecutor {
 
  private:
   [[nodiscard]] RunningWork& add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent);
+  /// Thread-safe.
+  void report_outcome(WorkId work_id, WorkOutcome outcome);
   template <typename Callable>
   void run_on_thread(bool is_small, Callable callable);
 

@@ -14,6 +14,8 @@ constexpr std::int64_t kMinWaitingTaskCount = 32;
 /// Short tasks need a longer queue to cover a round trip to the coordinator.
 constexpr std::size_t kMaxQueuedCount = 16;
 constexpr std::uint64_t kMinQueuedBytes = 4 * kMebibyte;
+/// The queue in which a node looks for tasks that can share a scan (journal/shared-scans.md).
+constexpr std::size_t kMaxSharedQueuedCount = 64;
 
 constexpr int kImmediateRetryCount = 2;
 constexpr Time kRetryDelayStep = std::chrono::milliseconds(100);
@@ -130,7 +132,7 @@ bool Dispatcher::fail_attempt(const Attempt& attempt, const Session* failed_node
 }
 
 void Dispatcher::handle_demand(Session& node) {
-  if (!has_demand(node)) {
+  if (!has_demand(node) && !shares_scans_on(node)) {
     return;
   }
   mark_dispatchable(node);
@@ -257,6 +259,21 @@ void Dispatcher::mark_dispatchable(Session& node) {
   }
 }
 
+bool Dispatcher::shares_scans_on(const Session& node) const {
+  const ChainProfile& profile = job_.description.get_chain_profile();
+  return profile.can_share_scans && !job_.request.identity.is_small &&
+         routed_cut_index_ == profile.task_stage_count && node.peer->has_concurrent_scans &&
+         job_.sessions.is_usable(node);
+}
+
+std::optional<Route> Dispatcher::find_shared_scan_route(const Task& task) const {
+  Session& node = *task.replicas.front();
+  if (node.queued_count < kMaxSharedQueuedCount) {
+    return job_.router.get_local_route(node);
+  }
+  return job_.router.find_route(task.replicas, is_idle);
+}
+
 bool Dispatcher::dispatch_first_task(Session& storage_node) {
   Task& task = tasks_.at(*storage_node.waiting_tasks.begin());
   if (std::ranges::none_of(task.replicas,
@@ -264,7 +281,7 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
     schedule_retry(task, nullptr);
     return true;
   }
-  const std::optional<Route> route = job_.router.find_route(task.replicas, [&](Session& node) {
+  const auto accepts = [&](Session& node) {
     if (has_demand(node)) {
       return true;
     }
@@ -272,7 +289,11 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
       node.waiting_sources.push_back(&storage_node);
     }
     return false;
-  });
+  };
+  const std::optional<Route> route =
+      shares_scans_on(*task.replicas.front())
+          ? find_shared_scan_route(task)
+          : job_.router.find_route(task.replicas, std::cref(accepts));
   if (route) {
     start_attempt(task, *route);
   }
@@ -346,9 +367,10 @@ void Dispatcher::hedge_running_task(Task& task, const Attempt& attempt) {
   if (duration < silence_timeout || (attempt.writes_result && job_.results.has_requests())) {
     return;
   }
-  const bool has_budget =
-      !attempt.has_output && job_.statistics.hedged_task_count <
-                                 kMinHedgeBudget + finished_count_ / kFinishedTasksPerHedge;
+  // The duration of a task in a shared scan depends on the number of members.
+  const bool has_budget = !attempt.has_output && !shares_scans_on(*attempt.route.node) &&
+                          job_.statistics.hedged_task_count <
+                              kMinHedgeBudget + finished_count_ / kFinishedTasksPerHedge;
   if (!has_budget && age < kOverdueFactor * silence_timeout) {
     return;
   }

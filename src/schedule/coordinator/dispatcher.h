@@ -75,6 +75,10 @@ class Dispatcher {
   void release_attempts(Task& task);
   void schedule_retry(Task& task, const Session* failed_node);
   void retry_due_tasks();
+  /// Returns true if the job queues many tasks on `node`, where they can meet those of other jobs.
+  [[nodiscard]] bool shares_scans_on(const Session& node) const;
+  /// Returns the first replica, or else an idle one.
+  [[nodiscard]] std::optional<Route> find_shared_scan_route(const Task& task) const;
   void mark_dispatchable(Session& node);
   [[nodiscard]] bool dispatch_first_task(Session& storage_node);
   void record_duration(const Attempt& attempt);

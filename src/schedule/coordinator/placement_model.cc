@@ -62,9 +62,12 @@ void PlacementModel::add_measurement(const wire::Measurement& measurement, bool 
     (is_compute_node ? estimates.compute_nanoseconds : estimates.storage_nanoseconds)
         .add_sample(busy_scale * static_cast<double>(stage.busy_nanoseconds()) + read_nanoseconds,
                     input_bytes);
-    estimates.cut_bytes.add_sample(
-        static_cast<double>(index == 0 ? measurement.read_bytes() : stage.input_bytes()),
-        input_bytes);
+    // The member of a shared scan reads less than it would have to send.
+    if (index > 0 || measurement.shared_bytes() == 0) {
+      estimates.cut_bytes.add_sample(
+          static_cast<double>(index == 0 ? measurement.read_bytes() : stage.input_bytes()),
+          input_bytes);
+    }
   }
   if (output == WorkOutput::result) {
     result_bytes_.add_sample(static_cast<double>(measurement.output_bytes()), input_bytes);

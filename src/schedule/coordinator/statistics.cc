@@ -22,6 +22,8 @@ StageRange get_measured_stages(const ChainProfile& profile, const wire::Measurem
 void add_to_statistics(const ChainProfile& profile, const wire::Measurement& measurement,
                        bool is_compute_node, JobStatistics& statistics) {
   statistics.read_bytes += measurement.read_bytes();
+  statistics.decompressed_bytes += measurement.decompressed_bytes();
+  statistics.shared_bytes += measurement.shared_bytes();
   statistics.network_bytes += measurement.remote_read_bytes();
   const StageRange range = get_measured_stages(profile, measurement);
   if (range.begin >= range.end) {

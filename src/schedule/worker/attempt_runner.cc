@@ -12,6 +12,24 @@ using Phase = WorkerAttempt::Phase;
 /// A job starts no further result work on a node while this much of its output lacks credit.
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
 
+// journal/shared-scans.md explains these values.
+constexpr std::size_t kMaxScanMemberCount = 12;
+/// A user joins another's scan only up to this multiple of that user's usage, plus an allowance.
+constexpr double kMaxMemberUsageRatio = 1.1;
+constexpr double kMemberUsageAllowance = 0.02;
+
+bool is_backlogged(const WorkerJob& job, const Work& work) {
+  return job.backlog_bytes >= kMaxBacklogBytes && work.output == WorkOutput::result;
+}
+
+/// Adds `change` to an entry, which exists only while it is not 0.
+template <typename Key>
+void add_count(std::map<Key, int>& counts, const std::type_identity_t<Key>& key, int change) {
+  if (change != 0 && (counts[key] += change) == 0) {
+    counts.erase(key);
+  }
+}
+
 /// Returns how long `attempt` may hold unsent output while another attempt lacks memory, in units
 /// of SchedulerOptions::silence_timeout. `is_oldest` is true for its job's oldest stalled attempt.
 std::optional<int> get_stall_limit(const WorkerAttempt& attempt, bool is_oldest) {
@@ -51,6 +69,7 @@ void AttemptRunner::start_attempt(const std::shared_ptr<WorkerJob>& job,
     return;
   }
   job->attached_work_ids[command.attempt_id()] = work_id;
+  add_count(scan_counts_by_job_, job.get(), attempt.get_scan_key() ? 1 : 0);
   enqueue_attempt(attempt);
 }
 
@@ -135,12 +154,13 @@ void AttemptRunner::start_queued_attempts() {
       memory_blocked_work_id_ = attempt->get_work_id();
       return;
     }
-    run_attempt(*attempt);
+    const std::vector<WorkerAttempt*> members = select_scan_members(*attempt);
+    members.size() > 1 ? run_shared_scan(members) : run_attempt(*attempt);
   }
 }
 
 bool AttemptRunner::has_free_slot() const {
-  return used_slot_counts_[0] < context_.options.work_slot_count && memory_blocked_work_id_ == 0;
+  return used_slots_[0].size() < context_.options.work_slot_count && memory_blocked_work_id_ == 0;
 }
 
 void AttemptRunner::add_metrics(SchedulerMetrics& metrics) const {
@@ -173,6 +193,9 @@ bool AttemptRunner::adopt_orphan(WorkerJob& job, const wire::StartAttempt& comma
 
 void AttemptRunner::enqueue_attempt(const WorkerAttempt& attempt) {
   ++queued_count_;
+  if (const auto key = attempt.get_scan_key()) {
+    queued_ids_by_scan_key_.emplace(*key, attempt.get_work_id());
+  }
   if (attempt.is_transfer()) {
     queued_transfer_ids_.push_back(attempt.get_work_id());
     return;
@@ -193,6 +216,9 @@ void AttemptRunner::enqueue_attempt(const WorkerAttempt& attempt) {
 
 void AttemptRunner::dequeue_attempt(const WorkerAttempt& attempt) {
   --queued_count_;
+  if (const auto key = attempt.get_scan_key()) {
+    queued_ids_by_scan_key_.erase({*key, attempt.get_work_id()});
+  }
   WorkerJob& job = attempt.get_job();
   std::deque<WorkId>& queue = attempt.is_transfer() ? queued_transfer_ids_ : job.queued_work_ids;
   queue.erase(std::ranges::find(queue, attempt.get_work_id()));
@@ -213,9 +239,8 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
     const Work& work = job->next_work;
     // A root reads no input, so it does not wait for work that a slow disk delays.
     const bool lacks_slot = work.input != WorkInput::root_partial &&
-                            used_slot_counts_[job->is_small()] >= context_.options.work_slot_count;
-    if (lacks_slot ||
-        (job->backlog_bytes >= kMaxBacklogBytes && work.output == WorkOutput::result)) {
+                            used_slots_[job->is_small()].size() >= context_.options.work_slot_count;
+    if (lacks_slot || is_backlogged(*job, work)) {
       continue;
     }
     const std::tuple priority(!job->is_small(),
@@ -227,6 +252,48 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
     }
   }
   return selected == nullptr ? nullptr : &attempts_.at(selected->queued_work_ids.front());
+}
+
+std::vector<WorkerAttempt*> AttemptRunner::select_scan_members(WorkerAttempt& first) {
+  std::vector<WorkerAttempt*> members = {&first};
+  const std::optional<std::uint64_t> key = first.get_scan_key();
+  if (!key) {
+    return members;
+  }
+  const auto get_usage = [&](const WorkerAttempt& attempt) {
+    return attempt.get_job().user_usage->slots.get_average_count(context_.now);
+  };
+  const double max_usage = kMaxMemberUsageRatio * get_usage(first) + kMemberUsageAllowance;
+  std::size_t available_bytes =
+      pool_.get_available_bytes(/*is_small=*/false) - first.get_required_bytes();
+  for (auto entry = queued_ids_by_scan_key_.lower_bound({*key, 0});
+       entry != queued_ids_by_scan_key_.end() && entry->first == *key &&
+       members.size() < kMaxScanMemberCount;
+       ++entry) {
+    WorkerAttempt& candidate = attempts_.at(entry->second);
+    // Tasks of one job need different chunks.
+    const bool is_new_job = std::ranges::none_of(members, [&](const WorkerAttempt* member) {
+      return &member->get_job() == &candidate.get_job();
+    });
+    if (is_new_job && !is_backlogged(candidate.get_job(), candidate.get_work()) &&
+        candidate.get_required_bytes() <= available_bytes && get_usage(candidate) <= max_usage) {
+      available_bytes -= candidate.get_required_bytes();
+      members.push_back(&candidate);
+    }
+  }
+  return members;
+}
+
+void AttemptRunner::run_shared_scan(const std::vector<WorkerAttempt*>& members) {
+  std::vector<WorkRequest> requests;
+  for (WorkerAttempt* member : members) {
+    dequeue_attempt(*member);
+    requests.push_back(member->start_work(members.front()->get_work_id(), members.size()));
+  }
+  context_.host.start_shared_scan(std::move(requests));
+  for (WorkerAttempt* member : members) {
+    advance_attempt(*member);
+  }
 }
 
 void AttemptRunner::run_attempt(WorkerAttempt& attempt) {
@@ -242,7 +309,7 @@ void AttemptRunner::run_attempt(WorkerAttempt& attempt) {
   if (attempt.is_transfer()) {
     attempt.start_transfer(*partial);
   } else {
-    attempt.start_work();
+    context_.host.start_work(attempt.start_work(attempt.get_work_id(), 1));
     if (partial != nullptr) {
       context_.host.push_input_frame(attempt.get_work_id(), copy_to_block(partial->get_bytes()));
     }
@@ -340,13 +407,15 @@ void AttemptRunner::advance_attempt(WorkerAttempt& attempt) {
   pool_.release_bytes(previous.memory_bytes, job.is_small());
   pool_.reserve_bytes(current.memory_bytes, job.is_small());
   job.backlog_bytes += current.backlog_bytes - previous.backlog_bytes;
-  used_slot_counts_[job.is_small()] += int{current.has_slot} - int{previous.has_slot};
+  add_count(used_slots_[job.is_small()], attempt.get_scan_id(),
+            int{current.has_slot} - int{previous.has_slot});
   if (const int change = int{current.is_running} - int{previous.is_running}; change != 0) {
     running_count_ += change;
-    job.usage.slots.add_slots(change, context_.now);
-    job.user_usage->slots.add_slots(change, context_.now);
+    job.usage.slots.add_slots(change * attempt.get_slot_charge(), context_.now);
+    job.user_usage->slots.add_slots(change * attempt.get_slot_charge(), context_.now);
   }
   if (attempt.is_ended()) {
+    add_count(scan_counts_by_job_, &job, attempt.get_scan_key() ? -1 : 0);
     attempts_.erase(attempt.get_work_id());
   }
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "schedule/memory_pool.h"
@@ -42,10 +43,12 @@ class AttemptRunner {
   void handle_tick();
 
   /// Starts small queries first, then the user with the least usage, then that user's job with the
-  /// least usage.
+  /// least usage. Queued work of other jobs on the same segment joins it in a shared scan.
   void start_queued_attempts();
 
   [[nodiscard]] bool has_free_slot() const;
+  /// Returns true if several jobs have work that can share scans.
+  [[nodiscard]] bool has_concurrent_scans() const { return scan_counts_by_job_.size() > 1; }
   void add_metrics(SchedulerMetrics& metrics) const;
 
  private:
@@ -54,7 +57,11 @@ class AttemptRunner {
   void enqueue_attempt(const WorkerAttempt& attempt);
   void dequeue_attempt(const WorkerAttempt& attempt);
   [[nodiscard]] WorkerAttempt* select_queued_attempt();
+  /// Returns `first` and the queued attempts that are to share its scan, for all of which there is
+  /// memory.
+  [[nodiscard]] std::vector<WorkerAttempt*> select_scan_members(WorkerAttempt& first);
   void run_attempt(WorkerAttempt& attempt);
+  void run_shared_scan(const std::vector<WorkerAttempt*>& members);
   void evict_stalled_attempt();
   void fail_unreachable_attempts(const std::function<bool(const WorkerAttempt&)>& is_unreachable);
   /// Removes the attempt from its job's indices.
@@ -75,8 +82,12 @@ class AttemptRunner {
   std::vector<WorkerJob*> waiting_jobs_;
   /// Queued copies of partials, which need memory but no slot.
   std::deque<WorkId> queued_transfer_ids_;
+  std::set<std::pair<std::uint64_t, WorkId>> queued_ids_by_scan_key_;
+  /// The attempts that have a scan key.
+  std::map<const WorkerJob*, int> scan_counts_by_job_;
+  /// The attempts that use each slot, by WorkerAttempt::get_scan_id().
   /// Indexed by JobIdentity::is_small.
-  std::array<std::size_t, 2> used_slot_counts_{};
+  std::array<std::map<WorkId, int>, 2> used_slots_;
   std::size_t queued_count_ = 0;
   std::size_t running_count_ = 0;
   /// The attempt that is next and lacks memory, or 0.

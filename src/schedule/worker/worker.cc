@@ -156,6 +156,7 @@ void Worker::flush() {
 
 wire::NodeLoad Worker::get_load() const {
   wire::NodeLoad load;
+  load.set_has_concurrent_scans(runner_.has_concurrent_scans());
   load.set_has_free_slot(runner_.has_free_slot());
   load.set_is_cpu_saturated(saturated_fraction_ > kMinSaturatedFraction);
   return load;

@@ -14,6 +14,12 @@ WorkerAttempt::WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> jo
     work_.output = WorkOutput::result;
   }
   required_bytes_ = compute_required_bytes();
+  const ChainProfile& profile = job_->description->get_chain_profile();
+  if (profile.can_share_scans && !job_->is_small() &&
+      command.action() == wire::StartAttempt::RUN_WORK && work_.input == WorkInput::segments &&
+      command.cut_index() == profile.task_stage_count) {
+    scan_key_ = job_->description->get_scan_key(work_.task);
+  }
 }
 
 Time WorkerAttempt::get_stall_time() const {
@@ -40,13 +46,15 @@ bool WorkerAttempt::is_ended() const {
   return owner_ == Owner::none && phase_ != Phase::running && transport_bytes_ == 0;
 }
 
-void WorkerAttempt::start_work() {
+WorkRequest WorkerAttempt::start_work(WorkId scan_id, std::size_t member_count) {
+  scan_id_ = scan_id;
+  member_count_ = member_count;
   phase_ = Phase::running;
   job_->add_event().set_started_attempt_id(get_attempt_id());
   if (work_.input == WorkInput::cut_stream) {
     watch_peer();
   }
-  context_.host.start_work({work_id_, job_->identity, job_->description, work_, is_probe()});
+  return {work_id_, job_->identity, job_->description, work_, is_probe()};
 }
 
 void WorkerAttempt::start_transfer(const Block& partial) {
@@ -229,6 +237,8 @@ void WorkerAttempt::report_finished(const std::vector<std::int64_t>& unreadable_
 void WorkerAttempt::report_measurement(const WorkOutcome& outcome) {
   wire::Measurement& measurement = *job_->add_event().mutable_measurement();
   measurement.set_read_bytes(outcome.read_bytes);
+  measurement.set_decompressed_bytes(outcome.decompressed_bytes);
+  measurement.set_shared_bytes(outcome.shared_bytes);
   measurement.set_remote_read_bytes(outcome.remote_read_bytes);
   if (!outcome.statistics || command_.action() != wire::StartAttempt::RUN_WORK) {
     return;

@@ -40,6 +40,14 @@ class WorkerAttempt {
   [[nodiscard]] bool is_transfer() const {
     return command_.action() == wire::StartAttempt::SEND_PARTIAL;
   }
+  /// Returns nothing if the work cannot share a scan.
+  [[nodiscard]] std::optional<std::uint64_t> get_scan_key() const { return scan_key_; }
+  [[nodiscard]] WorkId get_scan_id() const { return scan_id_; }
+  /// Returns the slots that its user is charged while the work runs. Reading is about half of the
+  /// work, so with this weight a byte costs the same in a shared scan of any size.
+  [[nodiscard]] double get_slot_charge() const {
+    return 2 / static_cast<double>(member_count_ + 1);
+  }
   /// Returns the memory that the attempt needs to start.
   [[nodiscard]] std::size_t get_required_bytes() const { return required_bytes_; }
   /// Returns how long the attempt has held output without sending any.
@@ -52,7 +60,8 @@ class WorkerAttempt {
   [[nodiscard]] std::pair<AttemptUsage, AttemptUsage> update_usage();
   [[nodiscard]] bool is_ended() const;
 
-  void start_work();
+  /// `scan_id` identifies the slot that `member_count` attempts, this one included, take together.
+  [[nodiscard]] WorkRequest start_work(WorkId scan_id, std::size_t member_count);
   void start_transfer(const Block& partial);
   /// Reports the outcome. Returns false if the work failed.
   [[nodiscard]] bool finish_work(const WorkOutcome& outcome);
@@ -91,6 +100,9 @@ class WorkerAttempt {
   wire::StartAttempt command_;
   Work work_;
   std::size_t required_bytes_;
+  std::optional<std::uint64_t> scan_key_;
+  WorkId scan_id_ = 0;
+  std::size_t member_count_ = 1;
   Phase phase_ = Phase::queued;
   Owner owner_ = Owner::coordinator;
   AttemptUsage usage_;

@@ -16,7 +16,7 @@ namespace nearcut::schedule {
 /// The current and recent use of a node's work slots by a user or a job.
 class SlotUsage {
  public:
-  void add_slots(int slot_count, Time now) {
+  void add_slots(double slot_count, Time now) {
     average_count_ = get_average_count(now);
     update_time_ = now;
     current_count_ += slot_count;
@@ -28,16 +28,16 @@ class SlotUsage {
     return kCurrentCountWeight * current_count_ + get_average_count(now);
   }
 
- private:
-  static constexpr double kCurrentCountWeight = 4;
-  static constexpr std::chrono::duration<double> kAveragingTime{10};
-
   [[nodiscard]] double get_average_count(Time now) const {
     const double decay = std::exp((update_time_ - now) / kAveragingTime);
     return current_count_ + (average_count_ - current_count_) * decay;
   }
 
-  int current_count_ = 0;
+ private:
+  static constexpr double kCurrentCountWeight = 4;
+  static constexpr std::chrono::duration<double> kAveragingTime{10};
+
+  double current_count_ = 0;
   double average_count_ = 0;
   Time update_time_{};
 };

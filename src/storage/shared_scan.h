@@ -1,0 +1,129 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/blocking_scope.h"
+#include "base/fiber.h"
+#include "grid/dataset.h"
+#include "storage/codec/chunk_values.h"
+
+namespace nearcut {
+
+/// The chunk indices of the chunks that a reader holds at one time, in scan order.
+struct ScanPosition {
+  std::int64_t time = -1;
+  std::int64_t lat = -1;
+
+  auto operator<=>(const ScanPosition&) const = default;
+};
+
+/// A reader of a ScanMember.
+class ChunkHolder {
+ public:
+  virtual ~ChunkHolder() = default;
+  /// Returns the chunk if this reader has decompressed it and still holds it, or else nullptr.
+  /// `cells` are all cells of the chunk that one shard holds.
+  [[nodiscard]] virtual const ChunkValues* find_chunk(const Dataset& dataset,
+                                                      std::size_t variable_index,
+                                                      const Region& cells) const = 0;
+  /// Discards every reference to the chunks of other readers.
+  virtual void discard_borrowed_chunks() = 0;
+};
+
+class ScanMember;
+
+/// A blocking function that reads segments.
+struct ScanWork {
+  /// Must not throw.
+  std::function<void(ScanMember&)> function;
+  /// Takes over when the work leaves the scan, and starts in the blocked state.
+  BlockingObserver* observer = nullptr;
+  /// Cancelled work runs first, so that it exits at once.
+  const std::atomic<bool>* is_cancelled = nullptr;
+  /// Called last. It may destroy the objects above.
+  std::function<void()> report_completion;
+};
+
+/// Runs several units of work on one thread, always continuing the one with the lowest
+/// ScanPosition. The first to need a chunk decompresses it, and the others borrow it while it is in
+/// the processor's cache. The scan holds no chunk itself.
+///
+/// Work leaves the scan for a thread of its own when it would delay the others: when it waits for
+/// anything but the local disk, or uses more CPU time than `Options` permit.
+class SharedScan {
+ public:
+  struct Options {
+    /// Several times the cost of reading and decompressing, which is all that sharing can save.
+    double max_nanoseconds_per_byte = 2;
+    /// Covers the initialization of filters.
+    std::chrono::nanoseconds initial_cpu_time = std::chrono::milliseconds(10);
+    /// Runs its argument on another thread.
+    std::function<void(std::function<void()>)> start_thread;
+  };
+
+  /// `observer` observes the thread of run_members(), and starts in the blocked state.
+  SharedScan(Options options, BlockingObserver& observer)
+      : options_(std::move(options)), observer_(observer) {}
+
+  void add_member(ScanWork work);
+  /// Returns when every member has finished or left.
+  void run_members();
+
+ private:
+  friend class ScanMember;
+
+  const Options options_;
+  BlockingObserver& observer_;
+  std::vector<std::shared_ptr<ScanMember>> members_;
+};
+
+/// The interface of a SharedScan to one ScanWork::function.
+class ScanMember final : private BlockingObserver {
+ public:
+  ScanMember(SharedScan& scan, ScanWork work);
+
+  [[nodiscard]] bool has_left() const { return scan_ == nullptr; }
+  /// Returns the CPU time of this member on all threads.
+  [[nodiscard]] std::chrono::nanoseconds get_cpu_time() const;
+
+  void add_holder(ChunkHolder& holder) { holders_.push_back(&holder); }
+  void remove_holder(ChunkHolder& holder) { std::erase(holders_, &holder); }
+
+  /// Lets the members at lower positions run first. `chunk_bytes` is the uncompressed size of the
+  /// chunks that the caller needs at `position`.
+  void advance_position(ScanPosition position, std::uint64_t chunk_bytes);
+
+  /// Returns ChunkHolder::find_chunk() of another member, or nullptr. The bytes are valid until
+  /// ChunkHolder::discard_borrowed_chunks().
+  [[nodiscard]] const ChunkValues* borrow_chunk(const Dataset& dataset, std::size_t variable_index,
+                                                const Region& cells) const;
+
+ private:
+  friend class SharedScan;
+
+  void begin_blocking(WaitCause cause) override;
+  void end_blocking() override;
+
+  /// Takes and returns an estimate of the calling thread's CPU time.
+  std::chrono::nanoseconds resume_work(std::chrono::nanoseconds thread_cpu_time);
+  void suspend_work();
+  void finish_work_alone();
+
+  SharedScan* scan_;
+  const ScanWork work_;
+  Fiber fiber_;
+  std::vector<ChunkHolder*> holders_;
+  ScanPosition position_;
+  std::uint64_t chunk_bytes_ = 0;
+  /// The CPU time before the last resumption, and that of the thread at that moment.
+  std::chrono::nanoseconds cpu_time_{};
+  std::chrono::nanoseconds resume_cpu_time_{};
+};
+
+}  // namespace nearcut
