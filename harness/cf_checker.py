@@ -20,6 +20,7 @@ def list_cf_findings(path: Path) -> list[str]:
     return [f"{name} raised {error!r}" for name, (error, _) in exceptions.items()] + [
         message
         for result in results
+        if result.value[0] < result.value[1]
         for message in result.msgs
         if result.weight >= BaseCheck.MEDIUM and SCALAR_BOUNDS_WARNING not in message
     ]

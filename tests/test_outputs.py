@@ -63,7 +63,24 @@ def test_netcdf_passes_the_cf_checker_and_opens_in_cdo(write_output, flags, clie
     command = ["cdo", "-s", "outputf,%.9g", "-timmax", "-fldmax", f"-selname,{name}", paths[0]]
     cdo = subprocess.run(command, capture_output=True, text=True, check=True)
     assert np.float32(cdo.stdout) == expected[name].max()
-    assert "warning" not in cdo.stderr.lower()
+    # CDO warns about every scalar time coordinate, but reads it.
+    assert [line for line in cdo.stderr.splitlines() if "time can't be assigned" not in line] == []
+
+
+def test_source_attributes_are_made_to_conform(cluster, dataset_name, write_output, tmp_path):
+    methods = "month: year: mean area: mean where sea (interval: 1 km)"
+    attributes = {"units": "K", "Model scenario": "A1B", "cell_methods": methods}
+    variables = {"sst": (np.ones(4, np.float32), attributes)}
+    cluster.run(
+        "ingest", dataset_name, write_source_file(tmp_path / "a.nc", variables, [0, 1], [0, 1])
+    )
+
+    path = write_output("out.nc", dataset=dataset_name)
+
+    assert list_cf_findings(path) == []
+    sst = xr.load_dataset(path).sst
+    assert sst.cell_methods == "area: mean where sea (interval: 1 km)"
+    assert (sst.Model_scenario, sst.original_cell_methods) == ("A1B", methods)
 
 
 def test_reduced_time_is_a_scalar_coordinate_with_bounds(write_output):

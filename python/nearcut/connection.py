@@ -4,7 +4,7 @@ import contextlib
 import functools
 import json
 import os
-import secrets
+import random
 import ssl
 import threading
 import weakref
@@ -36,7 +36,10 @@ class Connection:
 
     def __init__(self, config: ClientConfig) -> None:
         self.config = config
-        self.gateway_index = secrets.randbelow(len(config.endpoints))
+        # In a fixed order, all clients of a failed gateway would move to the same one.
+        self._gateway_order = list(range(len(config.endpoints)))
+        random.SystemRandom().shuffle(self._gateway_order)
+        self.gateway_index = self._gateway_order[0]
         self._lock = threading.Lock()
         self._idle_connections: IdleConnections = {}
         weakref.finalize(self, close_connections, self._idle_connections)
@@ -50,7 +53,8 @@ class Connection:
 
     def leave_gateway(self, gateway_index: int) -> int:
         """Returns the gateway after a failed one, where later requests start as well."""
-        self.gateway_index = next_index = (gateway_index + 1) % len(self.config.endpoints)
+        order = self._gateway_order
+        self.gateway_index = next_index = order[(order.index(gateway_index) + 1) % len(order)]
         return next_index
 
     def request_json(self, method: str, path: str, body: Any = None) -> Any:

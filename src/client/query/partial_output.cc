@@ -83,14 +83,14 @@ Result<QueryRequest> PartialOutput::read_request() const {
 }
 
 Status PartialOutput::begin_request(QueryRequest request) const {
-  // An earlier cursor must not outlive its data. The new request refers to no data yet, so it needs
-  // no sync.
-  if (has_request()) {
-    NEARCUT_RETURN_IF_ERROR(discard_request());
-    NEARCUT_RETURN_IF_ERROR(sync_directory(directory_));
-  }
-  NEARCUT_RETURN_IF_ERROR(clear_directory());
   request.cursor.reset();
+  if (has_request()) {
+    // At any crash, there is a request, and no cursor outlives its data.
+    NEARCUT_RETURN_IF_ERROR(write_checkpoint(request));
+    return clear_directory();
+  }
+  // The first request refers to no data, so it needs no sync.
+  NEARCUT_RETURN_IF_ERROR(clear_directory());
   NEARCUT_ASSIGN_OR_RETURN(const File file,
                            File::open(directory_ / kNewRequestName, O_WRONLY | O_CREAT | O_EXCL));
   NEARCUT_RETURN_IF_ERROR(file.write_at(0, as_byte_span(format_query_request(request))));
@@ -125,7 +125,7 @@ Status PartialOutput::clear_directory() const {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error);
        !error && entry != std::filesystem::directory_iterator();) {
-    if (entry->path().filename() != kLockName) {
+    if (const auto name = entry->path().filename(); name != kLockName && name != kRequestName) {
       std::filesystem::remove_all(entry->path(), error);
     }
     if (!error) {

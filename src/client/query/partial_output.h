@@ -42,7 +42,7 @@ class PartialOutput {
         directory_(std::move(directory)),
         lock_file_(std::move(lock_file)) {}
 
-  /// Removes everything but the lock file.
+  /// Removes everything but the lock file and the request.
   [[nodiscard]] Status clear_directory() const;
   [[nodiscard]] Status restore_replaced_output() const;
 

@@ -6,24 +6,10 @@
 #include <utility>
 
 #include "formats/result/chunk_sizes.h"
+#include "formats/result/output_attributes.h"
 
 namespace nearcut {
 namespace {
-
-/// These attributes refer to variables of the source files or to their packed values.
-constexpr std::array kSourceOnlyAttributes = {"_FillValue",  "actual_range",  "ancillary_variables",
-                                              "bounds",      "cell_measures", "climatology",
-                                              "coordinates", "formula_terms", "grid_mapping"};
-
-Attributes make_output_attributes(Attributes attributes, const std::string& variable_name) {
-  for (const char* name : kSourceOnlyAttributes) {
-    attributes.erase(name);
-  }
-  if (!attributes.contains("standard_name")) {
-    attributes.try_emplace("long_name", variable_name);
-  }
-  return attributes;
-}
 
 ResultCoordinate make_coordinate(const AuxiliaryCoordinate& source, const Axis& axis,
                                  std::size_t axis_index, Calendar calendar) {
@@ -35,7 +21,7 @@ ResultCoordinate make_coordinate(const AuxiliaryCoordinate& source, const Axis& 
     attributes["calendar"] = std::string(get_calendar_name(calendar));
   }
   ResultVariable variable{.name = source.name,
-                          .attributes = make_output_attributes(std::move(attributes), source.name)};
+                          .attributes = make_output_attributes(attributes, source.name)};
   if (axis.is_dimension) {
     variable.dimensions = {axis.name};
   }
