@@ -2,7 +2,7 @@
 
 import dataclasses
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import nearcut
@@ -27,11 +27,14 @@ class Outcome:
 
 
 def run_query(
-    client: nearcut.Client, query: JsonObject, arrival_time: float | None = None
+    client: nearcut.Client,
+    query: JsonObject,
+    arrival_time: float | None = None,
+    report_progress: Callable[[nearcut.Progress], None] | None = None,
 ) -> Outcome:
     arrival_time = arrival_time or time.monotonic()
     try:
-        stream = client.query(query).stream()
+        stream = client.query(query).stream(progress=report_progress)
         digest = compute_digest(stream)
     except nearcut.ResourceExhaustedError:
         return Outcome(query, arrival_time, time.monotonic(), 0, {})

@@ -76,9 +76,12 @@ def select_cells(first_edge: float, spacing: float, bounds: list[float]) -> tupl
 class MainJobReference:
     """Holds a synthetic dataset in memory, read as plain subsets, and computes main jobs on it."""
 
-    def __init__(self, client: nearcut.Client, dataset: str = "sst") -> None:
+    def __init__(
+        self, client: nearcut.Client, dataset: str = "sst", placement: str = "auto"
+    ) -> None:
         log_progress("Reading the dataset for the reference")
         self._client = client
+        self._placement = placement
         self._dataset = client.dataset(dataset)
         axes = self._dataset.describe()["axes"]
         shape = tuple(axes[name]["size"] for name in ("time", "lat", "lon"))
@@ -91,7 +94,8 @@ class MainJobReference:
 
     def _read_days(self, days: np.ndarray) -> None:
         first, last = (str(FIRST_DATE + datetime.timedelta(int(days[end]))) for end in (0, -1))
-        for buffer in self._dataset.select(time=(first, last)).astype("float64").stream():
+        subset = self._dataset.select(time=(first, last)).astype("float64")
+        for buffer in subset.filter("decode", placement=self._placement).stream():
             if buffer.variable == "sst":
                 kelvin = np.fmax(buffer.data, MIN_KELVIN)
                 codes = ((kelvin - MIN_KELVIN) * CODES_PER_KELVIN).astype(np.intp)

@@ -129,6 +129,11 @@ class Cluster:
         """Returns the CPU time that all processes, etcd included, have used so far."""
         return sum(sum(psutil.Process(node["pid"]).cpu_times()[:4]) for node in self.get_nodes())
 
+    def read_query_gauge(self, name: str) -> list[int]:
+        """Returns the gauge `nearcut_query_<name>` of each node that answers and has it."""
+        nodes = json.loads(self.run("cluster", "status", "--json", check=False).stdout)["nodes"]
+        return [node["query"][name] for node in nodes if name in node.get("query", {})]
+
     def get_peak_memory(self) -> dict[str, int]:
         """Returns the peak resident bytes of each running storage and compute node."""
         return {

@@ -1,17 +1,15 @@
 """Follows docs/deployment.md with the example inventory, with namespaces as hosts and with TLS."""
 
 import contextlib
-import os
-import re
 import shlex
 import shutil
-import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, Cluster, wait_until
+from harness.cluster import REPOSITORY_DIRECTORY, Cluster
+from harness.deployment import DeployedCluster
+from harness.network import can_create_namespaces
 
 QUERY = {
     "dataset": "sst",
@@ -24,84 +22,6 @@ QUERY = {
 }
 
 
-def enter_host(pid):
-    return ["nsenter", f"--target={pid}", "--net"]
-
-
-class DeployedCluster(Cluster):
-    """Runs commands on a client host that has the bridge, and plays the part of systemd."""
-
-    def __init__(self, root, cleanup):
-        super().__init__(root / "deployment", [], {})
-        self.root, self.cleanup, self.host_pids, self.supervisors = root, cleanup, {}, {}
-        self.client_pid = self.start_host()
-        self.command_prefix = enter_host(self.client_pid)
-        self.configure_network(
-            self.client_pid,
-            "link add name br0 up type bridge",
-            "address add 192.0.2.100/24 dev br0",
-        )
-
-    def start_host(self):
-        """Returns the pid of a process with its own network namespace."""
-        command = ["unshare", "--net", "sh", "-ec", "ip link set lo up; echo ready; exec cat"]
-        process = self.cleanup.enter_context(
-            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        )
-        assert process.stdout.readline() == b"ready\n"
-        return process.pid
-
-    def configure_network(self, pid, *commands):
-        batch = "\n".join(commands).encode()
-        subprocess.run([*enter_host(pid), "ip", "-batch", "-"], input=batch, check=True)
-
-    def get_host_pid(self, address):
-        if address not in self.host_pids:
-            pid = self.host_pids[address] = self.start_host()
-            self.configure_network(
-                self.client_pid,
-                f"link add name veth{pid} up master br0 type veth peer name eth0 netns {pid}",
-            )
-            self.configure_network(pid, f"address add {address}/24 dev eth0", "link set eth0 up")
-        return self.host_pids[address]
-
-    def install_files(self, inventory_text):
-        inventory_path = self.root / "inventory.toml"
-        inventory_path.write_text(
-            f'config_directory = "{self.root}/etc"\nnearcut_path = "{NEARCUT_BINARY}"\n'
-            + inventory_text.replace("/srv/", "")
-        )
-        self.run("cluster", "init", inventory_path, "--dir", self.directory)
-        shutil.copytree(self.directory / "nodes", self.root / "etc", dirs_exist_ok=True)
-
-    def start_unit(self, node):
-        directory = self.root / "etc" / node["id"]
-        unit_text = (directory / f"nearcut-{node['id']}.service").read_text()
-        unit = dict(re.findall(r"^(\w+)=(.*)$", unit_text, re.MULTILINE))
-        script = (
-            f"cd {unit['WorkingDirectory']}; "
-            f"while sleep 0.1; do {unit['ExecStart']} & echo $! >pid; wait; done"
-        )
-        host_pid = self.get_host_pid(node["transport_address"].split(":")[0])
-        self.supervisors[node["id"]] = subprocess.Popen(
-            [*enter_host(host_pid), "sh", "-c", script], start_new_session=True
-        )
-        self.cleanup.callback(self.kill_unit, node)
-
-    def kill_unit(self, node):
-        if supervisor := self.supervisors.pop(node["id"], None):
-            os.killpg(supervisor.pid, signal.SIGKILL)
-            supervisor.wait()
-
-    def wait_until_healthy(self):
-        def is_healthy():
-            return (
-                '"is_healthy": true' in self.run("cluster", "status", "--json", check=False).stdout
-            )
-
-        wait_until(is_healthy, "all nodes are ready")
-
-
 @pytest.fixture(scope="module")
 def inventory_text():
     return (REPOSITORY_DIRECTORY / "examples/inventory.toml").read_text()
@@ -109,17 +29,12 @@ def inventory_text():
 
 @pytest.fixture(scope="module")
 def deployment(tmp_path_factory, inventory_text):
-    if subprocess.run(["unshare", "--net", "true"]).returncode != 0:
+    if not can_create_namespaces():
         pytest.skip("creating network namespaces is not permitted")
     with contextlib.ExitStack() as cleanup:
         deployment = DeployedCluster(tmp_path_factory.mktemp("hosts"), cleanup)
         deployment.install_files(inventory_text)
-        for node in deployment.get_nodes():
-            deployment.start_unit(node)
-        wait_until(
-            lambda: deployment.run("cluster", "status", check=False).stdout.count(" ready ") == 8,
-            "all nodes have joined",
-        )
+        deployment.start_units()
         deployment.run(
             "generate", "sst", "--days", 16, "--resolution", 1, "--segment-shape", "4,45,60"
         )
@@ -164,7 +79,7 @@ def test_etcd_member_is_replaced_after_losing_its_disk(deployment, inventory_tex
     add_member = ["catalog", "add-member", f"https://{member['transport_address']}"]
     add_member += ["--config", deployment.get_nodes("compute")[0]["config_path"]]
     assert "is healthy" in deployment.run(*add_member, check=False).stderr
-    deployment.kill_unit(member)
+    deployment.kill_node(member)
     shutil.rmtree(deployment.root / "etc/metadata-2/ssd/etcd")
 
     deployment.run(*add_member)
@@ -172,7 +87,7 @@ def test_etcd_member_is_replaced_after_losing_its_disk(deployment, inventory_tex
     deployment.start_unit(member)
 
     deployment.wait_until_healthy()
-    deployment.kill_unit(other_member)
+    deployment.kill_node(other_member)
     deployment.run("user", "add", "alice")
     deployment.start_unit(other_member)
 

@@ -87,6 +87,9 @@ void NodeScheduler::handle_tick() {
   scheduler_.apply_input([](Scheduler& scheduler) { scheduler.handle_tick(); });
   const std::scoped_lock lock(metrics_mutex_);
   metrics_ = scheduler_.get_scheduler().get_metrics();
+  if (metrics_.participating_job_count + metrics_.coordinated_job_count > 0) {
+    peak_block_bytes_ = std::max(peak_block_bytes_.load(), get_live_block_bytes());
+  }
 }
 
 std::chrono::nanoseconds NodeScheduler::get_time() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -31,6 +32,8 @@ class NodeScheduler final : private SchedulerHost {
 
   /// Returns the values of the last tick.
   [[nodiscard]] SchedulerMetrics get_metrics() const;
+  /// Returns the most memory that Blocks held at any tick during a job.
+  [[nodiscard]] std::size_t get_peak_block_bytes() const { return peak_block_bytes_; }
 
  private:
   void handle_tick();
@@ -60,6 +63,7 @@ class NodeScheduler final : private SchedulerHost {
   std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;
   mutable std::mutex metrics_mutex_;
   SchedulerMetrics metrics_;
+  std::atomic<std::size_t> peak_block_bytes_ = 0;
   Timer tick_timer_;
 };
 

@@ -82,6 +82,8 @@ void QueryService::add_worker_metrics() {
     add_gauge(gauge.name, gauge.help,
               [this, &gauge] { return scheduler_.get_metrics().*gauge.value; });
   }
+  add_gauge("peak_buffered_bytes", "The peak memory of buffers, filter state, partials and frames.",
+            [this] { return scheduler_.get_peak_block_bytes(); });
   add_gauge("plan_bytes", "Memory reserved for plans and their datasets' metadata.",
             [this] { return plans_.get_used_bytes(); });
 }

@@ -30,6 +30,7 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
       return probe_task_input(plan, request.work.task, *this);
     }
     NEARCUT_ASSIGN_OR_RETURN(statistics, run_work(plan, request.work, *this));
+    throttle_cpu(/*min_sleep_time=*/{});
     return {};
   });
   const auto cpu_time = get_cpu_time() + throttled_time_;
@@ -125,9 +126,7 @@ Status RunningWork::write_frame(Block frame) {
 }
 
 Status RunningWork::yield_cpu() {
-  if (resources_.cpu_fraction < 1) {
-    throttle_cpu();
-  }
+  throttle_cpu(kMinThrottleSleep);
   const bool is_in_scan = scan_member_ != nullptr && !scan_member_->has_left();
   (is_in_scan ? *scan_permit_ : permit_).yield_if_requested();
   return check_cancellation();
@@ -171,9 +170,12 @@ std::chrono::nanoseconds RunningWork::get_cpu_time() const {
                                  : get_thread_cpu_time() - start_cpu_time_;
 }
 
-void RunningWork::throttle_cpu() {
+void RunningWork::throttle_cpu(std::chrono::nanoseconds min_sleep_time) {
+  if (resources_.cpu_fraction == 1) {
+    return;
+  }
   const auto sleep_time = get_cpu_time() * (1 / resources_.cpu_fraction - 1) - throttled_time_;
-  if (sleep_time >= kMinThrottleSleep) {
+  if (sleep_time >= min_sleep_time) {
     const auto start_time = std::chrono::steady_clock::now();
     std::this_thread::sleep_for(sleep_time);
     throttled_time_ += std::chrono::steady_clock::now() - start_time;

@@ -1,0 +1,121 @@
+"""The queries of 40 users share one 1 Gb/s client link, which is the bottleneck."""
+
+import itertools
+import random
+import time
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import nearcut
+from bench.chains import ChainReference, remove_time_reduction
+from bench.common import (
+    create_argument_parser,
+    generate_dataset,
+    log_progress,
+    make_main_job,
+    print_figures,
+)
+from bench.load import sleep_until
+from bench.users import (
+    CLIENT_PROCESS_COUNT,
+    add_users,
+    compute_fairness_index,
+    connect_user,
+    start_client_processes,
+)
+from bench.verification import compute_digest
+from harness.cluster import JsonObject
+from harness.deployment import CLIENT_ADDRESS, start_networked_cluster
+
+USER_COUNT = 40
+LINK_BITS_PER_SECOND = 1e9
+DAY_COUNT = 64
+# One day of the result has 1 MB.
+QUERY_DAY_COUNTS = (2, 3, 4, 6, 8, 12, 16, 24, 32, 64)
+WARM_UP_SECONDS = 2
+MEASURED_SECONDS = 20
+MEMORY_MEBIBYTES = 256
+
+
+@dataclass
+class Download:
+    """A user who runs one query after another, and counts the bytes of the measured interval."""
+
+    client: nearcut.Client
+    queries: list[JsonObject]
+    start_time: float
+    result_bytes: int = 0
+    answers: list[tuple[JsonObject, int]] = field(default_factory=list)
+
+    def run_queries(self) -> "Download":
+        queries = itertools.cycle(self.queries)
+        while time.monotonic() < self.start_time + MEASURED_SECONDS:
+            query = next(queries)
+            digest = compute_digest(self._count_bytes(self.client.query(query).stream()))
+            self.answers.append((query, digest))
+        return self
+
+    def _count_bytes(
+        self, buffers: Iterable[nearcut.ResultBuffer]
+    ) -> Iterator[nearcut.ResultBuffer]:
+        for buffer in buffers:
+            if 0 <= time.monotonic() - self.start_time < MEASURED_SECONDS:
+                self.result_bytes += buffer.data.nbytes
+            yield buffer
+
+
+def run_downloads(downloads: list[Download]) -> list[Download]:
+    with ThreadPoolExecutor(len(downloads)) as executor:
+        return list(executor.map(Download.run_queries, downloads))
+
+
+def main() -> None:
+    seed = create_argument_parser(__doc__).parse_args().seed
+    generator = random.Random(seed)
+    queries = [remove_time_reduction(make_main_job(range(count))) for count in QUERY_DAY_COUNTS]
+    settings = {"memory": f"{MEMORY_MEBIBYTES}MiB", "worker_threads": 2}
+    with (
+        start_networked_cluster([settings] * 4, [settings] * 3) as cluster,
+        start_client_processes() as pool,
+    ):
+        generate_dataset(cluster, DAY_COUNT, seed, 0.25, "16,360,720")
+        clients = [connect_user(user) for user in add_users(cluster, USER_COUNT)]
+        reference = ChainReference(clients[0])
+        client_host = cluster.get_host(CLIENT_ADDRESS)
+        client_host.limit_link(LINK_BITS_PER_SECOND)
+
+        log_progress("Running the queries")
+        start_time = time.monotonic() + WARM_UP_SECONDS
+        downloads = [
+            Download(client, generator.sample(queries, len(queries)), start_time)
+            for client in clients
+        ]
+        futures = [
+            pool.submit(run_downloads, downloads[index::CLIENT_PROCESS_COUNT])
+            for index in range(CLIENT_PROCESS_COUNT)
+        ]
+        sleep_until(start_time)
+        start_link_bytes = client_host.read_link_bytes()
+        sleep_until(start_time + MEASURED_SECONDS)
+        link_bytes = client_host.read_link_bytes() - start_link_bytes
+        downloads = [download for future in futures for download in future.result()]
+        peak_memory = cluster.get_peak_memory()
+        reference.verify_digests(answer for download in downloads for answer in download.answers)
+
+    shares = [download.result_bytes for download in downloads]
+    capacity_bytes = LINK_BITS_PER_SECOND / 8 * MEASURED_SECONDS
+    print_figures(
+        {
+            "link_utilization": sum(shares) / capacity_bytes,
+            "fairness_index": compute_fairness_index(shares),
+            "peak_memory_over_budget": max(peak_memory.values()) / (MEMORY_MEBIBYTES * 2**20),
+            "link_bytes_over_result_bytes": link_bytes / sum(shares),
+            "min_over_mean_share": min(shares) * USER_COUNT / sum(shares),
+            "completed_count": sum(len(download.answers) for download in downloads),
+        }
+    )
+
+
+if __name__ == "__main__":
+    main()

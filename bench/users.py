@@ -1,0 +1,53 @@
+"""Many users with their own tokens, in several client processes."""
+
+import contextlib
+import dataclasses
+import json
+import multiprocessing
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+import numpy as np
+
+import nearcut
+from bench.common import CORE_COUNT
+from harness.cluster import Cluster
+from nearcut.config import ClientConfig, load_config
+
+CLIENT_PROCESS_COUNT = min(CORE_COUNT, 8)
+
+
+def add_users(cluster: Cluster, user_count: int) -> list[ClientConfig]:
+    config = load_config(cluster.config_path)
+
+    def add_user(index: int) -> ClientConfig:
+        token = json.loads(cluster.run("user", "add", f"user{index}").stdout)["token"]
+        return dataclasses.replace(config, token=token)
+
+    with ThreadPoolExecutor(4) as executor:
+        return list(executor.map(add_user, range(user_count)))
+
+
+def connect_user(config: ClientConfig, gateway_index: int | None = None) -> nearcut.Client:
+    """With `gateway_index`, modulo the number of gateways, the client uses only that one."""
+    endpoints = config.endpoints
+    if gateway_index is not None:
+        endpoints = (endpoints[gateway_index % len(endpoints)],)
+    return nearcut.connect(endpoints=endpoints, token=config.token, ca_file=config.ca_file)
+
+
+@contextlib.contextmanager
+def start_client_processes(
+    process_count: int = CLIENT_PROCESS_COUNT,
+) -> Iterator[ProcessPoolExecutor]:
+    """Returns a pool whose processes have finished their imports."""
+    context = multiprocessing.get_context("spawn")
+    barrier = context.Barrier(process_count)
+    with ProcessPoolExecutor(process_count, context, initializer=barrier.wait) as pool:
+        list(pool.map(int, range(process_count)))
+        yield pool
+
+
+def compute_fairness_index(shares: Sequence[float]) -> float:
+    """Returns Jain's index: 1 for equal shares, and 1/n if one of n users gets everything."""
+    return float(np.mean(shares) ** 2 / np.mean(np.square(shares)))
