@@ -55,7 +55,9 @@ xarray + Dask on 64 synthetic days (1.24 GB), with nearcut's chunk shape and Blo
 | 8 processes, sharded / unsharded | 9.9 s / 7.6 to 9.2 s | 43 s / 35 to 39 s |
 | nearcut, with the nodes and two synced replicas | 1.8 to 2.5 s | 6.4 to 9.2 s |
 
-The benchmark therefore runs only the variants with processes.
+The benchmark therefore runs only the variants with processes. A run on 128 days hit its timeout before
+verification, while the load average rose from 4 to 35: nearcut took 4.0, 7.6 and 10.3 s, and the
+sharded peer 26 and 81 s. That size needs a run on an idle machine.
 
 ## Repeating an append
 
