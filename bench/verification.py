@@ -131,10 +131,14 @@ class MainJobReference:
             digests_by_query[json.dumps(query)].add(digest)
         log_progress(f"Verifying the answers of {len(digests_by_query)} distinct queries")
         for text, digests in digests_by_query.items():
-            expected = self.compute_answer(json.loads(text))
-            buffers = list(self._client.query(json.loads(text)).stream())
+            query = json.loads(text)
+            expected = self.compute_answer(query)
+            buffers = list(self._client.query(query).stream())
             assert digests == {compute_digest(buffers)}, f"answers differ between runs of {text}"
-            actual = {name: np.full_like(values, np.inf) for name, values in expected.items()}
+            actual = {
+                name: np.full_like(values, np.inf, query["dtype"])
+                for name, values in expected.items()
+            }
             for buffer in buffers:
                 actual[buffer.variable][buffer.index] = buffer.data
             for name, values in expected.items():
