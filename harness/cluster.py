@@ -59,6 +59,7 @@ class Cluster:
         self.config_path = directory / "cluster.json"
         self.environment = {**os.environ, **environment, "NEARCUT_CONFIG": str(self.config_path)}
         self.command_prefix: list[str] = []
+        self.binary = NEARCUT_BINARY
         self._up_arguments = up_arguments
 
     def start(self) -> None:
@@ -77,7 +78,7 @@ class Cluster:
     def spawn(self, *arguments: object) -> subprocess.Popen[str]:
         """Starts `nearcut` with `arguments`, capturing its output."""
         return subprocess.Popen(
-            [*self.command_prefix, NEARCUT_BINARY, *map(str, arguments)],
+            [*self.command_prefix, self.binary, *map(str, arguments)],
             env=self.environment,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
@@ -151,6 +152,7 @@ def start_cluster(
     settings: Mapping[str, object] | None = None,
     arguments: Sequence[object] = (),
     environment: Mapping[str, str] | None = None,
+    binary: Path = NEARCUT_BINARY,
 ) -> Iterator[Cluster]:
     """Runs a cluster in a temporary directory. `settings` override keys of the node configs."""
     directory = Path(tempfile.mkdtemp(prefix="nearcut-"))
@@ -158,6 +160,7 @@ def start_cluster(
     for key, value in (settings or {}).items():
         up_arguments += ["--set", f"{key}={value}"]
     cluster = Cluster(directory, [*up_arguments, *arguments], environment or {})
+    cluster.binary = binary
     try:
         cluster.start()
         yield cluster

@@ -1,0 +1,74 @@
+#!/usr/bin/env bash
+# Writes the Debian package, the relocatable archive and the wheel of binary $1 to directory $2.
+set -euo pipefail
+binary="$(realpath "$1")"
+mkdir -p "$2"
+output_directory="$(realpath "$2")"
+repository="$(realpath "$(dirname "$0")/..")"
+version="$("$binary" --version | grep -oP '[0-9]+\.[0-9.]+')"
+staging_directory="$(mktemp -d)"
+trap 'rm -rf "$staging_directory"' EXIT
+cd "$staging_directory"
+umask 022
+
+# Installs the header, manual, examples and shell completion under prefix $1.
+install_shared_files() {
+  mkdir -p "$1"/share/{doc/nearcut,bash-completion/completions}
+  cp -r "$repository/include" "$1"
+  cp -r "$repository"/{README.md,LICENSE,docs,examples} "$1/share/doc/nearcut"
+  "$binary" completion bash >"$1/share/bash-completion/completions/nearcut"
+}
+
+build_debian_package() {
+  install -D --strip "$binary" package/usr/bin/nearcut
+  install_shared_files package/usr
+  mkdir debian package/DEBIAN
+  touch debian/control
+  local dependencies
+  dependencies="$(dpkg-shlibdeps -O package/usr/bin/nearcut | cut -d = -f 2-)"
+  cat >package/DEBIAN/control <<EOF
+Package: nearcut
+Version: $version
+Architecture: $(dpkg --print-architecture)
+Maintainer: nearcut maintainers
+Depends: $dependencies
+Recommends: etcd-server
+Section: science
+Priority: optional
+Description: subset and reduce gridded archives next to their disks
+ The nodes and the command-line client of a nearcut cluster.
+EOF
+  install -D -m 644 /dev/stdin package/usr/lib/sysusers.d/nearcut.conf \
+    <<<'u nearcut - "nearcut cluster node" /var/lib/nearcut'
+  dpkg-deb --root-owner-group -Zgzip --build package "$output_directory"
+}
+
+# Copies the licence of the Debian package that owns file $1 into the archive at prefix $2.
+install_license() {
+  local path package
+  path="$(realpath "$1")"
+  package="$(dpkg-query --search "*${path#/usr}" | cut -d : -f 1)"
+  install -D -m 644 "/usr/share/doc/$package/copyright" "$2/share/doc/$package/copyright"
+}
+
+build_archive() {
+  local prefix="nearcut-$version" library
+  install -D --strip "$binary" "$prefix/libexec/nearcut"
+  install /usr/bin/etcd "$prefix/libexec"
+  install_license /usr/bin/etcd "$prefix"
+  install -D "$repository/packaging/launcher.sh" "$prefix/bin/nearcut"
+  install_shared_files "$prefix"
+  cp -r /usr/share/xml/udunits "$prefix/share"
+  # The C library must match the host's loader, so it is not bundled.
+  for library in $(ldd "$binary" | awk '$3 && $1 !~ /^lib(c|m|resolv)\.so/ {print $3}'); do
+    install -D -m 644 -t "$prefix/lib" "$library"
+    install_license "$library" "$prefix"
+  done
+  # Unlike RUNPATH, RPATH also applies to the libraries' own dependencies.
+  patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$prefix/libexec/nearcut"
+  tar --owner 0 --group 0 -czf "$output_directory/$prefix-linux-$(uname -m).tar.gz" "$prefix"
+}
+
+build_debian_package
+build_archive
+python -m pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$output_directory" "$repository/python"
