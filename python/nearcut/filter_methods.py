@@ -1,12 +1,18 @@
 """A builder method per built-in filter. A parameter that is None has the server's default."""
 
 import abc
+import json
+import os
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any, Literal, Self, TypedDict, Unpack
 
+import numpy as np
 from numpy.typing import ArrayLike
 
-from nearcut.query_values import flatten_names
+from nearcut.query_values import Bounds, convert_bounds, flatten_names
+
+GroupBy = Literal["calendar_day", "month", "season", "none"]
 
 
 class Placement(TypedDict, total=False):
@@ -14,6 +20,26 @@ class Placement(TypedDict, total=False):
 
     placement: Literal["storage", "compute"]
     copies: int
+
+
+class TimeGrouping(Placement, total=False):
+    resample: Literal["day", "month", "season", "year"] | None
+    group_by: GroupBy | None
+    weights: Literal["equal", "duration"]
+    min_count: int
+    min_valid_fraction: float
+
+
+class HeatwaveDefinition(Placement, total=False):
+    percentile: float
+    window_days: int
+    smoothing_days: int
+    min_duration_days: int
+    max_gap_days: int
+
+
+def convert_baseline(baseline: Bounds) -> Any:
+    return None if baseline is None else convert_bounds("time", baseline)
 
 
 class FilterMethods(abc.ABC):
@@ -117,17 +143,140 @@ class FilterMethods(abc.ABC):
         )
 
     def reduce_time(
-        self,
-        *statistics: str | Sequence[str],
-        resample: Literal["day", "month", "season", "year"] | None = None,
-        group_by: Literal["calendar_day", "month", "season"] | None = None,
-        **parameters: Any,
+        self, *statistics: str | Sequence[str], **options: Unpack[TimeGrouping]
     ) -> Self:
         """Replaces each variable by `<variable>_<statistic>`. The default statistic is the mean."""
+        return self.filter("reduce_time", statistics=flatten_names(statistics), **options)
+
+    def rolling_mean(
+        self,
+        window: int,
+        *,
+        center: bool | None = None,
+        min_count: int | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Averages `window` time steps around each step, or up to it with `center=False`."""
         return self.filter(
-            "reduce_time",
-            statistics=flatten_names(statistics),
-            resample=resample,
-            group_by=group_by,
-            **parameters,
+            "rolling_mean", window=window, center=center, min_count=min_count, **options
         )
+
+    def anomaly(
+        self,
+        group_by: GroupBy | None = None,
+        *,
+        baseline: Bounds = None,
+        variables: Sequence[str] | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Computes `<variable>_anomaly` against the climatology of `baseline`."""
+        return self.filter(
+            "anomaly",
+            group_by=group_by,
+            baseline=convert_baseline(baseline),
+            variables=variables,
+            **options,
+        )
+
+    def marine_heatwave(
+        self,
+        variable: str | None = None,
+        *,
+        baseline: Bounds = None,
+        **options: Unpack[HeatwaveDefinition],
+    ) -> Self:
+        """Computes `<variable>_heatwave`: 1 on the days of a marine heatwave, 0 on others."""
+        return self.filter(
+            "marine_heatwave", variable=variable, baseline=convert_baseline(baseline), **options
+        )
+
+    def reduce_space(
+        self,
+        *statistics: str | Sequence[str],
+        axes: str | Sequence[str] | None = None,
+        weights: Literal["area", "equal"] | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Replaces each variable by `<variable>_<statistic>`, by default its area-weighted mean."""
+        return self.filter(
+            "reduce_space",
+            statistics=flatten_names(statistics),
+            axes=axes,
+            weights=weights,
+            **options,
+        )
+
+    def zonal_mean(self, **options: Unpack[Placement]) -> Self:
+        """Computes `<variable>_mean` over longitude."""
+        return self.reduce_space(axes="lon", **options)
+
+    def meridional_mean(self, **options: Unpack[Placement]) -> Self:
+        """Computes `<variable>_mean` over latitude, weighted by area."""
+        return self.reduce_space(axes="lat", **options)
+
+    def histogram(
+        self,
+        bins: int | ArrayLike,
+        range: Sequence[float] | None = None,
+        *,
+        weights: Literal["equal", "area"] | None = None,
+        per_time_step: bool | None = None,
+        variables: Sequence[str] | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Computes `<variable>_histogram`. `bins` is a number of bins in `range`, or the edges."""
+        return self.filter(
+            "histogram",
+            **{"edges" if np.ndim(bins) else "bins": bins},
+            range=range,
+            weights=weights,
+            per_time_step=per_time_step,
+            variables=variables,
+            **options,
+        )
+
+    def polygon(
+        self,
+        geometry: Any,
+        *,
+        long_edges: Literal["wrap", "straight"] | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Keeps the cells inside a GeoJSON mapping or file, or a Shapely or GeoPandas object."""
+        if isinstance(geometry, str | os.PathLike):
+            geometry = json.loads(Path(geometry).read_bytes())
+        return self.filter("polygon", geometry=geometry, long_edges=long_edges, **options)
+
+    def point(self, *, lat: float, lon: float, **options: Unpack[Placement]) -> Self:
+        """Keeps the nearest cell."""
+        return self.filter("point", lat=lat, lon=lon, **options)
+
+    def points(self, *, lat: ArrayLike, lon: ArrayLike, **options: Unpack[Placement]) -> Self:
+        """Keeps the cell nearest to each position, along the dimension `point`."""
+        return self.filter("points", lat=lat, lon=lon, **options)
+
+    def track(
+        self,
+        *,
+        time: ArrayLike,
+        lat: ArrayLike,
+        lon: ArrayLike,
+        tolerance_hours: float | None = None,
+        **options: Unpack[Placement],
+    ) -> Self:
+        """Keeps the value nearest to each time and position, along the dimension `point`."""
+        return self.filter(
+            "track", time=time, lat=lat, lon=lon, tolerance_hours=tolerance_hours, **options
+        )
+
+    def difference(
+        self, other: str, *, variable: str | None = None, **options: Unpack[Placement]
+    ) -> Self:
+        """Computes `<variable>_difference` by subtracting `other`, such as "DATASET:VARIABLE"."""
+        return self.filter("difference", other=other, variable=variable, **options)
+
+    def correlation(
+        self, other: str, *, variable: str | None = None, **options: Unpack[TimeGrouping]
+    ) -> Self:
+        """Computes `<variable>_correlation` over time with `other`, such as "DATASET:VARIABLE"."""
+        return self.filter("correlation", other=other, variable=variable, **options)

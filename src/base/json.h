@@ -44,6 +44,19 @@ class JsonObjectReader {
     return *std::move(value);
   }
 
+  /// Returns the member, and records an error if it is outside the bounds.
+  template <typename T>
+  [[nodiscard]] std::optional<T> get_in_range(std::string_view key, T inclusive_min,
+                                              T inclusive_max) {
+    const std::optional<T> value = get_optional<T>(key);
+    if (value && !(inclusive_min <= *value && *value <= inclusive_max)) {
+      record_error(
+          fmt::format("'{}' is {}; expected {} to {}", key, *value, inclusive_min, inclusive_max));
+      return std::nullopt;
+    }
+    return value;
+  }
+
   /// Returns the element of `choices` that equals the member, ignoring letter case.
   [[nodiscard]] std::optional<std::string> get_choice(std::string_view key,
                                                       const std::vector<std::string>& choices);

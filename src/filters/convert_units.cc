@@ -61,44 +61,11 @@ class ConvertUnitsPlan final : public FilterPlan {
   std::vector<VariableConversion> conversions_;
 };
 
-struct ConversionParameters {
-  std::string target_units;
-  std::optional<std::string> source_units;
-  std::optional<bool> is_difference;
-};
-
-bool has_cell_method(const StreamVariable& variable, const std::string& method) {
-  return get_text_attribute(variable, "cell_methods").find(": " + method) != std::string::npos;
-}
-
-bool is_difference_variable(const StreamVariable& variable) {
-  return has_cell_method(variable, "standard_deviation") ||
-         get_text_attribute(variable, "units_metadata") == "temperature: difference";
-}
-
-Result<UnitConversion> find_variable_conversion(const StreamVariable& variable,
-                                                const ConversionParameters& parameters) {
-  const std::string units = parameters.source_units.value_or(get_text_attribute(variable, "units"));
-  if (units.empty()) {
-    return make_error(ErrorCode::invalid_argument, "it has no units; state them with 'from'");
-  }
-  NEARCUT_ASSIGN_OR_RETURN(auto conversion, find_unit_conversion(units, parameters.target_units));
-  if (parameters.is_difference.value_or(is_difference_variable(variable))) {
-    conversion.offset = 0;
-  }
-  if (conversion.offset != 0 && has_cell_method(variable, "sum")) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the conversion from '{}' to '{}' has an offset, so it must precede the sum",
-                      units, parameters.target_units);
-  }
-  return conversion;
-}
-
 Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArguments& arguments) {
   JsonObjectReader& reader = arguments.parameters;
-  const ConversionParameters parameters{reader.get_required<std::string>("units"),
-                                        reader.get_optional<std::string>("from"),
-                                        reader.get_optional<bool>("difference")};
+  const auto target_units = reader.get_required<std::string>("units");
+  const auto source_units = reader.get_optional<std::string>("from");
+  const auto is_difference = reader.get_optional<bool>("difference");
   const std::vector<std::string> names = read_variable_names(reader);
   NEARCUT_RETURN_IF_ERROR(reader.check_members());
 
@@ -107,7 +74,9 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
   std::vector<VariableConversion> conversions;
   for (const std::size_t index : variable_indices) {
     StreamVariable& variable = schema.variables[index];
-    const Result<UnitConversion> conversion = find_variable_conversion(variable, parameters);
+    const Result<UnitConversion> conversion = find_variable_conversion(
+        variable, source_units.value_or(get_text_attribute(variable, "units")), target_units,
+        is_difference);
     if (!conversion) {
       return make_error(conversion.error().code,
                         "filter 'convert_units' cannot convert variable '{}': {}", variable.name,
@@ -115,7 +84,7 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
     }
     conversions.push_back({index, *conversion});
     variable = make_computed_variable(variable);
-    variable.attributes["units"] = parameters.target_units;
+    variable.attributes["units"] = target_units;
   }
   return std::make_unique<ConvertUnitsPlan>(std::move(schema), std::move(conversions));
 }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/simd_target.h"
+#include "filters/common/deterministic_math.h"
 #include "filters/common/variables.h"
 #include "filters/testing/test_chain.h"
 
@@ -15,7 +16,6 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::HasSubstr;
 
-constexpr double kInfinity = std::numeric_limits<double>::infinity();
 constexpr const char* kAllStatistics =
     R"({"name": "reduce_time", "statistics": ["mean", "count", "sum", "min", "max", "var", "std"]})";
 
@@ -310,6 +310,19 @@ INSTANTIATE_TEST_SUITE_P(
         R"([{"name": "regrid", "resolution": 5}, {"name": "regrid", "resolution": 12}])",
         R"([{"name": "reduce_time", "statistics": ["std", "count"]}, {"name": "reduce_time"},
         {"name": "regrid", "resolution": 9}, {"name": "mask", "keep": "a_count_mean > 2"}])",
+        R"({"name": "reduce_time", "statistics": ["trend", "var"], "weights": "duration"})",
+        R"({"name": "reduce_time", "statistics": ["p30", "count"], "resample": "month"})",
+        R"({"name": "reduce_time", "group_by": "calendar_day"})",
+        R"({"name": "rolling_mean", "window": 2, "min_count": 1})",
+        R"({"name": "anomaly", "baseline": ["1970-01-01", "1970-01-02"]})",
+        R"({"name": "reduce_space", "statistics": ["mean", "std", "min", "max", "area"]})",
+        R"({"name": "reduce_space", "statistics": ["sum", "var"], "axes": "lat"})",
+        R"([{"name": "reduce_space", "axes": "lon"}, {"name": "reduce_time", "statistics": "std"}])",
+        R"({"name": "histogram", "bins": 70, "range": [10, 90], "weights": "area"})",
+        R"({"name": "points", "lat": [30, 24, 30.1, 0], "lon": [300, 7, -60, 0]})",
+        R"({"name": "polygon", "geometry":
+        {"type": "Polygon", "coordinates": [[[-180, 25], [180, 30], [180, 70], [-180, 60]]]}})",
+        R"({"name": "difference", "other": "b"})", R"({"name": "correlation", "other": "b"})",
         R"([{"name": "convert_units", "units": "degC"}, {"name": "gradient"}])",
         R"([{"name": "regrid", "resolution": 3}, {"name": "gradient"}, {"name": "reduce_time"}])",
         R"([{"name": "stride", "time": 2, "lat": 3, "lon": 7}, {"name": "gradient"}])"));

@@ -35,6 +35,9 @@ struct FilterDefinition {
   std::string code_hash;
   /// The version of a registered filter.
   std::int64_t version = 0;
+  /// Whether the filter has the parameter "baseline", a period that may lie outside the query's
+  /// box.
+  bool has_baseline = false;
 };
 
 [[nodiscard]] std::span<const FilterDefinition> get_builtin_filters();

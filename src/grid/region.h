@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 namespace nearcut {
 
@@ -19,6 +20,10 @@ struct IndexRange {
 [[nodiscard]] inline IndexRange intersect_ranges(IndexRange left, IndexRange right) {
   const std::int64_t begin = std::max(left.begin, right.begin);
   return {begin, std::max(begin, std::min(left.end, right.end))};
+}
+
+[[nodiscard]] inline IndexRange shift_range(IndexRange range, std::int64_t offset) {
+  return {range.begin + offset, range.end + offset};
 }
 
 /// Returns `index` modulo `size`, in [0, size).
@@ -45,6 +50,19 @@ struct Region {
 [[nodiscard]] inline Region intersect_regions(const Region& left, const Region& right) {
   return {intersect_ranges(left.time, right.time), left.level_index,
           intersect_ranges(left.lat, right.lat), intersect_ranges(left.lon, right.lon)};
+}
+
+/// Returns the smallest region that holds `bounds`, if any, and `region`.
+[[nodiscard]] inline Region extend_bounds(const std::optional<Region>& bounds,
+                                          const Region& region) {
+  if (!bounds) {
+    return region;
+  }
+  const auto extend_range = [](IndexRange left, IndexRange right) {
+    return IndexRange{std::min(left.begin, right.begin), std::max(left.end, right.end)};
+  };
+  return {extend_range(bounds->time, region.time), region.level_index,
+          extend_range(bounds->lat, region.lat), extend_range(bounds->lon, region.lon)};
 }
 
 }  // namespace nearcut

@@ -2,13 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "filters/time/time_axis.h"
+
 namespace nearcut {
 namespace {
 
 /// A single value is both bounds.
-template <typename T>
-std::optional<std::array<T, 2>> make_bounds(JsonObjectReader& reader, std::string_view key,
-                                            const std::optional<std::vector<T>>& values) {
+std::optional<std::array<double, 2>> read_bounds(JsonObjectReader& reader, std::string_view key) {
+  const auto values = reader.get_optional<std::vector<double>>(key);
   if (!values) {
     return std::nullopt;
   }
@@ -19,33 +20,12 @@ std::optional<std::array<T, 2>> make_bounds(JsonObjectReader& reader, std::strin
   return std::array{values->front(), values->back()};
 }
 
-/// A year may be written as a number.
-std::optional<std::vector<std::string>> read_dates(JsonObjectReader& reader) {
-  const Json* member = reader.find_member("time");
-  if (member == nullptr) {
-    return std::nullopt;
-  }
-  std::vector<std::string> dates;
-  for (const Json& element : member->is_array() ? *member : Json::array({*member})) {
-    if (!element.is_string() && !element.is_number_integer()) {
-      reader.record_error(fmt::format("'time' holds {:.80}; expected a date such as \"2020-01-31\"",
-                                      format_json(element)));
-      return std::nullopt;
-    }
-    dates.push_back(element.is_string() ? element.get<std::string>() : format_json(element));
-  }
-  return dates;
-}
-
 Result<Box> parse_box(const Json& object) {
   JsonObjectReader reader(object, "box");
-  const auto read_bounds = [&](std::string_view key) {
-    return make_bounds(reader, key, reader.get_optional<std::vector<double>>(key));
-  };
-  Box box{.time = make_bounds(reader, "time", read_dates(reader)),
-          .level = read_bounds("level"),
-          .lat = read_bounds("lat"),
-          .lon = read_bounds("lon")};
+  Box box{.time = read_date_bounds(reader, "time"),
+          .level = read_bounds(reader, "level"),
+          .lat = read_bounds(reader, "lat"),
+          .lon = read_bounds(reader, "lon")};
   NEARCUT_RETURN_IF_ERROR(reader.check_members());
   return box;
 }

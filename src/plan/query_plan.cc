@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/text.h"
+#include "plan/baseline_extension.h"
 #include "plan/query.h"
 #include "plan/sources.h"
 #include "plan/tiling.h"
@@ -26,6 +27,7 @@ struct FilterRequest {
   Placement placement = Placement::automatic;
   std::int64_t copy_count = 0;
   std::vector<std::string> referenced_names;
+  std::optional<DateBounds> baseline;
 };
 
 std::vector<std::string> get_variable_names(const Schema& schema) {
@@ -191,16 +193,14 @@ class Planner {
     if (placement && *placement != "auto") {
       request.placement = *placement == "storage" ? Placement::storage : Placement::compute;
     }
-    if (const auto copy_count = parameters.get_optional<std::int64_t>("copies")) {
-      if (*copy_count < 1 || *copy_count > kMaxCopyCount) {
-        parameters.record_error(
-            fmt::format("'copies' is {}; expected 1 to {}", *copy_count, kMaxCopyCount));
-      }
-      request.copy_count = *copy_count;
-    }
+    request.copy_count =
+        parameters.get_in_range<std::int64_t>("copies", 1, kMaxCopyCount).value_or(0);
+    JsonObjectReader reader = parameters;
     if (request.definition.get_referenced_variables) {
-      JsonObjectReader reader = parameters;
       request.referenced_names = request.definition.get_referenced_variables(reader);
+    }
+    if (request.definition.has_baseline) {
+      request.baseline = read_baseline(reader);
     }
     return request;
   }
@@ -223,7 +223,36 @@ class Planner {
     return {};
   }
 
-  Status plan_stages(const Query& query) {
+  /// Extends `box` to the baseline of a filter, and crops the stream after that filter.
+  Status include_baseline(const std::string& dataset_name, Box& box) {
+    // Each such filter runs all earlier ones at least twice.
+    const auto count = std::ranges::count_if(
+        filters_, [](const FilterRequest& filter) { return filter.definition.has_baseline; });
+    if (count > 1) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the query has {} filters that use a baseline; the limit is 1", count);
+    }
+    const auto filter = std::ranges::find_if(
+        filters_, [](const FilterRequest& request) { return request.baseline.has_value(); });
+    if (filter == filters_.end()) {
+      return {};
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const auto dataset, resolve_dataset(dataset_name));
+    NEARCUT_ASSIGN_OR_RETURN(
+        extension_, BaselineExtension::create_extension(dataset->grid, box, *filter->baseline));
+    if (extension_) {
+      static const Json no_parameters = Json::object();
+      box = extension_->get_extended_box();
+      const auto create_plan = [&extension = *extension_](const FilterArguments& arguments) {
+        return extension.create_crop_plan(arguments.input_schema);
+      };
+      filters_.insert(filter + 1, {{"crop_time", create_plan}, {no_parameters, "crop_time"}});
+    }
+    return {};
+  }
+
+  Status plan_stages(Query query) {
+    NEARCUT_RETURN_IF_ERROR(include_baseline(query.dataset_name, query.box));
     const DatasetResolver resolver = [this](const std::string& name) {
       return resolve_dataset(name);
     };
@@ -234,6 +263,10 @@ class Planner {
     }
     NEARCUT_ASSIGN_OR_RETURN(const Schema source_schema,
                              plan_sources(query, request, resolver, plan_));
+    if (extension_) {
+      plan_.selected_bytes =
+          plan_.selected_bytes / source_schema.grid.time->size() * extension_->get_box_step_count();
+    }
     const Schema* schema = &source_schema;
     for (std::size_t index = 0; index < filters_.size(); ++index) {
       FilterRequest& filter = filters_[index];
@@ -250,6 +283,9 @@ class Planner {
       }
       stage.plan = *std::move(filter_plan);
       schema = &stage.plan->get_output_schema();
+      if (extension_ && schema->grid.time != stage.input_schema->grid.time) {
+        extension_->align_with_axis(*schema->grid.time);
+      }
       if (schema->variables.size() > kMaxVariableCount) {
         return make_error(ErrorCode::invalid_argument,
                           "filter '{}' outputs {} variables; the limit is {}", stage.name,
@@ -321,6 +357,7 @@ class Planner {
   PinnedVersions requested_versions_;
   std::map<std::string, std::shared_ptr<const Dataset>> datasets_by_name_;
   std::vector<FilterRequest> filters_;
+  std::optional<BaselineExtension> extension_;
   QueryPlan plan_;
 };
 

@@ -97,7 +97,7 @@ struct QueryPlan {
   Tiling task_tiling;
 
   std::int64_t input_segment_count = 0;
-  /// Uncompressed bytes inside the box, and in the chunks that the box touches.
+  /// Uncompressed bytes inside the box, and in the chunks that the filters need.
   std::uint64_t selected_bytes = 0;
   std::uint64_t chunk_bytes = 0;
   /// The estimated payload of each stream; the last element is the result.

@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "filters/time/periods.h"
+#include "filters/time/time_axis.h"
 
 namespace nearcut {
 namespace {
@@ -100,24 +102,48 @@ Status add_primary_variables(const Query& query, const SourceVariableRequest& re
   return {};
 }
 
-Status check_same_axis(const Axis& expected, const Axis& actual, double tolerance) {
+Status check_same_axis(const Axis& expected, const Axis& actual, const auto& is_same_cell,
+                       const auto& format_coordinate) {
   if (expected.size() != actual.size()) {
     return make_error(ErrorCode::invalid_argument, "the box has {} and {} cells along axis '{}'",
                       expected.size(), actual.size(), expected.name);
   }
   for (std::int64_t index = 0; index < expected.size(); ++index) {
-    if (std::abs(expected.values[index] - actual.values[index]) > tolerance) {
+    if (!is_same_cell(index)) {
       return make_error(ErrorCode::invalid_argument,
                         "index {} of axis '{}' has the coordinates {} and {}", index, expected.name,
-                        expected.values[index], actual.values[index]);
+                        format_coordinate(expected.values[index]),
+                        format_coordinate(actual.values[index]));
     }
   }
   return {};
 }
 
-Status check_same_grid(const Grid& expected, const Grid& actual) {
+Status check_same_coordinates(const Axis& expected, const Axis& actual) {
   // Above the rounding error of a float32 longitude, and below any real spacing.
-  constexpr double kCoordinateTolerance = 1e-4;
+  constexpr double kTolerance = 1e-4;
+  return check_same_axis(
+      expected, actual,
+      [&](std::int64_t index) {
+        return std::abs(expected.values[index] - actual.values[index]) <= kTolerance;
+      },
+      std::identity());
+}
+
+/// Daily, monthly and annual products label the same period with different times.
+Status check_same_times(Calendar calendar, const Axis& expected, const Axis& actual) {
+  const std::optional<PeriodUnit> unit = infer_step_unit(expected);
+  return check_same_axis(
+      expected, actual,
+      [&](std::int64_t step) {
+        return std::abs(expected.values[step] - actual.values[step]) <= 0.5 ||
+               (unit && get_period_number(calendar, *unit, get_step_midpoint(expected, step)) ==
+                            get_period_number(calendar, *unit, get_step_midpoint(actual, step)));
+      },
+      [&](double time_value) { return format_time_value(calendar, time_value); });
+}
+
+Status check_same_grid(const Grid& expected, const Grid& actual) {
   const auto is_gregorian = [](Calendar calendar) {
     return calendar == Calendar::standard || calendar == Calendar::proleptic_gregorian;
   };
@@ -126,21 +152,28 @@ Status check_same_grid(const Grid& expected, const Grid& actual) {
     return make_error(ErrorCode::invalid_argument, "the calendars are '{}' and '{}'",
                       get_calendar_name(expected.calendar), get_calendar_name(actual.calendar));
   }
-  NEARCUT_RETURN_IF_ERROR(check_same_axis(*expected.time, *actual.time, /*tolerance=*/0.5));
-  NEARCUT_RETURN_IF_ERROR(check_same_axis(*expected.level, *actual.level, kCoordinateTolerance));
-  NEARCUT_RETURN_IF_ERROR(check_same_axis(*expected.lat, *actual.lat, kCoordinateTolerance));
-  return check_same_axis(*expected.lon, *actual.lon, kCoordinateTolerance);
+  NEARCUT_RETURN_IF_ERROR(check_same_times(expected.calendar, *expected.time, *actual.time));
+  NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.level, *actual.level));
+  NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.lat, *actual.lat));
+  return check_same_coordinates(*expected.lon, *actual.lon);
 }
 
-/// Adds the source of `reference`, which has the form "DATASET:VARIABLE".
+/// Adds the source of `reference`, which has the form "DATASET:VARIABLE", unless it exists.
 Status add_second_source(const std::string& reference, const Query& query,
                          const DatasetResolver& resolve_dataset, QueryPlan& plan, Schema& schema) {
   const std::size_t separator = reference.find(':');
   NEARCUT_ASSIGN_OR_RETURN(const auto dataset, resolve_dataset(reference.substr(0, separator)));
   const std::string name = reference.substr(separator + 1);
-  const auto variable_index = find_name(get_stored_variable_names(*dataset), name);
-  if (!variable_index) {
+  const auto indices = find_referenced_variables(get_stored_variable_names(*dataset), name);
+  if (indices.empty()) {
     return make_unknown_variable_error(*dataset, name);
+  }
+  const std::size_t variable_index = std::ranges::max(
+      indices, {}, [&](std::size_t index) { return dataset->variables[index].name.size(); });
+  const std::string column_name =
+      reference.substr(0, separator + 1) + dataset->variables[variable_index].name;
+  if (std::ranges::count(schema.variables, column_name, &StreamVariable::name) != 0) {
+    return {};
   }
   Box box = query.box;
   if (!box.lon) {
@@ -153,8 +186,8 @@ Status add_second_source(const std::string& reference, const Query& query,
     return make_error(ErrorCode::invalid_argument, "datasets '{}' and '{}' are not on one grid: {}",
                       query.dataset_name, dataset->name, status.error().message);
   }
-  add_variable(plan.sources.emplace_back(make_source(dataset, selection)), *variable_index,
-               reference,
+  add_variable(plan.sources.emplace_back(make_source(dataset, selection)), variable_index,
+               column_name,
                /*is_output=*/false, schema);
   return {};
 }
@@ -194,8 +227,7 @@ Result<Schema> plan_sources(const Query& query, const SourceVariableRequest& req
   plan.sources.push_back(make_source(dataset, selection));
   NEARCUT_RETURN_IF_ERROR(add_primary_variables(query, request, plan.sources.front(), schema));
   for (const std::string& reference : request.referenced_names) {
-    if (reference.find(':') != std::string::npos &&
-        std::ranges::count(schema.variables, reference, &StreamVariable::name) == 0) {
+    if (reference.find(':') != std::string::npos) {
       NEARCUT_RETURN_IF_ERROR(add_second_source(reference, query, resolve_dataset, plan, schema));
     }
   }
@@ -219,9 +251,6 @@ std::vector<std::size_t> find_referenced_variables(const std::vector<std::string
 }
 
 Region to_dataset_region(const Source& source, const Region& stream_region) {
-  const auto shift_range = [](IndexRange range, std::int64_t offset) {
-    return IndexRange{range.begin + offset, range.end + offset};
-  };
   const std::int64_t lon_begin = wrap_index(stream_region.lon.begin + source.lon_offset,
                                             source.scan.dataset->grid.lon->size());
   return {shift_range(stream_region.time, source.time_offset),

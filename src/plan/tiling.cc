@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <map>
 
 #include "plan/executor.h"
 #include "plan/sources.h"
@@ -22,6 +23,14 @@ constexpr std::int64_t kMaxTileWidth = 4096;
 /// A query that covers fewer runs has a task per segment, if its segments have kMinTaskBytes.
 constexpr std::int64_t kMinRunCount = 512;
 constexpr std::uint64_t kMinTaskBytes = 2 * kMebibyte;
+
+/// A query with fewer tasks has its longer tasks divided, if that adds little to its CPU time.
+constexpr double kTargetTaskCount = 32;
+constexpr double kTargetTaskNanoseconds = 50e6;
+constexpr double kNanosecondsPerChunkByte = 0.2;
+/// The costs of a byte that is read from another node and of a byte of a partial, in chunk bytes.
+constexpr double kRemoteByteCost = 1.5;
+constexpr double kPartialByteCost = 8;
 
 using Edges = std::vector<std::int64_t>;
 
@@ -96,8 +105,13 @@ Edges limit_extent(const TiledAxis& axis, std::int64_t max_extent) {
 struct WorkSize {
   double memory_bytes = 0;
   double partial_bytes = 0;
-  /// The bytes that the query decompresses if all tasks have this one's bytes per cell.
+  /// The number of such tasks that have as many cells as the query, and their sums.
+  double task_count = 0;
   double total_chunk_bytes = 0;
+  double total_remote_bytes = 0;
+  double total_nanoseconds = 0;
+
+  [[nodiscard]] double get_task_nanoseconds() const { return total_nanoseconds / task_count; }
 
   [[nodiscard]] double get_fraction_of_limit() const {
     return std::max(memory_bytes / kMaxWorkBytes, partial_bytes / kMaxPartialBytes);
@@ -110,6 +124,57 @@ double count_cells(const Tiling& tiling) {
     cell_count *= static_cast<double>(edges->back() - edges->front());
   }
   return cell_count;
+}
+
+double count_cells(const Grid& grid) {
+  return static_cast<double>(grid.time->size() * grid.level->size()) *
+         static_cast<double>(grid.lat->size() * grid.lon->size());
+}
+
+double get_filter_nanoseconds_per_source_cell(const QueryPlan& plan) {
+  double nanoseconds = 0;
+  for (const Stage& stage : std::span(plan.stages).first(plan.get_task_stage_count())) {
+    nanoseconds +=
+        stage.plan->get_nanoseconds_per_input_cell() * count_cells(stage.input_schema->grid);
+  }
+  return nanoseconds / count_cells(plan.stages.front().input_schema->grid);
+}
+
+/// Returns the share of the cells of `regions` that lie outside the time span of their main run.
+double get_remote_fraction(const Source& source, std::span<const Region> regions) {
+  const SegmentLayout& layout = source.scan.dataset->layout;
+  const std::int64_t run_steps = layout.segment_shape.time * layout.run_length;
+  std::map<std::int64_t, double> cells_by_run;
+  double total_cells = 1;
+  double local_cells = 1;
+  for (Region region : regions) {
+    const IndexRange steps = shift_range(region.time, source.time_offset);
+    for (std::int64_t run = steps.begin / run_steps; run * run_steps < steps.end; ++run) {
+      region.time = intersect_ranges(steps, shift_range({0, run_steps}, run * run_steps));
+      const auto cell_count = static_cast<double>(region.get_cell_count());
+      total_cells += cell_count;
+      local_cells = std::max(local_cells, cells_by_run[run] += cell_count);
+    }
+  }
+  return 1 - local_cells / total_cells;
+}
+
+WorkSize measure_input(const QueryPlan& plan, TaskId task, double task_count) {
+  std::vector<Region> regions;
+  double chunk_bytes = 1;
+  double cell_count = 0;
+  get_task_pipeline(plan, task).visit_source_regions([&](const Region& region) {
+    regions.push_back(region);
+    chunk_bytes += static_cast<double>(get_chunk_bytes(plan.sources, region));
+    cell_count += static_cast<double>(region.get_cell_count());
+  });
+  const double total_bytes = chunk_bytes * task_count;
+  return {
+      .task_count = task_count,
+      .total_chunk_bytes = total_bytes,
+      .total_remote_bytes = total_bytes * get_remote_fraction(plan.sources.front(), regions),
+      .total_nanoseconds = total_bytes * kNanosecondsPerChunkByte +
+                           task_count * cell_count * get_filter_nanoseconds_per_source_cell(plan)};
 }
 
 WorkSize measure_largest_work(const QueryPlan& plan) {
@@ -128,13 +193,10 @@ WorkSize measure_largest_work(const QueryPlan& plan) {
       root_bytes = get_work_memory_bytes(plan, {work.task, WorkInput::root_partial});
     }
   }
-  std::uint64_t chunk_bytes = 1;
-  get_task_pipeline(plan, work.task).visit_source_regions([&](const Region& region) {
-    chunk_bytes += get_chunk_bytes(plan.sources, region);
-  });
-  return {static_cast<double>(std::max(root_bytes, get_work_memory_bytes(plan, work))),
-          static_cast<double>(plan.get_partial_bytes(work.task.segment_id)),
-          static_cast<double>(chunk_bytes) * task_count};
+  WorkSize size = measure_input(plan, work.task, task_count);
+  size.memory_bytes = static_cast<double>(std::max(root_bytes, get_work_memory_bytes(plan, work)));
+  size.partial_bytes = static_cast<double>(plan.get_partial_bytes(work.task.segment_id));
+  return size;
 }
 
 /// Cuts the tilings of `plan` where storage is divided, and returns their axes.
@@ -170,14 +232,29 @@ std::vector<TiledAxis> start_tilings(QueryPlan& plan) {
   return axes;
 }
 
-/// Bisects the largest tiles of the axis that lowers `size` most for the decompression it adds.
-/// Returns false if no bisection is worthwhile.
-bool bisect_best_axis(const QueryPlan& plan, const std::vector<TiledAxis>& axes, WorkSize& size) {
+/// The factors by which a bisection changes the size of a task and the cost of the query.
+struct BisectionEffect {
+  double size_ratio = 1;
+  double amplification = 1;
+};
+
+BisectionEffect compare_memory(const WorkSize& before, const WorkSize& after) {
+  return {after.get_fraction_of_limit() / before.get_fraction_of_limit(),
+          after.total_chunk_bytes / before.total_chunk_bytes};
+}
+
+BisectionEffect compare_duration(const WorkSize& before, const WorkSize& after) {
+  return {after.get_task_nanoseconds() / before.get_task_nanoseconds(),
+          after.total_nanoseconds / before.total_nanoseconds};
+}
+
+/// Bisects the largest tiles of the axis that lowers `size` most for the cost it adds. Returns
+/// false if no bisection is worthwhile.
+bool bisect_best_axis(const QueryPlan& plan, const std::vector<TiledAxis>& axes,
+                      BisectionEffect (*compare_sizes)(const WorkSize&, const WorkSize&),
+                      WorkSize& size) {
   const WorkSize initial = size;
   const bool exceeds_limit = initial.get_fraction_of_limit() > 1;
-  if (!exceeds_limit && initial.memory_bytes <= kTargetWorkBytes) {
-    return false;
-  }
   double best_score = std::numeric_limits<double>::infinity();
   std::pair<Edges*, Edges> best = {};
   for (const TiledAxis& axis : axes) {
@@ -189,8 +266,7 @@ bool bisect_best_axis(const QueryPlan& plan, const std::vector<TiledAxis>& axes,
     axis.edges->swap(edges);
     const WorkSize candidate = measure_largest_work(plan);
     axis.edges->swap(edges);
-    const double size_ratio = candidate.get_fraction_of_limit() / initial.get_fraction_of_limit();
-    const double amplification = candidate.total_chunk_bytes / initial.total_chunk_bytes;
+    const auto [size_ratio, amplification] = compare_sizes(initial, candidate);
     const double score = size_ratio * amplification;
     if (size_ratio < 0.9 && (exceeds_limit || amplification <= kMaxCheapAmplification) &&
         score < best_score * 0.95) {
@@ -211,28 +287,63 @@ struct Candidate {
   Tiling task_tiling;
   WorkSize size;
 
+  /// The cost of all reading and merging, in chunk bytes.
+  double transfer_cost = 0;
+
   /// Work that exceeds the limits is the last resort.
-  [[nodiscard]] std::pair<double, double> get_cost(double chunk_bytes_factor) const {
-    return {std::max(size.get_fraction_of_limit(), 1.0),
-            size.total_chunk_bytes * chunk_bytes_factor};
+  [[nodiscard]] std::pair<double, double> get_cost(double transfer_factor) const {
+    return {std::max(size.get_fraction_of_limit(), 1.0), transfer_cost * transfer_factor};
   }
 };
+
+/// A merge over the whole time axis is free, since only it bounds the work that a failure loses.
+/// Shorter periods and climatologies can have partials that are larger than their input.
+double estimate_merge_cost(const QueryPlan& plan, const WorkSize& size) {
+  if (!plan.merge_stage_index) {
+    return 0;
+  }
+  const FilterPlan& reducer = *plan.stages[*plan.merge_stage_index].plan;
+  const bool merges_periods =
+      reducer.get_merge_axes().time && reducer.get_output_schema().grid.time->size() > 1;
+  return merges_periods ? kPartialByteCost * size.partial_bytes * size.task_count : 0;
+}
 
 Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index) {
   plan.merge_stage_index = merge_stage_index;
   const std::vector<TiledAxis> axes = start_tilings(plan);
   WorkSize size = measure_largest_work(plan);
-  while (bisect_best_axis(plan, axes, size)) {
+  while ((size.get_fraction_of_limit() > 1 || size.memory_bytes > kTargetWorkBytes) &&
+         bisect_best_axis(plan, axes, compare_memory, size)) {
   }
-  return {merge_stage_index, plan.result_tiling, plan.task_tiling, size};
+  while (size.task_count < kTargetTaskCount &&
+         size.get_task_nanoseconds() > kTargetTaskNanoseconds &&
+         bisect_best_axis(plan, axes, compare_duration, size)) {
+  }
+  // The measured task of a climatology may read few of its window's steps.
+  const double chunk_bytes =
+      std::max(size.total_chunk_bytes, static_cast<double>(plan.chunk_bytes));
+  return {
+      merge_stage_index, plan.result_tiling, plan.task_tiling, size,
+      chunk_bytes + kRemoteByteCost * size.total_remote_bytes + estimate_merge_cost(plan, size)};
+}
+
+/// Lowers plan.chunk_bytes if filters such as `points` or `polygon` read only part of the box.
+void discount_unread_chunks(QueryPlan& plan) {
+  const Grid& grid = plan.result_schema.grid;
+  std::uint64_t level_bytes = 0;
+  Pipeline{plan.stages, {{0, grid.time->size()}, 0, {0, grid.lat->size()}, {0, grid.lon->size()}}}
+      .visit_source_regions(
+          [&](const Region& region) { level_bytes += get_chunk_bytes(plan.sources, region); });
+  plan.chunk_bytes = std::min(plan.chunk_bytes, level_bytes * grid.level->size());
 }
 
 }  // namespace
 
 void choose_tiling(QueryPlan& plan) {
-  // Merging at the first reducer keeps reads local. A later choice reads the input of the earlier
-  // reducers across nodes, so it must save at least this factor of decompression.
-  constexpr double kRemoteReadPenalty = 3;
+  // Merging at an earlier reducer gives more and shorter tasks, so a later one must save this
+  // factor.
+  constexpr double kLaterMergePenalty = 1.25;
+  discount_unread_chunks(plan);
   std::optional<Candidate> best;
   for (std::size_t index = 0; index <= plan.stages.size(); ++index) {
     const bool is_stage = index < plan.stages.size();
@@ -241,11 +352,11 @@ void choose_tiling(QueryPlan& plan) {
     }
     Candidate candidate =
         tile_for_merge_stage(plan, is_stage ? std::optional(index) : std::nullopt);
-    if (!best || candidate.get_cost(kRemoteReadPenalty) < best->get_cost(1)) {
+    if (!best || candidate.get_cost(kLaterMergePenalty) < best->get_cost(1)) {
       best = std::move(candidate);
     }
     if (best->get_cost(1) <=
-        std::pair(1.0, kRemoteReadPenalty * static_cast<double>(plan.chunk_bytes))) {
+        std::pair(1.0, kLaterMergePenalty * static_cast<double>(plan.chunk_bytes))) {
       break;
     }
   }

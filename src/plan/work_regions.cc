@@ -30,17 +30,6 @@ std::vector<std::int64_t> clip_edges(const std::vector<std::int64_t>& edges, Ind
 
 }  // namespace
 
-Region extend_bounds(const std::optional<Region>& bounds, const Region& region) {
-  if (!bounds) {
-    return region;
-  }
-  const auto extend_range = [](IndexRange left, IndexRange right) {
-    return IndexRange{std::min(left.begin, right.begin), std::max(left.end, right.end)};
-  };
-  return {extend_range(bounds->time, region.time), region.level_index,
-          extend_range(bounds->lat, region.lat), extend_range(bounds->lon, region.lon)};
-}
-
 std::optional<Pipeline> get_root_pipeline(const QueryPlan& plan, const Region& result_region) {
   const auto stages = std::span(plan.stages).subspan(plan.get_task_stage_count());
   if (stages.empty()) {

@@ -7,9 +7,6 @@
 
 namespace nearcut {
 
-/// Returns the smallest region that contains both; an absent `bounds` contains nothing.
-[[nodiscard]] Region extend_bounds(const std::optional<Region>& bounds, const Region& region);
-
 /// Returns the stages after the merge stage, if there are any, for the result segment
 /// `result_region`.
 [[nodiscard]] std::optional<Pipeline> get_root_pipeline(const QueryPlan& plan,

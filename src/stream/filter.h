@@ -68,6 +68,11 @@ class FilterPlan {
   /// The plan must outlive the filter.
   [[nodiscard]] virtual std::unique_ptr<Filter> create_filter() const = 0;
 
+  /// Returns the filter that runs as a query's merge stage.
+  [[nodiscard]] virtual std::unique_ptr<Filter> create_merging_filter() const {
+    return create_filter();
+  }
+
   /// Returns the declared CPU cost, which placement replaces with measurements.
   [[nodiscard]] virtual double get_nanoseconds_per_input_cell() const { return 1; }
 
@@ -77,8 +82,8 @@ class FilterPlan {
   /// Returns conditions on input variables that allow the reader to skip chunks.
   [[nodiscard]] virtual std::vector<ValueConstraint> get_value_constraints() const { return {}; }
 
-  /// A filter with a merge axis is a mergeable reducer. It writes output only in finalize(), and
-  /// the driver may clip or divide its input regions along the merge axes.
+  /// A filter with a merge axis is a mergeable reducer. Its merging filter writes output only in
+  /// finalize(), and the driver may clip or divide its input regions along the merge axes.
   [[nodiscard]] virtual MergeAxes get_merge_axes() const { return {}; }
 
   [[nodiscard]] virtual std::size_t get_partial_bytes(const Region& /*output_region*/) const {

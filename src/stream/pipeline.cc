@@ -42,7 +42,9 @@ struct MeasuredFilter {
 std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline) {
   std::vector<MeasuredFilter> filters;
   for (const Stage& stage : pipeline.stages) {
-    filters.push_back({stage.plan->create_filter()});
+    const bool is_merging = pipeline.input_window && &stage == &pipeline.stages.back();
+    filters.push_back(
+        {is_merging ? stage.plan->create_merging_filter() : stage.plan->create_filter()});
   }
   visit_regions(pipeline, filters.size(), pipeline.output_region,
                 [&](std::size_t stream_index, const Region& region) {

@@ -47,7 +47,7 @@ struct Pipeline {
   /// Not empty.
   std::span<const Stage> stages;
   Region output_region;
-  /// Clips the input of the last stage, which must then be a mergeable reducer.
+  /// Clips the input of the last stage, which then runs as the merge stage. Partials need it.
   std::optional<Region> input_window;
   /// Empty, or one element per stage, to which runs add.
   std::span<StageStatistics> statistics;

@@ -4,11 +4,10 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include "filters/common/deterministic_math.h"
 
 namespace nearcut {
 namespace {
-
-constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 /// Returns the smallest value for which value * scale + offset >= bound. Requires scale > 0, which
 /// makes the rounded expression monotonic, so that a binary search over all float64 is exact.

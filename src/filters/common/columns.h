@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <limits>
 #include <span>
@@ -24,6 +25,24 @@ inline constexpr ValueRange kFiniteValues{std::numeric_limits<double>::lowest(),
 
 [[nodiscard]] inline bool get_bit(const std::uint64_t* bitmap, std::int64_t index) {
   return ((bitmap[index >> 6] >> (index & 63)) & 1) != 0;
+}
+
+inline void set_bit_if(bool condition, std::uint64_t* bitmap, std::int64_t index) {
+  bitmap[index >> 6] |= std::uint64_t{condition} << (index & 63);
+}
+
+/// Calls `visitor(bit_index)` for each set bit of `word`, from the lowest.
+template <typename Visitor>
+void visit_set_bits(std::uint64_t word, const Visitor& visitor) {
+  for (; word != 0; word &= word - 1) {
+    visitor(std::countr_zero(word));
+  }
+}
+
+/// Returns the rows `lat` of one plane in a stack of planes that each have the rows of `region`.
+[[nodiscard]] inline IndexRange get_plane_rows(const Region& region, std::int64_t plane_index,
+                                               IndexRange lat) {
+  return shift_range(lat, plane_index * region.lat.size() - region.lat.begin);
 }
 
 [[nodiscard]] constexpr std::int64_t get_row_word_count(std::int64_t width) {

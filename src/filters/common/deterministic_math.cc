@@ -23,7 +23,7 @@ double compute_power(double base, double exponent) {
     return compute_integer_power(base, static_cast<int>(exponent));
   }
   if (base < 0 && std::isfinite(base) && !is_integer_exponent) {
-    return math_detail::kNan;
+    return kNan;
   }
   if (exponent == 0.5) {
     return std::sqrt(std::abs(base));

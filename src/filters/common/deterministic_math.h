@@ -13,12 +13,14 @@
 // vectorize.
 
 namespace nearcut {
-namespace math_detail {
-
-using std::numbers::pi;
 
 inline constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
+inline constexpr double kEarthRadiusKilometres = 6371;
+
+namespace math_detail {
+
+using std::numbers::pi;
 
 // Constants as sums of terms. All but the last have at most 33 bits, so that their products with an
 // integer below 2^20 are exact.

@@ -59,6 +59,9 @@ class GatherFilter final : public Filter {
     if (!indices_.time.empty()) {
       buffer.time_index =
           std::ranges::lower_bound(indices_.time, input.time_index) - indices_.time.begin();
+      if (indices_.time[buffer.time_index] != input.time_index) {
+        return {};
+      }
     }
     return indices_.horizontal ? gather_rows(buffer, output) : output.write_buffer(buffer);
   }
@@ -119,8 +122,13 @@ class GatherPlan final : public FilterPlan {
     }
     std::vector<Region> regions;
     for (std::int64_t index = output_region.time.begin; index < output_region.time.end; ++index) {
-      region.time = {indices_.time[index], indices_.time[index] + 1};
-      regions.push_back(region);
+      const std::int64_t step = indices_.time[index];
+      // Dividing the input where it has no boundary would repeat the work that produces it.
+      if (regions.empty() || (step != regions.back().time.end &&
+                              get_output_schema().time_boundaries[index] != Boundary::none)) {
+        regions.emplace_back(region).time.begin = step;
+      }
+      regions.back().time.end = step + 1;
     }
     return regions;
   }

@@ -13,7 +13,7 @@ namespace nearcut {
 
 /// States which input cell each output cell copies. An empty member keeps its axes as they are.
 struct GatherIndices {
-  /// Strictly increasing. Other time steps are not read.
+  /// Strictly increasing. Other time steps are read only within the same chunk.
   std::vector<std::int64_t> time;
   std::vector<std::int64_t> level;
   /// At most one tap per target. Latitude taps do not decrease.

@@ -8,10 +8,21 @@
 namespace nearcut {
 namespace {
 
+constexpr const char* kDifferenceMetadata = "temperature: difference";
+
 template <typename T>
 const T* find_attribute(const StreamVariable& variable, std::string_view name) {
   const auto entry = variable.attributes.find(name);
   return entry == variable.attributes.end() ? nullptr : std::get_if<T>(&entry->second);
+}
+
+bool has_cell_method(const StreamVariable& variable, const std::string& method) {
+  return get_text_attribute(variable, "cell_methods").find(": " + method) != std::string::npos;
+}
+
+bool is_difference_variable(const StreamVariable& variable) {
+  return has_cell_method(variable, "standard_deviation") ||
+         get_text_attribute(variable, "units_metadata") == kDifferenceMetadata;
 }
 
 }  // namespace
@@ -51,6 +62,42 @@ std::vector<std::string> read_variable_names(JsonObjectReader& parameters) {
       .value_or(std::vector<std::string>());
 }
 
+std::vector<std::string> read_single_variable_name(JsonObjectReader& parameters) {
+  const auto name = parameters.get_optional<std::string>("variable");
+  return name ? std::vector{*name} : std::vector<std::string>();
+}
+
+Result<std::size_t> select_single_variable(const Schema& schema,
+                                           std::span<const std::string> names) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto indices, select_variables(schema, names));
+  if (indices.size() != 1) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the parameter 'variable' is required, since {} variables are candidates",
+                      indices.size());
+  }
+  return indices.front();
+}
+
+std::vector<std::string> read_pair_names(JsonObjectReader& parameters) {
+  std::vector<std::string> names = read_single_variable_name(parameters);
+  names.push_back(parameters.get_required<std::string>("other"));
+  return names;
+}
+
+Result<VariablePair> select_pair(Schema schema, std::span<const std::string> names) {
+  const Result<std::size_t> other_index = find_variable(schema, names.back());
+  if (!other_index) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{}; 'other' is VARIABLE or DATASET:VARIABLE, followed by any suffix that an "
+                      "earlier filter adds, such as _mean",
+                      other_index.error().message);
+  }
+  schema.variables[*other_index].is_output = false;
+  NEARCUT_ASSIGN_OR_RETURN(const std::size_t variable_index,
+                           select_single_variable(schema, names.first(names.size() - 1)));
+  return VariablePair{variable_index, *other_index};
+}
+
 StreamVariable make_computed_variable(const StreamVariable& source) {
   StreamVariable variable{
       .name = source.name,
@@ -62,6 +109,47 @@ StreamVariable make_computed_variable(const StreamVariable& source) {
     variable.attributes.erase(name);
   }
   return variable;
+}
+
+StreamVariable make_related_variable(const StreamVariable& source, std::string_view suffix,
+                                     std::string_view title, std::string units) {
+  StreamVariable variable = make_computed_variable(source);
+  variable.name = fmt::format("{}_{}", source.name, suffix);
+  variable.attributes = {{"long_name", fmt::format("{} of {}", title, source.name)}};
+  if (units.empty()) {
+    units = get_text_attribute(source, "units");
+    if (is_difference_variable(source)) {
+      variable = make_difference_variable(std::move(variable));
+    }
+  }
+  if (!units.empty()) {
+    variable.attributes["units"] = std::move(units);
+  }
+  return variable;
+}
+
+StreamVariable make_difference_variable(StreamVariable variable) {
+  variable.attributes["units_metadata"] = kDifferenceMetadata;
+  return variable;
+}
+
+Result<UnitConversion> find_variable_conversion(const StreamVariable& variable,
+                                                const std::string& units,
+                                                const std::string& target_units,
+                                                std::optional<bool> is_difference) {
+  if (units.empty()) {
+    return make_error(ErrorCode::invalid_argument, "it has no units; state them with 'from'");
+  }
+  NEARCUT_ASSIGN_OR_RETURN(auto conversion, find_unit_conversion(units, target_units));
+  if (is_difference.value_or(is_difference_variable(variable))) {
+    conversion.offset = 0;
+  }
+  if (conversion.offset != 0 && has_cell_method(variable, "sum")) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the conversion from '{}' to '{}' has an offset, so it must precede the sum",
+                      units, target_units);
+  }
+  return conversion;
 }
 
 void ensure_fill_value(StreamVariable& variable) {

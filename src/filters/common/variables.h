@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/json.h"
+#include "grid/units.h"
 #include "stream/schema.h"
 
 // The types and CF attributes of the variables that filters produce.
@@ -30,9 +31,41 @@ namespace nearcut {
 /// Returns the optional member "variables".
 [[nodiscard]] std::vector<std::string> read_variable_names(JsonObjectReader& parameters);
 
+/// Returns the optional member "variable", as a list of at most one name.
+[[nodiscard]] std::vector<std::string> read_single_variable_name(JsonObjectReader& parameters);
+
+/// Like select_variables(), but returns an error unless that gives exactly one variable.
+[[nodiscard]] Result<std::size_t> select_single_variable(const Schema& schema,
+                                                         std::span<const std::string> names);
+
+struct VariablePair {
+  std::size_t variable_index = 0;
+  std::size_t other_index = 0;
+};
+
+/// Returns the optional member "variable", followed by the required member "other".
+[[nodiscard]] std::vector<std::string> read_pair_names(JsonObjectReader& parameters);
+[[nodiscard]] Result<VariablePair> select_pair(Schema schema, std::span<const std::string> names);
+
 /// Describes floating-point values computed from `source`: a float64 column, without the attributes
 /// that describe particular values, such as flag_masks and actual_range.
 [[nodiscard]] StreamVariable make_computed_variable(const StreamVariable& source);
+
+/// Describes `<source>_<suffix>`, floating-point values of another quantity than `source`. `title`
+/// is a phrase such as "linear trend". The default units are those of `source`.
+[[nodiscard]] StreamVariable make_related_variable(const StreamVariable& source,
+                                                   std::string_view suffix, std::string_view title,
+                                                   std::string units = "");
+
+/// Returns `variable`, marked so that a unit conversion applies no offset to it.
+[[nodiscard]] StreamVariable make_difference_variable(StreamVariable variable);
+
+/// Returns the conversion of `variable` from `units`. It has no offset if the variable is a
+/// difference, which its attributes decide unless `is_difference` does.
+[[nodiscard]] Result<UnitConversion> find_variable_conversion(const StreamVariable& variable,
+                                                              const std::string& units,
+                                                              const std::string& target_units,
+                                                              std::optional<bool> is_difference);
 
 /// Prepares `variable` for missing cells. An integer variable without a fill value gets a wider
 /// output type, and a fill value outside the range of its former type.

@@ -14,8 +14,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr double kInfinity = std::numeric_limits<double>::infinity();
-
 std::string format_derive(const std::string& expression) {
   return fmt::format(R"({{"name": "derive", "variable": "result", "expression": "{}"}})",
                      expression);

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <optional>
+#include "filters/common/deterministic_math.h"
 
 namespace nearcut {
 namespace {
@@ -72,7 +73,6 @@ Opcode mirror_comparison(Opcode opcode) {
 
 /// Treats not_equal like equal.
 ValueRange get_comparison_range(Opcode opcode, double threshold) {
-  constexpr double kInfinity = std::numeric_limits<double>::infinity();
   switch (opcode) {
     case Opcode::less:
       return {-kInfinity, std::nextafter(threshold, -kInfinity)};

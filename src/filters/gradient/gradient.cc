@@ -15,9 +15,7 @@
 namespace nearcut {
 namespace {
 
-constexpr double kEarthRadiusKilometres = 6371;
 constexpr double kKilometresPerDegree = kEarthRadiusKilometres * kRadiansPerDegree;
-constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 constexpr std::int64_t kStencilRowCount = 3;
 
 Region add_halo(Region region, const Grid& grid) {

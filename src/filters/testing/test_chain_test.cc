@@ -145,7 +145,6 @@ Status run_in_partials(Pipeline pipeline, std::int64_t steps_per_partial, Buffer
           plan.merge_partials(pipeline.output_region, merged.get_bytes(), partial.get_bytes()));
     }
   }
-  pipeline.input_window.reset();
   return pipeline.finalize_partial(std::move(merged), sink);
 }
 

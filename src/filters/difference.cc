@@ -1,0 +1,105 @@
+// The filter `difference`: one variable less another, which usually comes from a second dataset.
+
+#include "filters/common/column_kernels.h"
+#include "filters/common/variables.h"
+#include "filters/registry.h"
+#include "grid/units.h"
+
+namespace nearcut {
+namespace {
+
+struct DifferenceSettings {
+  VariablePair pair;
+  /// Converts the other variable to the units of the first.
+  UnitConversion conversion;
+};
+
+class DifferenceFilter final : public Filter {
+ public:
+  explicit DifferenceFilter(const DifferenceSettings& settings) : settings_(settings) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    differences_ = arena.allocate_array<double>(get_max_buffer_cells(output_region));
+    other_values_ = arena.allocate_array<double>(get_max_buffer_cells(output_region));
+    validity_ = allocate_bitmap(output_region, arena);
+  }
+
+  Status process(std::size_t, const Buffer& input, BufferSink& output) override {
+    columns_.assign(input.columns.begin(), input.columns.end());
+    Column& column = columns_[settings_.pair.variable_index];
+    const Column& other = input.columns[settings_.pair.other_index];
+    const std::span differences = differences_.first(input.get_padded_cell_count());
+    const std::span other_values = other_values_.first(differences.size());
+    const std::span validity = validity_.first(get_word_count(input));
+    unpack_column(column, differences);
+    unpack_column(other, other_values);
+    const UnitConversion conversion = settings_.conversion;
+#pragma omp simd
+    for (std::size_t cell = 0; cell < differences.size(); ++cell) {
+      differences[cell] -= other_values[cell] * conversion.scale + conversion.offset;
+    }
+    intersect_bitmaps(column.validity, other.validity, validity);
+    column = {.values = differences.data(), .validity = validity.data()};
+    select_stored_range(column, kFiniteValues, {}, validity);
+    return output.write_buffer({input.time_index, input.lat, input.lon, columns_});
+  }
+
+ private:
+  const DifferenceSettings& settings_;
+  std::span<double> differences_;
+  std::span<double> other_values_;
+  std::span<std::uint64_t> validity_;
+  std::vector<Column> columns_;
+};
+
+class DifferencePlan final : public FilterPlan {
+ public:
+  DifferencePlan(Schema output_schema, const DifferenceSettings& settings)
+      : FilterPlan(std::move(output_schema)), settings_(settings) {}
+
+  std::unique_ptr<Filter> create_filter() const override {
+    return std::make_unique<DifferenceFilter>(settings_);
+  }
+
+  double get_nanoseconds_per_input_cell() const override { return 0.4; }
+
+ private:
+  DifferenceSettings settings_;
+};
+
+Result<UnitConversion> find_operand_conversion(const StreamVariable& variable,
+                                               const StreamVariable& other) {
+  const std::string units = get_text_attribute(variable, "units");
+  const std::string other_units = get_text_attribute(other, "units");
+  if (units.empty() || other_units.empty() || are_units_equal(units, other_units)) {
+    return UnitConversion();
+  }
+  const auto conversion = find_variable_conversion(other, other_units, units, std::nullopt);
+  if (!conversion) {
+    return make_error(conversion.error().code,
+                      "filter 'difference' cannot subtract '{}' from '{}': {}", other.name,
+                      variable.name, conversion.error().message);
+  }
+  return *conversion;
+}
+
+Result<std::unique_ptr<FilterPlan>> create_difference_plan(const FilterArguments& arguments) {
+  const std::vector<std::string> names = read_pair_names(arguments.parameters);
+  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+  Schema schema = arguments.input_schema;
+  NEARCUT_ASSIGN_OR_RETURN(const VariablePair pair, select_pair(schema, names));
+  StreamVariable& variable = schema.variables[pair.variable_index];
+  NEARCUT_ASSIGN_OR_RETURN(const UnitConversion conversion,
+                           find_operand_conversion(variable, schema.variables[pair.other_index]));
+  variable = make_difference_variable(make_related_variable(variable, "difference", "difference"));
+  variable.is_output = true;
+  return std::make_unique<DifferencePlan>(std::move(schema), DifferenceSettings{pair, conversion});
+}
+
+}  // namespace
+
+FilterDefinition define_difference_filter() {
+  return {"difference", create_difference_plan, read_pair_names};
+}
+
+}  // namespace nearcut

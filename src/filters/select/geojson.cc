@@ -1,0 +1,139 @@
+#include "filters/select/geojson.h"
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+
+namespace nearcut {
+namespace {
+
+Status check_array(const Json& value, std::size_t min_size, std::string_view expectation) {
+  if (value.is_array() && value.size() >= min_size) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument, "GeoJSON has {:.80} where {} is expected",
+                    format_json(value), expectation);
+}
+
+const Json& get_member(const Json& object, const char* key) {
+  static const Json absent;
+  return object.contains(key) ? object[key] : absent;
+}
+
+Result<Vertex> parse_vertex(const Json& position) {
+  NEARCUT_RETURN_IF_ERROR(check_array(position, 2, "a position [longitude, latitude]"));
+  if (!position[0].is_number() || !position[1].is_number() ||
+      std::abs(position[0].get<double>()) > 720 || std::abs(position[1].get<double>()) > 90.001) {
+    return make_error(ErrorCode::invalid_argument,
+                      "GeoJSON position {:.80} is not [longitude, latitude] in degrees",
+                      format_json(position));
+  }
+  return Vertex{position[0].get<double>(), position[1].get<double>()};
+}
+
+/// Closes a path that has gone once around the Earth, along the nearer pole.
+void close_over_pole(Ring& ring) {
+  double latitude_integral = 0;
+  for (std::size_t index = 1; index < ring.size(); ++index) {
+    latitude_integral +=
+        (ring[index].lat + ring[index - 1].lat) * (ring[index].lon - ring[index - 1].lon);
+  }
+  const double pole = latitude_integral / (ring.back().lon - ring.front().lon) < 0 ? -90 : 90;
+  ring.insert(ring.end(), {{ring.back().lon, pole}, {ring.front().lon, pole}, ring.front()});
+}
+
+Status unwrap_longitudes(LongEdgeRule rule, Ring& ring) {
+  // Files that were cut at the antimeridian often have 179.9999 in place of 180.
+  constexpr double kMinFullCircle = 359.99;
+  double shift = 0;
+  Vertex previous = ring.front();
+  for (Vertex& vertex : ring) {
+    const double distance = std::abs(vertex.lon - previous.lon);
+    if (distance > 180 && distance < kMinFullCircle) {
+      if (rule == LongEdgeRule::refuse) {
+        return make_error(ErrorCode::invalid_argument,
+                          "the polygon edge from longitude {} to {} is ambiguous; set 'long_edges' "
+                          "to 'wrap' for the way of {:g} degrees, or 'straight' for that of {:g}",
+                          previous.lon, vertex.lon, 360 - distance, distance);
+      }
+      shift += vertex.lon < previous.lon ? 360 : -360;
+    }
+    if (std::abs(shift) > 360) {
+      return make_error(ErrorCode::invalid_argument,
+                        "a polygon ring circles the Earth twice at longitude {}, latitude {}",
+                        vertex.lon, vertex.lat);
+    }
+    previous = vertex;
+    vertex.lon += shift;
+  }
+  if (shift != 0) {
+    close_over_pole(ring);
+  }
+  return {};
+}
+
+Result<Ring> parse_ring(const Json& positions, LongEdgeRule rule) {
+  NEARCUT_RETURN_IF_ERROR(check_array(positions, 3, "a ring of at least 3 positions"));
+  Ring ring;
+  for (const Json& position : positions) {
+    NEARCUT_ASSIGN_OR_RETURN(ring.emplace_back(), parse_vertex(position));
+  }
+  ring.push_back(ring.front());
+  if (rule != LongEdgeRule::straight) {
+    NEARCUT_RETURN_IF_ERROR(unwrap_longitudes(rule, ring));
+  }
+  return ring;
+}
+
+Status append_polygon(const Json& rings, LongEdgeRule rule, std::vector<Polygon>& polygons) {
+  NEARCUT_RETURN_IF_ERROR(check_array(rings, 1, "an array of rings"));
+  Polygon& polygon = polygons.emplace_back();
+  for (const Json& positions : rings) {
+    NEARCUT_ASSIGN_OR_RETURN(polygon.emplace_back(), parse_ring(positions, rule));
+  }
+  return {};
+}
+
+Status append_object(const Json& object, LongEdgeRule rule, std::vector<Polygon>& polygons) {
+  const Json& written_type = get_member(object, "type");
+  const std::string type =
+      written_type.is_string() ? to_lower_case(written_type.get<std::string>()) : "";
+  const auto append_elements = [&](const char* key, auto append_element) -> Status {
+    const Json& elements = get_member(object, key);
+    NEARCUT_RETURN_IF_ERROR(check_array(elements, 0, fmt::format("the array '{}'", key)));
+    for (const Json& element : elements) {
+      NEARCUT_RETURN_IF_ERROR(append_element(element, rule, polygons));
+    }
+    return {};
+  };
+  if (type == "polygon") {
+    return append_polygon(get_member(object, "coordinates"), rule, polygons);
+  }
+  if (type == "multipolygon") {
+    return append_elements("coordinates", append_polygon);
+  }
+  if (type == "feature") {
+    return append_object(get_member(object, "geometry"), rule, polygons);
+  }
+  if (type == "featurecollection") {
+    return append_elements("features", append_object);
+  }
+  if (type == "geometrycollection") {
+    return append_elements("geometries", append_object);
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "the GeoJSON object has the type {:.80}; valid types: Polygon, MultiPolygon, "
+                    "Feature, FeatureCollection, GeometryCollection",
+                    format_json(written_type));
+}
+
+}  // namespace
+
+Result<std::vector<Polygon>> parse_geojson_polygons(const Json& object, LongEdgeRule rule) {
+  std::vector<Polygon> polygons;
+  NEARCUT_RETURN_IF_ERROR(append_object(object, rule, polygons));
+  return polygons;
+}
+
+}  // namespace nearcut

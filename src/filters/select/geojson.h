@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/json.h"
+
+namespace nearcut {
+
+struct Vertex {
+  double lon = 0;
+  double lat = 0;
+};
+
+/// A closed path of straight edges in the longitude-latitude plane. Its longitudes have no jump at
+/// a seam, and its last vertex equals its first.
+using Ring = std::vector<Vertex>;
+
+/// An outer ring, followed by its holes.
+using Polygon = std::vector<Ring>;
+
+/// The meaning of an edge whose ends are more than 180 and less than 360 degrees apart.
+enum class LongEdgeRule : std::uint8_t { refuse, wrap, straight };
+
+/// Reads a GeoJSON Polygon or MultiPolygon, or a Feature or collection of them.
+[[nodiscard]] Result<std::vector<Polygon>> parse_geojson_polygons(const Json& object,
+                                                                  LongEdgeRule rule);
+
+}  // namespace nearcut

@@ -1,0 +1,201 @@
+// The filters `point`, `points` and `track`: the cells that are nearest to given positions.
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "filters/common/gather.h"
+#include "filters/registry.h"
+#include "filters/regrid/axis_weights.h"
+#include "filters/select/point_sampler.h"
+#include "filters/time/time_axis.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxPointCount = 100000;
+
+Result<std::optional<PointCell>> find_nearest_cell(const Grid& grid, double lat, double lon) {
+  if (!(std::abs(lat) <= 90 && std::abs(lon) <= 720)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the position lat={}, lon={} is invalid: expected lat from -90 to 90 and lon "
+                      "from -720 to 720",
+                      lat, lon);
+  }
+  const double shift = 360 * std::round((grid.lon->values.front() - lon) / 360);
+  const auto rows = SourceAxis(*grid.lat, grid.lat->overlap_tolerance, /*is_repeated=*/false)
+                        .compute_nearest_taps(lat);
+  const auto columns = SourceAxis(*grid.lon, grid.lon->overlap_tolerance, /*is_repeated=*/true)
+                           .compute_nearest_taps(lon + shift);
+  if (rows.empty() || columns.empty()) {
+    return std::nullopt;
+  }
+  return PointCell{
+      0, static_cast<std::int32_t>(rows[0].source_index),
+      static_cast<std::int32_t>(wrap_index(columns[0].source_index, grid.lon->size()))};
+}
+
+/// Returns an error if no position has a cell.
+Result<std::vector<std::optional<PointCell>>> find_nearest_cells(const Grid& grid,
+                                                                 std::string_view filter_name,
+                                                                 const std::vector<double>& lat,
+                                                                 const std::vector<double>& lon) {
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(grid, filter_name));
+  if (lat.size() != lon.size() || lat.empty() || lat.size() > kMaxPointCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter '{}': 'lat' has {} elements and 'lon' has {}; expected the same "
+                      "number, from 1 to {}",
+                      filter_name, lat.size(), lon.size(), kMaxPointCount);
+  }
+  std::vector<std::optional<PointCell>> cells(lat.size());
+  for (std::size_t point = 0; point < cells.size(); ++point) {
+    NEARCUT_ASSIGN_OR_RETURN(cells[point], find_nearest_cell(grid, lat[point], lon[point]));
+  }
+  if (std::ranges::none_of(cells, [](const auto& cell) { return cell.has_value(); })) {
+    return make_error(ErrorCode::invalid_argument,
+                      "empty selection: no position of filter '{}' lies in a cell; the first is "
+                      "lat={}, lon={}, and the cells cover lat {} to {}, lon {} to {}",
+                      filter_name, lat[0], lon[0], grid.lat->lower_bounds.front(),
+                      grid.lat->upper_bounds.back(), grid.lon->lower_bounds.front(),
+                      grid.lon->upper_bounds.back());
+  }
+  return cells;
+}
+
+/// Returns the coordinates of `cells` along `axis`. A point without a cell keeps its own.
+AuxiliaryCoordinate make_point_coordinate(const Axis& axis, std::int32_t PointCell::* index,
+                                          std::span<const std::optional<PointCell>> cells,
+                                          std::vector<double> values) {
+  for (std::size_t point = 0; point < cells.size(); ++point) {
+    values[point] = cells[point] ? axis.values[(*cells[point]).*index] : values[point];
+  }
+  return {axis.name, std::move(values), axis.attributes};
+}
+
+Axis make_point_axis(const Grid& grid, std::span<const std::optional<PointCell>> cells,
+                     const std::vector<double>& lat, const std::vector<double>& lon) {
+  Axis axis{.name = "point",
+            .values = std::vector<double>(cells.size()),
+            .attributes = {{"long_name", "index of the position in the query"}},
+            .auxiliary_coordinates = {
+                make_point_coordinate(*grid.lat, &PointCell::lat_index, cells, lat),
+                make_point_coordinate(*grid.lon, &PointCell::lon_index, cells, lon)}};
+  std::iota(axis.values.begin(), axis.values.end(), 0);
+  return axis;
+}
+
+/// Replaces `axis` by a scalar coordinate.
+AxisMapping select_single_cell(std::shared_ptr<const Axis>& axis, std::int64_t index) {
+  AxisMapping mapping(*axis);
+  mapping.append_target(std::array{Tap{index}});
+  Axis scalar_axis = gather_axis(*axis, std::array{index});
+  scalar_axis.is_dimension = scalar_axis.is_periodic = false;
+  axis = std::make_shared<Axis>(std::move(scalar_axis));
+  return mapping;
+}
+
+Result<std::unique_ptr<FilterPlan>> create_point_plan(const FilterArguments& arguments) {
+  const auto lat = arguments.parameters.get_required<double>("lat");
+  const auto lon = arguments.parameters.get_required<double>("lon");
+  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+  Schema schema = arguments.input_schema;
+  NEARCUT_ASSIGN_OR_RETURN(const auto cells,
+                           find_nearest_cells(schema.grid, "point", {lat}, {lon}));
+  HorizontalMapping mapping{select_single_cell(schema.grid.lat, cells[0]->lat_index),
+                            select_single_cell(schema.grid.lon, cells[0]->lon_index)};
+  return create_gather_plan(std::move(schema), {.horizontal = std::move(mapping)});
+}
+
+Result<std::unique_ptr<FilterPlan>> create_points_plan(const FilterArguments& arguments) {
+  const auto lat = arguments.parameters.get_required<std::vector<double>>("lat");
+  const auto lon = arguments.parameters.get_required<std::vector<double>>("lon");
+  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+  const Grid& grid = arguments.input_schema.grid;
+  NEARCUT_ASSIGN_OR_RETURN(const auto cells, find_nearest_cells(grid, "points", lat, lon));
+  return create_point_sampler_plan(arguments.input_schema, make_point_axis(grid, cells, lat, lon),
+                                   cells, /*is_track=*/false);
+}
+
+/// Returns half the median distance between time steps, or half a day for a single step.
+double get_default_time_tolerance(const Axis& time) {
+  std::vector<double> spacings(time.size());
+  std::adjacent_difference(time.values.begin(), time.values.end(), spacings.begin());
+  spacings.front() = time.size() == 1 ? kSecondsPerDay : 0;
+  const auto median = spacings.begin() + time.size() / 2;
+  std::ranges::nth_element(spacings, median);
+  return *median / 2;
+}
+
+/// Prefers a step whose bounds hold `time_value`, then the nearer step, then the later one.
+std::optional<std::int64_t> find_nearest_step(const Axis& time, double time_value,
+                                              double tolerance) {
+  const auto get_cost = [&](std::int64_t step) {
+    const bool is_outside = time.lower_bounds.empty() || time_value < time.lower_bounds[step] ||
+                            time_value >= time.upper_bounds[step];
+    return std::pair(is_outside, std::abs(time.values[step] - time_value));
+  };
+  const std::int64_t next = std::ranges::upper_bound(time.values, time_value) - time.values.begin();
+  const std::int64_t step = std::ranges::min(std::min(next, time.size() - 1),
+                                             std::max<std::int64_t>(next - 1, 0), {}, get_cost);
+  return get_cost(step) <= std::pair(true, tolerance) ? std::optional(step) : std::nullopt;
+}
+
+/// Sets the time step of each of `cells`, or clears the cell. Returns the time values of `dates`.
+Result<std::vector<double>> match_dates(const Grid& grid, const std::vector<std::string>& dates,
+                                        double tolerance,
+                                        std::span<std::optional<PointCell>> cells) {
+  std::vector<double> time_values;
+  for (std::optional<PointCell>& cell : cells) {
+    NEARCUT_ASSIGN_OR_RETURN(const TimePeriod period,
+                             parse_time_period(grid.calendar, dates[time_values.size()]));
+    time_values.push_back(period.inclusive_min);
+    if (const auto step = find_nearest_step(*grid.time, period.inclusive_min, tolerance);
+        step && cell) {
+      cell->time_index = static_cast<std::int32_t>(*step);
+    } else {
+      cell.reset();
+    }
+  }
+  if (std::ranges::none_of(cells, [](const auto& cell) { return cell.has_value(); })) {
+    return make_error(ErrorCode::invalid_argument,
+                      "empty selection: no position of filter 'track' is near a time step; the "
+                      "first time is '{}', and the steps are from {} to {}",
+                      dates.front(), format_time_value(grid.calendar, grid.time->values.front()),
+                      format_time_value(grid.calendar, grid.time->values.back()));
+  }
+  return time_values;
+}
+
+Result<std::unique_ptr<FilterPlan>> create_track_plan(const FilterArguments& arguments) {
+  JsonObjectReader& parameters = arguments.parameters;
+  const auto dates = parameters.get_required<std::vector<std::string>>("time");
+  const auto lat = parameters.get_required<std::vector<double>>("lat");
+  const auto lon = parameters.get_required<std::vector<double>>("lon");
+  const auto tolerance_hours = parameters.get_in_range<double>("tolerance_hours", 0, 1e9);
+  if (dates.size() != lat.size()) {
+    parameters.record_error(
+        fmt::format("'time' has {} elements and 'lat' has {}; expected the same number",
+                    dates.size(), lat.size()));
+  }
+  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+  const Grid& grid = arguments.input_schema.grid;
+  NEARCUT_RETURN_IF_ERROR(check_time_axis(grid, "filter 'track'"));
+  NEARCUT_ASSIGN_OR_RETURN(auto cells, find_nearest_cells(grid, "track", lat, lon));
+  const double tolerance =
+      tolerance_hours ? *tolerance_hours * 3600 : get_default_time_tolerance(*grid.time);
+  NEARCUT_ASSIGN_OR_RETURN(const auto time_values, match_dates(grid, dates, tolerance, cells));
+  Axis axis = make_point_axis(grid, cells, lat, lon);
+  axis.auxiliary_coordinates.insert(
+      axis.auxiliary_coordinates.begin(),
+      make_point_coordinate(*grid.time, &PointCell::time_index, cells, time_values));
+  return create_point_sampler_plan(arguments.input_schema, std::move(axis), std::move(cells),
+                                   /*is_track=*/true);
+}
+
+}  // namespace
+
+FilterDefinition define_point_filter() { return {"point", create_point_plan}; }
+FilterDefinition define_points_filter() { return {"points", create_points_plan}; }
+FilterDefinition define_track_filter() { return {"track", create_track_plan}; }
+
+}  // namespace nearcut

@@ -1,0 +1,140 @@
+#include "filters/select/polygon_raster.h"
+
+#include <algorithm>
+#include <cmath>
+
+// The cells of a ring are ranges of the row-major cell index, with one unused index after each row
+// so that no range joins two rows.
+
+namespace nearcut {
+namespace {
+
+constexpr std::int64_t kMaxCrossingCount = 250000;
+constexpr std::int64_t kScansPerRing = 3;
+constexpr double kMinTolerance = 1e-11;
+
+std::int64_t count_smaller_values(const Axis& axis, double coordinate) {
+  return std::ranges::lower_bound(axis.values, coordinate) - axis.values.begin();
+}
+
+/// Both arguments are disjoint and ascending.
+std::vector<IndexRange> subtract_ranges(const std::vector<IndexRange>& ranges,
+                                        const std::vector<IndexRange>& holes) {
+  std::vector<IndexRange> remainder;
+  for (IndexRange range : ranges) {
+    for (auto hole = std::ranges::upper_bound(holes, range.begin, {}, &IndexRange::end);
+         hole != holes.end() && hole->begin < range.end; ++hole) {
+      remainder.push_back({range.begin, hole->begin});
+      range.begin = hole->end;
+    }
+    remainder.push_back(range);
+  }
+  return unite_ranges(std::move(remainder));
+}
+
+class Rasterizer {
+ public:
+  explicit Rasterizer(const Grid& grid) : lat_(*grid.lat), lon_(*grid.lon) {}
+
+  [[nodiscard]] std::int64_t get_row_stride() const { return lon_.size() + 1; }
+
+  /// Also scans just south and just north of each row, so that a cell on an edge is in an outer
+  /// ring but not in a hole.
+  Result<std::vector<IndexRange>> find_ring_cells(const Ring& ring, bool is_hole) {
+    const double offset = std::max(lat_.overlap_tolerance, kMinTolerance);
+    const double margin = std::max(lon_.overlap_tolerance, kMinTolerance) * (is_hole ? -1 : 1);
+    NEARCUT_ASSIGN_OR_RETURN(auto cells, scan_ring(ring, 0, margin));
+    for (const double lat_offset : {-offset, offset}) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto offset_cells, scan_ring(ring, lat_offset, margin));
+      if (is_hole) {
+        cells = subtract_ranges(cells, subtract_ranges(cells, offset_cells));
+      } else {
+        cells.insert(cells.end(), offset_cells.begin(), offset_cells.end());
+      }
+    }
+    return unite_ranges(std::move(cells));
+  }
+
+ private:
+  Result<std::vector<IndexRange>> scan_ring(const Ring& ring, double lat_offset, double margin) {
+    std::vector<std::pair<std::int64_t, double>> crossings;
+    for (std::size_t index = 1; index < ring.size(); ++index) {
+      const auto [south, north] =
+          std::ranges::minmax(ring[index - 1], ring[index], {}, &Vertex::lat);
+      const IndexRange rows{count_smaller_values(lat_, south.lat - lat_offset),
+                            count_smaller_values(lat_, north.lat - lat_offset)};
+      if ((crossing_count_ += rows.size()) > kScansPerRing * kMaxCrossingCount) {
+        return make_error(ErrorCode::invalid_argument,
+                          "the polygon edges cross grid rows more than {} times; simplify them",
+                          kMaxCrossingCount);
+      }
+      for (std::int64_t row = rows.begin; row < rows.end; ++row) {
+        const double share = (lat_.values[row] + lat_offset - south.lat) / (north.lat - south.lat);
+        crossings.emplace_back(row,
+                               south.lon + std::clamp(share, 0.0, 1.0) * (north.lon - south.lon));
+      }
+    }
+    std::ranges::sort(crossings);
+    std::vector<IndexRange> cells;
+    for (std::size_t index = 0; index < crossings.size(); index += 2) {
+      append_interval(crossings[index].first, crossings[index].second - margin,
+                      crossings[index + 1].second + margin, cells);
+    }
+    return unite_ranges(std::move(cells));
+  }
+
+  /// Appends the cells from `west` to `east`, modulo 360.
+  void append_interval(std::int64_t row, double west, double east,
+                       std::vector<IndexRange>& cells) const {
+    for (auto turn = static_cast<int>(std::ceil((lon_.values.front() - east) / 360));
+         west + 360.0 * turn <= lon_.values.back(); ++turn) {
+      cells.push_back(shift_range({count_smaller_values(lon_, west + 360.0 * turn),
+                                   count_smaller_values(lon_, east + 360.0 * turn)},
+                                  row * get_row_stride()));
+    }
+  }
+
+  const Axis& lat_;
+  const Axis& lon_;
+  std::int64_t crossing_count_ = 0;
+};
+
+}  // namespace
+
+RowRanges unite_ranges(std::vector<IndexRange> ranges) {
+  std::erase_if(ranges, [](IndexRange range) { return range.empty(); });
+  std::ranges::sort(ranges, {}, &IndexRange::begin);
+  RowRanges united;
+  for (const IndexRange range : ranges) {
+    if (united.empty() || united.back().end < range.begin) {
+      united.push_back(range);
+    }
+    united.back().end = std::max(united.back().end, range.end);
+  }
+  return united;
+}
+
+Result<std::vector<RowRanges>> rasterize_polygons(std::span<const Polygon> polygons,
+                                                  const Grid& grid) {
+  Rasterizer rasterizer(grid);
+  std::vector<IndexRange> cells;
+  for (const Polygon& polygon : polygons) {
+    std::vector<IndexRange> holes;
+    for (const Ring& ring : std::span(polygon).subspan(1)) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto hole, rasterizer.find_ring_cells(ring, /*is_hole=*/true));
+      std::ranges::copy(hole, std::back_inserter(holes));
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const auto outer,
+                             rasterizer.find_ring_cells(polygon.front(), /*is_hole=*/false));
+    std::ranges::copy(subtract_ranges(outer, unite_ranges(std::move(holes))),
+                      std::back_inserter(cells));
+  }
+  std::vector<RowRanges> rows(grid.lat->size());
+  for (const IndexRange range : unite_ranges(std::move(cells))) {
+    const std::int64_t row = range.begin / rasterizer.get_row_stride();
+    rows[row].push_back(shift_range(range, -row * rasterizer.get_row_stride()));
+  }
+  return rows;
+}
+
+}  // namespace nearcut

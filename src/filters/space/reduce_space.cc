@@ -1,0 +1,202 @@
+// The filter `reduce_space`: statistics over latitude, longitude or both, for each time step.
+
+#include "base/text.h"
+#include "filters/common/axis_mapping.h"
+#include "filters/common/column_kernels.h"
+#include "filters/common/output_buffer.h"
+#include "filters/registry.h"
+#include "filters/space/area_weights.h"
+#include "filters/statistics/moment_partial.h"
+#include "filters/statistics/statistic.h"
+#include "grid/axis_factory.h"
+
+namespace nearcut {
+namespace {
+
+struct SpaceReduction {
+  MergeAxes axes;
+  std::size_t variable_count = 0;
+  std::vector<Moment> moments;
+  CellWeights weights;
+
+  [[nodiscard]] MomentPartialLayout get_layout(const Region& output_region) const {
+    return {variable_count, moments, weights.is_area,
+            output_region.time.size() * output_region.lat.size(), output_region.lon.size()};
+  }
+};
+
+class ReduceSpaceFilter final : public Filter {
+ public:
+  ReduceSpaceFilter(const FilterPlan& plan, const SpaceReduction& reduction)
+      : plan_(plan), reduction_(reduction), output_buffer_(plan.get_output_schema()) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    region_ = output_region;
+    partial_ = arena.allocate_array<std::byte>(plan_.get_partial_bytes(region_));
+    row_values_ = arena.allocate_array<double>(
+        get_row_stride(plan_.get_input_regions(region_).front().lon.size()));
+    output_buffer_.allocate_rows(region_, arena);
+  }
+
+  Status init(const Region&) override {
+    accumulators_ = reduction_.get_layout(region_).view_accumulators(partial_);
+    std::ranges::for_each(accumulators_, reset_moments);
+    return {};
+  }
+
+  Status process(std::size_t, const Buffer& input, BufferSink&) override {
+    for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+      for (std::int64_t lat_index = input.lat.begin; lat_index < input.lat.end; ++lat_index) {
+        accumulate_row(input, index, lat_index);
+      }
+    }
+    return {};
+  }
+
+  Status finalize(BufferSink& output) override {
+    return for_each_buffer(region_, [&](std::int64_t time_index, IndexRange lat) {
+      std::size_t column_index = 0;
+      for (const MomentAccumulator& accumulator : accumulators_) {
+        for (const Moment moment : reduction_.moments) {
+          write_moment(accumulator, moment, get_rows(time_index, lat),
+                       output_buffer_.get_column(column_index++));
+        }
+      }
+      return output_buffer_.write_rows(time_index, lat, output);
+    });
+  }
+
+  MutableByteSpan get_partial() override { return partial_; }
+
+ private:
+  IndexRange get_rows(std::int64_t time_index, IndexRange lat) const {
+    return get_plane_rows(region_, time_index - region_.time.begin, lat);
+  }
+
+  void accumulate_row(const Buffer& input, std::size_t variable_index, std::int64_t lat_index) {
+    const Column column = get_buffer_row(input, variable_index, lat_index);
+    const std::int64_t output_row = reduction_.axes.lat ? 0 : lat_index;
+    const IndexRange rows = get_rows(input.time_index, {output_row, output_row + 1});
+    const SampleProperties properties{reduction_.weights.lat[lat_index],
+                                      reduction_.weights.get_row_factors(input.lon)};
+    if (!reduction_.axes.lon) {
+      accumulate_moments(accumulators_[variable_index], rows, column, properties);
+      return;
+    }
+    const std::span<double> values = row_values_.first(input.get_row_stride());
+    unpack_column(column, values);
+    accumulate_row_total(accumulators_[variable_index], rows.begin, values, column.validity,
+                         properties);
+  }
+
+  const FilterPlan& plan_;
+  const SpaceReduction& reduction_;
+  OutputBuffer output_buffer_;
+  Region region_;
+  MutableByteSpan partial_;
+  std::span<double> row_values_;
+  std::vector<MomentAccumulator> accumulators_;
+};
+
+class ReduceSpacePlan final : public FilterPlan {
+ public:
+  ReduceSpacePlan(const Grid& input_grid, Schema output_schema, SpaceReduction reduction)
+      : FilterPlan(std::move(output_schema)),
+        input_grid_(input_grid),
+        reduction_(std::move(reduction)) {}
+
+  std::vector<Region> get_input_regions(const Region& output_region) const override {
+    return {{output_region.time, output_region.level_index,
+             reduction_.axes.lat ? IndexRange{0, input_grid_.lat->size()} : output_region.lat,
+             reduction_.axes.lon ? IndexRange{0, input_grid_.lon->size()} : output_region.lon}};
+  }
+
+  std::unique_ptr<Filter> create_filter() const override {
+    return std::make_unique<ReduceSpaceFilter>(*this, reduction_);
+  }
+
+  double get_nanoseconds_per_input_cell() const override {
+    return 0.15 * static_cast<double>(get_output_schema().variables.size());
+  }
+
+  MergeAxes get_merge_axes() const override { return reduction_.axes; }
+
+  std::size_t get_partial_bytes(const Region& output_region) const override {
+    return reduction_.get_layout(output_region).measure_bytes();
+  }
+
+  Status merge_partials(const Region& output_region, MutableByteSpan left,
+                        ByteSpan right) const override {
+    reduction_.get_layout(output_region).merge_partials(left, right);
+    return {};
+  }
+
+ private:
+  const Grid& input_grid_;
+  SpaceReduction reduction_;
+};
+
+MergeAxes read_axes(JsonObjectReader& parameters) {
+  const std::vector<std::string> valid_names = {"lat", "lon"};
+  MergeAxes axes;
+  for (const std::string& name :
+       parameters.get_optional<std::vector<std::string>>("axes").value_or(valid_names)) {
+    if (const auto index = find_name(valid_names, name)) {
+      (*index == 0 ? axes.lat : axes.lon) = true;
+    } else {
+      parameters.record_error(fmt::format("unknown axis '{:.80}'; valid axes: lat, lon", name));
+    }
+  }
+  if (!axes.any()) {
+    parameters.record_error("'axes' is empty; valid axes: lat, lon");
+  }
+  return axes;
+}
+
+Result<std::unique_ptr<FilterPlan>> create_reduce_space_plan(const FilterArguments& arguments) {
+  const auto statistics = read_statistics(arguments.parameters, ReducedDomain::space);
+  const MergeAxes axes = read_axes(arguments.parameters);
+  const bool uses_area = arguments.parameters.get_choice("weights", {"area", "equal"}) != "equal";
+  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+  const Schema& input = arguments.input_schema;
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(input.grid, "reduce_space"));
+  if (const std::int64_t cell_count = input.grid.lat->size() * input.grid.lon->size();
+      axes.lat && axes.lon && cell_count > INT32_MAX) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'reduce_space': a time step has {} cells; the limit is {}",
+                      cell_count, INT32_MAX);
+  }
+
+  Schema schema = input;
+  ReductionDescription description{"", uses_area ? "area" : "", uses_area ? "km2" : ""};
+  if (axes.lat) {
+    schema.grid.lat = std::make_shared<Axis>(make_reduced_axis(*input.grid.lat));
+    schema.lat_boundaries = {Boundary::none};
+    description.axis_name = "lat";
+    // No later filter has a halo, so no region extends past the ends of this axis.
+    Axis lon = *input.grid.lon;
+    lon.is_periodic = false;
+    schema.grid.lon = std::make_shared<Axis>(std::move(lon));
+  }
+  if (axes.lon) {
+    schema.grid.lon = std::make_shared<Axis>(make_reduced_axis(*input.grid.lon));
+    schema.lon_boundaries = {Boundary::none};
+    description.axis_name = axes.lat ? "area" : "lon";
+  }
+  schema.variables.clear();
+  for (const StreamVariable& variable : input.variables) {
+    for (const Statistic& statistic : statistics) {
+      schema.variables.push_back(describe_statistic(variable, statistic, description));
+    }
+  }
+  return std::make_unique<ReduceSpacePlan>(
+      input.grid, std::move(schema),
+      SpaceReduction{
+          axes, input.variables.size(), list_moments(statistics), {input.grid, uses_area}});
+}
+
+}  // namespace
+
+FilterDefinition define_reduce_space_filter() { return {"reduce_space", create_reduce_space_plan}; }
+
+}  // namespace nearcut

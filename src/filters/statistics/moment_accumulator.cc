@@ -1,0 +1,418 @@
+#include "filters/statistics/moment_accumulator.h"
+
+#include <algorithm>
+
+#include "filters/common/column_kernels.h"
+#include "filters/common/deterministic_math.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "filters/statistics/moment_accumulator.cc"
+#include <hwy/foreach_target.h>
+
+#include "filters/common/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearcut::HWY_NAMESPACE {
+namespace {
+
+constexpr hn::Rebind<std::int32_t, DoubleTag> kCounts;
+
+HWY_INLINE DoubleVector load_cells(std::span<const double> array, std::size_t index) {
+  return hn::LoadU(kDoubles, &array[index]);
+}
+
+HWY_INLINE DoubleVector load_weights(const MomentAccumulator& state, std::size_t index) {
+  return state.weights.empty() ? load_as_doubles(&state.counts[index])
+                               : load_cells(state.weights, index);
+}
+
+HWY_INLINE void add_where(DoubleMask mask, DoubleVector addends, double* sums) {
+  hn::StoreU(hn::Add(hn::LoadU(kDoubles, sums), hn::IfThenElseZero(mask, addends)), kDoubles, sums);
+}
+
+// Unlike Min() and Max(), comparisons treat signed zeros and NaN alike on every instruction set.
+HWY_INLINE DoubleVector select_smaller(DoubleVector previous, DoubleVector values) {
+  return hn::IfThenElse(hn::Lt(values, previous), values, previous);
+}
+
+HWY_INLINE DoubleVector select_larger(DoubleVector previous, DoubleVector values) {
+  return hn::IfThenElse(hn::Gt(values, previous), values, previous);
+}
+
+HWY_INLINE DoubleVector add_vectors(DoubleVector left, DoubleVector right) {
+  return hn::Add(left, right);
+}
+
+template <auto kSelect>
+HWY_INLINE void update_extrema(DoubleMask mask, DoubleVector values, double* extrema) {
+  const DoubleVector previous = hn::LoadU(kDoubles, extrema);
+  hn::StoreU(hn::IfThenElse(mask, kSelect(previous, values), previous), kDoubles, extrema);
+}
+
+/// Joins a set of samples, given by its weight and means, with those of `state`, whose weights must
+/// not yet include it. This is the pairwise update of Chan, Golub and LeVeque, less the set's own
+/// squared deviations.
+HWY_INLINE void update_deviations(const MomentAccumulator& state, std::size_t index,
+                                  DoubleMask mask, DoubleVector weights, DoubleVector means,
+                                  DoubleVector covariate_means) {
+  const DoubleVector previous_weights = load_weights(state, index);
+  const DoubleVector shares = hn::Div(weights, hn::Add(previous_weights, weights));
+  const DoubleVector factors = hn::Mul(previous_weights, shares);
+  const DoubleVector deviations = hn::Sub(means, load_cells(state.running_means, index));
+  add_where(mask, hn::Mul(deviations, shares), &state.running_means[index]);
+  if (!state.squared_deviations.empty()) {
+    add_where(mask, hn::Mul(hn::Mul(factors, deviations), deviations),
+              &state.squared_deviations[index]);
+  }
+  if (!state.covariate_means.empty()) {
+    const DoubleVector offsets = hn::Sub(covariate_means, load_cells(state.covariate_means, index));
+    const DoubleVector scaled_offsets = hn::Mul(factors, offsets);
+    add_where(mask, hn::Mul(offsets, shares), &state.covariate_means[index]);
+    add_where(mask, hn::Mul(scaled_offsets, offsets), &state.squared_covariate_deviations[index]);
+    add_where(mask, hn::Mul(scaled_offsets, deviations), &state.deviation_products[index]);
+  }
+}
+
+HWY_INLINE void update_counts(std::uint64_t validity_bits, std::int32_t* counts) {
+  const auto is_valid = hn::LoadMaskBits(kCounts, reinterpret_cast<std::uint8_t*>(&validity_bits));
+  hn::StoreU(hn::Sub(hn::LoadU(kCounts, counts), hn::VecFromMask(kCounts, is_valid)), kCounts,
+             counts);
+}
+
+/// Updates every array but the counts. `x` and `cell` locate `values` in their row and column.
+HWY_INLINE void update_moments(const MomentAccumulator& state, std::size_t index,
+                               DoubleMask is_valid, DoubleVector values,
+                               const SampleProperties& properties, std::int64_t x,
+                               std::int64_t cell) {
+  DoubleVector weights = hn::Set(kDoubles, properties.weight);
+  if (properties.weights_along_row != nullptr) {
+    weights = hn::Mul(weights, hn::LoadU(kDoubles, properties.weights_along_row + x));
+  }
+  if (!state.running_means.empty()) {
+    update_deviations(state, index, is_valid, weights, values,
+                      properties.covariates == nullptr
+                          ? hn::Set(kDoubles, properties.covariate)
+                          : hn::LoadU(kDoubles, properties.covariates + cell));
+  }
+  if (!state.weights.empty()) {
+    add_where(is_valid, weights, &state.weights[index]);
+  }
+  if (!state.sums.empty()) {
+    add_where(is_valid, hn::Mul(values, weights), &state.sums[index]);
+  }
+  if (!state.minima.empty()) {
+    update_extrema<select_smaller>(is_valid, values, &state.minima[index]);
+  }
+  if (!state.maxima.empty()) {
+    update_extrema<select_larger>(is_valid, values, &state.maxima[index]);
+  }
+}
+
+template <typename T, bool kHasOnlySums>
+void accumulate_typed_moments(const MomentAccumulator state, IndexRange rows, const Column column,
+                              const SampleProperties properties) {
+  const T* stored_values = static_cast<const T*>(column.values);
+  std::int64_t first_cell = 0;
+  for (std::int64_t row = rows.begin; row < rows.end; ++row) {
+    for (std::int64_t x = 0; x < state.width; x += 64, first_cell += 64) {
+      std::uint64_t bits = column.validity[first_cell >> 6];
+      const std::int64_t cell_count = bits == 0 ? 0 : std::min<std::int64_t>(64, state.width - x);
+      for (std::int64_t cell = 0; cell < cell_count; cell += kDoubleLaneCount) {
+        const std::size_t index = row * state.row_stride + x + cell;
+        const DoubleVector values = apply_packing(
+            load_as_doubles(stored_values + first_cell + cell), column.scale, column.offset);
+        if constexpr (kHasOnlySums) {
+          add_where(convert_bits_to_mask(bits), values, &state.sums[index]);
+        } else {
+          update_moments(state, index, convert_bits_to_mask(bits), values, properties, x + cell,
+                         first_cell + cell);
+        }
+        update_counts(bits, &state.counts[index]);
+        bits >>= kDoubleLaneCount;
+      }
+    }
+  }
+}
+
+/// Combines the terms `compute_terms(x)` of the valid cells of a row. Cell x goes to partial result
+/// x % 8, whatever the vector length.
+template <auto kCombine, typename Function>
+HWY_INLINE double reduce_row(std::span<const std::uint64_t> validity, double identity,
+                             const Function& compute_terms) {
+  constexpr std::int64_t kPartialCount = 8;
+  const DoubleVector identities = hn::Set(kDoubles, identity);
+  DoubleVector partials[kPartialCount / kDoubleLaneCount];
+  for (DoubleVector& partial : partials) {
+    partial = identities;
+  }
+  for (std::size_t word = 0; word < validity.size(); ++word) {
+    const std::uint64_t bits = validity[word];
+    if (bits == 0) {
+      continue;
+    }
+#pragma GCC unroll 8
+    for (std::int64_t cell = 0; cell < 64; cell += kDoubleLaneCount) {
+      DoubleVector& partial = partials[cell % kPartialCount / kDoubleLaneCount];
+      partial = kCombine(partial, hn::IfThenElse(convert_bits_to_mask(bits >> cell),
+                                                 compute_terms(word * 64 + cell), identities));
+    }
+  }
+  DoubleVector total = identities;
+  for (const DoubleVector& partial : partials) {
+    double lanes[kDoubleLaneCount];
+    hn::StoreU(partial, kDoubles, lanes);
+    for (const double lane : lanes) {
+      total = kCombine(total, hn::Set(kDoubles, lane));
+    }
+  }
+  return hn::GetLane(total);
+}
+
+HWY_INLINE DoubleVector compute_correlation(const MomentAccumulator& state, std::size_t index) {
+  const DoubleVector ratios =
+      hn::Div(load_cells(state.deviation_products, index),
+              hn::Mul(hn::Sqrt(load_cells(state.squared_deviations, index)),
+                      hn::Sqrt(load_cells(state.squared_covariate_deviations, index))));
+  return select_larger(select_smaller(ratios, hn::Set(kDoubles, 1)), hn::Set(kDoubles, -1));
+}
+
+HWY_INLINE DoubleVector compute_moment(const MomentAccumulator& state, Moment moment,
+                                       std::size_t index, DoubleVector weights) {
+  switch (moment) {
+    case Moment::total_weight:
+      return weights;
+    case Moment::sum:
+      return load_cells(state.sums, index);
+    case Moment::mean:
+      return hn::Div(load_cells(state.sums, index), weights);
+    case Moment::min:
+      return load_cells(state.minima, index);
+    case Moment::max:
+      return load_cells(state.maxima, index);
+    case Moment::slope:
+      return hn::Div(load_cells(state.deviation_products, index),
+                     load_cells(state.squared_covariate_deviations, index));
+    case Moment::correlation:
+      return compute_correlation(state, index);
+    default:
+      const auto variances = hn::Div(load_cells(state.squared_deviations, index), weights);
+      return moment == Moment::variance ? variances : hn::Sqrt(variances);
+  }
+}
+
+/// Writes the vectors `compute_values(accumulator_index, output_cell)`, in which NaN is missing.
+template <typename Function>
+HWY_INLINE void write_rows(const MomentAccumulator& state, IndexRange rows, MutableColumn output,
+                           const Function& compute_values) {
+  std::size_t first_cell = 0;
+  for (std::int64_t row = rows.begin; row < rows.end; ++row) {
+    for (std::int64_t x = 0; x < state.width; x += 64, first_cell += 64) {
+      const std::int64_t cell_count = std::min<std::int64_t>(64, state.width - x);
+      std::uint64_t bits = 0;
+      for (std::int64_t cell = 0; cell < cell_count; cell += kDoubleLaneCount) {
+        const auto values = compute_values(row * state.row_stride + x + cell, first_cell + cell);
+        hn::Store(values, kDoubles, static_cast<double*>(output.values) + first_cell + cell);
+        bits |= convert_mask_to_bits(kDoubles, hn::Eq(values, values)) << cell;
+      }
+      output.validity[first_cell / 64] = bits & (~std::uint64_t{0} >> (64 - cell_count));
+    }
+  }
+}
+
+}  // namespace
+
+void accumulate_moments(const MomentAccumulator& state, IndexRange rows, const Column& column,
+                        const SampleProperties& properties) {
+  const bool has_only_sums = !state.sums.empty() && state.minima.empty() && state.maxima.empty() &&
+                             state.running_means.empty() && state.weights.empty();
+  visit_data_type(column.type, [&]<typename T>(T) {
+    (has_only_sums ? accumulate_typed_moments<T, true>
+                   : accumulate_typed_moments<T, false>)(state, rows, column, properties);
+  });
+}
+
+void accumulate_row_total(const MomentAccumulator& state, std::int64_t index,
+                          std::span<const double> values, const std::uint64_t* validity,
+                          const SampleProperties& properties) {
+  const std::span words(validity, values.size() / kCellsPerValidityWord);
+  const auto get_values = [&](std::size_t x) HWY_ATTR { return load_cells(values, x); };
+  const auto get_weights = [&](std::size_t x) HWY_ATTR {
+    return hn::LoadU(kDoubles, properties.weights_along_row + x);
+  };
+  const double weight = reduce_row<add_vectors>(words, 0, get_weights);
+  if (weight == 0) {
+    return;
+  }
+  const double sum = reduce_row<add_vectors>(
+      words, 0, [&](std::size_t x) HWY_ATTR { return hn::Mul(get_weights(x), get_values(x)); });
+  if (!state.running_means.empty()) {
+    const DoubleVector means = hn::Set(kDoubles, sum / weight);
+    update_deviations(state, index, hn::FirstN(kDoubles, 1),
+                      hn::Set(kDoubles, properties.weight * weight), means, hn::Zero(kDoubles));
+    state.squared_deviations[index] +=
+        properties.weight * reduce_row<add_vectors>(words, 0, [&](std::size_t x) HWY_ATTR {
+          const DoubleVector deviations = hn::Sub(get_values(x), means);
+          return hn::Mul(get_weights(x), hn::Mul(deviations, deviations));
+        });
+  }
+  if (!state.weights.empty()) {
+    state.weights[index] += properties.weight * weight;
+  }
+  if (!state.sums.empty()) {
+    state.sums[index] += properties.weight * sum;
+  }
+  if (!state.minima.empty()) {
+    state.minima[index] =
+        std::min(state.minima[index], reduce_row<select_smaller>(words, kInfinity, get_values));
+  }
+  if (!state.maxima.empty()) {
+    state.maxima[index] =
+        std::max(state.maxima[index], reduce_row<select_larger>(words, -kInfinity, get_values));
+  }
+  for (const std::uint64_t word : words) {
+    state.counts[index] += static_cast<std::int32_t>(hwy::PopCount(word));
+  }
+}
+
+void merge_moments(const MomentAccumulator left, const MomentAccumulator right) {
+  const DoubleVector zeros = hn::Zero(kDoubles);
+  for (std::size_t index = 0; index < left.running_means.size(); index += kDoubleLaneCount) {
+    const DoubleVector weights = load_weights(right, index);
+    update_deviations(
+        left, index, hn::Gt(weights, zeros), weights, load_cells(right.running_means, index),
+        right.covariate_means.empty() ? zeros : load_cells(right.covariate_means, index));
+  }
+  const DoubleMask all_lanes = hn::Eq(zeros, zeros);
+  for (const auto array :
+       {&MomentAccumulator::weights, &MomentAccumulator::sums,
+        &MomentAccumulator::squared_deviations, &MomentAccumulator::squared_covariate_deviations,
+        &MomentAccumulator::deviation_products}) {
+    const std::span<double> sums = left.*array;
+    const std::span<double> addends = right.*array;
+    for (std::size_t index = 0; index < sums.size(); index += kDoubleLaneCount) {
+      add_where(all_lanes, load_cells(addends, index), &sums[index]);
+    }
+  }
+  for (std::size_t index = 0; index < left.minima.size(); index += kDoubleLaneCount) {
+    update_extrema<select_smaller>(all_lanes, load_cells(right.minima, index), &left.minima[index]);
+  }
+  for (std::size_t index = 0; index < left.maxima.size(); index += kDoubleLaneCount) {
+    update_extrema<select_larger>(all_lanes, load_cells(right.maxima, index), &left.maxima[index]);
+  }
+  for (std::size_t index = 0; index < left.counts.size(); index += kDoubleLaneCount) {
+    hn::Store(
+        hn::Add(hn::Load(kCounts, &left.counts[index]), hn::Load(kCounts, &right.counts[index])),
+        kCounts, &left.counts[index]);
+  }
+}
+
+void write_real_moment(const MomentAccumulator state, Moment moment, IndexRange rows,
+                       MutableColumn output, MinimumCoverage coverage) {
+  write_rows(state, rows, output, [&](std::size_t index, std::size_t) HWY_ATTR {
+    const DoubleVector weights = load_weights(state, index);
+    const auto is_covered =
+        hn::And(hn::Ge(load_as_doubles(&state.counts[index]), hn::Set(kDoubles, coverage.count)),
+                hn::Ge(weights, hn::Set(kDoubles, coverage.weight)));
+    return hn::IfThenElse(is_covered, compute_moment(state, moment, index, weights),
+                          hn::Set(kDoubles, kNan));
+  });
+}
+
+void subtract_means(const MomentAccumulator state, IndexRange rows, MutableColumn output) {
+  write_rows(state, rows, output, [&](std::size_t index, std::size_t cell) HWY_ATTR {
+    return hn::Sub(hn::Load(kDoubles, static_cast<const double*>(output.values) + cell),
+                   compute_moment(state, Moment::mean, index, load_weights(state, index)));
+  });
+}
+
+}  // namespace nearcut::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nearcut {
+
+MomentAccumulator allocate_moments(std::span<const Moment> moments, bool is_weighted,
+                                   std::int64_t row_count, std::int64_t width, Arena& arena) {
+  constexpr std::int64_t kMaxLaneCount = 8;
+  // Padding would make a series or a zonal mean eight times as large. A vector that starts at one
+  // of their rows covers later rows, and leaves them unchanged.
+  const std::int64_t row_stride = width == 1 ? 1 : round_up(width, kMaxLaneCount);
+  const std::int64_t cell_count =
+      round_up((row_count - 1) * row_stride + round_up(width, kMaxLaneCount),
+               Arena::kAlignment / sizeof(std::int32_t));
+  const auto allocate_if_needed = [&](std::initializer_list<Moment> users) {
+    const bool is_needed = std::ranges::find_first_of(moments, users) != moments.end();
+    return arena.allocate_array<double>(is_needed ? cell_count : 0);
+  };
+  using enum Moment;
+  return {.width = width,
+          .row_stride = row_stride,
+          .counts = arena.allocate_array<std::int32_t>(cell_count),
+          .weights = arena.allocate_array<double>(is_weighted ? cell_count : 0),
+          .sums = allocate_if_needed({sum, mean}),
+          .minima = allocate_if_needed({min}),
+          .maxima = allocate_if_needed({max}),
+          .running_means = allocate_if_needed({variance, standard_deviation, slope, correlation}),
+          .squared_deviations = allocate_if_needed({variance, standard_deviation, correlation}),
+          .covariate_means = allocate_if_needed({slope, correlation}),
+          .squared_covariate_deviations = allocate_if_needed({slope, correlation}),
+          .deviation_products = allocate_if_needed({slope, correlation})};
+}
+
+MomentAccumulator allocate_means(std::int64_t row_count, std::int64_t width, Arena& arena) {
+  return allocate_moments(std::array{Moment::mean}, /*is_weighted=*/false, row_count, width, arena);
+}
+
+void reset_moments(const MomentAccumulator& accumulator) {
+  std::ranges::fill(accumulator.counts, 0);
+  std::ranges::fill(accumulator.minima, kInfinity);
+  std::ranges::fill(accumulator.maxima, -kInfinity);
+  for (const std::span<double> array :
+       {accumulator.weights, accumulator.sums, accumulator.running_means,
+        accumulator.squared_deviations, accumulator.covariate_means,
+        accumulator.squared_covariate_deviations, accumulator.deviation_products}) {
+    std::ranges::fill(array, 0.0);
+  }
+}
+
+void accumulate_moments(const MomentAccumulator& accumulator, IndexRange rows, const Column& column,
+                        const SampleProperties& properties) {
+  NEARCUT_DISPATCH(accumulate_moments)(accumulator, rows, column, properties);
+}
+
+void accumulate_row_total(const MomentAccumulator& accumulator, std::int64_t row_index,
+                          std::span<const double> values, const std::uint64_t* validity,
+                          const SampleProperties& properties) {
+  NEARCUT_DISPATCH(accumulate_row_total)(accumulator, row_index, values, validity, properties);
+}
+
+void merge_moments(const MomentAccumulator& left, const MomentAccumulator& right) {
+  NEARCUT_DISPATCH(merge_moments)(left, right);
+}
+
+void write_moment(const MomentAccumulator& accumulator, Moment moment, IndexRange rows,
+                  MutableColumn output, MinimumCoverage coverage) {
+  if (moment != Moment::count) {
+    return NEARCUT_DISPATCH(write_real_moment)(
+        accumulator, moment, rows, output,
+        moment == Moment::total_weight ? MinimumCoverage{.count = 0} : coverage);
+  }
+  const std::int64_t width = accumulator.width;
+  for (std::int64_t row = rows.begin; row < rows.end; ++row) {
+    std::copy_n(
+        &accumulator.counts[row * accumulator.row_stride], width,
+        static_cast<std::int32_t*>(output.values) + (row - rows.begin) * get_row_stride(width));
+  }
+  set_all_valid(width, std::span(output.validity, rows.size() * get_row_word_count(width)));
+}
+
+void subtract_means(const MomentAccumulator& accumulator, IndexRange rows, const Column& column,
+                    MutableColumn output) {
+  unpack_column_with_fill(column, kNan,
+                          std::span(static_cast<double*>(output.values),
+                                    rows.size() * get_row_stride(accumulator.width)));
+  NEARCUT_DISPATCH(subtract_means)(accumulator, rows, output);
+}
+
+}  // namespace nearcut
+#endif

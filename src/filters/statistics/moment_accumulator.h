@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "filters/common/columns.h"
+
+namespace nearcut {
+
+/// The statistics that need a fixed amount of mergeable state per cell. `slope` and `correlation`
+/// relate the values to a covariate.
+enum class Moment : std::uint8_t {
+  count,
+  sum,
+  mean,
+  min,
+  max,
+  variance,
+  standard_deviation,
+  total_weight,
+  slope,
+  correlation
+};
+
+/// Running statistics of one variable for each cell of a block of rows. This is a view: its arrays
+/// are consecutive in an arena and hold no pointers, so their bytes can serve as a partial.
+struct MomentAccumulator {
+  std::int64_t width = 0;
+  /// The distance between rows, in elements.
+  std::int64_t row_stride = 0;
+  /// Arrays that no requested moment needs are empty. `counts` always exists.
+  std::span<std::int32_t> counts;
+  /// Empty if every sample has the weight 1.
+  std::span<double> weights;
+  std::span<double> sums;
+  std::span<double> minima;
+  std::span<double> maxima;
+  /// The state of Welford's algorithm. The moment `mean` uses `sums` instead.
+  std::span<double> running_means;
+  std::span<double> squared_deviations;
+  std::span<double> covariate_means;
+  std::span<double> squared_covariate_deviations;
+  std::span<double> deviation_products;
+};
+
+/// The weights and covariates of the cells of a column, for accumulators that use them.
+struct SampleProperties {
+  double weight = 1;
+  /// If set, a further factor of the weight for each cell of a row, padding included.
+  const double* weights_along_row = nullptr;
+  double covariate = 0;
+  /// If set, replaces `covariate`, and has the layout of the column.
+  const double* covariates = nullptr;
+};
+
+/// The least valid input for which a statistic is not missing.
+struct MinimumCoverage {
+  double count = 1;
+  double weight = 0;
+};
+
+/// Takes uninitialized arrays from `arena`, without padding between them.
+[[nodiscard]] MomentAccumulator allocate_moments(std::span<const Moment> moments, bool is_weighted,
+                                                 std::int64_t row_count, std::int64_t width,
+                                                 Arena& arena);
+
+/// Allocates an accumulator for the mean with equal weights.
+[[nodiscard]] MomentAccumulator allocate_means(std::int64_t row_count, std::int64_t width,
+                                               Arena& arena);
+
+void reset_moments(const MomentAccumulator& accumulator);
+
+/// Adds the valid cells of the first rows.size() rows of `column` to `rows` of `accumulator`.
+void accumulate_moments(const MomentAccumulator& accumulator, IndexRange rows, const Column& column,
+                        const SampleProperties& properties = {});
+
+/// Adds all valid cells of one decoded row to the only cell of row `row_index` of `accumulator`.
+/// Requires properties.weights_along_row, and no moment with a covariate.
+void accumulate_row_total(const MomentAccumulator& accumulator, std::int64_t row_index,
+                          std::span<const double> values, const std::uint64_t* validity,
+                          const SampleProperties& properties);
+
+/// Adds the samples of `right` to `left`. Both have the same shape and moments.
+void merge_moments(const MomentAccumulator& left, const MomentAccumulator& right);
+
+/// Writes `rows` of one moment to the first rows of `output`. A count is int32. It and the total
+/// weight are always valid. Other moments are missing below `coverage` or if they are NaN.
+void write_moment(const MomentAccumulator& accumulator, Moment moment, IndexRange rows,
+                  MutableColumn output, MinimumCoverage coverage = {});
+
+/// Writes the first rows.size() rows of `column`, less the unweighted means of `rows`, as float64.
+void subtract_means(const MomentAccumulator& accumulator, IndexRange rows, const Column& column,
+                    MutableColumn output);
+
+}  // namespace nearcut

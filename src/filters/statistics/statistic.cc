@@ -1,0 +1,156 @@
+#include "filters/statistics/statistic.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/text.h"
+#include "filters/common/variables.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxStatisticCount = 256;
+
+struct MomentNames {
+  std::string_view query_name;
+  /// From appendix E of the CF conventions, or empty if it has none.
+  std::string_view cell_method;
+};
+
+/// Indexed by Moment.
+constexpr MomentNames kMomentNames[] = {{"count", "sum"},
+                                        {"sum", "sum"},
+                                        {"mean", "mean"},
+                                        {"min", "minimum"},
+                                        {"max", "maximum"},
+                                        {"var", "variance"},
+                                        {"std", "standard_deviation"},
+                                        {"area", "sum"},
+                                        {"trend", ""},
+                                        {"correlation", ""}};
+
+const MomentNames& get_names(Moment moment) {
+  return kMomentNames[static_cast<std::size_t>(moment)];
+}
+
+/// Parses a name such as "p90" or "p99.9".
+std::optional<Statistic> parse_percentile(std::string name) {
+  if (name == "median") {
+    return Statistic{.name = name, .percentile = 50};
+  }
+  if (!name.starts_with('p') || name.starts_with("p-") || name.size() > 20) {
+    return std::nullopt;
+  }
+  double percentile = -1;
+  const char* end = name.data() + name.size();
+  if (std::from_chars(name.data() + 1, end, percentile, std::chars_format::fixed).ptr != end ||
+      !ValueRange{0, 100}.contains(percentile)) {
+    return std::nullopt;
+  }
+  std::ranges::replace(name, '.', '_');
+  return Statistic{.name = name, .percentile = percentile};
+}
+
+Result<Statistic> parse_statistic(const std::string& name, ReducedDomain domain) {
+  using enum Moment;
+  const bool is_time = domain == ReducedDomain::time;
+  std::vector<std::string> valid_names;
+  for (const Moment moment :
+       {count, sum, mean, min, max, variance, standard_deviation, is_time ? slope : total_weight}) {
+    if (name == valid_names.emplace_back(get_names(moment).query_name)) {
+      return Statistic{name, moment};
+    }
+  }
+  if (auto statistic = parse_percentile(name); statistic && is_time) {
+    return *std::move(statistic);
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "unknown statistic '{:.80}'; valid statistics: {}{}", name,
+                    join_names(valid_names),
+                    is_time ? ", median, and percentiles from p0 to p100, such as p90" : "");
+}
+
+StreamVariable describe_quantity(const StreamVariable& source, const Statistic& statistic,
+                                 const ReductionDescription& reduction) {
+  if (statistic.percentile) {
+    return make_related_variable(source, statistic.name,
+                                 fmt::format("percentile {}", *statistic.percentile));
+  }
+  const std::string units = get_text_attribute(source, "units");
+  const auto multiply_units = [&](const std::string& factor) {
+    return units.empty() || units == "1" ? factor : parenthesize_units(units) + " " + factor;
+  };
+  if (statistic.moment == Moment::sum && !reduction.weight_units.empty()) {
+    return make_related_variable(source, statistic.name, reduction.axis_name + " integral",
+                                 multiply_units(reduction.weight_units));
+  }
+  StreamVariable variable = make_computed_variable(source);
+  variable.name += "_" + statistic.name;
+  switch (statistic.moment) {
+    case Moment::total_weight:
+      return make_related_variable(source, statistic.name, "area of the valid cells",
+                                   reduction.weight_units);
+    case Moment::slope:
+      return make_difference_variable(
+          make_related_variable(source, statistic.name, "linear trend", multiply_units("year-1")));
+    case Moment::correlation:
+      return make_related_variable(source, statistic.name, "Pearson correlation", "1");
+    case Moment::count:
+      variable.column_type = variable.output_type = DataType::int32;
+      variable.attributes = {{"long_name", "number of valid values of " + source.name},
+                             {"standard_name", "number_of_observations"},
+                             {"units", "1"}};
+      return variable;
+    default:
+      if (statistic.moment == Moment::variance && !units.empty() && units != "1") {
+        variable.attributes["units"] = parenthesize_units(units) + "^2";
+      }
+      return variable;
+  }
+}
+
+}  // namespace
+
+std::vector<Statistic> read_statistics(JsonObjectReader& parameters, ReducedDomain domain) {
+  const auto names = parameters.get_optional<std::vector<std::string>>("statistics")
+                         .value_or(std::vector<std::string>{"mean"});
+  if (names.empty() || names.size() > kMaxStatisticCount) {
+    parameters.record_error(fmt::format("'statistics' has {} elements; expected 1 to {}",
+                                        names.size(), kMaxStatisticCount));
+    return {};
+  }
+  std::vector<Statistic> statistics;
+  for (const std::string& name : names) {
+    const auto statistic = parse_statistic(to_lower_case(trim_whitespace(name)), domain);
+    if (!statistic) {
+      parameters.record_error(statistic.error().message);
+    } else if (std::ranges::count(statistics, statistic->name, &Statistic::name) == 0) {
+      statistics.push_back(*statistic);
+    }
+  }
+  return statistics;
+}
+
+std::vector<Moment> list_moments(std::span<const Statistic> statistics) {
+  std::vector<Moment> moments(statistics.size());
+  std::ranges::transform(statistics, moments.begin(), &Statistic::moment);
+  return moments;
+}
+
+StreamVariable describe_statistic(const StreamVariable& source, const Statistic& statistic,
+                                  const ReductionDescription& reduction) {
+  StreamVariable variable = describe_quantity(source, statistic, reduction);
+  const Moment moment = statistic.moment;
+  if (statistic.percentile || get_names(moment).cell_method.empty()) {
+    return variable;
+  }
+  std::string method = fmt::format("{}: {}", reduction.axis_name, get_names(moment).cell_method);
+  if (!reduction.weight_name.empty() && (moment == Moment::mean || moment == Moment::variance ||
+                                         moment == Moment::standard_deviation)) {
+    method += fmt::format(" (weighted by {})", reduction.weight_name);
+  }
+  append_cell_method(variable, method);
+  return variable;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "filters/statistics/moment_accumulator.h"
+#include "stream/schema.h"
+
+namespace nearcut {
+
+struct Statistic {
+  /// The suffix of the output variable.
+  std::string name;
+  /// Moment::count for a percentile.
+  Moment moment = Moment::count;
+  /// From 0 to 100.
+  std::optional<double> percentile;
+};
+
+enum class ReducedDomain : std::uint8_t { time, space };
+
+/// Reads the member "statistics", which defaults to the mean, and drops repeated names. Records an
+/// error in `parameters` for an empty list or a name that `domain` lacks.
+[[nodiscard]] std::vector<Statistic> read_statistics(JsonObjectReader& parameters,
+                                                     ReducedDomain domain);
+
+[[nodiscard]] std::vector<Moment> list_moments(std::span<const Statistic> statistics);
+
+/// What the attributes of a statistic state about its reduction.
+struct ReductionDescription {
+  /// A name in the attribute cell_methods, such as "time" or "area".
+  std::string axis_name;
+  /// Both are empty if the weights are equal.
+  std::string weight_name;
+  std::string weight_units;
+};
+
+/// Returns the name, types and CF attributes of a statistic of `source`.
+[[nodiscard]] StreamVariable describe_statistic(const StreamVariable& source,
+                                                const Statistic& statistic,
+                                                const ReductionDescription& reduction);
+
+}  // namespace nearcut

@@ -1,0 +1,257 @@
+// The filter `marine_heatwave`: flags the days in runs above a calendar-day percentile. The first
+// pass reads the baseline. The second reduces each value to two bits, on which runs are found for
+// 64 cells at a time.
+
+#include <algorithm>
+#include <cmath>
+
+#include "filters/common/column_kernels.h"
+#include "filters/common/output_buffer.h"
+#include "filters/common/variables.h"
+#include "filters/registry.h"
+#include "filters/time/heatwave_thresholds.h"
+#include "filters/time/time_axis.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::int64_t kMaxDayCount = 359;
+
+struct HeatwaveSettings {
+  ThresholdSettings thresholds;
+  std::int64_t min_duration_days = 1;
+  std::int64_t max_gap_days = 0;
+  std::size_t variable_index = 0;
+  DataType column_type = DataType::float64;
+  IndexRange baseline;
+  /// For each time step, its calendar day, and its day on an axis whose long gaps are shortened.
+  std::vector<std::int32_t> phases;
+  std::vector<std::int64_t> days;
+
+  /// Adds the steps that can decide whether one of `output_steps` is in a heatwave.
+  [[nodiscard]] IndexRange add_halo(IndexRange output_steps) const {
+    const std::int64_t halo = min_duration_days + max_gap_days - 1;
+    return intersect_ranges({output_steps.begin - halo, output_steps.end + halo},
+                            {0, std::ssize(days)});
+  }
+};
+
+/// Clears each bit unless the same bit is set in `min_length` consecutive words around it.
+void clear_short_runs(std::span<std::uint64_t> words, std::int64_t min_length) {
+  // Each pass extends by one word the run that a set bit is known to start.
+  for (std::int64_t pass = 1; pass < min_length; ++pass) {
+    for (std::size_t index = 0; index + 1 < words.size(); ++index) {
+      words[index] &= words[index + 1];
+    }
+    words.back() = 0;
+  }
+  for (std::int64_t pass = 1; pass < min_length; ++pass) {
+    for (std::size_t index = words.size() - 1; index > 0; --index) {
+      words[index] |= words[index - 1];
+    }
+  }
+}
+
+void invert_words(std::span<std::uint64_t> words) {
+  std::ranges::transform(words, words.begin(), std::bit_not());
+}
+
+class HeatwaveFilter final : public Filter {
+ public:
+  HeatwaveFilter(const Schema& output_schema, const HeatwaveSettings& settings)
+      : settings_(settings), thresholds_(settings.thresholds), output_buffer_(output_schema) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    region_ = output_region;
+    const IndexRange steps = settings_.add_halo(region_.time);
+    // The margins make the days before the first run and after the last one a long gap.
+    const std::int64_t margin = settings_.max_gap_days + 1;
+    days_ = {settings_.days[steps.begin] - margin, settings_.days[steps.end - 1] + 1 + margin};
+    row_word_count_ = get_row_word_count(region_.lon.size());
+    const std::int64_t word_count = days_.size() * region_.lat.size() * row_word_count_;
+    flags_ = arena.allocate_array<std::uint64_t>(word_count);
+    validity_ = arena.allocate_array<std::uint64_t>(word_count);
+    row_values_ = arena.allocate_array<double>(get_row_stride(region_.lon.size()));
+    thresholds_.allocate_scratch(settings_.column_type, region_.lat.size(), region_.lon.size(),
+                                 arena);
+    output_buffer_.allocate_rows(region_, arena);
+  }
+
+  Status init(const Region&) override {
+    std::ranges::fill(flags_, 0);
+    return {};
+  }
+
+  Status process(std::size_t input_region_index, const Buffer& input, BufferSink&) override {
+    if (input_region_index > 0) {
+      for (std::int64_t lat_index = input.lat.begin; lat_index < input.lat.end; ++lat_index) {
+        compare_row(get_buffer_row(input, settings_.variable_index, lat_index), input.time_index,
+                    lat_index - region_.lat.begin);
+      }
+      return {};
+    }
+    thresholds_.store_baseline_rows(input.time_index - settings_.baseline.begin,
+                                    get_plane_rows(region_, 0, input.lat),
+                                    input.columns[settings_.variable_index]);
+    if (input.time_index + 1 == settings_.baseline.end && input.lat.end == region_.lat.end) {
+      thresholds_.compute_thresholds();
+    }
+    return {};
+  }
+
+  Status finalize(BufferSink& output) override {
+    for (std::size_t first = 0; first < flags_.size(); first += days_.size()) {
+      const std::span<std::uint64_t> series = flags_.subspan(first, days_.size());
+      clear_short_runs(series, settings_.min_duration_days);
+      invert_words(series);
+      clear_short_runs(series, settings_.max_gap_days + 1);
+      invert_words(series);
+    }
+    return for_each_buffer(region_, [&](std::int64_t step, IndexRange lat) {
+      expand_flags(step, get_plane_rows(region_, 0, lat), output_buffer_.get_column(0));
+      return output_buffer_.write_rows(step, lat, output);
+    });
+  }
+
+ private:
+  /// The days of one word of a plane are consecutive in `flags_` and `validity_`.
+  std::int64_t get_word_index(std::int64_t step, std::int64_t plane_word) const {
+    return plane_word * days_.size() + settings_.days[step] - days_.begin;
+  }
+
+  void compare_row(const Column& column, std::int64_t step, std::int64_t row) {
+    unpack_column(column, row_values_);
+    const std::span<const double> thresholds = thresholds_.get_row(settings_.phases[step], row);
+    for (std::int64_t word = 0; word < row_word_count_; ++word) {
+      std::uint64_t is_above = 0;
+      std::uint64_t has_threshold = 0;
+      for (std::int64_t x = std::min(word * 64 + 64, region_.lon.size()); x-- > word * 64;) {
+        is_above = 2 * is_above + (row_values_[x] > thresholds[x] ? 1 : 0);
+        has_threshold = 2 * has_threshold + (std::isnan(thresholds[x]) ? 0 : 1);
+      }
+      const std::int64_t index = get_word_index(step, row * row_word_count_ + word);
+      flags_[index] = column.validity[word] & is_above;
+      validity_[index] = column.validity[word] & has_threshold;
+    }
+  }
+
+  void expand_flags(std::int64_t step, IndexRange rows, MutableColumn output) const {
+    auto* values = static_cast<std::uint8_t*>(output.values);
+    for (std::int64_t word = 0; word < rows.size() * row_word_count_; ++word) {
+      const std::int64_t index = get_word_index(step, rows.begin * row_word_count_ + word);
+      const std::uint64_t flags = flags_[index];
+      output.validity[word] = validity_[index];
+      std::fill_n(values + word * 64, 64, 0);
+      visit_set_bits(flags, [&](std::int64_t bit) { values[word * 64 + bit] = 1; });
+    }
+  }
+
+  const HeatwaveSettings& settings_;
+  HeatwaveThresholds thresholds_;
+  OutputBuffer output_buffer_;
+  Region region_;
+  IndexRange days_;
+  std::int64_t row_word_count_ = 0;
+  std::span<std::uint64_t> flags_;
+  std::span<std::uint64_t> validity_;
+  std::span<double> row_values_;
+};
+
+class HeatwavePlan final : public FilterPlan {
+ public:
+  HeatwavePlan(Schema output_schema, HeatwaveSettings settings)
+      : FilterPlan(std::move(output_schema)), settings_(std::move(settings)) {}
+
+  std::vector<Region> get_input_regions(const Region& output_region) const override {
+    std::vector<Region> regions(2, output_region);
+    regions[0].time = settings_.baseline;
+    regions[1].time = settings_.add_halo(output_region.time);
+    return regions;
+  }
+
+  std::unique_ptr<Filter> create_filter() const override {
+    return std::make_unique<HeatwaveFilter>(get_output_schema(), settings_);
+  }
+
+  double get_nanoseconds_per_input_cell() const override {
+    return 3 + static_cast<double>(settings_.thresholds.window_days);
+  }
+
+ private:
+  HeatwaveSettings settings_;
+};
+
+std::int64_t read_window_length(JsonObjectReader& parameters, std::string_view key,
+                                std::int64_t default_length) {
+  const auto length =
+      parameters.get_in_range<std::int64_t>(key, 1, kMaxDayCount).value_or(default_length);
+  if (length % 2 == 0) {
+    parameters.record_error(fmt::format("'{}' is {}; expected an odd number", key, length));
+  }
+  return length;
+}
+
+Result<std::vector<std::int64_t>> number_days(const Grid& grid, std::int64_t max_gap_days) {
+  const auto get_day = [&](std::int64_t step) {
+    return get_period_number(grid.calendar, PeriodUnit::day, get_step_midpoint(*grid.time, step));
+  };
+  std::vector<std::int64_t> days = {0};
+  std::int64_t smallest_distance = grid.time->size() == 1 ? 1 : INT64_MAX;
+  for (std::int64_t step = 1; step < grid.time->size(); ++step) {
+    const std::int64_t distance = get_day(step) - get_day(step - 1);
+    smallest_distance = std::min(smallest_distance, distance);
+    days.push_back(days.back() + std::min(distance, max_gap_days + 2));
+  }
+  if (smallest_distance != 1) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'marine_heatwave' needs daily time steps, but the closest are {} "
+                      "days apart; reduce_time with resample='day' combines shorter steps",
+                      smallest_distance);
+  }
+  return days;
+}
+
+Result<std::unique_ptr<FilterPlan>> create_heatwave_plan(const FilterArguments& arguments) {
+  JsonObjectReader& parameters = arguments.parameters;
+  HeatwaveSettings settings{
+      {parameters.get_in_range<double>("percentile", 0, 100).value_or(90),
+       read_window_length(parameters, "window_days", 11),
+       read_window_length(parameters, "smoothing_days", 31)},
+      parameters.get_in_range<std::int64_t>("min_duration_days", 1, kMaxDayCount).value_or(5),
+      parameters.get_in_range<std::int64_t>("max_gap_days", 0, kMaxDayCount).value_or(2)};
+  const std::optional<DateBounds> baseline = read_baseline(parameters);
+  const std::vector<std::string> name = read_single_variable_name(parameters);
+  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+
+  Schema schema = arguments.input_schema;
+  NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'marine_heatwave'"));
+  NEARCUT_ASSIGN_OR_RETURN(settings.variable_index, select_single_variable(schema, name));
+  NEARCUT_ASSIGN_OR_RETURN(settings.baseline, find_baseline_steps(schema.grid, baseline));
+  NEARCUT_ASSIGN_OR_RETURN(settings.days, number_days(schema.grid, settings.max_gap_days));
+  settings.column_type = schema.variables[settings.variable_index].column_type;
+  settings.phases = compute_phases(schema.grid, PeriodUnit::day);
+  const auto phases = settings.phases.begin();
+  settings.thresholds.calendar_days =
+      TimeGroups({phases + settings.baseline.begin, phases + settings.baseline.end},
+                 get_cycle_length(schema.grid.calendar, PeriodUnit::day));
+
+  StreamVariable flag = make_related_variable(schema.variables[settings.variable_index], "heatwave",
+                                              "marine heatwave days", "1");
+  flag.column_type = flag.output_type = DataType::int8;
+  flag.fill_value = -INT8_MAX;
+  flag.is_output = true;
+  schema.variables = {flag};
+  std::ranges::fill(schema.time_boundaries, Boundary::none);
+  return std::make_unique<HeatwavePlan>(std::move(schema), std::move(settings));
+}
+
+}  // namespace
+
+FilterDefinition define_marine_heatwave_filter() {
+  return {.name = "marine_heatwave",
+          .create_plan = create_heatwave_plan,
+          .get_referenced_variables = read_single_variable_name,
+          .has_baseline = true};
+}
+
+}  // namespace nearcut

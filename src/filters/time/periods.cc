@@ -1,0 +1,216 @@
+#include "filters/time/periods.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "filters/time/time_axis.h"
+
+namespace nearcut {
+namespace {
+
+constexpr int kMonthsPerYear = 12;
+/// A leap year in every calendar that has them.
+constexpr int kLongestYear = 2000;
+constexpr std::int64_t kMaxEmptyPeriodCount = 100000;
+
+std::int64_t divide_rounding_down(std::int64_t dividend, std::int64_t divisor) {
+  return (dividend - wrap_index(dividend, divisor)) / divisor;
+}
+
+/// Period n starts n * month_count + first_month months after January of the year 0.
+struct MonthSpan {
+  int month_count = 1;
+  int first_month = 0;
+};
+
+MonthSpan get_month_span(PeriodUnit unit) {
+  if (unit == PeriodUnit::season) {
+    return {3, -1};
+  }
+  return {unit == PeriodUnit::year ? kMonthsPerYear : 1, 0};
+}
+
+int count_days_from_longest_year(Calendar calendar, const DateTime& date) {
+  return static_cast<int>(
+      (to_time_value(calendar, date) - to_time_value(calendar, {kLongestYear})) / kSecondsPerDay);
+}
+
+/// `names` are in the order of PeriodUnit.
+std::optional<PeriodUnit> read_unit(JsonObjectReader& parameters, std::string_view key,
+                                    const std::vector<std::string>& names) {
+  const auto name = parameters.get_choice(key, names);
+  if (!name) {
+    return std::nullopt;
+  }
+  return static_cast<PeriodUnit>(std::ranges::find(names, *name) - names.begin());
+}
+
+/// `numbers` are phases, counted from 1.
+Axis make_phase_axis(Calendar calendar, PeriodUnit unit, const std::vector<double>& numbers) {
+  const Attributes month_attributes = {{"long_name", "month of the year"}};
+  if (unit == PeriodUnit::month) {
+    return {.name = "month", .values = numbers, .attributes = month_attributes};
+  }
+  if (unit == PeriodUnit::season) {
+    return {.name = "season",
+            .values = numbers,
+            .attributes = {{"long_name", "season (1 DJF, 2 MAM, 3 JJA, 4 SON)"}}};
+  }
+  AuxiliaryCoordinate months{.name = "month", .attributes = month_attributes};
+  AuxiliaryCoordinate days{.name = "day", .attributes = {{"long_name", "day of the month"}}};
+  for (const double number : numbers) {
+    const DateTime date = to_date_time(
+        calendar, to_time_value(calendar, {kLongestYear}) + (number - 1) * kSecondsPerDay);
+    months.values.push_back(date.month);
+    days.values.push_back(date.day);
+  }
+  return {.name = "calendar_day",
+          .values = numbers,
+          .attributes = {{"long_name", "calendar day"}},
+          .auxiliary_coordinates = {months, days}};
+}
+
+}  // namespace
+
+std::int64_t get_period_number(Calendar calendar, PeriodUnit unit, double time_value) {
+  if (unit == PeriodUnit::day) {
+    return static_cast<std::int64_t>(std::floor(time_value / kSecondsPerDay));
+  }
+  const DateTime date = to_date_time(calendar, time_value);
+  const MonthSpan span = get_month_span(unit);
+  return divide_rounding_down(
+      std::int64_t{date.year} * kMonthsPerYear + date.month - 1 - span.first_month,
+      span.month_count);
+}
+
+double get_period_start(Calendar calendar, PeriodUnit unit, std::int64_t period_number) {
+  if (unit == PeriodUnit::day) {
+    return static_cast<double>(period_number) * kSecondsPerDay;
+  }
+  const MonthSpan span = get_month_span(unit);
+  const std::int64_t month = period_number * span.month_count + span.first_month;
+  return to_time_value(calendar, {static_cast<int>(divide_rounding_down(month, kMonthsPerYear)),
+                                  static_cast<int>(wrap_index(month, kMonthsPerYear)) + 1});
+}
+
+int get_cycle_length(Calendar calendar, PeriodUnit unit) {
+  return unit == PeriodUnit::day ? count_days_from_longest_year(calendar, {kLongestYear + 1})
+                                 : kMonthsPerYear / get_month_span(unit).month_count;
+}
+
+std::vector<std::int32_t> compute_phases(const Grid& grid, PeriodUnit unit) {
+  std::vector<std::int32_t> phases(grid.time->size());
+  for (std::int64_t step = 0; step < grid.time->size(); ++step) {
+    const double time_value = get_step_midpoint(*grid.time, step);
+    if (unit == PeriodUnit::day) {
+      const DateTime date = to_date_time(grid.calendar, time_value);
+      phases[step] =
+          count_days_from_longest_year(grid.calendar, {kLongestYear, date.month, date.day});
+    } else {
+      phases[step] =
+          static_cast<std::int32_t>(wrap_index(get_period_number(grid.calendar, unit, time_value),
+                                               get_cycle_length(grid.calendar, unit)));
+    }
+  }
+  return phases;
+}
+
+std::optional<PeriodUnit> infer_step_unit(const Axis& time) {
+  double days = time.size() == 1 ? 1 : kMaxTimeValue;
+  for (std::int64_t step = 1; step < time.size(); ++step) {
+    days = std::min(days, (time.values[step] - time.values[step - 1]) / kSecondsPerDay);
+  }
+  if (0.9 <= days && days <= 1.1) {
+    return PeriodUnit::day;
+  }
+  if (28 <= days && days <= 31) {
+    return PeriodUnit::month;
+  }
+  return 360 <= days && days <= 366 ? std::optional(PeriodUnit::year) : std::nullopt;
+}
+
+std::optional<PeriodUnit> read_resample_unit(JsonObjectReader& parameters) {
+  return read_unit(parameters, "resample", {"day", "month", "season", "year"});
+}
+
+std::optional<PeriodUnit> read_group_unit(JsonObjectReader& parameters) {
+  return read_unit(parameters, "group_by", {"calendar_day", "month", "season", "none"});
+}
+
+TimeGroups::TimeGroups(std::vector<std::int32_t> group_by_step, std::int64_t group_count)
+    : group_by_step_(std::move(group_by_step)),
+      offsets_(group_count + 1),
+      is_sequential_(std::ranges::is_sorted(group_by_step_)) {
+  for (const std::int32_t group : group_by_step_) {
+    ++offsets_[group + 1];
+  }
+  std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+  std::vector<std::int64_t> next_ranks = offsets_;
+  rank_by_step_.reserve(group_by_step_.size());
+  for (const std::int32_t group : group_by_step_) {
+    rank_by_step_.push_back(static_cast<std::int32_t>(next_ranks[group]++));
+  }
+}
+
+std::vector<Region> TimeGroups::list_step_regions(const Region& group_region) const {
+  Region region = group_region;
+  if (is_sequential_) {
+    region.time = get_ranks(group_region.time);
+    return {region};
+  }
+  region.time = {0, std::ssize(group_by_step_)};
+  return select_steps(
+      region, [&](std::int64_t step) { return group_region.time.contains(get_group(step)); });
+}
+
+std::vector<Boundary> TimeGroups::map_step_boundaries(
+    std::span<const Boundary> step_boundaries) const {
+  return is_sequential_
+             ? map_boundaries(step_boundaries, std::span(offsets_).first(get_group_count()))
+             : std::vector(get_group_count(), Boundary::none);
+}
+
+Result<GroupedTime> group_by_period(const Grid& grid, PeriodUnit unit) {
+  std::vector<std::int64_t> periods(grid.time->size());
+  for (std::int64_t step = 0; step < grid.time->size(); ++step) {
+    periods[step] = get_period_number(grid.calendar, unit, get_step_midpoint(*grid.time, step));
+  }
+  const auto [first, last] = std::ranges::minmax(periods);
+  if (last - first >= grid.time->size() + kMaxEmptyPeriodCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      "'resample' gives {} periods for {} time steps; the limit is {} more periods "
+                      "than steps",
+                      last - first + 1, grid.time->size(), kMaxEmptyPeriodCount);
+  }
+  Axis axis{.name = "time", .attributes = grid.time->attributes};
+  for (std::int64_t period = first; period <= last; ++period) {
+    axis.lower_bounds.push_back(get_period_start(grid.calendar, unit, period));
+    axis.upper_bounds.push_back(get_period_start(grid.calendar, unit, period + 1));
+  }
+  axis.values = axis.lower_bounds;
+  std::vector<std::int32_t> group_by_step;
+  group_by_step.reserve(periods.size());
+  for (const std::int64_t period : periods) {
+    group_by_step.push_back(static_cast<std::int32_t>(period - first));
+  }
+  return GroupedTime{{std::move(group_by_step), last - first + 1}, std::move(axis)};
+}
+
+GroupedTime group_by_phase(const Grid& grid, PeriodUnit unit) {
+  std::vector<std::int32_t> group_by_step = compute_phases(grid, unit);
+  std::vector<double> numbers;
+  std::array<std::int32_t, kMaxCycleLength> group_by_phase{};
+  for (const std::int32_t phase : std::set(group_by_step.begin(), group_by_step.end())) {
+    group_by_phase[phase] = static_cast<std::int32_t>(numbers.size());
+    numbers.push_back(phase + 1);
+  }
+  for (std::int32_t& group : group_by_step) {
+    group = group_by_phase[group];
+  }
+  return {{std::move(group_by_step), std::ssize(numbers)},
+          make_phase_axis(grid.calendar, unit, numbers)};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/json.h"
+#include "stream/schema.h"
+
+// Calendar periods, and the grouping of time steps by them.
+
+namespace nearcut {
+
+/// Seasons start in December, March, June and September.
+enum class PeriodUnit : std::uint8_t { day, month, season, year };
+
+inline constexpr int kMaxCycleLength = 366;
+
+/// Returns the number of the period that holds `time_value`. Consecutive periods have consecutive
+/// numbers.
+[[nodiscard]] std::int64_t get_period_number(Calendar calendar, PeriodUnit unit, double time_value);
+[[nodiscard]] double get_period_start(Calendar calendar, PeriodUnit unit,
+                                      std::int64_t period_number);
+
+/// Returns the number of periods in the calendar's longest year.
+[[nodiscard]] int get_cycle_length(Calendar calendar, PeriodUnit unit);
+
+/// Returns the phase of each time step: the index that its period has in the calendar's longest
+/// year. A month and day thus have the same phase in every year.
+[[nodiscard]] std::vector<std::int32_t> compute_phases(const Grid& grid, PeriodUnit unit);
+
+/// Returns the period that each step stands for, if the closest steps are a day, a month or a year
+/// apart. A single step stands for a day.
+[[nodiscard]] std::optional<PeriodUnit> infer_step_unit(const Axis& time);
+
+/// Reads the member "resample".
+[[nodiscard]] std::optional<PeriodUnit> read_resample_unit(JsonObjectReader& parameters);
+/// Reads the member "group_by". "none" is PeriodUnit::year, which has a single phase.
+[[nodiscard]] std::optional<PeriodUnit> read_group_unit(JsonObjectReader& parameters);
+
+/// An assignment of time steps to groups, some of which may be empty.
+class TimeGroups {
+ public:
+  TimeGroups() = default;
+  TimeGroups(std::vector<std::int32_t> group_by_step, std::int64_t group_count);
+
+  [[nodiscard]] std::int64_t get_group_count() const { return std::ssize(offsets_) - 1; }
+  [[nodiscard]] std::int64_t get_group(std::int64_t step) const { return group_by_step_[step]; }
+
+  /// Returns whether all steps of each group precede those of the next group.
+  [[nodiscard]] bool is_sequential() const { return is_sequential_; }
+
+  /// The rank of a step is its index in the order of group, then time.
+  [[nodiscard]] std::int64_t get_rank(std::int64_t step) const { return rank_by_step_[step]; }
+  [[nodiscard]] IndexRange get_ranks(IndexRange groups) const {
+    return {offsets_[groups.begin], offsets_[groups.end]};
+  }
+
+  /// Replaces the groups `group_region.time` by their steps, in the order of time.
+  [[nodiscard]] std::vector<Region> list_step_regions(const Region& group_region) const;
+
+  [[nodiscard]] std::vector<Boundary> map_step_boundaries(
+      std::span<const Boundary> step_boundaries) const;
+
+ private:
+  std::vector<std::int32_t> group_by_step_;
+  std::vector<std::int32_t> rank_by_step_;
+  std::vector<std::int64_t> offsets_;
+  bool is_sequential_ = true;
+};
+
+/// Groups, and the axis that has one element for each.
+struct GroupedTime {
+  TimeGroups groups;
+  Axis axis;
+};
+
+/// Has a group for every period from that of the first step to that of the last.
+[[nodiscard]] Result<GroupedTime> group_by_period(const Grid& grid, PeriodUnit unit);
+
+/// Has a group for every phase that occurs. `unit` is not PeriodUnit::year.
+[[nodiscard]] GroupedTime group_by_phase(const Grid& grid, PeriodUnit unit);
+
+}  // namespace nearcut

@@ -1,0 +1,201 @@
+// The filter `rolling_mean`. The time axis is divided into blocks as long as the window, so each
+// window is a suffix of one block and a prefix of the next. The cost per value does not depend on
+// the window, and since nothing is subtracted, the bits do not depend on where a region starts.
+
+#include "filters/common/output_buffer.h"
+#include "filters/common/variables.h"
+#include "filters/registry.h"
+#include "filters/statistics/moment_accumulator.h"
+#include "filters/time/time_axis.h"
+
+namespace nearcut {
+namespace {
+
+struct RollingWindow {
+  std::int64_t length = 1;
+  /// The number of steps in a window that follow its output step.
+  std::int64_t lead = 0;
+  std::int64_t min_count = 1;
+  std::int64_t axis_size = 0;
+
+  [[nodiscard]] IndexRange get_input_steps(IndexRange output_steps) const {
+    return intersect_ranges({output_steps.begin + lead - length + 1, output_steps.end + lead},
+                            {0, axis_size});
+  }
+};
+
+class RollingMeanFilter final : public Filter {
+ public:
+  RollingMeanFilter(const Schema& output_schema, const RollingWindow& window)
+      : window_(window),
+        output_buffer_(output_schema),
+        variables_(output_schema.variables.size()) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    region_ = output_region;
+    output_buffer_.allocate_rows(region_, arena);
+    for (VariableState& variable : variables_) {
+      const std::size_t first_byte = arena.get_used_bytes();
+      variable.prefix = allocate_means(region_.lat.size(), region_.lon.size(), arena);
+      slot_bytes_ = arena.get_used_bytes() - first_byte;
+      variable.slots = arena.allocate_array<std::byte>(window_.length * slot_bytes_);
+    }
+  }
+
+  Status init(const Region&) override {
+    for (const VariableState& variable : variables_) {
+      reset_moments(variable.prefix);
+      for (std::int64_t step = 0; step < window_.length; ++step) {
+        reset_moments(get_slot(variable, step));
+      }
+    }
+    return {};
+  }
+
+  Status process(std::size_t, const Buffer& input, BufferSink& output) override {
+    const IndexRange rows = get_plane_rows(region_, 0, input.lat);
+    for (std::size_t index = 0; index < variables_.size(); ++index) {
+      accumulate_moments(variables_[index].prefix, rows, input.columns[index]);
+      accumulate_moments(get_slot(variables_[index], input.time_index), rows, input.columns[index]);
+    }
+    return input.lat.end == region_.lat.end ? complete_step(input.time_index, output) : Status();
+  }
+
+  Status finalize(BufferSink& output) override {
+    for (std::int64_t step = window_.axis_size; step < region_.time.end + window_.lead; ++step) {
+      NEARCUT_RETURN_IF_ERROR(complete_step(step, output));
+    }
+    return {};
+  }
+
+ private:
+  struct VariableState {
+    /// The steps of the current block.
+    MomentAccumulator prefix;
+    /// One accumulator per position in a block. Up to the current step, each holds one step of the
+    /// current block. Later ones hold the previous block from their position to its end.
+    MutableByteSpan slots;
+  };
+
+  MomentAccumulator get_slot(const VariableState& variable, std::int64_t step) const {
+    Arena arena(variable.slots.subspan(step % window_.length * slot_bytes_));
+    return allocate_means(region_.lat.size(), region_.lon.size(), arena);
+  }
+
+  /// Writes the window that ends with `step`, and prepares for the next step.
+  Status complete_step(std::int64_t step, BufferSink& output) {
+    if (region_.time.contains(step - window_.lead)) {
+      NEARCUT_RETURN_IF_ERROR(write_window(step, output));
+    }
+    for (const VariableState& variable : variables_) {
+      reset_moments(get_slot(variable, step + 1));
+      if (is_end_of_block(step)) {
+        reset_moments(variable.prefix);
+        for (std::int64_t position = window_.length - 2; position > 0; --position) {
+          merge_moments(get_slot(variable, position), get_slot(variable, position + 1));
+        }
+      }
+    }
+    return {};
+  }
+
+  bool is_end_of_block(std::int64_t step) const { return (step + 1) % window_.length == 0; }
+
+  Status write_window(std::int64_t last_step, BufferSink& output) {
+    totals_.clear();
+    for (const VariableState& variable : variables_) {
+      if (is_end_of_block(last_step)) {
+        totals_.push_back(variable.prefix);
+      } else {
+        merge_moments(totals_.emplace_back(get_slot(variable, last_step + 1)), variable.prefix);
+      }
+    }
+    Region plane = region_;
+    plane.time = shift_range({last_step, last_step + 1}, -window_.lead);
+    return for_each_buffer(plane, [&](std::int64_t time_index, IndexRange lat) {
+      for (std::size_t index = 0; index < totals_.size(); ++index) {
+        write_moment(totals_[index], Moment::mean, get_plane_rows(region_, 0, lat),
+                     output_buffer_.get_column(index),
+                     {.count = static_cast<double>(window_.min_count)});
+      }
+      return output_buffer_.write_rows(time_index, lat, output);
+    });
+  }
+
+  const RollingWindow& window_;
+  OutputBuffer output_buffer_;
+  Region region_;
+  std::size_t slot_bytes_ = 0;
+  std::vector<VariableState> variables_;
+  std::vector<MomentAccumulator> totals_;
+};
+
+class RollingMeanPlan final : public FilterPlan {
+ public:
+  RollingMeanPlan(Schema output_schema, const RollingWindow& window)
+      : FilterPlan(std::move(output_schema)), window_(window) {}
+
+  std::vector<Region> get_input_regions(const Region& output_region) const override {
+    Region region = output_region;
+    region.time = window_.get_input_steps(output_region.time);
+    return {region};
+  }
+
+  std::unique_ptr<Filter> create_filter() const override {
+    return std::make_unique<RollingMeanFilter>(get_output_schema(), window_);
+  }
+
+  double get_nanoseconds_per_input_cell() const override {
+    return static_cast<double>(get_output_schema().variables.size());
+  }
+
+ private:
+  RollingWindow window_;
+};
+
+/// Joins segments until a task's halo is at most a quarter of its own steps.
+void thin_boundaries(std::int64_t window_length, std::vector<Boundary>& boundaries) {
+  std::int64_t previous_step = 0;
+  Boundary strongest = Boundary::none;
+  for (std::int64_t step = 1; step < std::ssize(boundaries); ++step) {
+    if (boundaries[step] >= Boundary::segment) {
+      strongest = std::max(strongest, std::exchange(boundaries[step], Boundary::chunk));
+      if (step - previous_step >= 4 * (window_length - 1)) {
+        boundaries[step] = std::exchange(strongest, Boundary::none);
+        previous_step = step;
+      }
+    }
+  }
+}
+
+Result<std::unique_ptr<FilterPlan>> create_rolling_mean_plan(const FilterArguments& arguments) {
+  JsonObjectReader& parameters = arguments.parameters;
+  Schema schema = arguments.input_schema;
+  NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'rolling_mean'"));
+  RollingWindow window{.length = parameters.get_required<std::int64_t>("window"),
+                       .axis_size = schema.grid.time->size()};
+  if (window.length < 1 || window.length > window.axis_size) {
+    parameters.record_error(
+        fmt::format("'window' is {}; expected 1 to {}, the number of time steps", window.length,
+                    window.axis_size));
+  }
+  window.min_count =
+      parameters.get_in_range<std::int64_t>("min_count", 1, window.length).value_or(window.length);
+  const bool is_centred = parameters.get_optional<bool>("center").value_or(true);
+  NEARCUT_RETURN_IF_ERROR(parameters.check_members());
+
+  window.lead = is_centred ? (window.length - 1) / 2 : 0;
+  for (StreamVariable& variable : schema.variables) {
+    variable = make_computed_variable(variable);
+    append_cell_method(variable, fmt::format("time: mean ({} window of {} steps)",
+                                             is_centred ? "centred" : "trailing", window.length));
+  }
+  thin_boundaries(window.length, schema.time_boundaries);
+  return std::make_unique<RollingMeanPlan>(std::move(schema), window);
+}
+
+}  // namespace
+
+FilterDefinition define_rolling_mean_filter() { return {"rolling_mean", create_rolling_mean_plan}; }
+
+}  // namespace nearcut

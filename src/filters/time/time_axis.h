@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/json.h"
+#include "grid/box.h"
+#include "stream/schema.h"
+
+namespace nearcut {
+
+/// Returns ErrorCode::invalid_argument unless the stream has a dimension of dates. `user` is a
+/// phrase such as "filter 'anomaly'".
+[[nodiscard]] Status check_time_axis(const Grid& grid, std::string_view user);
+
+/// Returns the time that assigns a step to a period: the midpoint of its bounds, or its coordinate.
+[[nodiscard]] inline double get_step_midpoint(const Axis& time, std::int64_t index) {
+  return time.lower_bounds.empty() ? time.values[index]
+                                   : (time.lower_bounds[index] + time.upper_bounds[index]) / 2;
+}
+
+/// Returns the duration of each time step in days, as docs/time-analysis.md defines it.
+[[nodiscard]] std::vector<double> compute_step_durations(const Grid& grid);
+
+/// Returns the years from the midpoint of the first time step to that of each step.
+[[nodiscard]] std::vector<double> compute_elapsed_years(const Grid& grid);
+
+using DateBounds = std::array<std::string, 2>;
+
+/// Reads a date or a pair of dates. A year may be written as a number.
+[[nodiscard]] std::optional<DateBounds> read_date_bounds(JsonObjectReader& reader,
+                                                         std::string_view key);
+
+[[nodiscard]] inline std::optional<DateBounds> read_baseline(JsonObjectReader& parameters) {
+  return read_date_bounds(parameters, "baseline");
+}
+
+/// Returns the time steps within `baseline`, or all steps without one.
+[[nodiscard]] Result<IndexRange> find_baseline_steps(const Grid& grid,
+                                                     const std::optional<DateBounds>& baseline);
+
+/// Returns `region` with each longest range of its time steps for which `is_selected(step)` holds.
+template <typename Predicate>
+[[nodiscard]] std::vector<Region> select_steps(const Region& region, const Predicate& is_selected) {
+  std::vector<Region> regions;
+  for (std::int64_t step = region.time.begin; step < region.time.end; ++step) {
+    if (is_selected(step)) {
+      if (regions.empty() || regions.back().time.end != step) {
+        regions.emplace_back(region).time.begin = step;
+      }
+      regions.back().time.end = step + 1;
+    }
+  }
+  return regions;
+}
+
+}  // namespace nearcut

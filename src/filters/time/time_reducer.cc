@@ -1,0 +1,250 @@
+#include "filters/time/time_reducer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "filters/common/column_kernels.h"
+#include "filters/common/output_buffer.h"
+#include "filters/statistics/moment_partial.h"
+#include "filters/statistics/sample_store.h"
+
+namespace nearcut {
+namespace {
+
+class TimeReducerPlan final : public FilterPlan {
+ public:
+  TimeReducerPlan(const Schema& input, Schema output_schema, TimeReduction time_reduction)
+      : FilterPlan(std::move(output_schema)),
+        input_schema(input),
+        reduction(std::move(time_reduction)),
+        has_percentiles(std::ranges::any_of(
+            reduction.statistics,
+            [](const Statistic& statistic) { return statistic.percentile.has_value(); })),
+        moments_(list_moments(reduction.statistics)) {}
+
+  std::vector<Region> get_input_regions(const Region& output_region) const override {
+    return reduction.groups.list_step_regions(output_region);
+  }
+
+  std::unique_ptr<Filter> create_filter() const override;
+  std::unique_ptr<Filter> create_merging_filter() const override;
+
+  double get_nanoseconds_per_input_cell() const override {
+    return (has_percentiles ? 2 : 0.08) * static_cast<double>(get_output_schema().variables.size());
+  }
+
+  MergeAxes get_merge_axes() const override { return {.time = !has_percentiles}; }
+
+  std::size_t get_partial_bytes(const Region& output_region) const override {
+    return get_layout(output_region, output_region.time.size()).measure_bytes();
+  }
+
+  Status merge_partials(const Region& output_region, MutableByteSpan left,
+                        ByteSpan right) const override {
+    get_layout(output_region, output_region.time.size()).merge_partials(left, right);
+    return {};
+  }
+
+  MomentPartialLayout get_layout(const Region& region, std::int64_t group_count) const {
+    return {reduction.variable_indices.size(), moments_, !reduction.step_weights.empty(),
+            group_count * region.lat.size(), region.lon.size()};
+  }
+
+  const Schema& input_schema;
+  const TimeReduction reduction;
+  const bool has_percentiles;
+
+ private:
+  std::vector<Moment> moments_;
+};
+
+class TimeReducer final : public Filter {
+ public:
+  /// A streaming reducer holds one group, and writes it when a later one starts. Any other holds
+  /// all groups of its region.
+  TimeReducer(const TimeReducerPlan& plan, bool is_streaming)
+      : plan_(plan),
+        reduction_(plan.reduction),
+        is_streaming_(is_streaming),
+        output_buffer_(plan.get_output_schema()),
+        sample_stores_(plan.has_percentiles ? reduction_.variable_indices.size() : 0) {}
+
+  void allocate_scratch(const Region& output_region, Arena& arena) override {
+    region_ = output_region;
+    held_groups_ = {region_.time.begin, is_streaming_ ? region_.time.begin + 1 : region_.time.end};
+    partial_ = arena.allocate_array<std::byte>(
+        plan_.get_layout(region_, held_groups_.size()).measure_bytes());
+    output_buffer_.allocate_rows(region_, arena);
+    if (reduction_.covariate_index) {
+      covariates_ = arena.allocate_array<double>(get_max_buffer_cells(region_));
+      pair_validity_ = allocate_bitmap(region_, arena);
+    }
+    if (plan_.has_percentiles) {
+      allocate_sample_stores(arena);
+    }
+  }
+
+  Status init(const Region&) override {
+    accumulators_ = plan_.get_layout(region_, held_groups_.size()).view_accumulators(partial_);
+    std::ranges::for_each(accumulators_, reset_moments);
+    return {};
+  }
+
+  Status process(std::size_t, const Buffer& input, BufferSink& output) override {
+    const TimeGroups& groups = reduction_.groups;
+    const std::int64_t group = groups.get_group(input.time_index);
+    while (!held_groups_.contains(group)) {
+      NEARCUT_RETURN_IF_ERROR(advance_group(output));
+    }
+    const SampleProperties properties = prepare_properties(input);
+    for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+      Column column = input.columns[reduction_.variable_indices[index]];
+      if (reduction_.covariate_index) {
+        intersect_bitmaps(column.validity, input.columns[*reduction_.covariate_index].validity,
+                          pair_validity_.first(get_word_count(input)));
+        column.validity = pair_validity_.data();
+      }
+      accumulate_moments(accumulators_[index], get_rows(group, input.lat), column, properties);
+      if (plan_.has_percentiles) {
+        sample_stores_[index].store_rows(groups.get_rank(input.time_index) - get_first_rank(),
+                                         get_plane_rows(region_, 0, input.lat), column);
+      }
+    }
+    return {};
+  }
+
+  Status finalize(BufferSink& output) override {
+    while (held_groups_.end < region_.time.end) {
+      NEARCUT_RETURN_IF_ERROR(advance_group(output));
+    }
+    return write_held_groups(output);
+  }
+
+  MutableByteSpan get_partial() override { return partial_; }
+
+ private:
+  void allocate_sample_stores(Arena& arena) {
+    std::int64_t sample_count = 0;
+    for (IndexRange groups = held_groups_; groups.end <= region_.time.end;
+         groups = shift_range(groups, 1)) {
+      sample_count = std::max(sample_count, reduction_.groups.get_ranks(groups).size());
+    }
+    for (std::size_t index = 0; index < sample_stores_.size(); ++index) {
+      sample_stores_[index].allocate_samples(
+          plan_.input_schema.variables[reduction_.variable_indices[index]].column_type,
+          sample_count, region_.lat.size(), region_.lon.size(), arena);
+    }
+    selection_scratch_ = arena.allocate_array<double>(2 * sample_count);
+  }
+
+  IndexRange get_rows(std::int64_t group, IndexRange lat) const {
+    return get_plane_rows(region_, group - held_groups_.begin, lat);
+  }
+
+  std::int64_t get_first_rank() const { return reduction_.groups.get_ranks(held_groups_).begin; }
+
+  SampleProperties prepare_properties(const Buffer& input) {
+    SampleProperties properties;
+    if (!reduction_.step_weights.empty()) {
+      properties.weight = reduction_.step_weights[input.time_index];
+    }
+    if (!reduction_.step_covariates.empty()) {
+      properties.covariate = reduction_.step_covariates[input.time_index];
+    }
+    if (reduction_.covariate_index) {
+      unpack_column(input.columns[*reduction_.covariate_index],
+                    covariates_.first(input.get_padded_cell_count()));
+      properties.covariates = covariates_.data();
+    }
+    return properties;
+  }
+
+  Status advance_group(BufferSink& output) {
+    NEARCUT_RETURN_IF_ERROR(write_held_groups(output));
+    held_groups_ = shift_range(held_groups_, 1);
+    std::ranges::for_each(accumulators_, reset_moments);
+    return {};
+  }
+
+  Status write_held_groups(BufferSink& output) {
+    const Region held_region{held_groups_, region_.level_index, region_.lat, region_.lon};
+    return for_each_buffer(held_region, [&](std::int64_t group, IndexRange lat) {
+      for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+        write_statistics(index, group, lat);
+      }
+      return output_buffer_.write_rows(group, lat, output);
+    });
+  }
+
+  void write_statistics(std::size_t variable_index, std::int64_t group, IndexRange lat) {
+    std::size_t column_index = variable_index * reduction_.statistics.size();
+    for (const Statistic& statistic : reduction_.statistics) {
+      const MutableColumn column = output_buffer_.get_column(column_index++);
+      if (statistic.percentile) {
+        std::fill_n(column.validity, lat.size() * get_row_word_count(region_.lon.size()), 0);
+      } else {
+        write_moment(accumulators_[variable_index], statistic.moment, get_rows(group, lat), column,
+                     reduction_.coverages[group]);
+      }
+    }
+    const IndexRange samples =
+        shift_range(reduction_.groups.get_ranks({group, group + 1}), -get_first_rank());
+    for (std::int64_t row = lat.begin; row < lat.end && plan_.has_percentiles; ++row) {
+      sample_stores_[variable_index].visit_series(
+          samples, row - region_.lat.begin, [&](std::int64_t x, std::span<double> series) {
+            write_percentiles(series, reduction_.coverages[group], variable_index,
+                              (row - lat.begin) * get_row_stride(region_.lon.size()) + x);
+          });
+    }
+  }
+
+  void write_percentiles(std::span<double> series, MinimumCoverage coverage,
+                         std::size_t variable_index, std::int64_t cell) {
+    const auto values = series.first(copy_valid_values(series, series.data()));
+    if (static_cast<double>(values.size()) < std::max(coverage.count, coverage.weight)) {
+      return;
+    }
+    std::size_t column_index = variable_index * reduction_.statistics.size();
+    for (const Statistic& statistic : reduction_.statistics) {
+      if (statistic.percentile) {
+        const double value = compute_percentile(values, *statistic.percentile, selection_scratch_);
+        const MutableColumn column = output_buffer_.get_column(column_index);
+        static_cast<double*>(column.values)[cell] = value;
+        set_bit_if(!std::isnan(value), column.validity, cell);
+      }
+      ++column_index;
+    }
+  }
+
+  const TimeReducerPlan& plan_;
+  const TimeReduction& reduction_;
+  const bool is_streaming_;
+  OutputBuffer output_buffer_;
+  Region region_;
+  IndexRange held_groups_;
+  MutableByteSpan partial_;
+  std::vector<MomentAccumulator> accumulators_;
+  std::span<double> covariates_;
+  std::span<std::uint64_t> pair_validity_;
+  std::vector<SampleStore> sample_stores_;
+  std::span<double> selection_scratch_;
+};
+
+std::unique_ptr<Filter> TimeReducerPlan::create_filter() const {
+  return std::make_unique<TimeReducer>(*this, reduction.groups.is_sequential());
+}
+
+std::unique_ptr<Filter> TimeReducerPlan::create_merging_filter() const {
+  return std::make_unique<TimeReducer>(*this, /*is_streaming=*/false);
+}
+
+}  // namespace
+
+std::unique_ptr<FilterPlan> create_time_reducer_plan(const Schema& input_schema,
+                                                     Schema output_schema,
+                                                     TimeReduction reduction) {
+  return std::make_unique<TimeReducerPlan>(input_schema, std::move(output_schema),
+                                           std::move(reduction));
+}
+
+}  // namespace nearcut

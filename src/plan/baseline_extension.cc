@@ -1,0 +1,50 @@
+#include "plan/baseline_extension.h"
+
+#include "filters/common/gather.h"
+
+namespace nearcut {
+
+Result<std::optional<BaselineExtension>> BaselineExtension::create_extension(
+    const Grid& dataset_grid, const Box& box, const DateBounds& baseline) {
+  NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset_grid, box));
+  NEARCUT_ASSIGN_OR_RETURN(const IndexRange steps, find_baseline_steps(dataset_grid, baseline));
+  if (!box.time || intersect_ranges(steps, selection.time) == steps) {
+    return std::nullopt;
+  }
+  const Axis& time = *selection.grid.time;
+  BaselineExtension extension;
+  extension.extended_box_ = box;
+  extension.extended_box_.time = {(steps.begin < selection.time.begin ? baseline : *box.time)[0],
+                                  (steps.end > selection.time.end ? baseline : *box.time)[1]};
+  extension.box_step_count_ = time.size();
+  extension.midpoints_ = {get_step_midpoint(time, 0), get_step_midpoint(time, time.size() - 1)};
+  return extension;
+}
+
+void BaselineExtension::align_with_axis(const Axis& time) {
+  for (double* midpoint : {&midpoints_.inclusive_min, &midpoints_.inclusive_max}) {
+    const std::size_t step =
+        std::ranges::upper_bound(time.upper_bounds, *midpoint) - time.upper_bounds.begin();
+    if (step < time.lower_bounds.size() && time.lower_bounds[step] <= *midpoint) {
+      *midpoint = get_step_midpoint(time, static_cast<std::int64_t>(step));
+    }
+  }
+}
+
+Result<std::unique_ptr<FilterPlan>> BaselineExtension::create_crop_plan(Schema schema) const {
+  std::vector<std::int64_t> steps;
+  for (std::int64_t step = 0; step < schema.grid.time->size(); ++step) {
+    if (midpoints_.contains(get_step_midpoint(*schema.grid.time, step))) {
+      steps.push_back(step);
+    }
+  }
+  if (steps.empty()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "empty selection: the filters before the baseline keep no time step in the box");
+  }
+  schema.grid.time = std::make_shared<Axis>(gather_axis(*schema.grid.time, steps));
+  return create_gather_plan(std::move(schema), {.time = std::move(steps)});
+}
+
+}  // namespace nearcut

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "filters/common/columns.h"
+#include "filters/time/time_axis.h"
+#include "stream/filter.h"
+
+namespace nearcut {
+
+/// Lets a filter read a baseline outside the query's time box. The chain starts with all time steps
+/// from the earliest to the latest one needed, and a later stage crops it to the box.
+class BaselineExtension {
+ public:
+  /// Returns nullopt if `box` holds all steps of `baseline`.
+  [[nodiscard]] static Result<std::optional<BaselineExtension>> create_extension(
+      const Grid& dataset_grid, const Box& box, const DateBounds& baseline);
+
+  [[nodiscard]] const Box& get_extended_box() const { return extended_box_; }
+  [[nodiscard]] std::int64_t get_box_step_count() const { return box_step_count_; }
+
+  /// Widens the crop to whole steps of `time`, by which a filter has replaced the time axis.
+  void align_with_axis(const Axis& time);
+
+  [[nodiscard]] Result<std::unique_ptr<FilterPlan>> create_crop_plan(Schema schema) const;
+
+ private:
+  Box extended_box_;
+  std::int64_t box_step_count_ = 0;
+  /// The midpoints of the time steps that the crop keeps.
+  ValueRange midpoints_;
+};
+
+}  // namespace nearcut
