@@ -12,6 +12,10 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-ffp-contract=off -Wall -Wextra -Wno-missing-field-initializers)
 # On x86, kernels are compiled for AVX-512, AVX2 and scalar code.
 add_compile_definitions("HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SSE4)")
+# Under sanitizers, Highway enables assertions that need its library.
+if(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
+  link_libraries(hwy)
+endif()
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
