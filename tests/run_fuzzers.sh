@@ -15,5 +15,5 @@ grep -rohP '"[a-z0-9_<>=!&|^*/%~]{1,24}"' src/filters src/plan | sort -u >build/
 find build/fuzz/bin -name '*_fuzzer' -printf '%f\n' | xargs --max-procs 0 -I '{}' sh -c "
   mkdir -p build/fuzz/corpus/{} &&
     build/fuzz/bin/{} -seed=1 -max_total_time=$1 -max_len=1024 -timeout=60 -print_final_stats=1 \
-      -verbosity=0 -dict=build/fuzz/dictionary -artifact_prefix=build/fuzz/{}- \
+      -verbosity=0 -print_funcs=0 -dict=build/fuzz/dictionary -artifact_prefix=build/fuzz/{}- \
       build/fuzz/corpus/{} $seed_directory"
