@@ -22,6 +22,7 @@ find_package(Threads REQUIRED)
 find_package(GTest REQUIRED)
 find_package(Protobuf REQUIRED)
 enable_testing()
+include(cmake/EmbedFiles.cmake)
 include(cmake/NearcutModule.cmake)
 
 # A module depends only on the modules before it.

@@ -61,6 +61,9 @@ class GatewayClient:
         """Returns the parsed body, also that of an error."""
         return json.load(self.send_request(method, path, body))
 
+    def get_opendap_url(self, dataset: str) -> str:
+        return f"{self.url}/opendap/{dataset}".replace("://", f"://token:{self.token}@")
+
     def start_query(self, query: JsonObject, job_id: str = "") -> ResultStream:
         """Returns once the query is queued or running."""
         stream = ResultStream(

@@ -1,7 +1,9 @@
 #include "node/services.h"
 
 #include "node/data/data_service.h"
+#include "node/opendap/opendap_service.h"
 #include "node/query/query_service.h"
+#include "node/web/static_files.h"
 
 namespace nearcut {
 
@@ -9,7 +11,13 @@ Status create_services(NodeContext& context, ServiceList& services) {
   NEARCUT_ASSIGN_OR_RETURN(auto data_service, DataService::create(context));
   DataService& data = *data_service;
   services.push_back(std::move(data_service));
-  services.push_back(std::make_unique<QueryService>(context, data));
+  auto query_service = std::make_unique<QueryService>(context, data);
+  Gateway* const gateway = query_service->find_gateway();
+  services.push_back(std::move(query_service));
+  if (gateway != nullptr) {
+    services.push_back(create_opendap_service(*gateway, data));
+    add_static_file_routes(context.http_server);
+  }
   return {};
 }
 

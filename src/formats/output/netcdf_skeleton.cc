@@ -14,13 +14,10 @@
 
 #include "base/file.h"
 #include "formats/netcdf_library.h"
+#include "formats/output/attribute_type.h"
 
 namespace nearcut {
 namespace {
-
-/// CF requires these attributes to have the type of their variable.
-constexpr std::array<std::string_view, 6> kVariableTypedAttributes = {
-    "flag_masks", "flag_values", "missing_value", "valid_max", "valid_min", "valid_range"};
 
 hid_t get_hdf5_type(DataType type) {
   const std::array types = {H5T_STD_I8LE,  H5T_STD_U8LE,   H5T_STD_I16LE,
@@ -28,18 +25,6 @@ hid_t get_hdf5_type(DataType type) {
                             H5T_STD_I64LE, H5T_IEEE_F32LE, H5T_IEEE_F64LE};
   static_assert(types.size() == static_cast<std::size_t>(DataType::float64) + 1);
   return types[static_cast<std::size_t>(type)];
-}
-
-DataType choose_attribute_type(std::string_view name, const std::vector<double>& values,
-                               DataType variable_type) {
-  if (std::ranges::count(kVariableTypedAttributes, name) != 0) {
-    return variable_type;
-  }
-  const bool is_int32 = std::ranges::all_of(values, [](double value) {
-    return value == std::trunc(value) &&
-           std::abs(value) <= std::numeric_limits<std::int32_t>::max();
-  });
-  return is_int32 ? DataType::int32 : DataType::float64;
 }
 
 /// Holds the library's lock and the identifiers of one file. HDF5 functions reject the invalid

@@ -92,10 +92,7 @@ class FileSink final : public ResultSink {
   }
 
   Status accept_progress(const QueryProgress& /*progress*/) override {
-    if (!exchange_.is_client_connected()) {
-      return make_error(ErrorCode::cancelled, "lost the connection to the client");
-    }
-    return {};
+    return check_client_connection(exchange_);
   }
 
   Status accept_frame(ByteSpan frame) override {
@@ -130,17 +127,9 @@ class FileSink final : public ResultSink {
 
   Status send_output() const {
     NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(output_path_, O_RDONLY));
-    NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
     exchange_.set_header("Content-Disposition",
                          "attachment; filename=" + output_path_.filename().string());
-    NEARCUT_RETURN_IF_ERROR(exchange_.begin_stream(format_.content_type, size));
-    std::vector<std::byte> buffer;
-    for (std::uint64_t offset = 0; offset < size; offset += buffer.size()) {
-      buffer.resize(std::min(kSendBufferBytes, size - offset));
-      NEARCUT_RETURN_IF_ERROR(file.read_at(offset, buffer));
-      NEARCUT_RETURN_IF_ERROR(exchange_.write_stream({buffer}));
-    }
-    return {};
+    return send_file(exchange_, format_.content_type, file);
   }
 
  private:
@@ -162,6 +151,25 @@ class FileSink final : public ResultSink {
 };
 
 }  // namespace
+
+Status check_client_connection(const HttpExchange& exchange) {
+  if (!exchange.is_client_connected()) {
+    return make_error(ErrorCode::cancelled, "lost the connection to the client");
+  }
+  return {};
+}
+
+Status send_file(HttpExchange& exchange, std::string_view content_type, const File& file) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+  NEARCUT_RETURN_IF_ERROR(exchange.begin_stream(content_type, size));
+  std::vector<std::byte> buffer;
+  for (std::uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    buffer.resize(std::min(kSendBufferBytes, size - offset));
+    NEARCUT_RETURN_IF_ERROR(file.read_at(offset, buffer));
+    NEARCUT_RETURN_IF_ERROR(exchange.write_stream({buffer}));
+  }
+  return {};
+}
 
 FileResponder::FileResponder(Gateway& gateway)
     : gateway_(gateway),

@@ -3,9 +3,17 @@
 #include <filesystem>
 #include <string_view>
 
+#include "base/file.h"
 #include "node/query/gateway.h"
 
 namespace nearcut {
+
+/// Returns ErrorCode::cancelled once the client has disconnected.
+[[nodiscard]] Status check_client_connection(const HttpExchange& exchange);
+
+/// Sends all of `file` as a response with a Content-Length.
+[[nodiscard]] Status send_file(HttpExchange& exchange, std::string_view content_type,
+                               const File& file);
 
 /// Answers queries with whole NetCDF, CSV or PNG files. A file is complete on disk before its
 /// response starts, so every failure is an HTTP error or a body shorter than its Content-Length.

@@ -95,10 +95,14 @@ Status serve_explanation(Gateway& gateway, HttpExchange& exchange) {
 
 }  // namespace
 
-Status send_failure(HttpExchange& exchange, const QueryFailure& failure) {
+void set_retry_header(HttpExchange& exchange, const QueryFailure& failure) {
   if (failure.retry_after_seconds) {
     exchange.set_header("Retry-After", std::to_string(std::lround(*failure.retry_after_seconds)));
   }
+}
+
+Status send_failure(HttpExchange& exchange, const QueryFailure& failure) {
+  set_retry_header(exchange, failure);
   return exchange.send_response(kJsonContentType, format_failure(failure),
                                 get_http_status(failure.error.code));
 }

@@ -13,4 +13,7 @@ void add_query_routes(Gateway& gateway);
 /// Adds the routes below /v1/jobs, and the requests with which they reach the other gateways.
 void add_job_routes(Gateway& gateway);
 
+/// Sets Retry-After if `failure` is temporary.
+void set_retry_header(HttpExchange& exchange, const QueryFailure& failure);
+
 }  // namespace nearcut

@@ -1,0 +1,120 @@
+// The scales, ticks and pointer coordinates that maps and series share.
+
+import { SECONDS_PER_DAY, formatDate, formatDateTime } from "../calendar.js";
+import { createElement, createSvgElement } from "../dom.js";
+import { formatNameWithUnits, formatNumber } from "../format.js";
+
+const FIGURE_WIDTH = 960;
+const TOP_MARGIN = 10;
+const BOTTOM_MARGIN = 44;
+export const MAX_PLOT_WIDTH = 760;
+
+export function formatCoordinate({ attributes }, value) {
+  return attributes.calendar ? formatDateTime(value, attributes.calendar) : formatNumber(value);
+}
+
+/** Returns the range of the finite `values`, widened if it would be empty. */
+export function getValueRange(values) {
+  let [min, max] = [Infinity, -Infinity];
+  for (const value of values) {
+    if (Number.isFinite(value)) {
+      min = Math.min(min, value);
+      max = Math.max(max, value);
+    }
+  }
+  const margin = min === max ? Math.abs(min) / 100 || 0.5 : 0;
+  return min > max ? [0, 1] : [min - margin, max + margin];
+}
+
+export function findNearestIndex(values, target) {
+  let nearest = 0;
+  for (let index = 1; index < values.length; ++index) {
+    if (Math.abs(values[index] - target) < Math.abs(values[nearest] - target)) {
+      nearest = index;
+    }
+  }
+  return nearest;
+}
+
+/** Maps the range [min, max] of `variable` to the positions from `start` to `end`. */
+export function createScale(variable, [min, max], start, end) {
+  return {
+    variable,
+    min,
+    max,
+    length: Math.abs(end - start),
+    getPosition: (value) => start + ((value - min) / (max - min)) * (end - start),
+    getValue: (position) => min + ((position - start) / (end - start)) * (max - min),
+  };
+}
+
+function chooseTickStep(minStep, variable) {
+  const isAngle = ["lat", "lon"].includes(variable.name) && minStep > 10;
+  const timeUnit = minStep > SECONDS_PER_DAY / 2 ? SECONDS_PER_DAY : 3600;
+  const unit = variable.attributes.calendar ? timeUnit : 1;
+  const base = unit * 10 ** Math.floor(Math.log10(minStep / unit));
+  const factors = isAngle || unit === 3600 ? [1, 3, 6, 12] : [1, 2, 5, 10];
+  return base * (factors.find((factor) => base * factor >= minStep) ?? factors.at(-1));
+}
+
+export function listTicks({ variable, min, max, length, getPosition }, minSpacing) {
+  const step = chooseTickStep((max - min) / Math.max(length / minSpacing, 2), variable);
+  const { calendar } = variable.attributes;
+  const firstIndex = Math.ceil(min / step);
+  return Array.from({ length: Math.floor(max / step) - firstIndex + 1 }, (_, index) => {
+    const value = (firstIndex + index) * step;
+    const isDate = calendar && step >= SECONDS_PER_DAY;
+    const label = isDate ? formatDate(value, calendar) : formatCoordinate(variable, value);
+    return { position: getPosition(value), label };
+  });
+}
+
+export function createVerticalTitle(variable, x, y) {
+  const transform = `translate(${x} ${y}) rotate(-90)`;
+  return createSvgElement("text", { transform }, formatNameWithUnits(variable));
+}
+
+function createAxes(xScale, yScale) {
+  const [width, height] = [xScale.length, yScale.length];
+  const xTitle = formatNameWithUnits(xScale.variable);
+  return [
+    ...listTicks(xScale, xTitle === "time" ? 120 : 60).flatMap(({ position, label }) => [
+      createSvgElement("path", { class: "grid-line", d: `M${position} 0v${height + 4}` }),
+      createSvgElement("text", { x: position, y: height + 14 }, label),
+    ]),
+    ...listTicks(yScale, 36).flatMap(({ position, label }) => [
+      createSvgElement("path", { class: "grid-line", d: `M-4 ${position}H${width}` }),
+      createSvgElement("text", { class: "end", x: -8, y: position }, label),
+    ]),
+    createSvgElement("text", { x: width / 2, y: height + 34 }, xTitle),
+    createVerticalTitle(yScale.variable, yScale.variable.name === "time" ? -92 : -66, height / 2),
+  ];
+}
+
+/** `describePoint` returns the caption for the coordinates under the pointer. */
+export function createPlotFrame(xScale, yScale, content, describePoint) {
+  const [width, height] = [xScale.length, yScale.length];
+  const surface = createSvgElement("rect", { class: "frame", width, height });
+  const transform = `translate(${(FIGURE_WIDTH - width) / 2} ${TOP_MARGIN})`;
+  const group = createSvgElement("g", { transform }, content, createAxes(xScale, yScale), surface);
+  const viewBox = `0 0 ${FIGURE_WIDTH} ${TOP_MARGIN + height + BOTTOM_MARGIN}`;
+  const caption = createElement("figcaption");
+  const getPoint = ({ clientX, clientY }) => {
+    const { x, y } = new DOMPoint(clientX, clientY).matrixTransform(group.getScreenCTM().inverse());
+    const getValue = (scale, position) =>
+      scale.getValue(Math.min(Math.max(position, 0), scale.length));
+    return [getValue(xScale, x), getValue(yScale, y)];
+  };
+  surface.addEventListener("pointermove", (event) => {
+    caption.textContent = describePoint(...getPoint(event));
+  });
+  const image = createSvgElement("svg", { viewBox, role: "img" }, group);
+  return { element: createElement("figure", {}, image, caption), surface, xScale, yScale, getPoint };
+}
+
+/** Describes one element of each variable, given as pairs of a variable and an index. */
+export function describeElements(...pairs) {
+  const describeElement = ([variable, index]) =>
+    `${variable.name} ${formatCoordinate(variable, variable.values[index])}`;
+  return pairs.map(describeElement).join(" · ");
+}

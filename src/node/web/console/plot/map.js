@@ -1,0 +1,103 @@
+// Draws a variable over two coordinates as a raster with a color bar.
+
+import { createElement, createSvgElement } from "../dom.js";
+import {
+  MAX_PLOT_WIDTH,
+  createPlotFrame,
+  createScale,
+  createVerticalTitle,
+  describeElements,
+  findNearestIndex,
+  getValueRange,
+  listTicks,
+} from "./frame.js";
+
+const MAX_HEIGHT = 380;
+const MIN_SIDE = 150;
+const COLOR_BAR_WIDTH = 12;
+const SEQUENTIAL_COLORS = [[34, 26, 92], [38, 98, 160], [36, 164, 156], [150, 208, 96], [252, 234, 96]];
+const DIVERGING_COLORS = [[28, 70, 150], [124, 174, 218], [248, 246, 242], [236, 146, 108], [164, 24, 40]];
+
+function interpolateColor(colors, fraction) {
+  const position = fraction * (colors.length - 1);
+  const index = Math.min(Math.floor(position), colors.length - 2);
+  const [low, high] = colors.slice(index);
+  return low.map((value, channel) => value + (high[channel] - value) * (position - index));
+}
+
+/** Values that extend similarly far on both sides of zero get colors that are centred on it. */
+function chooseColorScale(values) {
+  const [min, max] = getValueRange(values);
+  const magnitude = Math.max(-min, max);
+  return Math.min(-min, max) > magnitude / 5
+    ? { colors: DIVERGING_COLORS, min: -magnitude, max: magnitude }
+    : { colors: SEQUENTIAL_COLORS, min, max };
+}
+
+/** `getFraction` maps a pixel to [0, 1], or to NaN for a missing cell. */
+function createRaster(x, width, height, colors, getFraction) {
+  const image = new ImageData(width, height);
+  for (let index = 0; index < width * height; ++index) {
+    const fraction = getFraction(index % width, Math.floor(index / width));
+    if (Number.isFinite(fraction)) {
+      image.data.set(interpolateColor(colors, fraction), 4 * index);
+      image.data[4 * index + 3] = 255;
+    }
+  }
+  const canvas = createElement("canvas", { width, height });
+  canvas.getContext("2d").putImageData(image, 0, 0);
+  return createSvgElement("foreignObject", { x, width, height }, canvas);
+}
+
+function createColorBar(variable, { colors, min, max }, x, height) {
+  const ticks = listTicks(createScale(variable, [min, max], height, 0), 36);
+  return [
+    createRaster(x, COLOR_BAR_WIDTH, height, colors, (_, row) => 1 - row / height),
+    ...ticks.map(({ position, label }) =>
+      createSvgElement("text", { class: "start", x: x + COLOR_BAR_WIDTH + 5, y: position }, label),
+    ),
+    createVerticalTitle(variable, x + 74, height / 2),
+  ];
+}
+
+/** Returns the range between the outer cell edges. */
+function getExtent({ values, bounds }) {
+  if (bounds || values.length === 1) {
+    return getValueRange(bounds ?? values);
+  }
+  return getValueRange([1.5 * values[0] - values[1] / 2, 1.5 * values.at(-1) - values.at(-2) / 2]);
+}
+
+function createScales(rows, columns) {
+  const [xRange, yRange] = [getExtent(columns), getExtent(rows)];
+  const isGeographic = rows.name === "lat" && columns.name === "lon";
+  const aspectRatio = isGeographic ? (xRange[1] - xRange[0]) / (yRange[1] - yRange[0]) : 2;
+  const limitSide = (side, maxSide) => Math.round(Math.min(Math.max(side, MIN_SIDE), maxSide));
+  return [
+    createScale(columns, xRange, 0, limitSide(MAX_HEIGHT * aspectRatio, MAX_PLOT_WIDTH)),
+    createScale(rows, yRange, limitSide(MAX_PLOT_WIDTH / aspectRatio, MAX_HEIGHT), 0),
+  ];
+}
+
+/** `variable.values` is row-major over the coordinates `rows` and `columns`. */
+export function createMapPlot(variable, rows, columns) {
+  const [xScale, yScale] = createScales(rows, columns);
+  const [columnByPixel, rowByPixel] = [xScale, yScale].map((scale) =>
+    Array.from({ length: scale.length }, (_, pixel) =>
+      findNearestIndex(scale.variable.values, scale.getValue(pixel + 0.5)),
+    ),
+  );
+  const getCellIndex = (row, column) => row * columns.values.length + column;
+  const colorScale = chooseColorScale(variable.values);
+  const { colors, min, max } = colorScale;
+  const getFraction = (x, y) =>
+    (variable.values[getCellIndex(rowByPixel[y], columnByPixel[x])] - min) / (max - min);
+  const content = [
+    createRaster(0, xScale.length, yScale.length, colors, getFraction),
+    ...createColorBar(variable, colorScale, xScale.length + 14, yScale.length),
+  ];
+  return createPlotFrame(xScale, yScale, content, (x, y) => {
+    const [row, column] = [findNearestIndex(rows.values, y), findNearestIndex(columns.values, x)];
+    return describeElements([rows, row], [columns, column], [variable, getCellIndex(row, column)]);
+  });
+}

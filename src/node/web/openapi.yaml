@@ -1,0 +1,784 @@
+openapi: 3.1.0
+info:
+  title: nearcut
+  version: "1"
+  description: >-
+    The HTTP API of a nearcut cluster. A gateway serves every operation except the two shard uploads,
+    which go to storage nodes. `x-role` is the role that an operation needs. Within /v1, responses
+    may gain members. A request with an unknown member is refused.
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+security:
+  - bearer: []
+paths:
+  /v1/query:
+    post:
+      operationId: runQuery
+      tags: [Queries]
+      summary: Run a query
+      description: >-
+        Without `format`, the response is a result stream, which is complete only if it ends with a
+        manifest frame. With `format`, it is a complete file with a Content-Length.
+      x-role: read
+      parameters:
+        - {name: format, in: query, schema: {enum: [netcdf, nc, csv, png]}}
+      requestBody: {$ref: "#/components/requestBodies/Query"}
+      responses:
+        "200":
+          description: The result
+          headers:
+            Nearcut-Job-Id: {description: Present with `format`, schema: {type: string}}
+          content:
+            application/vnd.nearcut.result: {}
+            application/x-netcdf: {}
+            text/csv: {}
+            image/png: {}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/explain:
+    post:
+      operationId: explainQuery
+      tags: [Queries]
+      summary: Validate and plan a query, and estimate its cost
+      x-role: read
+      requestBody: {$ref: "#/components/requestBodies/Query"}
+      responses:
+        "200":
+          description: The plan
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: *error
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      tags: [Jobs]
+      summary: List the user's active and recent jobs; for an administrator, everyone's
+      x-role: read
+      parameters:
+        - {name: finished, in: query, schema: {type: integer, minimum: 0, maximum: 200, default: 20}}
+      responses:
+        "200":
+          description: Active jobs, then the newest finished ones
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobList"}}}
+        default: *error
+  /v1/jobs/{job_id}:
+    parameters:
+      - {name: job_id, in: path, required: true, schema: &text {type: string}}
+    get:
+      operationId: getJob
+      tags: [Jobs]
+      summary: Describe a job
+      x-role: read
+      responses: &job_responses
+        "200":
+          description: The job
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: *error
+    delete:
+      operationId: cancelJob
+      tags: [Jobs]
+      summary: Cancel a job unless it has completed or failed
+      x-role: read
+      responses: *job_responses
+  /v1/datasets:
+    get:
+      operationId: listDatasets
+      tags: [Datasets]
+      summary: List the datasets that the user may read
+      x-role: read
+      responses:
+        "200":
+          description: The latest version of each dataset
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
+        default: *error
+  /v1/datasets/{dataset}:
+    parameters:
+      - &dataset {name: dataset, in: path, required: true, schema: *text}
+    get:
+      operationId: getDataset
+      tags: [Datasets]
+      summary: Describe a dataset
+      x-role: read
+      parameters:
+        - &version {name: version, in: query, schema: &count {type: integer, minimum: 0}}
+        - {name: coordinates, in: query, description: Adds all axis values, schema: &flag {type: boolean}}
+      responses:
+        "200":
+          description: The dataset
+          content: {application/json: {schema: {$ref: "#/components/schemas/Dataset"}}}
+        default: *error
+    delete:
+      operationId: deleteDataset
+      tags: [Datasets]
+      summary: Delete a dataset
+      x-role: ingest
+      parameters:
+        - {name: purge, in: query, description: Also ends the retention of its versions, schema: *flag}
+      responses:
+        "200":
+          description: The dataset is deleted
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, is_purged]
+                properties: {name: *text, is_purged: *flag}
+        default: *error
+  /v1/datasets/{dataset}/segments/{segment_id}:
+    get:
+      operationId: locateSegment
+      tags: [Datasets]
+      summary: Return a segment's coordinates, nodes and files
+      x-role: read
+      parameters:
+        - *dataset
+        - &segment_id {name: segment_id, in: path, required: true, schema: *count}
+        - *version
+      responses:
+        "200":
+          description: The segment
+          content: {application/json: {schema: {$ref: "#/components/schemas/Segment"}}}
+        default: *error
+  /v1/datasets/{dataset}/access:
+    put:
+      operationId: restrictDataset
+      tags: [Datasets]
+      summary: Restrict a dataset to named users; an empty list removes the restriction
+      x-role: admin
+      parameters: [*dataset]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [allowed_users]
+              properties: {allowed_users: &texts {type: array, items: *text}}
+      responses:
+        "200":
+          description: The stored restriction
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [allowed_users, exists]
+                properties: {allowed_users: *texts, exists: *flag}
+        default: *error
+  /v1/datasets/{dataset}/metadata:
+    get:
+      operationId: getDatasetMetadata
+      tags: [Ingest]
+      summary: Return the metadata that an append extends (src/catalog/dataset.proto)
+      x-role: ingest
+      parameters: [*dataset, *version]
+      responses: &binary_responses
+        "200": {description: The serialized message, content: {application/octet-stream: {}}}
+        default: *error
+  /v1/datasets/{dataset}/ingests:
+    delete:
+      operationId: abortIngests
+      tags: [Ingest]
+      summary: Abort the unfinished ingests of a dataset
+      x-role: ingest
+      parameters: [*dataset]
+      responses: &empty_responses
+        "204": {description: Success}
+        default: *error
+  /v1/ingests:
+    post:
+      operationId: beginIngest
+      tags: [Ingest]
+      summary: Begin or join an ingest attempt
+      description: Takes the protobuf message BeginIngestRequest and returns an IngestState.
+      x-role: ingest
+      requestBody: &binary_body {required: true, content: {application/octet-stream: {}}}
+      responses: *binary_responses
+  /v1/ingests/{generation}/renewal:
+    post:
+      operationId: renewIngest
+      tags: [Ingest]
+      summary: Keep an attempt open, and return its IngestState
+      x-role: ingest
+      parameters:
+        - &generation {name: generation, in: path, required: true, schema: *text}
+      responses: *binary_responses
+  /v1/ingests/{generation}/segments/{time_index}:
+    get:
+      operationId: listDurableSegments
+      tags: [Ingest]
+      summary: Return a SegmentList of the uploaded segments that hold a time step
+      x-role: ingest
+      parameters: [*generation, {name: time_index, in: path, required: true, schema: *count}]
+      responses: *binary_responses
+  /v1/ingests/{generation}/shards:
+    post:
+      operationId: uploadShards
+      tags: [Ingest]
+      summary: Upload shards to a storage node, each after a header (src/catalog/upload_format.h)
+      x-role: ingest
+      parameters: [*generation]
+      requestBody: *binary_body
+      responses: *empty_responses
+  /v1/ingests/{generation}/shards/{segment_id}/{variable_index}:
+    put:
+      operationId: uploadShard
+      tags: [Ingest]
+      summary: Upload one shard to a storage node
+      x-role: ingest
+      parameters:
+        - *generation
+        - *segment_id
+        - {name: variable_index, in: path, required: true, schema: *count}
+      requestBody: *binary_body
+      responses: *empty_responses
+  /v1/ingests/{generation}/commits/{commit_id}:
+    put:
+      operationId: commitIngest
+      tags: [Ingest]
+      summary: Start or poll the commit of an attempt, and return its CommitProgress
+      x-role: ingest
+      parameters: [*generation, {name: commit_id, in: path, required: true, schema: *text}]
+      responses: *binary_responses
+  /v1/users:
+    get:
+      operationId: listUsers
+      tags: [Users]
+      summary: List the users
+      x-role: admin
+      responses:
+        "200":
+          description: The users
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [users]
+                properties: {users: {type: array, items: {$ref: "#/components/schemas/User"}}}
+        default: *error
+  /v1/users/{user}:
+    parameters:
+      - {name: user, in: path, required: true, schema: *text}
+    put:
+      operationId: addUser
+      tags: [Users]
+      summary: Add a user
+      x-role: admin
+      requestBody: &user_body
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/UserChanges"}}}
+      responses: &user_responses
+        "200":
+          description: The stored user
+          content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
+        default: *error
+    patch:
+      operationId: updateUser
+      tags: [Users]
+      summary: Change a user's token, roles or limits
+      x-role: admin
+      requestBody: *user_body
+      responses: *user_responses
+    delete:
+      operationId: deleteUser
+      tags: [Users]
+      summary: Delete a user
+      x-role: admin
+      responses: *empty_responses
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [Cluster]
+      summary: Return the status of every node and of replication
+      x-role: read
+      responses:
+        "200":
+          description: The status
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: *error
+  /v1/cluster/nodes/{node}:
+    delete:
+      operationId: removeNode
+      tags: [Cluster]
+      summary: Remove a stopped node that holds no data
+      x-role: admin
+      parameters:
+        - &node {name: node, in: path, required: true, schema: *text}
+      responses: *empty_responses
+  /v1/replication:
+    get:
+      operationId: getReplication
+      tags: [Cluster]
+      summary: Return the state of the replicas
+      x-role: read
+      responses: &replication_responses
+        "200":
+          description: The state of the replicas
+          content: {application/json: {schema: {$ref: "#/components/schemas/Replication"}}}
+        default: *error
+  /v1/replication/draining/{node}:
+    parameters: [*node]
+    put:
+      operationId: startDraining
+      tags: [Cluster]
+      summary: Move all data off a storage node
+      x-role: admin
+      responses: *replication_responses
+    delete:
+      operationId: stopDraining
+      tags: [Cluster]
+      summary: Let a storage node hold data again
+      x-role: admin
+      responses: *replication_responses
+  /v1/node:
+    get:
+      operationId: getNode
+      tags: [Node]
+      summary: Return this node's status
+      x-role: read
+      responses:
+        "200":
+          description: The status
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: *error
+  /v1/routes:
+    get:
+      operationId: listRoutes
+      tags: [Node]
+      summary: List this node's routes
+      x-role: read
+      responses:
+        "200":
+          description: The routes
+          content: {application/json: {schema: {$ref: "#/components/schemas/RouteList"}}}
+        default: *error
+  /health:
+    get:
+      operationId: checkHealth
+      tags: [Node]
+      summary: Succeed while the process runs
+      security: []
+      responses: &probe_responses
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema: {type: object, required: [state], properties: {state: {enum: [alive, ready]}}}
+        default: *error
+  /ready:
+    get:
+      operationId: checkReadiness
+      tags: [Node]
+      summary: Succeed while the node serves; otherwise the status is 503
+      security: []
+      responses: *probe_responses
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [Node]
+      summary: Return this node's Prometheus metrics
+      x-role: read
+      responses:
+        "200": {description: The metrics, content: {text/plain: {}}}
+        default: *error
+  /opendap/{resource}:
+    get:
+      operationId: readOpendap
+      tags: [OPeNDAP]
+      summary: Read the latest version of a dataset over DAP2
+      description: The whole query string is a constraint expression, such as `sst[0][0:2:8][0:9],lat`.
+      x-role: read
+      security: &opendap_security [basic: [], bearer: []]
+      parameters:
+        - &resource
+          name: resource
+          in: path
+          required: true
+          description: The dataset's name and a suffix
+          schema: {type: string, pattern: '\.(dds|das|dods)$'}
+      responses: &opendap_responses
+        "200":
+          description: The DDS or DAS as text, or the data
+          content: {text/plain: {}, application/octet-stream: {}}
+        default:
+          description: A DAP2 error; JSON if the token, its role or its request rate is refused
+          content:
+            text/plain: {}
+            application/json: {schema: {$ref: "#/components/schemas/Error"}}
+  /opendap/versions/{version}/{resource}:
+    get:
+      operationId: readOpendapVersion
+      tags: [OPeNDAP]
+      summary: Read one version of a dataset over DAP2
+      x-role: read
+      security: *opendap_security
+      parameters: [{name: version, in: path, required: true, schema: *count}, *resource]
+      responses: *opendap_responses
+  /:
+    get:
+      operationId: getConsole
+      tags: [Files]
+      summary: Return the web console
+      security: []
+      responses:
+        "200": {description: The page, content: {text/html: {}}}
+  /console/{file}:
+    get:
+      operationId: getConsoleFile
+      tags: [Files]
+      summary: Return a file of the web console
+      security: []
+      parameters: [{name: file, in: path, required: true, schema: *text}]
+      responses:
+        "200":
+          description: The file
+          content: {text/html: {}, text/css: {}, text/javascript: {}, image/svg+xml: {}}
+        default: *error
+  /openapi.yaml:
+    get:
+      operationId: getOpenapiDocument
+      tags: [Files]
+      summary: Return this document
+      security: []
+      responses:
+        "200": {description: The document, content: {application/yaml: {}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    basic: {type: http, scheme: basic, description: "Any user name, and the token as the password. Only for GET."}
+  requestBodies:
+    Query:
+      required: true
+      content:
+        application/json:
+          schema:
+            oneOf:
+              - $ref: "#/components/schemas/Query"
+              - $ref: "#/components/schemas/QueryRequest"
+  responses:
+    Error:
+      description: A failure
+      headers:
+        Retry-After: {description: Seconds to wait after a temporary refusal, schema: *count}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              enum: [invalid_argument, not_found, already_exists, unauthenticated, permission_denied,
+                     resource_exhausted, failed_precondition, unavailable, data_loss,
+                     unreadable_segments, filter_failed, cancelled, io_error, internal]
+            message: *text
+            retry_after_seconds: &number {type: number}
+            unreadable_segments: &ranges
+              description: Ranges of segment ids, each with an exclusive end
+              type: array
+              items: &counts {type: array, items: *count}
+    Query:
+      type: object
+      required: [dataset]
+      properties:
+        dataset: *text
+        version: *count
+        variables: {type: [array, string], items: *text, minItems: 1, maxItems: 256}
+        box:
+          description: Inclusive bounds on cell centres. A single value is both bounds.
+          type: object
+          properties:
+            time: {type: [array, string, integer], items: {type: [string, integer]}, minItems: 1, maxItems: 2}
+            level: &bounds {type: [array, number], items: *number, minItems: 1, maxItems: 2}
+            lat: *bounds
+            lon: *bounds
+        filters:
+          type: array
+          maxItems: 32
+          items:
+            description: The other members are the filter's parameters.
+            type: object
+            required: [name]
+            additionalProperties: true
+            properties:
+              name: *text
+              placement: {enum: [storage, compute, auto]}
+              copies: {type: integer, minimum: 1, maximum: 10000}
+        dtype: {enum: [float32, float64]}
+    QueryRequest:
+      type: object
+      required: [query]
+      properties:
+        query: {$ref: "#/components/schemas/Query"}
+        job_id: {type: string, pattern: "^[A-Za-z0-9_-]{0,64}$"}
+        cursor:
+          description: The part of the result stream that the client has received
+          type: [object, "null"]
+          properties:
+            version: *count
+            computation_id: *text
+            pinned_versions: &counts_by_name {type: object, additionalProperties: *count}
+            complete_segments: *ranges
+            partial_segments: {description: "Segment id, buffer count and hash", type: array, items: *counts}
+            result_bytes: *count
+    Explanation:
+      type: object
+      required: [dataset, dataset_version, computation_id, segment_count, selected_bytes, chunk_bytes,
+                 is_small, task_count, stages, link_bytes, result, result_bytes, memory,
+                 fits_in_memory, resources, bottleneck, estimated_seconds]
+      properties:
+        dataset: *text
+        dataset_version: *count
+        computation_id: *text
+        segment_count: *count
+        selected_bytes: *count
+        chunk_bytes: *count
+        is_small: *flag
+        task_count: *count
+        stages:
+          type: array
+          items:
+            type: object
+            properties:
+              name: *text
+              placement: {enum: [storage, compute]}
+              is_automatic: *flag
+              is_merge_stage: *flag
+              input_bytes: *count
+              output_bytes: *count
+        link_bytes: *number
+        result:
+          type: object
+          properties:
+            segment_count: *count
+            dimensions: {type: array, items: {type: object, properties: {name: *text, size: *count}}}
+            variables:
+              type: array
+              items:
+                type: object
+                properties:
+                  name: *text
+                  dtype: &dtype {enum: [int8, uint8, int16, uint16, int32, uint32, int64, float32, float64]}
+        result_bytes: *count
+        memory:
+          type: array
+          items: {type: object, properties: {pool: *text, required_bytes: *count, limit_bytes: *count}}
+        fits_in_memory: *flag
+        resources: {type: array, items: {type: object, properties: {name: *text, seconds: *number}}}
+        bottleneck: *text
+        estimated_seconds: *number
+    JobList:
+      type: object
+      required: [jobs, unreachable_gateways]
+      properties:
+        jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+        unreachable_gateways: *texts
+    Job:
+      description: A list has only the required members.
+      type: object
+      required: [job_id, user, state, gateway, submitted_at, elapsed_seconds, dataset, selected_bytes,
+                 queue_position, completed_fraction]
+      properties:
+        job_id: *text
+        user: *text
+        state: {enum: [planning, queued, running, completed, failed, refused, cancelled, disconnected]}
+        gateway: *text
+        submitted_at: {type: string, format: date-time}
+        elapsed_seconds: *number
+        dataset: *text
+        selected_bytes: *count
+        queue_position: *count
+        completed_fraction: {type: number, minimum: 0, maximum: 1}
+        query: {description: The query as submitted; null above 4 KiB, type: [object, "null"]}
+        statistics: {oneOf: [$ref: "#/components/schemas/Statistics", type: "null"]}
+        error: {type: [string, "null"]}
+    Statistics:
+      type: object
+      required: [job_id, segment_count, selected_bytes, read_bytes, network_bytes, result_bytes,
+                 elapsed_seconds, stages]
+      properties:
+        job_id: *text
+        is_small: *flag
+        segment_count: *count
+        result_segment_count: *count
+        selected_bytes: *count
+        chunk_bytes: *count
+        read_bytes: *count
+        decompressed_bytes: *count
+        shared_bytes: *count
+        network_bytes: *count
+        result_bytes: *count
+        elapsed_seconds: *number
+        queued_seconds: *number
+        task_counts_by_cut: *counts
+        hedged_task_count: *count
+        retried_task_count: *count
+        checkpoint_count: *count
+        restored_partial_count: *count
+        stages:
+          type: array
+          items:
+            type: object
+            properties:
+              name: *text
+              placement: {enum: [storage, compute, both, null]}
+              storage_work_count: *count
+              compute_work_count: *count
+              input_bytes: *count
+              estimated_input_bytes: *count
+              busy_seconds: *number
+              input_blocked_seconds: *number
+              output_blocked_seconds: *number
+    Dataset:
+      description: A list has only the required members.
+      type: object
+      required: [name, version, uuid, commit_time, shape, variable_names, uncompressed_bytes]
+      properties:
+        name: *text
+        version: *count
+        uuid: *text
+        commit_time: *text
+        shape: *counts_by_name
+        variable_names: *texts
+        uncompressed_bytes: *count
+        calendar: {enum: [standard, proleptic_gregorian, julian, noleap, all_leap, 360_day]}
+        attributes: &attributes
+          type: object
+          additionalProperties: {type: [string, number, array, "null"]}
+        axes:
+          type: object
+          additionalProperties:
+            type: object
+            required: [size, first, last, stored_dtype, is_periodic, attributes]
+            properties:
+              size: *count
+              first: {type: [string, number]}
+              last: {type: [string, number]}
+              stored_dtype: *dtype
+              is_periodic: *flag
+              attributes: *attributes
+              values: &numbers {type: array, items: *number}
+              lower_bounds: *numbers
+              upper_bounds: *numbers
+        variables:
+          type: object
+          additionalProperties:
+            type: object
+            properties: {stored_dtype: *dtype, is_flag: *flag, attributes: *attributes}
+        segment_shape: *counts
+        chunk_shape: *counts
+        run_length: *count
+        segment_count: *count
+        extents:
+          type: array
+          items: {type: object, properties: {time_begin: *count, time_end: *count, generation: *text}}
+        readable_versions: *counts
+        allowed_users: *texts
+    Segment:
+      type: object
+      required: [segment_id, nodes, files]
+      properties:
+        segment_id: *count
+        nodes: *texts
+        files: *texts
+        time: *texts
+        level: *numbers
+        lat: *numbers
+        lon: *numbers
+    User:
+      type: object
+      required: [name, roles, is_revoked]
+      properties:
+        name: *text
+        roles: &roles {type: array, items: {enum: [read, ingest, register, admin]}}
+        is_revoked: *flag
+        max_running_queries: *count
+        max_queued_queries: *count
+        max_requests_per_second: *count
+    UserChanges:
+      type: object
+      properties:
+        token_sha256:
+          description: The hash of a token of the form NAME.SECRET. An empty string revokes the token.
+          type: string
+          pattern: "^([0-9a-fA-F]{64})?$"
+        roles: *roles
+        max_running_queries: &limit {oneOf: [*count, const: default]}
+        max_queued_queries: *limit
+        max_requests_per_second: *limit
+    Cluster:
+      type: object
+      required: [is_healthy, nodes, replication]
+      properties:
+        is_healthy: *flag
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        replication: {$ref: "#/components/schemas/Replication"}
+    Node:
+      type: object
+      required: [id, role, state, http_url]
+      properties:
+        id: *text
+        role: {enum: [storage, compute, metadata]}
+        state: {enum: [ready, starting, unreachable]}
+        reason: *text
+        rack: *text
+        http_url: *text
+        transport_address: *text
+        disk_id: *text
+        incarnation: *count
+        version: *text
+        worker_threads: *count
+        is_live: *flag
+        registration_revision: *count
+        catalog_revision: *count
+        is_catalog_synchronized: *flag
+        memory_bytes: *count
+        resident_bytes: *count
+        peak_resident_bytes: *count
+        pools:
+          type: object
+          additionalProperties: {type: object, properties: {limit_bytes: *count, reserved_bytes: *count}}
+        query: {description: The nearcut_query_* gauges, type: object, additionalProperties: *count}
+        storage:
+          type: object
+          properties:
+            disk_capacity_bytes: *count
+            disk_available_bytes: *count
+            read_bytes: *count
+            is_repairing: *flag
+            missing_file_count: *count
+            repaired_shard_count: *count
+            scrubbed_bytes: *count
+        is_leader: *flag
+        database_bytes: *count
+    Replication:
+      type: object
+      required: [state]
+      properties:
+        state: {enum: [healthy, moving, degraded, unknown]}
+        reason: *text
+        placement_epoch: *count
+        group_count: *count
+        degraded_group_count: *count
+        moving_group_count: *count
+        open_ingest_count: *count
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              id: *text
+              state: {enum: [complete, repairing, down, excluded, draining, drained]}
+              group_count: *count
+              incomplete_group_count: *count
+              outgoing_group_count: *count
+              missing_file_count: *count
+    RouteList:
+      type: object
+      required: [routes]
+      properties:
+        routes:
+          type: array
+          items: {type: object, properties: {method: *text, path: *text, role: {type: [string, "null"]}}}

@@ -1,0 +1,198 @@
+"""The OpenAPI document that gateways serve agrees with their routes, requests and responses."""
+
+import json
+from dataclasses import replace
+from urllib.parse import urlencode
+
+import jsonschema
+import openapi_spec_validator
+import pytest
+import yaml
+
+from harness.cluster import start_cluster
+from harness.gateway import list_gateway_clients
+
+# These take protobuf messages and shards; the ingest tests cover their success through the CLI.
+INGEST_OPERATIONS = (
+    "beginIngest",
+    "renewIngest",
+    "listDurableSegments",
+    "commitIngest",
+    "uploadShard",
+    "uploadShards",
+    "abortIngests",
+)
+
+
+def load_document(gateway):
+    return yaml.safe_load(replace(gateway, token="").send_request("GET", "/openapi.yaml").read())
+
+
+def list_operations(document):
+    """Returns the operations by id, each with its `method`, `path` and all `parameters`."""
+    return {
+        operation["operationId"]: operation
+        | {
+            "method": method.upper(),
+            "path": path,
+            "parameters": item.get("parameters", []) + operation.get("parameters", []),
+        }
+        for path, item in document["paths"].items()
+        for method, operation in item.items()
+        if method != "parameters"
+    }
+
+
+def make_strict(value, document):
+    """Resolves references, and forbids the members that an object's schema does not list."""
+    if isinstance(value, list):
+        return [make_strict(item, document) for item in value]
+    if not isinstance(value, dict):
+        return value
+    if "$ref" in value:
+        section, name = value["$ref"].split("/")[2:]
+        return make_strict(document["components"][section][name], document)
+    defaults = {"additionalProperties": False} if "properties" in value else {}
+    return defaults | {key: make_strict(item, document) for key, item in value.items()}
+
+
+class ValidatingClient:
+    def __init__(self, gateway):
+        self.gateway = gateway
+        document = load_document(gateway)
+        self.operations = list_operations(make_strict(document, document))
+        self.successful_operations = set()
+
+    def call_operation(self, operation_id, body=None, is_failure=False, **arguments):
+        """Validates the request and the response, and returns the latter."""
+        operation = self.operations[operation_id]
+        query = {}
+        for parameter in operation["parameters"]:
+            if (name := parameter["name"]) in arguments:
+                jsonschema.validate(arguments[name], parameter["schema"])
+                query |= {name: arguments[name]} if parameter["in"] == "query" else {}
+        if isinstance(body, dict):
+            jsonschema.validate(
+                body, operation["requestBody"]["content"]["application/json"]["schema"]
+            )
+        target = f"{operation['path'].format(**arguments)}?{urlencode(query)}"
+
+        response = self.gateway.send_request(operation["method"], target, body)
+
+        payload = response.read()
+        assert (response.status >= 400) == is_failure, (operation_id, payload)
+        declared = operation["responses"]["default" if is_failure else str(response.status)]
+        self.successful_operations |= set() if is_failure else {operation_id}
+        if response.status == 204:
+            return None
+        if schema := declared["content"][response.headers.get_content_type()].get("schema"):
+            payload = json.loads(payload)
+            jsonschema.validate(payload, schema)
+        return payload
+
+
+def call_query_operations(call_operation):
+    query = {
+        "dataset": "sst",
+        "variables": ["sst"],
+        "box": {"time": 2020, "lat": [-30, 30], "lon": [100, -80]},
+        "filters": [{"name": "reduce_time", "statistics": ["mean"], "placement": "compute"}],
+        "dtype": "float64",
+    }
+    call_operation("explainQuery", query)
+    call_operation("runQuery", {"query": query, "job_id": "first", "cursor": None})
+    for format_name in ("netcdf", "csv", "png"):
+        call_operation("runQuery", query, format=format_name)
+    call_operation(
+        "runQuery", {"query": {"dataset": "absent"}, "job_id": "failed"}, is_failure=True
+    )
+    assert len(call_operation("listJobs", finished=3)["jobs"]) == 3
+    assert call_operation("getJob", job_id="first")["statistics"]["stages"]
+    assert call_operation("cancelJob", job_id="failed")["error"]
+
+
+def call_dataset_operations(call_operation):
+    assert call_operation("listDatasets")
+    dataset = call_operation("getDataset", dataset="sst", version=1, coordinates=True)
+    assert dataset["axes"]["lat"]["values"]
+    call_operation("locateSegment", dataset="sst", segment_id=0)
+    call_operation("getDatasetMetadata", dataset="sst")
+    for suffix in ("dds", "das", "dods"):
+        call_operation("readOpendap", resource=f"sst.{suffix}")
+    call_operation("readOpendapVersion", version=1, resource="sst.dds")
+    call_operation("readOpendapVersion", version=2, resource="sst.dds", is_failure=True)
+    call_operation("restrictDataset", {"allowed_users": ["ada"]}, dataset="sst")
+    assert call_operation("deleteDataset", dataset="sst", purge=True)["is_purged"]
+
+
+def call_user_operations(call_operation):
+    limits = {"max_running_queries": 1, "max_queued_queries": 0, "max_requests_per_second": 5}
+    call_operation(
+        "addUser", {"token_sha256": "0" * 64, "roles": ["register"]} | limits, user="ada"
+    )
+    call_operation("updateUser", {"token_sha256": "", "max_queued_queries": "default"}, user="ada")
+    assert call_operation("listUsers")["users"]
+    call_operation("deleteUser", user="ada")
+
+
+def call_cluster_operations(call_operation, cluster):
+    for operation_id in ("getNode", "listRoutes", "checkHealth", "checkReadiness", "getMetrics"):
+        call_operation(operation_id)
+    call_operation("getReplication")
+    for operation_id in ("startDraining", "stopDraining"):
+        call_operation(operation_id, node=cluster.get_nodes("storage")[0]["id"])
+    compute_node = cluster.get_nodes("compute")[1]
+    cluster.kill_node(compute_node)
+    assert not call_operation("getCluster")["is_healthy"]
+    call_operation("removeNode", node=compute_node["id"])
+
+
+def test_document_is_valid_openapi(cluster):
+    openapi_spec_validator.validate(load_document(list_gateway_clients(cluster)[0]))
+
+
+def test_document_lists_exactly_the_routes_and_roles_of_the_nodes(cluster):
+    gateway = list_gateway_clients(cluster)[0]
+    operations = list_operations(load_document(gateway)).values()
+
+    routes = {
+        (route["method"], route["path"].replace("...", ""), route["role"])
+        for node in cluster.get_nodes("storage", "compute")
+        for route in replace(gateway, url=node["http_url"]).request_json("GET", "/v1/routes")[
+            "routes"
+        ]
+    }
+
+    assert routes == {(item["method"], item["path"], item.get("x-role")) for item in operations}
+    assert all((item.get("security") == []) != ("x-role" in item) for item in operations)
+
+
+def test_requests_and_responses_of_every_operation_match_their_schemas():
+    with start_cluster() as cluster:
+        cluster.run("generate", "sst", "--days", 2, "--resolution", 10)
+        client = ValidatingClient(list_gateway_clients(cluster)[0])
+
+        call_query_operations(client.call_operation)
+        call_dataset_operations(client.call_operation)
+        call_user_operations(client.call_operation)
+        call_cluster_operations(client.call_operation, cluster)
+        client.call_operation("getConsole")
+        client.call_operation("getConsoleFile", file="main.js")
+        client.call_operation("getOpenapiDocument")
+
+    assert client.successful_operations == client.operations.keys() - set(INGEST_OPERATIONS)
+
+
+@pytest.mark.parametrize("operation_id", INGEST_OPERATIONS)
+def test_ingest_failures_match_the_error_schema(cluster, operation_id):
+    client = ValidatingClient(list_gateway_clients(cluster)[0])
+    if operation_id.startswith("upload"):
+        client.gateway = replace(client.gateway, url=cluster.get_nodes("storage")[0]["http_url"])
+    arguments = {
+        parameter["name"]: "absent" if parameter["schema"]["type"] == "string" else 0
+        for parameter in client.operations[operation_id]["parameters"]
+    }
+
+    error = client.call_operation(operation_id, is_failure=True, **arguments)["error"]
+
+    assert "unknown path" not in error["message"]
