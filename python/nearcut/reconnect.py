@@ -65,6 +65,8 @@ class ReconnectPolicy:
             max(self.stall_timeout_seconds * factor, MIN_STALL_TIMEOUT_SECONDS),
             MAX_STALL_TIMEOUT_SECONDS,
         )
+        # One gateway that stops after a long wait in its queue must not end the query.
+        self._progress_time += max(0, attempt.streaming_seconds - RECONNECT_TIMEOUT_SECONDS / 2)
         if attempt.buffer_count > 0 or (was_healthy and not isinstance(error, NearcutError)):
             self._progress_time = time.monotonic()
             self._corruption_count = 0

@@ -21,6 +21,8 @@ from nearcut.reconnect import REQUEST_ERRORS, Attempt, ReconnectPolicy
 
 # The final statistics include the work of failed attempts for these counters.
 CUMULATIVE_COUNTERS = ("read_bytes", "network_bytes")
+# After this many attempts, a queued query stays at its gateway.
+MAX_MOVE_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -120,6 +122,12 @@ class QueryRun:
     def _accept_message(self, frame_type: int, payload: np.ndarray, attempt: Attempt) -> None:
         if frame_type == FrameType.PROGRESS:
             self._progress_frames[-1] = json.loads(payload.tobytes())
+            if (
+                self._progress_frames[-1].get("should_move")
+                and len(self._connection.config.endpoints) > 1
+                and len(self._progress_frames) <= MAX_MOVE_COUNT
+            ):
+                raise ConnectionAbortedError("the query left the queue for another gateway")
         elif frame_type == FrameType.DESCRIPTION:
             description = ResultDescription(payload)
             self._cursor = self._cursor or Cursor(

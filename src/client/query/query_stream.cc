@@ -13,12 +13,16 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using Cause = FailedAttempt::Cause;
 
+/// From this attempt on, a queued query stays at its gateway.
+constexpr std::size_t kMaxMoveCount = 4;
+
 /// One request to one gateway.
 class QueryAttempt final : private ResultConsumer {
  public:
-  QueryAttempt(QueryRequest& request, ResultConsumer& consumer)
+  QueryAttempt(QueryRequest& request, ResultConsumer& consumer, bool may_move)
       : body_(format_query_request(request)),
         was_accepted_before_(request.cursor.has_value()),
+        may_move_(may_move),
         consumer_(consumer),
         decoder_(request.cursor, *this) {}
 
@@ -29,7 +33,7 @@ class QueryAttempt final : private ResultConsumer {
       outcome_.has_reached_gateway = true;
       Status status = decoder_.decode_bytes(bytes);
       outcome_.streaming_duration = get_elapsed_time();
-      is_corrupt_ = !status && !has_consumer_failed_;
+      is_corrupt_ = !status && !has_consumer_failed_ && !is_moving();
       return status;
     };
     const Result<HttpResponse> response = connection.send_to_node(http_request);
@@ -68,6 +72,9 @@ class QueryAttempt final : private ResultConsumer {
 
   Status accept_progress(const QueryProgress& progress) override {
     last_progress_ = progress;
+    if (is_moving()) {
+      return make_error(ErrorCode::unavailable, "the query left the queue for another gateway");
+    }
     return record_consumer_status(consumer_.accept_progress(progress));
   }
 
@@ -75,6 +82,8 @@ class QueryAttempt final : private ResultConsumer {
     outcome_.has_delivered_buffers = true;
     return record_consumer_status(consumer_.accept_buffer(buffer, std::move(frame)));
   }
+
+  [[nodiscard]] bool is_moving() const { return may_move_ && last_progress_.should_move; }
 
   Status record_consumer_status(Status status) {
     has_consumer_failed_ = !status;
@@ -106,6 +115,7 @@ class QueryAttempt final : private ResultConsumer {
 
   const std::string body_;
   const bool was_accepted_before_;
+  const bool may_move_;
   const Clock::time_point start_time_ = Clock::now();
   ResultConsumer& consumer_;
   ResultStreamDecoder decoder_;
@@ -132,7 +142,7 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
   ReconnectPolicy policy(endpoints.size());
   QueryProgress failed_work;
   for (std::size_t attempt_index = 0; !is_interrupted(); ++attempt_index) {
-    QueryAttempt attempt(request, consumer);
+    QueryAttempt attempt(request, consumer, /*may_move=*/endpoints.size() > 1 && attempt_index < kMaxMoveCount);
     const Result<ResultManifest> manifest = attempt.send_request(
         connection, {.url = endpoints[attempt_index % endpoints.size()] + "/v1/query",
                      .connect_timeout = policy.get_stall_timeout(),

@@ -24,7 +24,8 @@ std::optional<milliseconds> ReconnectPolicy::record_failure(const FailedAttempt&
     stall_timeout_ = std::min(kMaxStallTimeout, 2 * stall_timeout_);
   }
 
-  failing_duration_ += attempt.duration;
+  // One gateway that stops after a long wait in its queue must not end the query.
+  failing_duration_ += std::min<milliseconds>(attempt.duration, kReconnectTimeout / 2);
   if (attempt.has_delivered_buffers || (was_healthy && attempt.cause != unavailable)) {
     failing_duration_ = {};
     failure_count_ = 0;

@@ -38,6 +38,10 @@ TEST(ReconnectPolicyTest, ContinuesWhileAttemptsMakeProgress) {
   EXPECT_EQ(simulate_failures({.duration = 20s, .streaming_duration = 20s}), 1h);
 }
 
+TEST(ReconnectPolicyTest, ContinuesWhenGatewayStopsAfterLongWait) {
+  EXPECT_TRUE(ReconnectPolicy(2).record_failure({.cause = unavailable, .duration = 1h, .streaming_duration = 1h}));
+}
+
 TEST(ReconnectPolicyTest, GivesUpOnRepeatedCorruptionOrServerFailure) {
   EXPECT_LT(simulate_failures({.cause = corrupt}), 1s);
   EXPECT_LT(simulate_failures({.cause = unavailable, .duration = 20s, .streaming_duration = 20s}),

@@ -34,6 +34,7 @@ void read_progress(const Json& document, QueryProgress& progress) {
   document.at("completed_fraction").get_to(progress.completed_fraction);
   document.at("read_bytes").get_to(progress.read_bytes);
   document.at("network_bytes").get_to(progress.network_bytes);
+  progress.should_move = document.value("should_move", false);
 }
 
 void read_manifest(const Json& document, ResultManifest& manifest) {
@@ -88,7 +89,8 @@ std::string format_progress(const QueryProgress& progress) {
   return format_json({{"queue_position", progress.queue_position},
                       {"completed_fraction", progress.completed_fraction},
                       {"read_bytes", progress.read_bytes},
-                      {"network_bytes", progress.network_bytes}});
+                      {"network_bytes", progress.network_bytes},
+ {"should_move", progress.should_move}});
 }
 
 std::string format_manifest(const ResultManifest& manifest) {

@@ -61,6 +61,8 @@ struct QueryProgress {
   /// Totals of this response so far. If it fails, the client adds them to the final statistics.
   std::uint64_t read_bytes = 0;
   std::uint64_t network_bytes = 0;
+  /// True if the query is queued and would probably start sooner at another gateway.
+  bool should_move = false;
 };
 
 struct ResultManifest {

@@ -46,19 +46,34 @@ AdmissionStatus AdmissionService::Ticket::get_status() const {
   return service_.controller_.get_status(number_);
 }
 
+bool AdmissionService::Ticket::should_move() const {
+  const std::scoped_lock lock(service_.mutex_);
+  const Observer& observer = service_.observers_.at(number_);
+  return observer.should_move && observer.reported_state == AdmissionState::queued;
+}
+
 AdmissionService::AdmissionService(NodeContext& context, bool is_small)
-    : context_(context), is_small_(is_small), timer_(context.loop) {
+    : context_(context), is_small_(is_small), polled_index_(compute_crc32c(as_byte_span(context.self.id))), timer_(context.loop) {
   if (!is_small) {
     context.rpc.set_handler(kRequestQuota,
                             [this](const IncomingMessage& request, const Rpc::Responder& respond) {
                               respond(serve_quota_request(request));
                             });
+    context.rpc.set_handler(kCountFreeSlots, [this](const IncomingMessage&, const Rpc::Responder& respond) {
+      const AdmissionLoad load = get_load();
+      query_wire::FreeSlots response;
+      response.set_slot_count(load.capacity.slot_count - load.running_count - load.queued_count);
+      respond(RpcResponse{response.SerializeAsString()});
+    });
   }
 }
 
 void AdmissionService::start_ticks() {
   update_capacity();
-  timer_.run_every(kTickInterval, [this] { update_capacity(); });
+  timer_.run_every(kTickInterval, [this] {
+ update_capacity();
+ poll_other_gateway();
+ });
 }
 
 AdmissionLoad AdmissionService::get_load() const {
@@ -126,6 +141,35 @@ void AdmissionService::update_capacity() {
   const std::scoped_lock lock(mutex_);
   controller_.set_capacity(capacity);
   advance_controller();
+}
+
+void AdmissionService::poll_other_gateway() {
+  const AdmissionLoad load = get_load();
+  if (is_small_ || load.queued_count == 0 || load.running_count < load.capacity.slot_count) {
+    return;
+  }
+  std::vector<NodeId> node_ids = list_node_ids(context_.membership, NodeRole::compute);
+  std::erase(node_ids, context_.self.id);
+  if (node_ids.empty()) {
+    return;
+  }
+  context_.rpc.call(node_ids[++polled_index_ % node_ids.size()], {kCountFreeSlots}, kQuotaTimeout,
+                    [this](const Result<IncomingMessage>& response) {
+                      if (const auto free = response.and_then(parse_header<query_wire::FreeSlots>)) {
+                        // Other gateways, and the next poll, may count the same slots.
+                        mark_queries_to_move((free->slot_count() + 1) / 2);
+                      }
+                    });
+}
+
+void AdmissionService::mark_queries_to_move(std::int64_t query_count) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [ticket, observer] : observers_) {
+    if (query_count > 0 && observer.reported_state == AdmissionState::queued &&
+        !std::exchange(observer.should_move, true)) {
+      --query_count;
+    }
+  }
 }
 
 void AdmissionService::advance_controller() {

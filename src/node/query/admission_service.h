@@ -30,6 +30,8 @@ class AdmissionService {
     ~Ticket();
 
     [[nodiscard]] AdmissionStatus get_status() const;
+    /// Returns true if the query waits for a slot while another gateway has a free one.
+    [[nodiscard]] bool should_move() const;
 
    private:
     AdmissionService& service_;
@@ -47,12 +49,16 @@ class AdmissionService {
   struct Observer {
     std::function<void(AdmissionState)> on_change;
     AdmissionState reported_state = AdmissionState::undecided;
+    bool should_move = false;
   };
 
   [[nodiscard]] QueryCounts get_user_limits(const User& user) const;
   [[nodiscard]] NodeId find_ledger_node(const QuotaRequest& request) const;
   [[nodiscard]] Result<RpcResponse> serve_quota_request(const IncomingMessage& message);
   void update_capacity();
+  /// If queries wait for a slot, asks one other gateway whether it has room for them.
+  void poll_other_gateway();
+  void mark_queries_to_move(std::int64_t query_count);
 
   // These require the mutex.
   void advance_controller();
@@ -65,6 +71,7 @@ class AdmissionService {
   AdmissionController controller_;
   QuotaLedger ledger_;
   std::map<AdmissionController::Ticket, Observer> observers_;
+  std::size_t polled_index_;
   Timer timer_;
 };
 

@@ -9,6 +9,7 @@ inline constexpr MessageType kSchedulerMessage{Channel::schedule, 0};
 // Requests, with the headers of query.proto.
 inline constexpr MessageType kFetchPlanInput{Channel::query, 1};
 inline constexpr MessageType kRequestQuota{Channel::query, 2};
+inline constexpr MessageType kCountFreeSlots{Channel::query, 10};
 inline constexpr MessageType kListJobs{Channel::query, 3};
 inline constexpr MessageType kCancelJob{Channel::query, 4};
 
