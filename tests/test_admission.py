@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import nearcut
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import GatewayClient, ResultStream, add_user, list_gateway_clients
 
@@ -141,6 +142,27 @@ def test_cancelled_command_exits_without_output(cluster, gateways, tmp_path):
     assert all(holder.skip_to_frame("buffer") for holder in holders)
 
 
+def test_queued_queries_move_to_gateway_with_free_slot(cluster, gateways, tmp_path):
+    def count_python_buffers():
+        return sum(1 for _ in nearcut.connect(cluster.config_path).query(LARGE_QUERY).stream())
+
+    def run_command():
+        return cluster.run("query", "--dataset", "sst", "-o", tmp_path / "output.zarr")
+
+    for run_client in (count_python_buffers, run_command):
+        wait_until(lambda: is_idle(cluster), "all slots are free")
+        holders = [gateway.start_query(LARGE_QUERY) for gateway in gateways]
+        with ThreadPoolExecutor() as executor:
+            future = executor.submit(run_client)
+            wait_until(lambda: not is_idle(cluster, ["large_queued"]), "the query is queued")
+            other_index = cluster.read_query_gauge("large_queued").index(0)
+
+            holders.pop(other_index).close()
+
+            assert future.result()
+        assert holders.pop().read_statistics()["queued_seconds"] == 0
+
+
 def test_users_see_and_cancel_only_their_own_jobs(cluster):
     owner, other = add_user(cluster, "owner"), add_user(cluster, "other")
     stream = owner[0].start_query(LARGE_QUERY, "private")
@@ -176,6 +198,20 @@ def test_stalled_client_loses_its_reservations():
         stream.close()
 
 
+def test_last_slot_is_served_while_all_other_clients_are_stalled():
+    settings = {"client_stall_timeout_seconds": 600}
+    with start_cluster(2, compute_count=1, memory="256MiB", settings=settings) as cluster:
+        generate_dataset(cluster)
+        stalled = []
+        for index in range(19):
+            stalled.append(add_user(cluster, f"user{index}")[0].start_query(LARGE_QUERY))
+            stalled[-1].skip_to_frame("buffer")
+
+        assert list_gateway_clients(cluster)[0].start_query(LARGE_QUERY).read_statistics()
+
+        assert cluster.read_query_gauge("large_running") == [len(stalled)]
+
+
 def test_overload_stays_within_memory_budget():
     """Each gateway gets 20 stalled subsets, then 100 main jobs to queue and 10 to refuse."""
     main_job = {**LARGE_QUERY, "box": {"lat": [-20, 20]}, "filters": MAIN_JOB_FILTERS}
@@ -206,12 +242,31 @@ def test_overload_stays_within_memory_budget():
         assert max(peak_memory.values()) <= 256 * 2**20, peak_memory
 
 
-def test_queries_complete_when_their_plans_exceed_the_plan_pools():
+def test_planning_stops_when_plan_exceeds_its_pool(cluster, gateways):
+    filters = [{"name": "regrid", "resolution": resolution} for resolution in [0.004, 0.005] * 15]
+    query = {**LARGE_QUERY, "box": {"lat": [0, 1]}, "filters": filters}
+
+    with ThreadPoolExecutor(8) as executor:
+        for response in executor.map(
+            lambda _: gateways[0].request_json("POST", "/v1/explain", query), range(8)
+        ):
+            assert "of plan memory" in response["error"]["message"]
+
+    assert max(cluster.get_peak_memory().values()) <= 512 * 2**20
+
+
+# Workers fetch a query above 4 KiB from its gateway.
+@pytest.mark.parametrize("keep", ["sst > 0", f"sst >{' ' * 4080}0"], ids=["short", "long"])
+def test_queries_complete_when_their_plans_exceed_the_plan_pools(keep):
     queries = [
         {
             **LARGE_QUERY,
             "box": {"lat": [0, 0.2], "lon": [index, 300 + index]},
-            "filters": [{"name": "regrid", "resolution": 0.05}, MAIN_JOB_FILTERS[-1]],
+            "filters": [
+                {"name": "mask", "keep": keep},
+                {"name": "regrid", "resolution": 0.05},
+                MAIN_JOB_FILTERS[-1],
+            ],
         }
         for index in range(45)
     ]

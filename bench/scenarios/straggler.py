@@ -20,7 +20,7 @@ RESOLUTION = 0.5
 SEGMENT_SHAPE = "4,36,72"
 DAY_COUNT = 2000
 # The limits make the copies the bottleneck on any machine.
-COPY_CPU_PERCENTS = (5, 5, 1)
+COPY_CPU_PERCENTS = (10, 10, 2)
 REGRID_INDEX = 2
 
 

@@ -293,6 +293,9 @@ class Planner {
       }
       plan_.stream_bytes.push_back(get_stream_bytes(*stage.input_schema));
       plan_.stages.push_back(std::move(stage));
+      if (catalog_.check_memory) {
+        NEARCUT_RETURN_IF_ERROR(catalog_.check_memory(plan_));
+      }
     }
     return {};
   }

@@ -17,6 +17,8 @@ namespace nearcut {
 
 using PinnedVersions = std::map<std::string, std::int64_t>;
 
+struct QueryPlan;
+
 /// Catalog access for planning. An absent version is the latest. Every node that is given the same
 /// query text and versions derives the same plan.
 struct PlanCatalog {
@@ -27,6 +29,8 @@ struct PlanCatalog {
   std::function<Result<FilterDefinition>(const std::string& name,
                                          std::optional<std::int64_t> version)>
       resolve_filter;
+  /// Is given the unfinished plan after each stage. An error ends planning. May be empty.
+  std::function<Status(const QueryPlan&)> check_memory;
 };
 
 /// A dataset that feeds stream 0. The columns of all sources are concatenated.

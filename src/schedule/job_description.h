@@ -50,6 +50,13 @@ class JobDescription {
  public:
   virtual ~JobDescription() = default;
 
+  /// Calls `function`, or returns false if the host has dropped the plan and must prepare the job
+  /// again. A worker asks about tasks and result segments only inside `function`.
+  [[nodiscard]] virtual bool run_with_plan(const std::function<void()>& function) const {
+    function();
+    return true;
+  }
+
   [[nodiscard]] virtual const ChainProfile& get_chain_profile() const = 0;
   /// Returns the number of result segments.
   [[nodiscard]] virtual std::int64_t get_segment_count() const = 0;

@@ -12,6 +12,9 @@ class MemoryPool {
   explicit MemoryPool(std::size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
+  [[nodiscard]] std::size_t get_large_limit_bytes() const {
+    return limit_bytes_ - limit_bytes_ / 5;
+  }
   [[nodiscard]] std::size_t get_used_bytes() const { return small_bytes_ + large_bytes_; }
 
   [[nodiscard]] std::size_t get_available_bytes(bool is_small) const {
@@ -19,7 +22,7 @@ class MemoryPool {
     if (is_small || large_bytes_ == 0) {
       return free_bytes;
     }
-    const std::size_t large_limit_bytes = limit_bytes_ - limit_bytes_ / 5;
+    const std::size_t large_limit_bytes = get_large_limit_bytes();
     return std::min(free_bytes, large_limit_bytes - std::min(large_limit_bytes, large_bytes_));
   }
 

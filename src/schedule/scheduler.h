@@ -39,6 +39,8 @@ struct SchedulerOptions {
   std::size_t checkpoint_pool_bytes = 0;
   /// Result frames on their way to clients. Only a gateway needs it; at least 4 MiB.
   std::size_t result_pool_bytes = 0;
+  /// The most large jobs that the node coordinates. The result pool keeps a frame for each.
+  std::size_t max_large_job_count = 0;
 
   /// The period of Scheduler::handle_tick().
   std::chrono::milliseconds tick_interval{25};

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "stream/arena.h"
+#include "stream/block_statistics.h"
 
 namespace nearcut {
 namespace {
@@ -21,6 +22,7 @@ constexpr std::size_t kMinMappedBytes = 64 * kKibibyte;
 constexpr std::align_val_t kAlignment{Arena::kAlignment};
 
 std::atomic<std::size_t> live_block_bytes = 0;
+std::atomic<std::size_t> peak_block_bytes = 0;
 
 /// Keeps recently freed mappings, which saves their page faults.
 class MappingCache {
@@ -89,7 +91,11 @@ MappingCache& get_mapping_cache() {
 Block::Block(std::size_t size) : size_(size), capacity_(get_block_capacity(size)) {
   data_ = capacity_ < kMinMappedBytes ? static_cast<std::byte*>(operator new(capacity_, kAlignment))
                                       : get_mapping_cache().take_mapping(capacity_);
-  live_block_bytes += capacity_;
+  const std::size_t live_bytes = live_block_bytes += capacity_;
+  std::size_t peak_bytes = peak_block_bytes;
+  while (peak_bytes < live_bytes &&
+         !peak_block_bytes.compare_exchange_weak(peak_bytes, live_bytes)) {
+  }
 }
 
 Block& Block::operator=(Block&& other) noexcept {
@@ -125,5 +131,7 @@ std::size_t get_block_capacity(std::size_t size) {
 void set_block_cache_limit(std::size_t limit_bytes) { get_mapping_cache().set_limit(limit_bytes); }
 
 std::size_t get_live_block_bytes() { return live_block_bytes; }
+
+std::size_t take_peak_block_bytes() { return peak_block_bytes.exchange(live_block_bytes); }
 
 }  // namespace nearcut

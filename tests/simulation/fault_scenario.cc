@@ -57,6 +57,7 @@ JobShape draw_job(RandomSource& random) {
 
 void add_random_client(World& world, RandomSource& random, bool has_corrupt_input) {
   JobShape job = draw_job(random);
+  job.drops_plan = job.segment_count % 2 == 0;
   for (int count = has_corrupt_input ? 3 : 0; count > 0; --count) {
     job.corrupt_input_ids.insert(
         random.draw_integer(0, job.segment_count * job.tasks_per_segment - 1));

@@ -55,6 +55,8 @@ struct JobShape {
   std::int64_t result_frame_count = 1;
   std::size_t result_frame_bytes = 128 * kKibibyte;
   std::size_t work_memory_bytes = 8 * kMebibyte;
+  /// True if workers have to prepare the job again for some of their commands.
+  bool drops_plan = false;
   /// An explicit placement.
   std::optional<std::size_t> cut_index;
   std::size_t copy_count = 0;
@@ -85,6 +87,10 @@ class SymbolicJob : public JobDescription {
   [[nodiscard]] std::uint64_t get_task_hash(TaskId task) const;
   [[nodiscard]] std::uint64_t compute_root_hash(std::int64_t segment_id) const;
 
+  [[nodiscard]] bool run_with_plan(const std::function<void()>& function) const override {
+    return (!shape_.drops_plan || ++plan_use_count_ % 3 != 0) &&
+           JobDescription::run_with_plan(function);
+  }
   [[nodiscard]] const ChainProfile& get_chain_profile() const override { return profile_; }
   [[nodiscard]] std::int64_t get_segment_count() const override { return shape_.segment_count; }
   [[nodiscard]] std::int64_t get_task_count(std::int64_t segment_id) const override;
@@ -102,6 +108,7 @@ class SymbolicJob : public JobDescription {
   JobShape shape_;
   std::size_t storage_node_count_;
   ChainProfile profile_;
+  mutable std::uint64_t plan_use_count_ = 0;
 };
 
 }  // namespace nearcut::simulation

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "node/query/capacity.h"
 #include "node/query/message_types.h"
+#include "stream/block_statistics.h"
 
 namespace nearcut {
 namespace {
@@ -18,6 +19,8 @@ SchedulerOptions make_scheduler_options(const NodeContext& context) {
           .combine_pool_bytes = pools.combine_bytes,
           .checkpoint_pool_bytes = pools.checkpoint_bytes,
           .result_pool_bytes = pools.result_bytes,
+          .max_large_job_count = static_cast<std::size_t>(
+              compute_large_query_capacity(context.config, /*gateway_count=*/1).slot_count),
           .unreadable_timeout = context.config.unreadable_timeout};
 }
 
@@ -87,8 +90,9 @@ void NodeScheduler::handle_tick() {
   scheduler_.apply_input([](Scheduler& scheduler) { scheduler.handle_tick(); });
   const std::scoped_lock lock(metrics_mutex_);
   metrics_ = scheduler_.get_scheduler().get_metrics();
+  const std::size_t block_bytes = take_peak_block_bytes();
   if (metrics_.participating_job_count + metrics_.coordinated_job_count > 0) {
-    peak_block_bytes_ = std::max(peak_block_bytes_.load(), get_live_block_bytes());
+    peak_block_bytes_ = std::max(peak_block_bytes_.load(), block_bytes);
   }
 }
 
@@ -115,12 +119,13 @@ void NodeScheduler::send_payload(const std::string& node_id, std::string message
 
 void NodeScheduler::prepare_job(std::shared_ptr<const JobIdentity> identity,
                                 const std::string& coordinator_node_id) {
-  const auto on_planned = [this, identity](PlanService::RebuildResult job) {
+  const auto on_planned = [this, identity](const PlanService::RebuildResult& job) {
     if (!job) {
       log_warning("job_id={}: cannot derive the plan: {}", identity->job_id, job.error().message);
     }
-    scheduler_.post_input([identity, job = std::move(job)](Scheduler& scheduler) {
-      scheduler.handle_job_prepared(identity->job_id, job);
+    context_.loop.run_and_wait([&] {
+      scheduler_.apply_input(
+          [&](Scheduler& scheduler) { scheduler.handle_job_prepared(identity->job_id, job); });
     });
   };
   plans_.rebuild_plan(identity->specification, coordinator_node_id, on_planned);

@@ -32,7 +32,7 @@ class NodeScheduler final : private SchedulerHost {
 
   /// Returns the values of the last tick.
   [[nodiscard]] SchedulerMetrics get_metrics() const;
-  /// Returns the most memory that Blocks held at any tick during a job.
+  /// Returns the most memory that Blocks held while the node had a job.
   [[nodiscard]] std::size_t get_peak_block_bytes() const { return peak_block_bytes_; }
 
  private:

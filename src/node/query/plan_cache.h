@@ -19,8 +19,8 @@ struct PreparedJob : PlannedJob {
   /// The value of JobIdentity::specification.
   std::string specification;
   Reservation reservation;
-  /// True if the plan pool was full. `reservation` is then request memory, which also covers the
-  /// result's description, and the plan must not run.
+  /// True if the plan pool was full. On a gateway, `reservation` is then request memory, which
+  /// also covers the result's description, and the job must not start.
   bool is_temporary = false;
 };
 

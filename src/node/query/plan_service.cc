@@ -11,22 +11,14 @@
 namespace nearcut {
 namespace {
 
-/// Few, because a plan is reserved only when it is complete.
+/// Unfinished plans are overhead: those below this fraction of the plan pool, and one larger plan.
+constexpr std::size_t kLargePlanDivisor = 8;
 constexpr std::size_t kPlanningThreadCount = 4;
 constexpr std::size_t kRebuildingThreadCount = 4;
 constexpr std::size_t kServingThreadCount = 2;
 constexpr std::size_t kMaxInlineQueryBytes = 4 * kKibibyte;
 constexpr std::chrono::seconds kFetchTimeout{3};
 constexpr std::chrono::milliseconds kRequestMemoryTimeout{500};
-
-/// A registered filter may need its child process, and a long query is slow to plan.
-bool is_derivable_without_blocking(const QueryPlan& plan) {
-  return plan.query_text.size() <= kMaxInlineQueryBytes &&
-         std::ranges::all_of(plan.stages, [](const Stage& stage) {
-           return std::ranges::count(get_builtin_filters(), stage.name, &FilterDefinition::name) >
-                  0;
-         });
-}
 
 query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
   query_wire::PlanSpecification specification;
@@ -79,7 +71,16 @@ void PlanService::rebuild_plan(std::string specification, NodeId coordinator_nod
   rebuilding_threads_.post([this, specification = std::move(specification),
                             node_id = std::move(coordinator_node_id),
                             on_planned = std::move(on_planned)] {
-    on_planned(convert_exceptions([&] { return plan_from_specification(specification, node_id); }));
+    const auto derive_job =
+        std::bind_front(&PlanService::plan_from_specification, this, specification, node_id);
+    const PlanResult job = convert_exceptions(derive_job);
+    if (job && (*job)->is_temporary) {
+      // With the datasets kept, a derivation needs no room in the plan pool.
+      on_planned(std::make_shared<UnpinnedJob>(
+          *job, [derive_job, datasets = (*job)->get_plan().datasets] { return derive_job(); }));
+    } else {
+      on_planned(job);
+    }
   });
 }
 
@@ -100,29 +101,21 @@ PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
     return dataset;
   };
   NEARCUT_ASSIGN_OR_RETURN(
-      auto plan, plan_query(query_text, {resolve_dataset, resolve_filter_}, pinned_versions));
+      auto plan, run_planner(query_text, {resolve_dataset, resolve_filter_}, pinned_versions));
   const Specification specification = make_specification(*plan);
   if (auto job = cache_.find_plan(specification.plan_key())) {
     return job;
   }
-  NEARCUT_RETURN_IF_ERROR(
-      check_memory_demand({"plan", specification.memory_bytes(),
-                           compute_query_pools(context_.self).plan_bytes, context_.self.id}));
   const std::shared_ptr<PreparedJob> job = make_job(plan, specification);
-  if (auto reservation =
-          cache_.try_reserve_plan(specification.memory_bytes(), is_small_query(*plan))) {
-    job->reservation = *std::move(reservation);
-    cache_.add_plan(specification.plan_key(), job);
-    return job;
+  if (job->is_temporary) {
+    NEARCUT_ASSIGN_OR_RETURN(job->reservation,
+                             reserve_request_memory(specification.memory_bytes() +
+                                                    estimate_description_memory_bytes(*plan)));
   }
-  job->is_temporary = true;
-  NEARCUT_ASSIGN_OR_RETURN(job->reservation,
-                           reserve_request_memory(specification.memory_bytes() +
-                                                  estimate_description_memory_bytes(*plan)));
   return job;
 }
 
-PlanService::RebuildResult PlanService::plan_from_specification(
+PlanService::PlanResult PlanService::plan_from_specification(
     const std::string& serialized_specification, const NodeId& coordinator_node_id) {
   Specification specification;
   if (!specification.ParseFromString(serialized_specification)) {
@@ -134,23 +127,26 @@ PlanService::RebuildResult PlanService::plan_from_specification(
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto plan, derive_plan(specification, coordinator_node_id));
   const std::shared_ptr<PreparedJob> job = make_job(plan, specification);
-  if (!is_derivable_without_blocking(*plan)) {
-    NEARCUT_ASSIGN_OR_RETURN(job->reservation, cache_.reserve_bytes(specification.memory_bytes()));
-  } else if (auto reservation =
-                 cache_.try_reserve_plan(specification.memory_bytes(), is_small_query(*plan))) {
-    job->reservation = *std::move(reservation);
-  } else {
-    const auto find_dataset = [datasets = plan->datasets](const std::string& name,
-                                                          std::optional<std::int64_t>) {
-      return *std::ranges::find(datasets, name, &Dataset::name);
-    };
-    return std::make_shared<UnpinnedJob>(cache_, job, [this, specification, find_dataset] {
-      return make_job(plan_query(specification.query_text(), {find_dataset}).value(),
-                      specification);
-    });
+  if (job->is_temporary) {
+    cache_.keep_last_unpinned_plan(job);
   }
-  cache_.add_plan(specification.plan_key(), job);
   return job;
+}
+
+Result<std::shared_ptr<const QueryPlan>> PlanService::run_planner(
+    const std::string& query_text, PlanCatalog catalog, const PinnedVersions& pinned_versions) {
+  const QueryPools pools = compute_query_pools(context_.self);
+  std::unique_lock large_plan_lock(large_plan_mutex_, std::defer_lock);
+  catalog.check_memory = [&](const QueryPlan& plan) -> Status {
+    const std::size_t byte_count = estimate_plan_memory_bytes(plan);
+    NEARCUT_RETURN_IF_ERROR(
+        check_memory_demand({"plan", byte_count, pools.plan_bytes, context_.self.id}));
+    if (byte_count > pools.plan_bytes / kLargePlanDivisor && !large_plan_lock) {
+      large_plan_lock.lock();
+    }
+    return {};
+  };
+  return plan_query(query_text, catalog, pinned_versions);
 }
 
 Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
@@ -165,8 +161,8 @@ Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
     return fetch_dataset(specification, coordinator_node_id, name);
   };
   const auto& versions = specification.pinned_versions();
-  NEARCUT_ASSIGN_OR_RETURN(auto plan, plan_query(query_text, {resolve_dataset, resolve_filter_},
-                                                 {versions.begin(), versions.end()}));
+  NEARCUT_ASSIGN_OR_RETURN(auto plan, run_planner(query_text, {resolve_dataset, resolve_filter_},
+                                                  {versions.begin(), versions.end()}));
   if (plan->computation_id != specification.computation_id()) {
     // During a rolling upgrade, the tasks go to nodes of the coordinator's version.
     return make_error(ErrorCode::unavailable,
@@ -179,7 +175,7 @@ Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
 }
 
 std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPlan> plan,
-                                                   const Specification& specification) const {
+                                                   const Specification& specification) {
   const auto locate_replicas =
       [this, dataset = plan->sources.front().scan.dataset](const SegmentPosition& position) {
         auto holders = data_.get_placement_map()->get_segment_holders(*dataset, position);
@@ -190,6 +186,13 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
       };
   auto job = std::make_shared<PreparedJob>(std::move(plan), locate_replicas);
   job->specification = specification.SerializeAsString();
+  if (auto reservation =
+          cache_.try_reserve_plan(specification.memory_bytes(), is_small_query(job->get_plan()))) {
+    job->reservation = *std::move(reservation);
+    cache_.add_plan(specification.plan_key(), job);
+  } else {
+    job->is_temporary = true;
+  }
   return job;
 }
 

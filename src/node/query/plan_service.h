@@ -32,7 +32,8 @@ class PlanService {
   void create_plan(User user, std::string query_text, PinnedVersions pinned_versions,
                    std::function<void(PlanResult)> on_planned);
 
-  /// Derives the plan whose PreparedJob::specification is `specification`.
+  /// Derives the plan whose PreparedJob::specification is `specification`. If the plan pool is
+  /// full, the plan may be dropped when `on_planned` returns.
   void rebuild_plan(std::string specification, NodeId coordinator_node_id,
                     std::function<void(RebuildResult)> on_planned);
 
@@ -45,12 +46,16 @@ class PlanService {
 
   [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
                                              const PinnedVersions& pinned_versions);
-  [[nodiscard]] RebuildResult plan_from_specification(const std::string& serialized_specification,
-                                                      const NodeId& coordinator_node_id);
+  [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
+                                                   const NodeId& coordinator_node_id);
   [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> derive_plan(
       const Specification& specification, const NodeId& coordinator_node_id);
+  /// Calls plan_query(), and bounds the memory of unfinished plans.
+  [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> run_planner(
+      const std::string& query_text, PlanCatalog catalog, const PinnedVersions& pinned_versions);
+  /// Adds the job to the cache, or marks it as temporary.
   [[nodiscard]] std::shared_ptr<PreparedJob> make_job(std::shared_ptr<const QueryPlan> plan,
-                                                      const Specification& specification) const;
+                                                      const Specification& specification);
   [[nodiscard]] Result<Reservation> reserve_request_memory(std::size_t byte_count);
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> fetch_dataset(
       const Specification& specification, const NodeId& coordinator_node_id,
@@ -64,6 +69,7 @@ class PlanService {
   DataService& data_;
   const FilterResolver resolve_filter_;
   PlanCache cache_;
+  std::mutex large_plan_mutex_;
   ThreadPool planning_threads_;
   ThreadPool rebuilding_threads_;
   /// These never wait for another node, so nodes that fetch from each other cannot deadlock.

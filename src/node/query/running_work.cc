@@ -10,7 +10,8 @@
 namespace nearcut {
 namespace {
 
-constexpr std::chrono::milliseconds kMinThrottleSleep{2};
+/// The CPU time between two sleeps of a throttled thread, which cost CPU time themselves.
+constexpr std::chrono::microseconds kThrottleInterval{500};
 
 }  // namespace
 
@@ -23,17 +24,20 @@ RunningWork::RunningWork(const Resources& resources, WorkId work_id, const JobId
 
 WorkOutcome RunningWork::run_request(const WorkRequest& request) {
   const auto job = acquire_planned_job(request.description);
-  const QueryPlan& plan = job->get_plan();
+  if (!job) {
+    return {.statistics = tl::make_unexpected(job.error())};
+  }
+  const QueryPlan& plan = (*job)->get_plan();
   WorkStatistics statistics{.stages = std::vector<StageStatistics>(plan.stages.size())};
   const Status status = run_with_permit([&]() -> Status {
     if (request.is_probe) {
       return probe_task_input(plan, request.work.task, *this);
     }
     NEARCUT_ASSIGN_OR_RETURN(statistics, run_work(plan, request.work, *this));
-    throttle_cpu(/*min_sleep_time=*/{});
+    throttle_cpu(/*min_cpu_time=*/{});
     return {};
   });
-  const auto cpu_time = get_cpu_time() + throttled_time_;
+  const auto cpu_time = get_cpu_time() / resources_.cpu_fraction;
   WorkOutcome outcome{.statistics = status.map([&] { return std::move(statistics); }),
                       .cpu_nanoseconds = static_cast<std::uint64_t>(cpu_time.count())};
   for (std::int64_t index = 0; index < std::ssize(plan.sources); ++index) {
@@ -50,9 +54,10 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
 }
 
 Result<Block> RunningWork::run_merge(MergeRequest request) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto job, acquire_planned_job(request.description));
   NEARCUT_RETURN_IF_ERROR(run_with_permit([&] {
-    return merge_partials(acquire_planned_job(request.description)->get_plan(), request.segment_id,
-                          request.left.get_bytes(), request.right.get_bytes());
+    return merge_partials(job->get_plan(), request.segment_id, request.left.get_bytes(),
+                          request.right.get_bytes());
   }));
   return std::move(request.left);
 }
@@ -126,7 +131,7 @@ Status RunningWork::write_frame(Block frame) {
 }
 
 Status RunningWork::yield_cpu() {
-  throttle_cpu(kMinThrottleSleep);
+  throttle_cpu(kThrottleInterval);
   const bool is_in_scan = scan_member_ != nullptr && !scan_member_->has_left();
   (is_in_scan ? *scan_permit_ : permit_).yield_if_requested();
   return check_cancellation();
@@ -170,12 +175,13 @@ std::chrono::nanoseconds RunningWork::get_cpu_time() const {
                                  : get_thread_cpu_time() - start_cpu_time_;
 }
 
-void RunningWork::throttle_cpu(std::chrono::nanoseconds min_sleep_time) {
+void RunningWork::throttle_cpu(std::chrono::nanoseconds min_cpu_time) {
   if (resources_.cpu_fraction == 1) {
     return;
   }
-  const auto sleep_time = get_cpu_time() * (1 / resources_.cpu_fraction - 1) - throttled_time_;
-  if (sleep_time >= min_sleep_time) {
+  const double sleep_factor = 1 / resources_.cpu_fraction - 1;
+  const auto sleep_time = get_cpu_time() * sleep_factor - throttled_time_;
+  if (sleep_time >= min_cpu_time * sleep_factor) {
     const auto start_time = std::chrono::steady_clock::now();
     std::this_thread::sleep_for(sleep_time);
     throttled_time_ += std::chrono::steady_clock::now() - start_time;

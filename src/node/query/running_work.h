@@ -52,7 +52,7 @@ class RunningWork final : private WorkEnvironment {
   [[nodiscard]] Status wait_until(const std::function<bool()>& condition);
   [[nodiscard]] Status check_cancellation() const;
   [[nodiscard]] std::chrono::nanoseconds get_cpu_time() const;
-  void throttle_cpu(std::chrono::nanoseconds min_sleep_time);
+  void throttle_cpu(std::chrono::nanoseconds min_cpu_time);
 
   const Resources resources_;
   const WorkId work_id_;

@@ -15,7 +15,7 @@ constexpr double kMinLinkSaving = 1.05;
 /// An earlier cut is not trusted to be smaller than this. A few tasks that read almost nothing must
 /// not move a strongly reducing chain behind the link.
 constexpr double kMinTrustedLinkBytes = 0.03;
-constexpr double kMinOverflowLinkBytes = 0.1;
+constexpr double kMinOverflowLinkBytes = 0.3;
 /// The CPU time that one more byte on the link must save: 1 Gb/s is worth two cores.
 constexpr double kLinkByteNanoseconds = 16;
 /// The part of a task's CPU time that moving the task does not save.

@@ -5,10 +5,10 @@
 namespace nearcut::schedule {
 namespace {
 
-/// A user holds at most this much, and at most this fraction of what remains free. Each stalled
-/// client thus leaves most of the rest to the others.
+/// Beyond one frame per job, a user holds at most this much, and a fraction of what is unclaimed.
 constexpr std::size_t kMaxUserBytes = 32 * kMebibyte;
-constexpr std::size_t kFreeShareDivisor = 4;
+constexpr std::size_t kLargeShareDivisor = 2;
+constexpr std::size_t kSmallShareDivisor = 8;
 /// The frames per result segment that an initial credit covers even if they are tiny.
 constexpr std::size_t kInitialFrameCount = 4;
 
@@ -102,22 +102,37 @@ void ResultReceiver::grant_credit() {
 
 bool ResultReceiver::can_grant(std::size_t byte_count) const {
   const std::size_t available_bytes = pool_.memory.get_available_bytes(request_.identity.is_small);
-  const std::size_t share_bytes = std::min(kMaxUserBytes, available_bytes / kFreeShareDivisor) /
-                                  pool_.job_counts_by_user.at(request_.identity.user);
+  const std::size_t limit_bytes = pool_.memory.get_large_limit_bytes();
+  const std::size_t claimed_bytes =
+      context_.options.max_large_job_count * kMaxFrameBytes + pool_.extra_bytes - get_extra_bytes();
+  const std::size_t user_bytes =
+      request_.identity.is_small
+          ? available_bytes / kSmallShareDivisor
+          : (limit_bytes - std::min(limit_bytes, claimed_bytes)) / kLargeShareDivisor;
+  const std::size_t share_bytes =
+      std::min(kMaxUserBytes, user_bytes) / pool_.job_counts_by_user.at(request_.identity.user);
   const std::size_t requested_bytes = reserved_bytes_ - std::min(reserved_bytes_, initial_bytes_);
   return byte_count <= available_bytes &&
-         (requested_bytes == 0 ||
-          requested_bytes + byte_count <= std::max(share_bytes, kMaxFrameBytes / 4));
+         requested_bytes + byte_count <= kMaxFrameBytes + share_bytes;
+}
+
+std::size_t ResultReceiver::get_extra_bytes() const {
+  return request_.identity.is_small ? 0
+                                    : reserved_bytes_ - std::min(reserved_bytes_, kMaxFrameBytes);
 }
 
 void ResultReceiver::reserve_bytes(std::size_t byte_count) {
   pool_.memory.reserve_bytes(byte_count, request_.identity.is_small);
+  pool_.extra_bytes -= get_extra_bytes();
   reserved_bytes_ += byte_count;
+  pool_.extra_bytes += get_extra_bytes();
 }
 
 void ResultReceiver::release_bytes(std::size_t byte_count) {
   pool_.memory.release_bytes(byte_count, request_.identity.is_small);
+  pool_.extra_bytes -= get_extra_bytes();
   reserved_bytes_ -= byte_count;
+  pool_.extra_bytes += get_extra_bytes();
 }
 
 }  // namespace nearcut::schedule

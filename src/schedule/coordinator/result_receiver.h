@@ -14,6 +14,8 @@ namespace nearcut::schedule {
 /// The result memory of a gateway, shared by its coordinators.
 struct ResultPool {
   MemoryPool memory;
+  /// What large jobs hold beyond the kMaxFrameBytes that each is guaranteed.
+  std::size_t extra_bytes = 0;
   std::map<std::string, std::size_t> job_counts_by_user;
 };
 
@@ -59,6 +61,7 @@ class ResultReceiver {
   };
 
   [[nodiscard]] bool can_grant(std::size_t byte_count) const;
+  [[nodiscard]] std::size_t get_extra_bytes() const;
   void reserve_bytes(std::size_t byte_count);
   void release_bytes(std::size_t byte_count);
 

@@ -30,18 +30,21 @@ void add_count(std::map<Key, int>& counts, const std::type_identity_t<Key>& key,
   }
 }
 
-/// Returns how long `attempt` may hold unsent output while another attempt lacks memory, in units
-/// of SchedulerOptions::silence_timeout. `is_oldest` is true for its job's oldest stalled attempt.
-std::optional<int> get_stall_limit(const WorkerAttempt& attempt, bool is_oldest) {
+/// Returns how long `attempt` may hold unsent output while another attempt lacks memory.
+/// `is_oldest` is true for its job's oldest stalled attempt. journal/dispatch.md has the reasons.
+std::optional<Time> get_stall_limit(const WorkerAttempt& attempt, bool is_oldest,
+                                    Time silence_timeout) {
+  constexpr int kStallTimePerBusyTime = 8;
   if (attempt.get_owner() == Owner::orphan) {
-    return 6;
+    return 6 * silence_timeout;
   }
   switch (attempt.get_work().output) {
     case WorkOutput::result:
-      return is_oldest ? 8 : 2;
+      return std::clamp(kStallTimePerBusyTime * attempt.get_busy_time(), silence_timeout / 2,
+                        (is_oldest ? 8 : 2) * silence_timeout);
     case WorkOutput::cut_stream:
       // A cut stream restarts from its first frame, so one of them must always continue.
-      return is_oldest ? std::nullopt : std::optional(20);
+      return is_oldest ? std::nullopt : std::optional(20 * silence_timeout);
     case WorkOutput::partial:
       break;
   }
@@ -327,8 +330,8 @@ void AttemptRunner::evict_stalled_attempt() {
       continue;
     }
     const bool is_oldest = is_attached && stalled_jobs.insert(&attempt.get_job()).second;
-    const std::optional<int> limit = get_stall_limit(attempt, is_oldest);
-    if (limit && attempt.get_stall_time() > *limit * context_.options.silence_timeout) {
+    const auto limit = get_stall_limit(attempt, is_oldest, context_.options.silence_timeout);
+    if (limit && attempt.get_stall_time() > *limit) {
       youngest = &attempt;
     }
   }

@@ -3,7 +3,8 @@
 namespace nearcut::schedule {
 
 void CheckpointStore::start_attempt(WorkerJob& job, AttemptId attempt_id, const Subtree& subtree) {
-  std::optional<Entry> entry = reserve_entry(job, subtree);
+  std::optional<Entry> entry =
+      reserve_entry(subtree, get_slot_bytes(*job.description, subtree.segment_id));
   if (!entry) {
     job.report_attempt_failure(attempt_id);
     return;
@@ -31,11 +32,12 @@ void CheckpointStore::release_attempts(const WorkerJob& job) {
   }
 }
 
-void CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree, Block partial) {
+void CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree, Block partial,
+                                   std::size_t slot_bytes) {
   if (find_partial(job, subtree) != nullptr) {
     return;
   }
-  if (std::optional<Entry> entry = reserve_entry(job, subtree)) {
+  if (std::optional<Entry> entry = reserve_entry(subtree, slot_bytes)) {
     insert_entry(job, *std::move(entry), std::move(partial));
   }
 }
@@ -76,9 +78,8 @@ bool CheckpointStore::has_partials(const WorkerJob& job) const {
   return entries != jobs_.end() && !entries->second.saved.empty();
 }
 
-std::optional<CheckpointStore::Entry> CheckpointStore::reserve_entry(const WorkerJob& job,
-                                                                     const Subtree& subtree) {
-  const std::size_t byte_count = get_slot_bytes(*job.description, subtree.segment_id);
+std::optional<CheckpointStore::Entry> CheckpointStore::reserve_entry(const Subtree& subtree,
+                                                                     std::size_t byte_count) {
   while (used_bytes_ + byte_count > limit_bytes_) {
     if (byte_count > limit_bytes_ || !evict_smallest_entry(subtree.get_task_count())) {
       return std::nullopt;

@@ -20,7 +20,8 @@ class CheckpointStore {
   void release_attempt(const WorkerJob& job, AttemptId attempt_id);
   void release_attempts(const WorkerJob& job);
 
-  void save_partial(const WorkerJob& job, const Subtree& subtree, Block partial);
+  void save_partial(const WorkerJob& job, const Subtree& subtree, Block partial,
+                    std::size_t slot_bytes);
   [[nodiscard]] const Block* find_partial(const WorkerJob& job, const Subtree& subtree) const;
   void discard_partial(const WorkerJob& job, const Subtree& subtree);
   /// Requires that the job has no attempts.
@@ -42,7 +43,7 @@ class CheckpointStore {
     std::map<Subtree, Entry> saved;
   };
 
-  [[nodiscard]] std::optional<Entry> reserve_entry(const WorkerJob& job, const Subtree& subtree);
+  [[nodiscard]] std::optional<Entry> reserve_entry(const Subtree& subtree, std::size_t byte_count);
   /// Returns false if no saved subtree has fewer than `task_count` tasks.
   [[nodiscard]] bool evict_smallest_entry(std::int64_t task_count);
   void insert_entry(const WorkerJob& job, Entry entry, Block partial);

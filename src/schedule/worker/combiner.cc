@@ -49,7 +49,7 @@ void Combiner::close_segments(WorkerJob& job, CheckpointStore* store) {
     auto& [segment_id, segment] = *job.segments.begin();
     for (auto& [subtree, partial] : segment.partials) {
       if (store != nullptr && partial) {
-        store->save_partial(job, subtree, *std::move(partial));
+        store->save_partial(job, subtree, *std::move(partial), segment.slot_bytes);
       }
     }
     close_segment(job, segment_id);

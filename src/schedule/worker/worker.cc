@@ -58,7 +58,7 @@ void Worker::handle_commands(const std::string& node_id, CoordinatorId coordinat
   } else if (is_open) {
     job->contact_time = context_.now;
     for (const wire::Command& command : commands.commands()) {
-      run_command(job, command);
+      submit_command(job, command);
     }
   } else if (commands.ending() == wire::Commands::NONE) {
     send_session_state(node_id, coordinator_id, commands.session_id(),
@@ -91,7 +91,7 @@ void Worker::handle_credit(CoordinatorId coordinator_id, const wire::Credit& cre
 void Worker::handle_job_prepared(const std::string& job_id,
                                  Result<std::shared_ptr<const JobDescription>> description) {
   const auto entry = jobs_.find(job_id);
-  if (entry == jobs_.end() || entry->second->description) {
+  if (entry == jobs_.end() || !entry->second->is_preparing) {
     return;
   }
   const JobPointer job = entry->second;
@@ -99,7 +99,7 @@ void Worker::handle_job_prepared(const std::string& job_id,
   if (description) {
     job->description = *std::move(description);
     for (const wire::Command& command : std::exchange(job->deferred_commands, {})) {
-      run_command(job, command);
+      submit_command(job, command);
     }
   } else if (description.error().code == ErrorCode::unavailable) {
     abort_session(*job);
@@ -221,6 +221,7 @@ void Worker::open_session(const std::string& node_id, CoordinatorId coordinator_
   }
   if (local_description) {
     job->description = std::move(local_description);
+    job->is_preparing = false;
   }
 }
 
@@ -255,14 +256,24 @@ void Worker::erase_job(const JobPointer& job) {
   jobs_.erase(job->identity->job_id);
 }
 
-void Worker::run_command(const JobPointer& job, const wire::Command& command) {
-  if (!job->description) {
-    job->deferred_commands.push_back(command);
-    if (!std::exchange(job->is_preparing, true)) {
-      context_.host.prepare_job(job->identity, job->coordinator_node_id);
+void Worker::submit_command(const JobPointer& job, const wire::Command& command) {
+  if (job->description && job->deferred_commands.empty()) {
+    const auto run = [&] { run_command(job, command); };
+    if (!command.has_start_attempt() && !command.has_open_segment()) {
+      run();
+      return;
     }
-    return;
+    if (job->description->run_with_plan(std::cref(run))) {
+      return;
+    }
   }
+  job->deferred_commands.push_back(command);
+  if (!std::exchange(job->is_preparing, true)) {
+    context_.host.prepare_job(job->identity, job->coordinator_node_id);
+  }
+}
+
+void Worker::run_command(const JobPointer& job, const wire::Command& command) {
   if (!is_valid_command(*job->description, command)) {
     job->report_job_failure({ErrorCode::internal,
                              fmt::format("node '{}' received a command outside its plan of the job",

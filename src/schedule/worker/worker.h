@@ -53,6 +53,8 @@ class Worker {
   /// Closes the session and tells the coordinator.
   void abort_session(WorkerJob& job);
   void erase_job(const JobPointer& job);
+  /// Defers the command while the job has no plan.
+  void submit_command(const JobPointer& job, const wire::Command& command);
   void run_command(const JobPointer& job, const wire::Command& command);
   void send_session_state(const std::string& node_id, CoordinatorId coordinator_id,
                           std::uint64_t session_id, wire::Report::SessionState state);

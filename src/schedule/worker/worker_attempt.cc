@@ -39,6 +39,8 @@ std::pair<AttemptUsage, AttemptUsage> WorkerAttempt::update_usage() {
       .backlog_bytes = is_attached && work_.output == WorkOutput::result ? outbox_bytes_ : 0,
       .has_slot = is_running && !is_blocked_,
       .is_running = is_running};
+  busy_time_ += usage_.has_slot ? context_.now - usage_time_ : Time{};
+  usage_time_ = context_.now;
   return {std::exchange(usage_, usage), usage};
 }
 

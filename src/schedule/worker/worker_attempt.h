@@ -52,6 +52,8 @@ class WorkerAttempt {
   [[nodiscard]] std::size_t get_required_bytes() const { return required_bytes_; }
   /// Returns how long the attempt has held output without sending any.
   [[nodiscard]] Time get_stall_time() const;
+  /// Returns how long the work has run without being blocked on output, which an eviction wastes.
+  [[nodiscard]] Time get_busy_time() const { return busy_time_; }
   /// Returns the worker with which frames are being exchanged, or nullptr.
   [[nodiscard]] const Peer* get_peer() const { return peer_.get(); }
   [[nodiscard]] const std::string& get_peer_node_id() const;
@@ -106,6 +108,8 @@ class WorkerAttempt {
   Phase phase_ = Phase::queued;
   Owner owner_ = Owner::coordinator;
   AttemptUsage usage_;
+  Time usage_time_{};
+  Time busy_time_{};
   std::shared_ptr<const Peer> peer_;
   /// The outcome of work that finished while its job had no session.
   std::optional<WorkOutcome> unreported_outcome_;

@@ -1,0 +1,99 @@
+"""Peak resident memory, as the operating system reports it, and buffers behind a slow copy."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import nearcut
+from bench.chains import place_filters
+from bench.common import make_main_job
+from bench.load import run_query
+from harness.cluster import start_cluster, wait_until
+from harness.replicas import count_replicas
+
+BUDGET_BYTES = 256 * 2**20
+NODE_COUNT = 4
+# 69 MB per segment.
+DATASET_OPTIONS = ("--days=128", "--resolution=0.3", "--segment-shape=64,600,600")
+
+
+def assert_within_budget(cluster, node_count):
+    peak_memory = cluster.get_peak_memory()
+    assert len(peak_memory) == node_count
+    assert max(peak_memory.values()) <= BUDGET_BYTES, peak_memory
+
+
+def test_results_and_accumulators_exceed_cluster_memory():
+    def make_query(days, *filters):
+        return {
+            "dataset": "sst",
+            "variables": ["sst"],
+            "box": make_main_job(days)["box"],
+            "filters": filters,
+            "dtype": "float64",
+        }
+
+    series = make_query(range(128), {"name": "regrid", "resolution": 0.24})
+    # The two days lie in different segments, so partials are merged.
+    statistics = make_query(
+        range(63, 65),
+        {"name": "regrid", "resolution": 0.04},
+        {"name": "reduce_time", "statistics": ["mean", "std", "min", "max"]},
+    )
+    with start_cluster(storage_count=NODE_COUNT - 1, compute_count=1, memory="256MiB") as cluster:
+        cluster.run("generate", "sst", *DATASET_OPTIONS)
+        client = nearcut.connect(cluster.config_path)
+
+        with ThreadPoolExecutor() as executor:
+            outcomes = list(executor.map(run_query, [client] * 2, [series, statistics]))
+
+        for outcome in outcomes:
+            assert outcome.statistics["result_bytes"] > NODE_COUNT * BUDGET_BYTES
+        assert_within_budget(cluster, NODE_COUNT)
+
+
+def test_queries_during_ingest_and_repair(tmp_path):
+    query = make_main_job(range(128))
+    with start_cluster(
+        NODE_COUNT - 1, compute_count=1, memory="256MiB", settings={"repair_delay_seconds": 1}
+    ) as cluster:
+        cluster.run("generate", "sst", *DATASET_OPTIONS)
+        source_path = tmp_path / "source.zarr"
+        cluster.run("query", "--dataset=sst", "--time=2020-01-01:2020-02-09", "-o", source_path)
+        client = nearcut.connect(cluster.config_path)
+        expected_digest = run_query(client, query).digest
+        failed_node, *survivors = cluster.get_nodes("storage")
+        cluster.kill_node(failed_node)
+
+        def ingest_until_repaired():
+            cluster.run("ingest", "copy", source_path, "--segment-shape=40,600,600")
+            wait_until(
+                lambda: set(count_replicas(survivors).values()) == {2}, "all shards are repaired"
+            )
+
+        def run_queries():
+            digests = {run_query(client, query).digest}
+            while not writes.done():
+                digests.add(run_query(client, query).digest)
+            return digests
+
+        with ThreadPoolExecutor(4) as executor:
+            writes = executor.submit(ingest_until_repaired)
+            readers = [executor.submit(run_queries) for _ in range(3)]
+
+        writes.result()
+        assert [reader.result() for reader in readers] == [{expected_digest}] * 3
+        assert_within_budget(cluster, NODE_COUNT - 1)
+
+
+def test_buffers_before_slow_copy_are_bounded_by_credit():
+    """Three storage nodes feed one copy, whose upsampling is far slower than their reads."""
+    query = place_filters(make_main_job(range(320), resolution=0.4), cut_index=2)
+    with start_cluster(storage_count=3, compute_count=1, arguments=["--threads=1"]) as cluster:
+        cluster.run(
+            "generate", "sst", "--days=320", "--resolution=0.5", "--segment-shape=40,360,360"
+        )
+
+        statistics = cluster.query_with_statistics(query)[1]
+
+        assert statistics["network_bytes"] > 150e6
+        # The copy has three work slots, each with a window of 3 MiB at both ends of its stream.
+        assert max(cluster.read_query_gauge("peak_buffered_bytes")) < 50e6

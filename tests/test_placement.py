@@ -1,0 +1,63 @@
+"""Bytes on the link between storage and compute nodes, from its interface counters."""
+
+import pytest
+
+import nearcut
+from bench.chains import place_filters, remove_time_reduction
+from bench.common import make_main_job
+from bench.load import run_query
+from bench.scenarios.placement import CHANGING_DAY_COUNT, ingest_changing_dataset
+from harness.deployment import STORAGE_ADDRESS, start_networked_cluster
+from harness.network import can_create_namespaces
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    if not can_create_namespaces():
+        pytest.skip("creating network namespaces is not permitted")
+    settings = [{"worker_threads": 1}] * 2
+    with start_networked_cluster(settings, settings) as cluster:
+        cluster.run(
+            "generate", "sst", "--days=50", "--resolution=0.25", "--segment-shape=10,360,360"
+        )
+        cluster.get_host(STORAGE_ADDRESS).limit_link(1e9)
+        yield cluster
+
+
+def run_placements(cluster, query):
+    """Returns the link bytes when placed automatically, on storage and on compute nodes."""
+    storage_host, client = cluster.get_host(STORAGE_ADDRESS), nearcut.connect(cluster.config_path)
+    expected_digest = run_query(client, query).digest
+    link_bytes = []
+    for cut_index in (None, len(query["filters"]), 0):
+        start_bytes = storage_host.read_link_bytes()
+        assert run_query(client, place_filters(query, cut_index)).digest == expected_digest
+        link_bytes.append(storage_host.read_link_bytes() - start_bytes)
+    return link_bytes
+
+
+def test_only_result_of_reducing_chain_crosses_link(cluster):
+    result_bytes = 180 * 360 * (8 + 4)
+
+    automatic, _, on_compute = run_placements(cluster, make_main_job(range(50), resolution=1))
+
+    assert result_bytes < automatic < 1.25 * result_bytes
+    assert on_compute > 30 * result_bytes
+
+
+def test_expanding_chain_runs_behind_link(cluster):
+    query = remove_time_reduction(make_main_job(range(10), resolution=0.2))
+
+    automatic, on_storage, on_compute = run_placements(cluster, query)
+
+    assert automatic < 1.5 * on_compute
+    assert on_storage > 3 * automatic
+
+
+def test_placement_follows_ratio_that_changes_during_query(cluster):
+    ingest_changing_dataset(cluster, seed=1)
+    query = make_main_job(range(CHANGING_DAY_COUNT), resolution=1, dataset="changing")
+
+    automatic, on_storage, on_compute = run_placements(cluster, remove_time_reduction(query))
+
+    assert automatic < min(on_storage, on_compute)
