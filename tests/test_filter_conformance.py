@@ -85,6 +85,8 @@ CASES = {
 }
 SEGMENT_SHAPES = {"whole": "100,20,90", "tiled": "8,7,32", "thin": "3,20,13"}
 INPUT_MAGNITUDE = 310
+# CF recommends, but does not require, that `point` and `bin` precede time and level.
+ORDER_ADVICE = "not in the recommended order"
 
 for_each_case = pytest.mark.parametrize("case", CASES)
 
@@ -182,7 +184,7 @@ def test_result_can_be_written_in_every_format(cluster, tmp_path, case):
     outputs = result[list_outputs(result)]
 
     xr.testing.assert_identical(xr.load_dataset(write_output("zarr")), result)
-    assert list_cf_findings(netcdf_path) == []
+    assert [text for text in list_cf_findings(netcdf_path) if ORDER_ADVICE not in text] == []
     listing = subprocess.check_output(["cdo", "-s", "showname", netcdf_path], text=True)
     assert set(outputs) <= set(listing.split())
     table = pd.read_csv(write_output("csv"), float_precision="round_trip")

@@ -168,7 +168,7 @@ TEST(ReduceTimeTest, RejectsUnknownOrAbsentStatistics) {
       get_plan_error(make_flagged_series(), R"({"name": "reduce_time", "statistics": "avg"})"),
       HasSubstr("unknown statistic 'avg'; valid statistics: count, sum, mean"));
   EXPECT_THAT(get_plan_error(make_flagged_series(), R"({"name": "reduce_time", "statistics": []})"),
-              HasSubstr("'statistics' is empty"));
+              HasSubstr("'statistics' has 0 elements"));
 }
 
 TEST(DeriveTest, AddsOrReplacesAVariable) {
