@@ -14,7 +14,6 @@ constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
 
 // journal/shared-scans.md explains these values.
 constexpr std::size_t kMaxScanMemberCount = 12;
-constexpr std::size_t kScanChoiceCount = 64;
 /// A user joins another's scan only up to this multiple of that user's usage, plus an allowance.
 constexpr double kMaxMemberUsageRatio = 1.1;
 constexpr double kMemberUsageAllowance = 0.02;
@@ -255,30 +254,7 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
       best_priority = priority;
     }
   }
-  return selected == nullptr ? nullptr : &select_job_attempt(*selected);
-}
-
-WorkerAttempt& AttemptRunner::select_job_attempt(const WorkerJob& job) {
-  WorkerAttempt* selected = &attempts_.at(job.queued_work_ids.front());
-  if (!selected->get_scan_key() || !has_concurrent_scans()) {
-    return *selected;
-  }
-  // Only a bounded number of later attempts can overtake the first.
-  const AttemptId end_attempt_id = selected->get_attempt_id() + kScanChoiceCount;
-  std::ptrdiff_t max_count = 0;
-  for (const WorkId work_id : job.queued_work_ids) {
-    WorkerAttempt& attempt = attempts_.at(work_id);
-    if (const auto key = attempt.get_scan_key(); key && attempt.get_attempt_id() < end_attempt_id) {
-      const std::ptrdiff_t count =
-          std::distance(queued_ids_by_scan_key_.lower_bound({*key, 0}),
-                        queued_ids_by_scan_key_.upper_bound({*key, context_.last_work_id}));
-      if (count > max_count) {
-        max_count = count;
-        selected = &attempt;
-      }
-    }
-  }
-  return *selected;
+  return selected == nullptr ? nullptr : &attempts_.at(selected->queued_work_ids.front());
 }
 
 std::vector<WorkerAttempt*> AttemptRunner::select_scan_members(WorkerAttempt& first) {

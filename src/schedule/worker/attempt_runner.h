@@ -57,8 +57,6 @@ class AttemptRunner {
   void enqueue_attempt(const WorkerAttempt& attempt);
   void dequeue_attempt(const WorkerAttempt& attempt);
   [[nodiscard]] WorkerAttempt* select_queued_attempt();
-  /// Returns the job's first queued attempt, or a later one that more attempts can join.
-  [[nodiscard]] WorkerAttempt& select_job_attempt(const WorkerJob& job);
   /// Returns `first` and the queued attempts that are to share its scan, for all of which there is
   /// memory.
   [[nodiscard]] std::vector<WorkerAttempt*> select_scan_members(WorkerAttempt& first);
