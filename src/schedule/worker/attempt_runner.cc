@@ -13,7 +13,7 @@ using Phase = WorkerAttempt::Phase;
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
 
 // journal/shared-scans.md explains these values.
-constexpr std::size_t kMaxScanMemberCount = 12;
+constexpr std::size_t kMaxScanMemberCount = 24;
 /// A user joins another's scan only up to this multiple of that user's usage, plus an allowance.
 constexpr double kMaxMemberUsageRatio = 1.1;
 constexpr double kMemberUsageAllowance = 0.02;
@@ -158,6 +158,10 @@ void AttemptRunner::start_queued_attempts() {
       return;
     }
     const std::vector<WorkerAttempt*> members = select_scan_members(*attempt);
+    if (members.empty()) {
+      memory_blocked_work_id_ = attempt->get_work_id();
+      return;
+    }
     members.size() > 1 ? run_shared_scan(members) : run_attempt(*attempt);
   }
 }
@@ -278,10 +282,16 @@ std::vector<WorkerAttempt*> AttemptRunner::select_scan_members(WorkerAttempt& fi
     const bool is_new_job = std::ranges::none_of(members, [&](const WorkerAttempt* member) {
       return &member->get_job() == &candidate.get_job();
     });
-    if (is_new_job && !is_backlogged(candidate.get_job(), candidate.get_work()) &&
-        candidate.get_required_bytes() <= available_bytes && get_usage(candidate) <= max_usage) {
+    if (!is_new_job || is_backlogged(candidate.get_job(), candidate.get_work()) ||
+        get_usage(candidate) > max_usage) {
+      continue;
+    }
+    if (candidate.get_required_bytes() <= available_bytes) {
       available_bytes -= candidate.get_required_bytes();
       members.push_back(&candidate);
+    } else if (2 * used_slots_[0].size() >= context_.options.work_slot_count &&
+               context_.host.is_cpu_saturated()) {
+      return {};
     }
   }
   return members;

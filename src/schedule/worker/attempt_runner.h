@@ -58,7 +58,7 @@ class AttemptRunner {
   void dequeue_attempt(const WorkerAttempt& attempt);
   [[nodiscard]] WorkerAttempt* select_queued_attempt();
   /// Returns `first` and the queued attempts that are to share its scan, for all of which there is
-  /// memory.
+  /// memory. Returns none if memory is short and the processors are busy, so that waiting is free.
   [[nodiscard]] std::vector<WorkerAttempt*> select_scan_members(WorkerAttempt& first);
   void run_attempt(WorkerAttempt& attempt);
   void run_shared_scan(const std::vector<WorkerAttempt*>& members);
