@@ -4,6 +4,7 @@ import contextlib
 import functools
 import multiprocessing
 from collections.abc import Iterator
+from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 import numba
@@ -49,6 +50,16 @@ def accumulate_chunk(
             sums[1, y, x] += area > 0
 
 
+def initialize_worker(barrier: Barrier) -> None:
+    """Compiles the loop, so that no timed run does."""
+    blosc.set_nthreads(1)
+    cell = np.ones((1, 1))
+    accumulate_chunk(
+        cell.astype(np.int16), cell.astype(np.int8), cell[0], cell[0], np.zeros((2, 1, 1))
+    )
+    barrier.wait()
+
+
 def reduce_band(
     path: Path,
     is_compressed: bool,
@@ -92,5 +103,8 @@ def prepare_numba(
         total, count = sums.reshape(2, part_count, -1, sums.shape[2]).sum(axis=1)
         return total / np.where(count > 0, count, np.nan) * data.scale + data.offset
 
-    with multiprocessing.get_context("spawn").Pool(CORE_COUNT, blosc.set_nthreads, (1,)) as pool:
+    context = multiprocessing.get_context("spawn")
+    barrier = context.Barrier(CORE_COUNT + 1)
+    with context.Pool(CORE_COUNT, initialize_worker, (barrier,)) as pool:
+        barrier.wait()
         yield run_job
