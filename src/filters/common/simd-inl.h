@@ -58,19 +58,23 @@ HWY_INLINE DoubleVector apply_packing(DoubleVector stored, double scale, double 
   return hn::Add(hn::Mul(stored, hn::Set(kDoubles, scale)), hn::Set(kDoubles, offset));
 }
 
-/// Returns the vector whose lane i has all bits set if bit i of `bits` is set, and none otherwise.
-/// A load from a table is cheaper than computing this, and than a move into a mask register.
-HWY_INLINE DoubleVector expand_bits_to_lanes(std::uint64_t bits) {
-  constexpr std::size_t kPatternCount = 1 << kDoubleLaneCount;
+/// Returns the vector whose lane i has all bits set if bit `first_bit` + i of `bits` is set, and
+/// none otherwise. Only the low `kBitCount` bits are used, and `first_bit` is a multiple of the
+/// lane count. A load from a table is cheaper than computing this, and than a move into a mask
+/// register.
+template <std::size_t kBitCount = kDoubleLaneCount>
+HWY_INLINE DoubleVector expand_bits_to_lanes(std::uint64_t bits, std::size_t first_bit = 0) {
+  constexpr std::size_t kPatternCount = 1 << kBitCount;
   alignas(64) static constexpr auto kPatterns = [] {
-    std::array<std::uint64_t, kPatternCount * kDoubleLaneCount> lanes{};
+    std::array<std::uint64_t, kPatternCount * kBitCount> lanes{};
     for (std::size_t index = 0; index < lanes.size(); ++index) {
-      lanes[index] = -((index / kDoubleLaneCount >> index % kDoubleLaneCount) & 1);
+      lanes[index] = -((index / kBitCount >> index % kBitCount) & 1);
     }
     return lanes;
   }();
-  return hn::BitCast(kDoubles, hn::Load(VectorTag<std::uint64_t>(),
-                                        &kPatterns[bits % kPatternCount * kDoubleLaneCount]));
+  return hn::BitCast(kDoubles,
+                     hn::Load(VectorTag<std::uint64_t>(),
+                              kPatterns.data() + bits % kPatternCount * kBitCount + first_bit));
 }
 
 /// Returns the mask whose lane i is bit i of `bits`.
@@ -93,6 +97,20 @@ template <typename Tag, typename Function>
 HWY_INLINE std::uint64_t compute_bitmap_word(Tag tag, const Function& compute_mask) {
   constexpr std::int64_t kLaneCount = hn::MaxLanes(Tag());
   std::uint64_t word = 0;
+#if HWY_TARGET == HWY_AVX2
+  if constexpr (sizeof(hn::TFromD<Tag>) == 2) {
+    // AVX2 extracts only masks of bytes, and narrowing two masks costs no more than one.
+#pragma GCC unroll 2
+    for (std::int64_t cell = 0; cell < kCellsPerValidityWord; cell += 2 * kLaneCount) {
+      const __m256i bytes =
+          _mm256_packs_epi16(compute_mask(cell).raw, compute_mask(cell + kLaneCount).raw);
+      const auto bits =
+          static_cast<std::uint32_t>(_mm256_movemask_epi8(_mm256_permute4x64_epi64(bytes, 0xd8)));
+      word |= std::uint64_t{bits} << cell;
+    }
+    return word;
+  }
+#endif
 #pragma GCC unroll 8
   for (std::int64_t cell = 0; cell < kCellsPerValidityWord; cell += kLaneCount) {
     word |= convert_mask_to_bits(tag, compute_mask(cell)) << cell;

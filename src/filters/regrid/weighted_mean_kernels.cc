@@ -1,6 +1,7 @@
 #include "filters/regrid/weighted_mean_kernels.h"
 
 #include <algorithm>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "filters/regrid/weighted_mean_kernels.cc"
@@ -13,74 +14,103 @@ namespace nearcut::HWY_NAMESPACE {
 namespace {
 
 constexpr std::int64_t kLanes = kDoubleLaneCount;
-/// The vectors of adjacent source columns whose sums stay in registers.
-constexpr std::int64_t kStripVectorCount = kLanes == 8 ? 8 : 4;
-constexpr std::int64_t kStripWidth = kStripVectorCount * kLanes;
+/// The source rows whose pointers and weights fit in registers.
+constexpr std::size_t kMaxPassRowCount = kLanes > 1 ? 5 : 1;
+constexpr std::int64_t kCellsPerByte = 8;
 
 struct Sums {
   DoubleVector values;
   DoubleVector weights;
 };
 
+HWY_INLINE Sums add_sums(Sums left, Sums right) {
+  return {hn::Add(left.values, right.values), hn::Add(left.weights, right.weights)};
+}
+
 template <typename T>
-HWY_INLINE void add_valid_cells(const T* values, DoubleVector valid_lanes, DoubleVector weight,
-                                Sums& sums) {
+HWY_INLINE Sums multiply_valid_cells(const T* values, DoubleVector valid_lanes,
+                                     DoubleVector weight) {
   const DoubleVector valid_weights = hn::And(valid_lanes, weight);
   DoubleVector cells = load_as_doubles(values);
   if constexpr (std::is_floating_point_v<T>) {
     cells = hn::And(valid_lanes, cells);  // A zero weight does not cancel NaN.
   }
-  sums.values = hn::Add(sums.values, hn::Mul(cells, valid_weights));
-  sums.weights = hn::Add(sums.weights, valid_weights);
+  return {hn::Mul(cells, valid_weights), valid_weights};
 }
 
-/// Adds the strip of `source` that starts at column `x` to `sums`.
-template <typename T>
-HWY_INLINE void accumulate_strip(const SourceRows& source, std::int64_t row_word_count,
-                                 std::size_t x, bool is_continued, RowSums sums) {
-  Sums strip[kStripVectorCount];
-#pragma GCC unroll 8
-  for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
-    const std::size_t offset = x + index * kLanes;
-    strip[index] = is_continued ? Sums{hn::Load(kDoubles, sums.values + offset),
-                                       hn::Load(kDoubles, sums.weights + offset)}
-                                : Sums{hn::Zero(kDoubles), hn::Zero(kDoubles)};
-  }
-  for (const Tap& tap : source.taps) {
-    const std::size_t row_word = (tap.source_index - source.first_index) * row_word_count;
-    const T* values = static_cast<const T*>(source.column.values) + row_word * 64 + x;
-    const std::uint64_t bits = source.column.validity[row_word + x / 64] >> (x % 64);
-#pragma GCC unroll 8
-    for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
-      add_valid_cells(values + index * kLanes, expand_bits_to_lanes(bits >> (index * kLanes)),
-                      hn::Set(kDoubles, tap.weight), strip[index]);
-    }
-  }
-#pragma GCC unroll 8
-  for (std::int64_t index = 0; index < kStripVectorCount; ++index) {
-    hn::Store(strip[index].values, kDoubles, sums.values + x + index * kLanes);
-    hn::Store(strip[index].weights, kDoubles, sums.weights + x + index * kLanes);
-  }
-}
-
-template <typename T>
-void accumulate_typed_rows(const SourceRows source, RowSums sums, bool is_continued) {
-  constexpr std::uint64_t kStripBits = ~std::uint64_t{0} >> (64 - kStripWidth);
+/// Adds the first `kRowCount` rows of `source` to `sums`, in one pass.
+template <typename T, std::size_t kRowCount, bool kIsContinued>
+HWY_NOINLINE void accumulate_pass(const SourceRows& source, const RowSums sums) {
   const std::int64_t row_word_count = get_row_word_count(sums.source_width);
-  for (std::int64_t word = 0; word < row_word_count; ++word) {
-    std::uint64_t valid_columns = 0;
-    for (const Tap& tap : source.taps) {
-      valid_columns |=
-          source.column.validity[(tap.source_index - source.first_index) * row_word_count + word];
-    }
-    const std::int64_t end = std::min(sums.source_width, (word + 1) * 64);
-    for (std::int64_t x = word * 64; x < end; x += kStripWidth) {
-      if (((valid_columns >> (x & 63)) & kStripBits) != 0) {
-        accumulate_strip<T>(source, row_word_count, x, is_continued, sums);
-      } else {
-        accumulate_strip<T>({}, row_word_count, x, is_continued, sums);
+  const T* values[kRowCount];
+  const std::uint8_t* validity[kRowCount];
+  DoubleVector weights[kRowCount];
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    const std::size_t word = (source.taps[row].source_index - source.first_index) * row_word_count;
+    values[row] = static_cast<const T*>(source.column.values) + word * kCellsPerValidityWord;
+    validity[row] = reinterpret_cast<const std::uint8_t*>(source.column.validity + word);
+    weights[row] = hn::Set(kDoubles, source.taps[row].weight);
+  }
+  // Starting from +0 matters only if a valid cell is -0.
+  constexpr bool kOmitsZero = !kIsContinued && std::is_integral_v<T>;
+  const auto accumulate_byte = [&](std::size_t byte) HWY_ATTR {
+    Sums totals[kCellsPerByte / kLanes];
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      const std::uint8_t bits = validity[row][byte];
+#pragma GCC unroll 2
+      for (std::int64_t bit = 0; bit < kCellsPerByte; bit += kLanes) {
+        const std::size_t x = byte * kCellsPerByte + bit;
+        Sums& total = totals[bit / kLanes];
+        if (row == 0) {
+          total = kIsContinued ? Sums{hn::Load(kDoubles, sums.values + x),
+                                      hn::Load(kDoubles, sums.weights + x)}
+                               : Sums{hn::Zero(kDoubles), hn::Zero(kDoubles)};
+        }
+        const Sums term = multiply_valid_cells(
+            values[row] + x, expand_bits_to_lanes<kCellsPerByte>(bits, bit), weights[row]);
+        total = kOmitsZero && row == 0 ? term : add_sums(total, term);
+        if (row + 1 == kRowCount) {
+          hn::Store(total.values, kDoubles, sums.values + x);
+          hn::Store(total.weights, kDoubles, sums.weights + x);
+        }
       }
     }
+  };
+  const std::size_t byte_count = divide_rounding_up(sums.source_width, kCellsPerByte);
+  for (std::size_t byte = 0; byte < byte_count;) {
+    std::uint64_t valid_columns = 0;
+#pragma GCC unroll 8
+    for (const std::uint8_t* bytes : validity) {
+      valid_columns |= *reinterpret_cast<const std::uint64_t*>(bytes + byte);
+    }
+    const std::size_t end = std::min(byte + sizeof(valid_columns), byte_count);
+    if (valid_columns == 0) {
+#pragma GCC unroll 16
+      for (std::int64_t x = 0; x < (kIsContinued ? 0 : kCellsPerValidityWord); x += kLanes) {
+        hn::Store(hn::Zero(kDoubles), kDoubles, sums.values + byte * kCellsPerByte + x);
+        hn::Store(hn::Zero(kDoubles), kDoubles, sums.weights + byte * kCellsPerByte + x);
+      }
+      byte = end;
+    }
+    for (; byte < end; ++byte) {
+      accumulate_byte(byte);
+    }
+  }
+}
+
+template <typename T, std::size_t kRowCount = kMaxPassRowCount>
+void accumulate_typed_rows(SourceRows source, RowSums sums, bool is_continued) {
+  for (; source.taps.size() >= kRowCount; source.taps = source.taps.subspan(kRowCount)) {
+    std::exchange(is_continued, true) ? accumulate_pass<T, kRowCount, true>(source, sums)
+                                      : accumulate_pass<T, kRowCount, false>(source, sums);
+  }
+  if constexpr (kRowCount > 1) {
+    accumulate_typed_rows<T, kRowCount - 1>(source, sums, is_continued);
+  } else if (!is_continued) {
+    std::fill_n(sums.values, sums.source_width, 0);
+    std::fill_n(sums.weights, sums.source_width, 0);
   }
 }
 
@@ -113,10 +143,6 @@ HWY_INLINE Sums multiply_taps(RowSums sums, const TargetColumns& columns, std::i
     values = hn::IfThenElseZero(hn::Gt(weights, hn::Zero(kDoubles)), values);
   }
   return {hn::Mul(values, weights), hn::Mul(hn::LoadU(kDoubles, sums.weights + offset), weights)};
-}
-
-HWY_INLINE Sums add_sums(Sums left, Sums right) {
-  return {hn::Add(left.values, right.values), hn::Add(left.weights, right.weights)};
 }
 
 /// With the default `kDistance`, returns the sums of the kLanes target cells from `cell` on.
