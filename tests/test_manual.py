@@ -7,11 +7,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 import pytest
 from PIL import Image
 
-from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY
+from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster
+from harness.source_files import write_source_file
 
 PAGES = [REPOSITORY_DIRECTORY / "README.md", *sorted(REPOSITORY_DIRECTORY.glob("docs/*.md"))]
 
@@ -48,3 +50,44 @@ def test_links_name_existing_files(page):
 def test_readme_lists_every_page():
     readme = PAGES[0].read_text()
     assert [page.name for page in PAGES[1:] if f"(docs/{page.name}" not in readme] == []
+
+
+def list_example_queries():
+    """Completes each JSON example that is a query, a list of filters or one filter."""
+    for page in PAGES:
+        for index, block in enumerate(find_code_blocks(page.read_text(), "json")):
+            if re.match(r'\{?\s*"(dataset|filters|name)"', block):
+                document = json.loads(block if block.startswith("{") else f"{{{block}}}")
+                query = {"filters": [document]} if "name" in document else document
+                yield pytest.param({"dataset": "sst"} | query, id=f"{page.stem}-{index}")
+
+
+@pytest.fixture(scope="module")
+def example_cluster(tmp_path_factory):
+    """Holds the datasets that the examples name, daily from 1991 to 2024."""
+    lat, lon, days = [-4, 0, 4], np.arange(160, 241, 10), np.arange(34 * 365 + 9)
+    shape = (days.size, len(lat), lon.size)
+    noise = np.random.default_rng(1).normal(size=shape).astype("f4")
+    flag_attributes = {"flag_masks": np.array([1, 2], "i2"), "flag_meanings": "land ice"}
+    datasets = {
+        "sst": {
+            "sst": (300 + noise, {"units": "K"}),
+            "quality_level": (np.full(shape, 5, "i1"), {}),
+            "l2p_flags": (np.zeros(shape, "i2"), flag_attributes),
+        },
+        "sea_level": {"sla": (noise, {"units": "m"})},
+        "currents": {"u": (noise, {}), "v": (noise, {})},
+    }
+    with start_cluster(2, 1) as cluster:
+        for name, variables in datasets.items():
+            path = tmp_path_factory.mktemp(name) / "source.nc"
+            write_source_file(path, variables, lat, lon, days, "days since 1991-01-01")
+            cluster.run("ingest", name, path)
+        yield cluster
+
+
+@pytest.mark.parametrize("query", list(list_example_queries()))
+def test_example_query_returns_values(example_cluster, query):
+    result = example_cluster.query(query)
+    outputs = [values for name, values in result.items() if not re.search("bnds|bounds", name)]
+    assert outputs and all(values.count() > 0 for values in outputs)
