@@ -109,3 +109,25 @@ These are instruction counts, not measurements.
 `LD_PRELOAD=libhwy.so.1 true` takes 9 ms of CPU time, which every command of the CLI would pay.
 Debian has no static build, so kernels use the headers only, and `base/simd_target.h` selects the
 variant.
+
+## Second round, on AVX2
+
+An EPYC host without AVX-512 spent 18% of all CPU time under `mixed` in the sum over rows, and 8%
+in range tests. The loop over 16 cells of one row had 24 vector instructions and about as many for
+addresses and bits. The benchmark now reports medians of 301 repetitions. Times are ps per cell, from
+alternating runs on a busy Zen 5; `mask` did not change and shows the noise.
+
+| Change | Target | Before | After | Kept |
+|---|---|---|---|---|
+| One pass over up to 5 rows, with their pointers and weights in registers | AVX2 `regrid` (`mask`) | 354 (35), 537 (45) | 270 (30), 410 (37) | yes |
+| The same, six pairs, as a multiple of `mask` | AVX-512 `regrid` | 8.0 to 9.2 | 7.3 to 9.1 | yes |
+| Narrow two 16-bit masks with one instruction | AVX2 `decode` | 81, 111 | 47, 67 | yes |
+| A fill value at the end of the range shrinks the range | | | not measured alone | yes |
+
+Source buffers of a half and a fifth of the size were tried on the cluster, since the members of a
+shared scan compete for L2. Copies and range tests fell from 17.3% of the workers' time to 15.3 and
+13.8%, but the clock alone rose from 1.3 to 2.3 and 4.7%, and throughput fell. They were not kept.
+
+An integer sum along longitude was counted again for AVX2: about 6.4 instead of 9.8 operations per
+target cell and row at a ratio of 5, so about 10% of all CPU time, and nothing on float32 coordinates.
+It remains the largest known gain, and is not built.

@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import xarray as xr
@@ -33,7 +34,8 @@ from bench.verification import MISSING_CODE, MainJobReference, select_cells
 from harness.cluster import SAMPLES_DIRECTORY, Cluster, JsonObject, start_cluster
 from harness.reference import assert_values_match, compute_reference, read_field
 
-Variant = partial[contextlib.AbstractContextManager[PeerRun]]
+# A prepare function of bench.peers with its options.
+Variant = partial[Any]
 
 # The first variant of each peer was the fastest with --tune on the machine of docs/performance.md.
 VARIANTS: dict[str, list[Variant]] = {
