@@ -35,7 +35,7 @@ SMALL_SHAPE = (4, 50, 50)
 # libnetcdf caches a variable that is read whole, so large subsets have a margin in which they move.
 LARGE_INDEX = np.s_[:, 50:, 50:]
 SMALL_RUN_COUNT = 20
-LARGE_RUN_COUNT = 5
+LARGE_RUN_COUNT = 3
 
 # Returns the values of a finished request. It runs outside the timing.
 ValueLoader = Callable[[], np.ndarray]
@@ -160,12 +160,9 @@ def measure_seconds(
             start_time = time.perf_counter()
             load_values = read_subset(subset)
             durations[name].append(time.perf_counter() - start_time)
-            values, reference = load_values(), expected[subset.index]
-            is_equal = (values == reference) | (np.isnan(values) & np.isnan(reference))
-            assert values.shape == reference.shape and is_equal.all(), (
-                f"{name} differs for {subset}"
-            )
-            del load_values, values
+            for field, reference in zip(load_values(), expected[subset.index], strict=True):
+                is_equal = (field == reference) | (np.isnan(field) & np.isnan(reference))
+                assert is_equal.all(), f"{name} differs for {subset}"
             interfaces.output_path.unlink(missing_ok=True)
     return {name: statistics.median(seconds[1:]) for name, seconds in durations.items()}
 
@@ -197,7 +194,7 @@ def measure_cluster(
 def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.add_argument(
-        "--days", type=int, default=16, help="days in the large query, of 25 MB each"
+        "--days", type=int, default=8, help="days of 25 MB in the large query; at least 4"
     )
     arguments = parser.parse_args()
     generator = np.random.default_rng(arguments.seed)

@@ -727,7 +727,7 @@ components:
         http_url: *text
         transport_address: *text
         disk_id: *text
-        incarnation: *count
+        incarnation: *text
         version: *text
         worker_threads: *count
         is_live: *flag

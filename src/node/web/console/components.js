@@ -75,9 +75,17 @@ export function createTable(items, columns, emptyText) {
     return createNote(emptyText);
   }
   const createRow = (tag, cells) =>
-    createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement(tag, {}, cell)),
+    );
   const getCells = (item) => Object.values(columns).map((getCell) => getCell(item));
   const head = createElement("thead", {}, createRow("th", Object.keys(columns)));
-  const body = createElement("tbody", {}, items.map((item) => createRow("td", getCells(item))));
+  const body = createElement(
+    "tbody",
+    {},
+    items.map((item) => createRow("td", getCells(item))),
+  );
   return createBlock("table", createElement("table", {}, head, body));
 }

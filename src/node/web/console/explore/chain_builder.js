@@ -1,8 +1,19 @@
 // The form that edits a query's filters.
 
-import { createBlock, createButton, createCard, createField, createNote, createSelect } from "../components.js";
+import {
+  createBlock,
+  createButton,
+  createCard,
+  createField,
+  createNote,
+  createSelect,
+} from "../components.js";
 import { createElement } from "../dom.js";
-import { BUILTIN_FILTERS, COMMON_PARAMETERS, REGISTERED_FILTER_PARAMETERS } from "./filter_catalog.js";
+import {
+  BUILTIN_FILTERS,
+  COMMON_PARAMETERS,
+  REGISTERED_FILTER_PARAMETERS,
+} from "./filter_catalog.js";
 import { omitUndefinedValues, readValue } from "./parameter_values.js";
 
 const PROMPT = "Add a filter…";
@@ -22,7 +33,10 @@ function createFilterForm(filterName, buttons) {
   );
   const createFields = (isAdvanced) => {
     const group = fields.filter((field) => Boolean(field.isAdvanced) === isAdvanced);
-    return createBlock("fields", group.map(({ name, control }) => createField(name, control)));
+    return createBlock(
+      "fields",
+      group.map(({ name, control }) => createField(name, control)),
+    );
   };
   const element = createBlock(
     "card filter",
@@ -31,7 +45,10 @@ function createFilterForm(filterName, buttons) {
     createElement("details", {}, createElement("summary", {}, "More options"), createFields(true)),
   );
   const readFilter = () => {
-    const readEntry = ({ name, control, type }) => [name, readValue(control, type, `${filterName} ${name}`)];
+    const readEntry = ({ name, control, type }) => [
+      name,
+      readValue(control, type, `${filterName} ${name}`),
+    ];
     const { parameters, ...values } = omitUndefinedValues(fields.map(readEntry));
     return { name: filterName, ...parameters, ...values };
   };
@@ -70,7 +87,11 @@ export function createChainBuilder(onChange) {
   const choices = [PROMPT, ...Object.keys(BUILTIN_FILTERS), "registered filter"];
   const selector = createSelect(choices, { "aria-label": "Add a filter", onchange: addForm });
   return {
-    element: createCard(["Filters", selector], createNote("They run in order, after decoding."), list),
+    element: createCard(
+      ["Filters", selector],
+      createNote("They run in order, after decoding."),
+      list,
+    ),
     readFilters: () => forms.map((form) => form.readFilter()),
   };
 }

@@ -2,7 +2,11 @@
 
 import { BUILTIN_FILTERS } from "./filter_catalog.js";
 
-const PYTHON_CONSTANTS = new Map([[true, "True"], [false, "False"], [null, "None"]]);
+const PYTHON_CONSTANTS = new Map([
+  [true, "True"],
+  [false, "False"],
+  [null, "None"],
+]);
 
 /** Returns one line of JSON, with the replacements in `constants`. */
 function formatLiteral(value, constants = new Map()) {

@@ -1,8 +1,8 @@
 // The form fields of each built-in filter. The server validates the values.
 //
-// A parameter has a `type` of parameter_values.js or `choices`. `initial` fills the field and `hint`
-// is its placeholder. `isAdvanced` hides it at first. `isVariadic` marks the positional arguments
-// of the filter's Python method.
+// A parameter has a `type` of parameter_values.js or `choices`. `initial` fills the field and
+// `hint` is its placeholder. `isAdvanced` hides it at first. `isVariadic` marks the positional
+// arguments of the filter's Python method.
 
 const defineNumber = (options) => ({ type: "number", ...options });
 const defineText = (options) => ({ type: "text", ...options });
@@ -51,8 +51,16 @@ export const BUILTIN_FILTERS = {
     axes: defineNames({ hint: "lat, lon" }),
     weights: defineChoice(["area", "equal"], ADVANCED),
   },
-  anomaly: { group_by: defineChoice([...GROUPS, "none"]), baseline: BASELINE, variables: VARIABLES },
-  rolling_mean: { window: defineNumber({ initial: "5" }), center: defineFlag(), min_count: defineNumber(ADVANCED) },
+  anomaly: {
+    group_by: defineChoice([...GROUPS, "none"]),
+    baseline: BASELINE,
+    variables: VARIABLES,
+  },
+  rolling_mean: {
+    window: defineNumber({ initial: "5" }),
+    center: defineFlag(),
+    min_count: defineNumber(ADVANCED),
+  },
   marine_heatwave: {
     baseline: BASELINE,
     percentile: defineNumber(),
@@ -69,7 +77,11 @@ export const BUILTIN_FILTERS = {
     long_name: defineText(ADVANCED),
     output: defineFlag(ADVANCED),
   },
-  convert_units: { units: defineText({ hint: "degC" }), difference: defineFlag(), variables: VARIABLES },
+  convert_units: {
+    units: defineText({ hint: "degC" }),
+    difference: defineFlag(),
+    variables: VARIABLES,
+  },
   gradient: {
     variables: defineNames({ isVariadic: true }),
     outputs: defineChoice(["gradient", "input", "both"]),

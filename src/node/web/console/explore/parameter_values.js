@@ -9,7 +9,10 @@ function parseNumber(text) {
 }
 
 function parseNames(text) {
-  return text.split(",").map((item) => item.trim()).filter(Boolean);
+  return text
+    .split(",")
+    .map((item) => item.trim())
+    .filter(Boolean);
 }
 
 function parseObject(text) {

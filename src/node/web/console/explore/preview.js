@@ -24,7 +24,9 @@ function makePreviewQuery({ name, version, axes }, variableName) {
 /** Returns ascending bounds, with about the precision of one pixel of `scale`. */
 function roundBounds(scale, ...bounds) {
   const digitCount = Math.max(0, Math.ceil(-Math.log10((scale.max - scale.min) / scale.length)));
-  return bounds.sort((left, right) => left - right).map((bound) => Number(bound.toFixed(digitCount)));
+  return bounds
+    .sort((left, right) => left - right)
+    .map((bound) => Number(bound.toFixed(digitCount)));
 }
 
 function enableDragging({ surface, xScale, yScale, getPoint }, onDrag) {

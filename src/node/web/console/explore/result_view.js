@@ -53,7 +53,10 @@ export function createResultView(result) {
     const variable = result.variables[selector.selectedIndex];
     plot.replaceChildren(createPlot(sliceVariable(variable, begin, begin + cellCount), plotted));
   };
-  const selector = createSelect(result.variables.map(({ name }) => name), { onchange: showSlice });
+  const selector = createSelect(
+    result.variables.map(({ name }) => name),
+    { onchange: showSlice },
+  );
   sliders.forEach(({ control }) => control.addEventListener("input", showSlice));
   showSlice();
   const sliderFields = sliders.map(({ label, control }) => createField(label, control));

@@ -1,7 +1,13 @@
 // Runs a query, and shows its progress and then its result.
 
 import { requestJson } from "../api.js";
-import { createBlock, createButton, createCard, createNote, createPageLink } from "../components.js";
+import {
+  createBlock,
+  createButton,
+  createCard,
+  createNote,
+  createPageLink,
+} from "../components.js";
 import { createElement } from "../dom.js";
 import { formatBytes, formatDuration } from "../format.js";
 import { runQuery } from "../result_stream.js";

@@ -48,8 +48,14 @@ export function createSelectionForm(dataset, variableNames, onChange) {
   const allFields = axes.flatMap((axis) => axis.fields);
   const element = createCard(
     ["Selection", createButton("Whole area", () => setBounds({ lat: [], lon: [] }))],
-    createBlock("row", checkboxes.map((box) => createElement("label", {}, box, " ", box.value))),
-    createBlock("fields", allFields.map(({ label, control }) => createField(label, control))),
+    createBlock(
+      "row",
+      checkboxes.map((box) => createElement("label", {}, box, " ", box.value)),
+    ),
+    createBlock(
+      "fields",
+      allFields.map(({ label, control }) => createField(label, control)),
+    ),
   );
   element.addEventListener("input", onChange);
   return {

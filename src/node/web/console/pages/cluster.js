@@ -1,7 +1,14 @@
 // The cluster's health, memory, queues and repair.
 
 import { requestJson } from "../api.js";
-import { createBadge, createBlock, createCard, createFigures, createNote, createPageTitle } from "../components.js";
+import {
+  createBadge,
+  createBlock,
+  createCard,
+  createFigures,
+  createNote,
+  createPageTitle,
+} from "../components.js";
 import { createElement } from "../dom.js";
 import { formatBytes, formatCount } from "../format.js";
 import { startPolling } from "../tasks.js";
@@ -49,7 +56,12 @@ export function createClusterPage(signal) {
   let nodes = [];
   const showTable = () => table.replaceChildren(...createNodeTable(nodes, search.value));
   const placeholder = "Node, role, rack or state";
-  const search = createElement("input", { type: "search", placeholder, "aria-label": placeholder, oninput: showTable });
+  const search = createElement("input", {
+    type: "search",
+    placeholder,
+    "aria-label": placeholder,
+    oninput: showTable,
+  });
   const selectNode = (id) => {
     search.value = id;
     showTable();

@@ -1,6 +1,13 @@
 // The nodes of a cluster: a grid with one cell each, and a table of those that need attention most.
 
-import { createBadge, createBlock, createButton, createNote, createTable, getSeverity } from "../components.js";
+import {
+  createBadge,
+  createBlock,
+  createButton,
+  createNote,
+  createTable,
+  getSeverity,
+} from "../components.js";
 import { createElement } from "../dom.js";
 import { formatBytes, formatCount } from "../format.js";
 
@@ -17,7 +24,11 @@ export function listNodes({ nodes, replication }) {
     .map((node) => {
       const replica = replicas.get(node.id);
       const memoryFraction = node.resident_bytes / node.memory_bytes || 0;
-      const states = [node.state, replica?.state, memoryFraction > LOW_MEMORY_FRACTION && "low memory"];
+      const states = [
+        node.state,
+        replica?.state,
+        memoryFraction > LOW_MEMORY_FRACTION && "low memory",
+      ];
       const condition = states.find((state) => state && getSeverity(state) !== "good") ?? "ready";
       return { ...node, replica, memoryFraction, condition };
     })
@@ -42,7 +53,12 @@ export function createNodeGrids(nodes, onSelect) {
       createBadge(condition, `${group.length} ${condition}`),
     );
     const cells = members.map((node) => createNodeCell(node, onSelect));
-    return createElement("div", {}, createBlock("row", title, badges), createBlock("node-grid", cells));
+    return createElement(
+      "div",
+      {},
+      createBlock("row", title, badges),
+      createBlock("node-grid", cells),
+    );
   });
 }
 
@@ -50,7 +66,10 @@ function createUsage(usedBytes, limitBytes) {
   if (!(usedBytes >= 0 && limitBytes > 0)) {
     return "";
   }
-  const meter = createElement("meter", { value: usedBytes / limitBytes, high: LOW_MEMORY_FRACTION });
+  const meter = createElement("meter", {
+    value: usedBytes / limitBytes,
+    high: LOW_MEMORY_FRACTION,
+  });
   return [meter, `${formatBytes(usedBytes)} / ${formatBytes(limitBytes)}`];
 }
 
@@ -74,10 +93,14 @@ export function createNodeTable(nodes, searchText) {
     node.id.toLowerCase() === term ? -1 : SEVERITY_ORDER.indexOf(getSeverity(node.condition));
   const matches = nodes
     .filter(isMatch)
-    .sort((left, right) => getRank(left) - getRank(right) || right.memoryFraction - left.memoryFraction);
+    .sort(
+      (left, right) => getRank(left) - getRank(right) || right.memoryFraction - left.memoryFraction,
+    );
   const rows = matches.slice(0, MAX_ROW_COUNT);
   return [
     createTable(rows, COLUMNS, "No node matches."),
-    createNote(`${rows.length} of ${matches.length} nodes, ordered by state and then by memory use.`),
+    createNote(
+      `${rows.length} of ${matches.length} nodes, ordered by state and then by memory use.`,
+    ),
   ];
 }

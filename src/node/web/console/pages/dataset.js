@@ -1,7 +1,14 @@
 // The page on which a query of one dataset is built and run.
 
 import { requestJson } from "../api.js";
-import { createBlock, createButton, createCard, createNote, createPageTitle, createTable } from "../components.js";
+import {
+  createBlock,
+  createButton,
+  createCard,
+  createNote,
+  createPageTitle,
+  createTable,
+} from "../components.js";
 import { createElement } from "../dom.js";
 import { createChainBuilder } from "../explore/chain_builder.js";
 import { createCodePanel } from "../explore/code_panel.js";
@@ -33,7 +40,9 @@ function createQueryEditor(dataset, pageSignal) {
   const preview = createPreview(dataset, names, selection.setBounds, pageSignal);
   const runPanel = createRunPanel(pageSignal);
   const codePanel = createCodePanel();
-  const runButton = createButton("Run", () => runPanel.startQuery(readQuery()), { class: "primary" });
+  const runButton = createButton("Run", () => runPanel.startQuery(readQuery()), {
+    class: "primary",
+  });
   const estimate = createBlock("stack");
   const renderEstimate = createRenderer(estimate, pageSignal);
 

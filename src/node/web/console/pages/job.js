@@ -1,7 +1,16 @@
 // One job: its progress, where each filter runs, and the bytes on each stream.
 
 import { requestJson } from "../api.js";
-import { createBlock, createButton, createCard, createErrorMessage, createFigures, createNote, createPageTitle, createTable } from "../components.js";
+import {
+  createBlock,
+  createButton,
+  createCard,
+  createErrorMessage,
+  createFigures,
+  createNote,
+  createPageTitle,
+  createTable,
+} from "../components.js";
 import { createElement } from "../dom.js";
 import { formatQueryDocument } from "../explore/code_text.js";
 import { formatBytes, formatCount, formatDuration } from "../format.js";
@@ -52,7 +61,11 @@ function createStatisticsCards(statistics) {
 
 export function createJobPage(signal, jobId) {
   const path = `jobs/${encodeURIComponent(jobId)}`;
-  const [summary, cards, failure] = [createBlock("row"), createBlock("stack"), createErrorMessage()];
+  const [summary, cards, failure] = [
+    createBlock("row"),
+    createBlock("stack"),
+    createErrorMessage(),
+  ];
   const cancelJob = () =>
     requestJson(path, { method: "DELETE" }).catch((error) => (failure.textContent = error.message));
   const cancelButton = createButton("Cancel job", cancelJob, { hidden: true });

@@ -1,14 +1,24 @@
 // The list of active and recent jobs.
 
 import { requestJson } from "../api.js";
-import { createBadge, createBlock, createErrorMessage, createPageLink, createPageTitle, createTable } from "../components.js";
+import {
+  createBadge,
+  createBlock,
+  createErrorMessage,
+  createPageLink,
+  createPageTitle,
+  createTable,
+} from "../components.js";
 import { formatBytes, formatDuration } from "../format.js";
 import { startPolling } from "../tasks.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
 
 export function createJobBadge({ state, queue_position, completed_fraction }) {
-  const details = { queued: ` #${queue_position}`, running: ` ${Math.floor(100 * completed_fraction)}%` };
+  const details = {
+    queued: ` #${queue_position}`,
+    running: ` ${Math.floor(100 * completed_fraction)}%`,
+  };
   return createBadge(state, state + (details[state] ?? ""));
 }
 

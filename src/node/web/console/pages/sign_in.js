@@ -5,7 +5,12 @@ import { createErrorMessage, createField, createNote, createPageTitle } from "..
 import { createElement } from "../dom.js";
 
 export function createSignInPage(reason) {
-  const input = createElement("input", { type: "password", name: "token", required: true, autofocus: true });
+  const input = createElement("input", {
+    type: "password",
+    name: "token",
+    required: true,
+    autofocus: true,
+  });
   const message = createErrorMessage(reason);
   const submitToken = async (event) => {
     event.preventDefault();

@@ -15,8 +15,20 @@ import {
 const MAX_HEIGHT = 380;
 const MIN_SIDE = 150;
 const COLOR_BAR_WIDTH = 12;
-const SEQUENTIAL_COLORS = [[34, 26, 92], [38, 98, 160], [36, 164, 156], [150, 208, 96], [252, 234, 96]];
-const DIVERGING_COLORS = [[28, 70, 150], [124, 174, 218], [248, 246, 242], [236, 146, 108], [164, 24, 40]];
+const SEQUENTIAL_COLORS = [
+  [34, 26, 92],
+  [38, 98, 160],
+  [36, 164, 156],
+  [150, 208, 96],
+  [252, 234, 96],
+];
+const DIVERGING_COLORS = [
+  [28, 70, 150],
+  [124, 174, 218],
+  [248, 246, 242],
+  [236, 146, 108],
+  [164, 24, 40],
+];
 
 function interpolateColor(colors, fraction) {
   const position = fraction * (colors.length - 1);

@@ -20,7 +20,12 @@ function getPaddedRange(values, fraction) {
 
 export function createSeriesPlot(variable, coordinate) {
   const { values } = variable;
-  const xScale = createScale(coordinate, getPaddedRange(coordinate.values, 0.01), 0, MAX_PLOT_WIDTH);
+  const xScale = createScale(
+    coordinate,
+    getPaddedRange(coordinate.values, 0.01),
+    0,
+    MAX_PLOT_WIDTH,
+  );
   const yScale = createScale(variable, getPaddedRange(values, 0.06), HEIGHT, 0);
   let line = "";
   let markers = "";
