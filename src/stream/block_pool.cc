@@ -19,7 +19,6 @@ namespace {
 
 /// Blocks from this capacity on are mappings of their own, so freeing one lowers resident memory.
 constexpr std::size_t kMinMappedBytes = 64 * kKibibyte;
-constexpr std::align_val_t kAlignment{Arena::kAlignment};
 
 std::atomic<std::size_t> live_block_bytes = 0;
 std::atomic<std::size_t> peak_block_bytes = 0;
@@ -86,10 +85,22 @@ MappingCache& get_mapping_cache() {
   return *cache;
 }
 
+/// Aligns an ordinary allocation, and keeps the padding's length in its last byte. glibc's aligned
+/// allocator cannot reuse a freed block for an equal request, so its heap would keep growing.
+std::byte* allocate_heap_block(std::size_t capacity) {
+  auto* allocation = static_cast<std::byte*>(operator new(capacity + Arena::kAlignment));
+  const std::size_t padding =
+      Arena::kAlignment - reinterpret_cast<std::uintptr_t>(allocation) % Arena::kAlignment;
+  allocation[padding - 1] = static_cast<std::byte>(padding);
+  return allocation + padding;
+}
+
+void free_heap_block(std::byte* data) { operator delete(data - std::to_integer<int>(data[-1])); }
+
 }  // namespace
 
 Block::Block(std::size_t size) : size_(size), capacity_(get_block_capacity(size)) {
-  data_ = capacity_ < kMinMappedBytes ? static_cast<std::byte*>(operator new(capacity_, kAlignment))
+  data_ = capacity_ < kMinMappedBytes ? allocate_heap_block(capacity_)
                                       : get_mapping_cache().take_mapping(capacity_);
   const std::size_t live_bytes = live_block_bytes += capacity_;
   std::size_t peak_bytes = peak_block_bytes;
@@ -112,7 +123,7 @@ Block::~Block() {
   }
   live_block_bytes -= capacity_;
   if (capacity_ < kMinMappedBytes) {
-    operator delete(data_, kAlignment);
+    free_heap_block(data_);
   } else {
     get_mapping_cache().return_mapping({data_, capacity_});
   }
