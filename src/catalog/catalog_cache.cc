@@ -1,6 +1,7 @@
 #include "catalog/catalog_cache.h"
 
 #include <algorithm>
+#include <random>
 
 #include "base/hash.h"
 #include "base/log.h"
@@ -14,6 +15,10 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kQuickRefreshTimeout{1000};
 constexpr milliseconds kRetryDelay{100};
+/// All nodes lose their watches together, and each then loads all keys, two of them per node. The
+/// loads are spread over a time that grows with the cluster, so that they do not overload etcd.
+constexpr milliseconds kReloadSpreadPerKey{4};
+constexpr milliseconds kMaxReloadSpread{8000};
 constexpr milliseconds kMinSnapshotInterval{250};
 
 std::vector<WatchEvent> convert_to_events(std::vector<KeyValue> entries) {
@@ -220,6 +225,11 @@ void CatalogCache::watch_changes(const std::stop_token& stop_token) {
     });
     apply_events(std::move(events), std::max(known_revision, last_revision));
   };
+  const auto draw_reload_delay = [this] {
+    const std::lock_guard lock(mutex_);
+    const auto spread = std::min(kReloadSpreadPerKey * std::ssize(entries_), kMaxReloadSpread);
+    return kRetryDelay + milliseconds(std::random_device()() % (spread.count() + 1));
+  };
   do {
     // Loading all keys advances the revision, which etcd may have compacted meanwhile.
     if (record_contact(reload_entries({}))) {
@@ -227,7 +237,7 @@ void CatalogCache::watch_changes(const std::stop_token& stop_token) {
         return stop_token.stop_requested() || !is_synchronized_;
       });
     }
-  } while (sleep_unless_stopped(stop_token, kRetryDelay));
+  } while (sleep_unless_stopped(stop_token, draw_reload_delay()));
 }
 
 void CatalogCache::save_snapshots(const std::stop_token& stop_token) {
