@@ -4,7 +4,7 @@ import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from bench.common import log_progress, print_figures
+from bench.common import CORE_COUNT, log_progress, print_figures
 from harness.cluster import NEARCUT_BINARY, JsonObject
 
 NODE_COUNTS = (600, 1000)
@@ -29,7 +29,7 @@ def run_scenario(name: str, node_count: int) -> JsonObject:
 def main() -> None:
     build_directory = NEARCUT_BINARY.parent.parent
     subprocess.run(["cmake", "--build", build_directory, "--target", "simulate"], check=True)
-    with ThreadPoolExecutor(max_workers=4) as pool:
+    with ThreadPoolExecutor(CORE_COUNT) as pool:
         futures = {
             f"{name}-{node_count}": pool.submit(run_scenario, name, node_count)
             for name in TIMER_FACTORS

@@ -49,6 +49,11 @@ void Network::send_packet(Packet packet) {
         static_cast<double>(packet.message.size()) + kPacketOverheadBytes,
         world_.events.get_time());
   }
+  for (Node* node : {&sender, &receiver}) {
+    arrival_time =
+        std::max(arrival_time, node->event_loop.reserve_bytes(1, world_.events.get_time()) +
+                                   world_.shape.latency);
+  }
   Time& lane_time = direction.arrival_times[packet.payload.has_value()];
   lane_time = std::max(lane_time, arrival_time + world_.random.draw_time(0s, world_.shape.jitter));
   ++direction.undelivered_count;

@@ -31,6 +31,7 @@ Node::Node(World& world, std::size_t index)
     : disk{world.shape.disk_bytes_per_second},
       outgoing_link{world.shape.node_link_bytes_per_second},
       incoming_link{world.shape.node_link_bytes_per_second},
+      event_loop{world.shape.packets_per_second},
       world_(world),
       index_(index),
       thread_count_(is_compute_node() ? world.shape.compute_thread_count

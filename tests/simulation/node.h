@@ -59,6 +59,8 @@ class Node : private SchedulerHost {
   RateLimit disk;
   RateLimit outgoing_link;
   RateLimit incoming_link;
+  /// The thread that sends and receives packets. Its unit is a packet.
+  RateLimit event_loop;
   double cpu_slowdown = 1;
   NodeFigures figures;
 

@@ -35,6 +35,8 @@ struct ClusterShape {
   double shared_link_bytes_per_second = 1e12;
   /// Between all gateways and all clients.
   double client_link_bytes_per_second = 1.25e9;
+  /// The packets that one node can send or receive.
+  double packets_per_second = 1e12;
   Time latency = 100us;
   Time jitter = 50us;
   /// The least number of turns that a task takes on a disk and a CPU.

@@ -1,0 +1,78 @@
+"""Verified workloads for a running cluster, which NEARCUT_CONFIG names.
+
+The dataset comes from `nearcut generate`. Whoever operates the hosts shapes the links and injects
+the faults; every answer is compared with the reference afterwards.
+"""
+
+import argparse
+import itertools
+import time
+
+import nearcut
+from bench.chains import place_filters
+from bench.common import log_progress, make_main_job, print_figures
+from bench.load import Outcome, get_answers, run_closed_loops
+from bench.verification import MainJobReference
+from harness.cluster import JsonObject
+
+SUMMED_STATISTICS = (
+    "segment_count",
+    "read_bytes",
+    "network_bytes",
+    "result_bytes",
+    "hedged_task_count",
+    "retried_task_count",
+)
+
+
+def describe_round(outcomes: list[Outcome]) -> JsonObject:
+    statistics = [outcome.statistics for outcome in outcomes]
+    assert all(statistics), "a query was refused"
+    latencies = [outcome.latency_seconds for outcome in outcomes]
+    selected_bytes = sum(entry["selected_bytes"] for entry in statistics)
+    return {
+        "seconds": max(latencies),
+        "fastest_query_seconds": min(latencies),
+        "gigabytes_per_second": selected_bytes / max(latencies) / 1e9,
+        "task_count": sum(sum(entry["task_counts_by_cut"]) for entry in statistics),
+    } | {key: sum(entry[key] for entry in statistics) for key in SUMMED_STATISTICS}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dataset")
+    parser.add_argument("--resolution", type=float, default=0.5, help="degrees of the target grid")
+    parser.add_argument("--queries", type=int, default=1, help="concurrent queries per round")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--cut-index", type=int, help="number of filters on storage nodes")
+    parser.add_argument("--no-reference", action="store_true", help="only compare the rounds")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    client = nearcut.connect()
+    day_count = client.dataset(arguments.dataset).describe()["axes"]["time"]["size"]
+    # The queries of a round divide the days, so that they cannot share a scan.
+    edges = [day_count * index // arguments.queries for index in range(arguments.queries + 1)]
+    queries = [
+        make_main_job(range(*days), resolution=arguments.resolution, dataset=arguments.dataset)
+        for days in itertools.pairwise(edges)
+    ]
+    loops = [(nearcut.connect(), [place_filters(query, arguments.cut_index)]) for query in queries]
+    rounds = []
+    for index in range(arguments.rounds):
+        log_progress(f"Round {index} starts at Unix time {time.time():.1f}")
+        rounds.append(run_closed_loops(loops, time.monotonic(), float("inf")))
+        print_figures(describe_round(rounds[-1]))
+    answers = [get_answers(outcomes) for outcomes in rounds]
+    assert all(entry == answers[0] for entry in answers), "answers differ between rounds"
+    if not arguments.no_reference:
+        digests = [digest for _, digest in answers[0]]
+        reference = MainJobReference(client, arguments.dataset)
+        reference.verify_digests(zip(queries, digests, strict=True))
+        log_progress("Every answer matches the reference")
+
+
+if __name__ == "__main__":
+    main()
