@@ -30,4 +30,5 @@ foreach(module base grid stream filters storage formats net catalog plan schedul
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tests/simulation EXCLUDE_FROM_ALL)
+add_subdirectory(tests/faults EXCLUDE_FROM_ALL)
 add_subdirectory(bench/native)

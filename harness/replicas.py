@@ -1,18 +1,20 @@
 """Inspects the shard files and the replication state of a cluster."""
 
 import collections
+import os
 from pathlib import Path
 
 from harness.cluster import Cluster, JsonObject, wait_until
 
 
-def list_shards(node: JsonObject) -> set[Path]:
+def list_shards(node: JsonObject, dataset_uuid: str = "*") -> set[Path]:
     """Returns the node's shard files, relative to its data directory."""
     directory = Path(node["data_dir"])
     try:
-        return {path.relative_to(directory) for path in directory.glob("shards/*/*/*/c.*")}
+        paths = directory.glob(f"shards/{dataset_uuid}/*/*/c.*")
+        return {path.relative_to(directory) for path in paths}
     except FileNotFoundError:  # The node removed a directory during the listing.
-        return list_shards(node)
+        return list_shards(node, dataset_uuid)
 
 
 def count_replicas(nodes: list[JsonObject]) -> collections.Counter[Path]:
@@ -21,6 +23,25 @@ def count_replicas(nodes: list[JsonObject]) -> collections.Counter[Path]:
 
 def read_shards(node: JsonObject) -> dict[Path, bytes]:
     return {shard: Path(node["data_dir"], shard).read_bytes() for shard in list_shards(node)}
+
+
+def flip_middle_byte(path: Path) -> None:
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+
+
+def damage_shards(paths: list[Path]) -> None:
+    """Corrupts, truncates, removes and misplaces a quarter of the shard files each."""
+    other_contents = paths[0].read_bytes()
+    for path in paths[0::4]:
+        flip_middle_byte(path)
+    for path in paths[1::4]:
+        os.truncate(path, path.stat().st_size // 2)
+    for path in paths[2::4]:
+        path.unlink()
+    for path in paths[3::4]:
+        path.write_bytes(other_contents)
 
 
 def get_replication(cluster: Cluster) -> JsonObject:

@@ -11,6 +11,8 @@ from harness.cluster import start_cluster, wait_until
 from harness.reference import assert_bit_identical
 from harness.replicas import (
     count_replicas,
+    damage_shards,
+    flip_middle_byte,
     get_node_states,
     get_replication,
     list_shards,
@@ -30,24 +32,8 @@ def generate_dataset(cluster, seed=1):
     cluster.run("generate", "sst", *arguments)
 
 
-def flip_middle_byte(path):
-    contents = bytearray(path.read_bytes())
-    contents[len(contents) // 2] ^= 1
-    path.write_bytes(contents)
-
-
 def damage_all_shards(node):
-    """Corrupts, truncates, removes and misplaces a quarter of the node's shards each."""
-    paths = [Path(node["data_dir"], shard) for shard in sorted(list_shards(node))]
-    other_contents = paths[0].read_bytes()
-    for path in paths[0::4]:
-        flip_middle_byte(path)
-    for path in paths[1::4]:
-        os.truncate(path, path.stat().st_size // 2)
-    for path in paths[2::4]:
-        path.unlink()
-    for path in paths[3::4]:
-        path.write_bytes(other_contents)
+    damage_shards([Path(node["data_dir"], shard) for shard in sorted(list_shards(node))])
 
 
 def test_damaged_replicas_are_read_from_their_twins_and_repaired():

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import nearcut
-
 from bench.common import generate_dataset
 from bench.load import run_query
 from bench.scenarios.shared_scan import draw_query, sum_statistic

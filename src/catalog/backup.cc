@@ -34,6 +34,7 @@ Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool
                       path.string());
   }
   NEARCUT_RETURN_IF_ERROR(etcd.commit_transaction({.deleted_prefixes = {""}}));
+  backup.entries.push_back({std::string(kGarbageCollectionSuspendedKey), "restore"});
   // Nodes refuse a catalog without its identity, so they never see a partial one.
   std::ranges::stable_partition(
       backup.entries, [](const KeyValue& entry) { return entry.key != kCatalogIdentityKey; });
@@ -41,6 +42,10 @@ Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool
     NEARCUT_RETURN_IF_ERROR(etcd.put_key(std::move(entry.key), std::move(entry.value)));
   }
   return {};
+}
+
+Status resume_garbage_collection(EtcdClient& etcd) {
+  return etcd.delete_key(std::string(kGarbageCollectionSuspendedKey));
 }
 
 }  // namespace nearcut

@@ -29,7 +29,16 @@ Status run_backup(EtcdClient& etcd, const Arguments& arguments) {
 }
 
 Status run_restore(EtcdClient& etcd, const Arguments& arguments) {
-  return restore_catalog(etcd, arguments.get_text("BACKUP"), arguments.has_value("--replace"));
+  NEARCUT_RETURN_IF_ERROR(
+      restore_catalog(etcd, arguments.get_text("BACKUP"), arguments.has_value("--replace")));
+  fmt::print(
+      "Restored. Storage nodes keep all files, also those of versions that the backup lacks, "
+      "until `nearcut catalog resume-gc`.\n");
+  return {};
+}
+
+Status run_resume_gc(EtcdClient& etcd, const Arguments& /*arguments*/) {
+  return resume_garbage_collection(etcd);
 }
 
 Status list_members(EtcdClient& etcd, const Arguments& /*arguments*/) {
@@ -76,6 +85,11 @@ Command make_catalog_command() {
                                .help = "Discard the catalog that etcd holds now",
                                .type = ValueType::flag}}},
               run_restore),
+          make_etcd_command({.name = "resume-gc",
+                             .summary = "After a restore, let storage nodes delete the files that "
+                                        "the catalog does not name",
+                             .examples = {"nearcut catalog resume-gc --config node.toml"}},
+                            run_resume_gc),
           make_etcd_command({.name = "list-members",
                              .summary = "List the members of etcd",
                              .examples = {"nearcut catalog list-members --config node.toml"}},

@@ -349,6 +349,10 @@ class Planner {
                                        kMaxFrameBytes, format_json(document));
     for (const auto& dataset : plan_.datasets) {
       identity += fmt::format(" {}@{}", dataset->uuid, dataset->version);
+      // After a catalog restore, a version number can denote other data.
+      if (!dataset->extents.empty()) {
+        identity += " " + dataset->extents.back().generation;
+      }
     }
     for (const FilterRequest& filter : filters_) {
       identity += filter.definition.code_hash;

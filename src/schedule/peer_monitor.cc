@@ -43,6 +43,13 @@ void PeerMonitor::record_pong(const std::string& node_id, Time now) {
   peer->silent_since.reset();
   peer->suspected_since.reset();
   peer->is_disconnected = false;
+  peer->relayed_answer_time.reset();
+}
+
+void PeerMonitor::record_relayed_answer(const std::string& node_id, Time now) {
+  if (MonitoredPeer* peer = find_peer(node_id); peer != nullptr && peer->suspected_since) {
+    peer->relayed_answer_time = peer->relayed_answer_time.value_or(now);
+  }
 }
 
 void PeerMonitor::record_payload(const std::string& node_id, Time now) {

@@ -17,6 +17,8 @@ using Time = std::chrono::nanoseconds;
 struct Peer {
   /// Set while the peer is considered unreachable.
   std::optional<Time> suspected_since;
+  /// When the peer first answered a relayed ping during the current suspicion.
+  std::optional<Time> relayed_answer_time;
   /// The peer's last reported load.
   bool has_free_slot = true;
   bool has_concurrent_scans = false;
@@ -33,6 +35,7 @@ class PeerMonitor {
   [[nodiscard]] std::shared_ptr<const Peer> watch_peer(const std::string& node_id, Time now);
 
   void record_pong(const std::string& node_id, Time now);
+  void record_relayed_answer(const std::string& node_id, Time now);
   /// A payload shows that the peer's link is busy, not broken.
   void record_payload(const std::string& node_id, Time now);
   void record_load(const std::string& node_id, bool has_free_slot, bool is_cpu_saturated,

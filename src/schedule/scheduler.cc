@@ -59,6 +59,8 @@ class Scheduler::Implementation {
     } else if (envelope.has_pong()) {
       context_.peers.record_pong(node_id, context_.now);
       record_load(node_id, envelope.pong());
+    } else if (envelope.has_relayed_ping()) {
+      handle_relayed_ping(envelope);
     } else if (envelope.has_commands()) {
       worker_.handle_commands(
           node_id, coordinator_id, envelope.commands(),
@@ -116,6 +118,17 @@ class Scheduler::Implementation {
   }
 
  private:
+  void handle_relayed_ping(wire::Envelope envelope) {
+    auto& route = *envelope.mutable_relayed_ping()->mutable_route_node_ids();
+    if (route.empty()) {
+      context_.peers.record_relayed_answer(envelope.relayed_ping().target_node_id(), context_.now);
+      return;
+    }
+    const std::string next_node_id = *route.rbegin();
+    route.RemoveLast();
+    context_.send_envelope(next_node_id, std::move(envelope));
+  }
+
   void record_load(const std::string& node_id, const wire::NodeLoad& load) {
     context_.peers.record_load(node_id, load.has_free_slot(), load.is_cpu_saturated(),
                                load.has_concurrent_scans());
@@ -172,6 +185,10 @@ void Scheduler::start_job(JobRequest request) {
 
 void Scheduler::stop_job(CoordinatorId coordinator_id, StopMode mode) {
   implementation_->begin_input().stop_job(coordinator_id, mode);
+}
+
+void Scheduler::discard_jobs(const std::function<bool(const JobIdentity&)>& is_selected) {
+  implementation_->begin_input().get_worker().discard_jobs(is_selected);
 }
 
 void Scheduler::handle_result_frame_released(CoordinatorId coordinator_id) {

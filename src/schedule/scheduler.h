@@ -27,6 +27,8 @@ struct SchedulerOptions {
   /// few more than the CPU permits, so that input overlaps computation. Small queries have as many
   /// slots again.
   std::size_t work_slot_count = 4;
+  /// Large queries get fewer slots if more units of work than this would wait for the disks.
+  std::size_t disk_queue_depth = 3;
 
   // The memory pools. They cover every Block that the scheduler or running work holds, including
   // frames in the transport's queues and result frames that the host has not yet released.
@@ -74,6 +76,8 @@ struct JobRequest {
   /// True if the job may have had a coordinator before: all nodes are asked for its partials. An
   /// earlier coordinator that still runs fails with ErrorCode::unavailable.
   bool is_resumed = false;
+  /// False if the client would not resume at another gateway.
+  bool can_reconnect = true;
   /// The client's cursor: returns the first sequence number of a result segment that the client
   /// lacks, or nothing if it has the whole segment. If empty, the client has no frame.
   std::function<std::optional<std::int64_t>(std::int64_t segment_id)> find_first_missing_frame;
@@ -174,6 +178,8 @@ class SchedulerHost {
   [[nodiscard]] virtual std::chrono::nanoseconds get_time() = 0;
   /// Returns true if every CPU permit is taken at this moment.
   [[nodiscard]] virtual bool is_cpu_saturated() = 0;
+  /// Returns the units of work that wait for a local disk at this moment.
+  [[nodiscard]] virtual std::size_t get_disk_waiter_count() = 0;
 
   /// Sends `message` to Scheduler::handle_message() of another node. Messages to one node arrive
   /// in order, and so do payloads; a message may overtake a payload. If either may have been lost,
@@ -248,6 +254,8 @@ class Scheduler {
   /// Must follow each start_job() once, before or after SchedulerHost::finish_job(). Releases the
   /// memory of the job's result frames, so the host must hold none.
   void stop_job(CoordinatorId coordinator_id, StopMode mode);
+  /// Frees this node's partials and orphans of the selected jobs, which need no coordinator for it.
+  void discard_jobs(const std::function<bool(const JobIdentity&)>& is_selected);
   void handle_result_frame_released(CoordinatorId coordinator_id);
 
   /// Ignores a malformed `message`. `payload` is empty unless it came from send_payload().

@@ -130,6 +130,11 @@ bool Node::is_idle() const {
 
 std::chrono::nanoseconds Node::get_time() { return world_.events.get_time(); }
 
+std::size_t Node::get_disk_waiter_count() {
+  return std::ranges::count_if(
+      process_->works, [](const auto& entry) { return entry.second->waits_for_local_disk(); });
+}
+
 bool Node::is_cpu_saturated() { return process_->busy_thread_count == thread_count_; }
 
 void Node::send_message(const std::string& node_id, std::string message) {

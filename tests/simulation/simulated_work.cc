@@ -121,6 +121,10 @@ WorkStatistics SimulatedWork::get_statistics() const {
   return statistics;
 }
 
+bool SimulatedWork::waits_for_local_disk() const {
+  return world_.events.get_time() < local_read_end_time_;
+}
+
 void SimulatedWork::continue_work() {
   if (is_cancelled_) {
     finish_work(make_error(ErrorCode::cancelled, "the work was cancelled"));
@@ -191,6 +195,7 @@ void SimulatedWork::read_segments() {
     end_time = now + from_seconds(byte_count / replica->disk.bytes_per_second);
   }
   outcome_.read_bytes += static_cast<std::uint64_t>(byte_count);
+  local_read_end_time_ = replica == &node_ ? end_time : now;
   if (replica != &node_) {
     outcome_.remote_read_bytes += static_cast<std::uint64_t>(byte_count);
     end_time = world_.shape.latency +

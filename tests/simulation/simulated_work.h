@@ -22,6 +22,7 @@ class SimulatedWork : public std::enable_shared_from_this<SimulatedWork> {
   void cancel_work();
   void push_input_frame(const Symbol& frame);
   void grant_permit();
+  [[nodiscard]] bool waits_for_local_disk() const;
 
  private:
   [[nodiscard]] std::int64_t get_cut_frame_count() const;
@@ -56,6 +57,7 @@ class SimulatedWork : public std::enable_shared_from_this<SimulatedWork> {
   std::int64_t written_frame_count_ = 0;
   std::uint64_t hash_;
   std::deque<Symbol> input_frames_;
+  Time local_read_end_time_{};
   bool has_permit_ = true;
   bool is_blocked_ = true;
   bool is_cancelled_ = false;

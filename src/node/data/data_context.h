@@ -3,8 +3,8 @@
 #include "catalog/data_catalog.h"
 #include "node/context.h"
 #include "node/data/blob_service.h"
-#include "node/data/dataset_resolver.h"
 #include "node/data/hedged_caller.h"
+#include "node/data/version_resolver.h"
 
 namespace nearcut {
 
@@ -22,7 +22,7 @@ struct DataContext {
   DataCatalog catalog{node.etcd, node.catalog};
   HedgedCaller caller{node.rpc};
   BlobService blobs{node, catalog, caller};
-  DatasetResolver resolver{node, catalog, caller, blobs};
+  VersionResolver resolver{node, catalog, caller, blobs};
 };
 
 }  // namespace nearcut

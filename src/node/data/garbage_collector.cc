@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/backup.h"
 #include "node/data/data_messages.h"
 
 namespace nearcut {
@@ -47,6 +48,11 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data_.catalog.read_snapshot());
   if (snapshot->placement->groups.empty()) {
     return {};
+  }
+  if (!data_.node.catalog.list_entries(kGarbageCollectionSuspendedKey).empty()) {
+    return make_error(ErrorCode::failed_precondition,
+                      "garbage collection is suspended since the catalog was restored; "
+                      "`nearcut catalog resume-gc` resumes it");
   }
   const auto held_groups = find_held_groups(*snapshot->placement, data_.node.self.id);
   if (std::exchange(held_groups_, held_groups) != held_groups) {

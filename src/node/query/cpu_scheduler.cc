@@ -1,6 +1,7 @@
 #include "node/query/cpu_scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace nearcut {
 namespace {
@@ -171,6 +172,17 @@ void CpuPermit::release() {
   const std::scoped_lock lock(scheduler_.mutex_);
   scheduler_.remove_holder(*this);
   scheduler_.grant_free_permits();
+}
+
+void CpuPermit::begin_blocking(WaitCause cause) {
+  waits_for_disk_ = cause == WaitCause::local_disk;
+  scheduler_.disk_waiter_count_ += waits_for_disk_ ? 1 : 0;
+  release();
+}
+
+void CpuPermit::end_blocking() {
+  scheduler_.disk_waiter_count_ -= std::exchange(waits_for_disk_, false) ? 1 : 0;
+  acquire();
 }
 
 void CpuPermit::yield_permit() {

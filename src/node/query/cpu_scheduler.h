@@ -40,6 +40,7 @@ class CpuScheduler {
 
   [[nodiscard]] std::size_t get_waiter_count() const;
   [[nodiscard]] bool is_saturated() const;
+  [[nodiscard]] std::size_t get_disk_waiter_count() const { return disk_waiter_count_; }
 
  private:
   friend class CpuPermit;
@@ -76,6 +77,7 @@ class CpuScheduler {
   std::uint64_t next_sequence_number_ = 1;
   std::vector<CpuPermit*> holders_;
   std::vector<CpuPermit*> waiters_;
+  std::atomic<std::size_t> disk_waiter_count_ = 0;
 };
 
 /// One thread's claim on a CpuScheduler. Starts and must end in the released state.
@@ -101,8 +103,8 @@ class CpuPermit final : public BlockingObserver {
   /// from any thread.
   void interrupt_waits();
 
-  void begin_blocking(WaitCause /*cause*/) override { release(); }
-  void end_blocking() override { acquire(); }
+  void begin_blocking(WaitCause cause) override;
+  void end_blocking() override;
 
  private:
   friend class CpuScheduler;
@@ -116,6 +118,7 @@ class CpuPermit final : public BlockingObserver {
   std::uint64_t sequence_number_;
   std::chrono::steady_clock::time_point charged_until_;
   bool is_held_ = false;
+  bool waits_for_disk_ = false;
   bool is_interrupted_ = false;
   std::atomic<bool> should_yield_ = false;
   std::condition_variable granted_;

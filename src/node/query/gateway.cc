@@ -66,6 +66,12 @@ class QueryRun {
     }
     ticket_.reset();
     publish_report();
+    // A cancellation may have arrived between the disconnection and its report.
+    if (const Status interruption = channel_->check_interruption();
+        report_.state == JobState::disconnected && !interruption &&
+        interruption.error().code == ErrorCode::cancelled) {
+      gateway_.cancel_job(user_.name, report_.job_id);
+    }
     log_info("job_id={} user={} state={} dataset={} selected_bytes={} elapsed_seconds={:.3f}{}{}",
              report_.job_id, user_.name, get_job_state_name(report_.state), report_.dataset_name,
              report_.selected_bytes, report_.elapsed_seconds, status ? "" : ": ",
@@ -179,7 +185,8 @@ class QueryRun {
         .description = job_,
         .storage_node_ids = list_node_ids(membership, NodeRole::storage),
         .compute_node_ids = list_node_ids(membership, NodeRole::compute),
-        .is_resumed = request_.cursor.has_value()};
+        .is_resumed = request_.cursor.has_value(),
+        .can_reconnect = !request_.job_id.empty()};
     if (request_.cursor) {
       // The sink verifies the delivered part of a segment, so it needs all of the segment's frames.
       request.find_first_missing_frame = [cursor = *request_.cursor](std::int64_t segment_id) {
@@ -312,6 +319,12 @@ Gateway::Gateway(NodeContext& context, PlanService& plans, NodeScheduler& schedu
       small_admission(context, /*is_small=*/true),
       large_admission(context, /*is_small=*/false),
       jobs(context.config.memory_bytes / kNodeBytesPerHistoryByte) {}
+
+void Gateway::cancel_job(const std::string& user_name, const std::string& job_id) {
+  if (jobs.cancel_job(user_name, job_id)) {
+    scheduler.broadcast_discard(user_name, job_id);
+  }
+}
 
 QueryOutcome run_query(Gateway& gateway, const User& user, const QueryRequest& request,
                        ResultSink& sink) {

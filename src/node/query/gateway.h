@@ -36,6 +36,9 @@ class ResultSink {
 struct Gateway {
   Gateway(NodeContext& context, PlanService& plans, NodeScheduler& scheduler);
 
+  /// Also frees the work of a job whose client is disconnected.
+  void cancel_job(const std::string& user_name, const std::string& job_id);
+
   NodeContext& context;
   PlanService& plans;
   NodeScheduler& scheduler;

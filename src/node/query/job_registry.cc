@@ -70,7 +70,7 @@ void JobRegistry::update_job(Handle handle, JobReport report) {
   }
 }
 
-void JobRegistry::cancel_job(const std::string& user_name, const std::string& job_id) {
+bool JobRegistry::cancel_job(const std::string& user_name, const std::string& job_id) {
   const std::scoped_lock lock(mutex_);
   if (cancellations_.size() == kMaxCancellationCount) {
     cancellations_.pop_front();
@@ -82,13 +82,16 @@ void JobRegistry::cancel_job(const std::string& user_name, const std::string& jo
       job.channel->interrupt_job(make_cancellation_error(job_id));
     }
   }
+  bool was_disconnected = false;
   for (History& history : histories_) {
     for (JobReport& report : history.reports) {
       if (report.state == JobState::disconnected && is_same_job(report, cancellation)) {
         report.state = JobState::cancelled;
+        was_disconnected = true;
       }
     }
   }
+  return was_disconnected;
 }
 
 void JobRegistry::stop_jobs() {

@@ -72,8 +72,9 @@ class JobRegistry {
   /// A report in a final state invalidates `handle`.
   void update_job(Handle handle, JobReport report);
 
-  /// Interrupts the job and its reconnections. The job need not be on this gateway.
-  void cancel_job(const std::string& user_name, const std::string& job_id);
+  /// Interrupts the job and its reconnections. The job need not be on this gateway. Returns true if
+  /// it was disconnected from this one, so that nodes may still keep its work.
+  [[nodiscard]] bool cancel_job(const std::string& user_name, const std::string& job_id);
   /// Interrupts every job, including later ones, with ErrorCode::unavailable.
   void stop_jobs();
 

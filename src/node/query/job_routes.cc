@@ -61,7 +61,7 @@ Result<RpcResponse> list_local_jobs(Gateway& gateway, const IncomingMessage& mes
 
 Result<RpcResponse> cancel_local_job(Gateway& gateway, const IncomingMessage& message) {
   NEARCUT_ASSIGN_OR_RETURN(const auto selector, parse_header<JobSelector>(message));
-  gateway.jobs.cancel_job(selector.user_name(), selector.job_id());
+  gateway.cancel_job(selector.user_name(), selector.job_id());
   return RpcResponse{};
 }
 

@@ -5,6 +5,8 @@
 namespace nearcut {
 
 inline constexpr MessageType kSchedulerMessage{Channel::schedule, 0};
+/// The header is a JobSelector.
+inline constexpr MessageType kDiscardJob{Channel::schedule, 1};
 
 // Requests, with the headers of query.proto.
 inline constexpr MessageType kFetchPlanInput{Channel::query, 1};

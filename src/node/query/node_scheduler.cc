@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "node/query/capacity.h"
 #include "node/query/message_types.h"
+#include "node/query/query.pb.h"
 #include "stream/block_statistics.h"
 
 namespace nearcut {
@@ -15,7 +16,8 @@ SchedulerOptions make_scheduler_options(const NodeContext& context) {
   const QueryPools pools = compute_query_pools(context.self);
   return {.node_id = context.self.id,
           .work_slot_count = context.config.worker_threads + kExtraWorkSlotCount,
-          .work_pool_bytes = pools.work_bytes,
+          .disk_queue_depth = context.config.disk_queue_depth * context.config.data_directories.size(),
+.work_pool_bytes = pools.work_bytes,
           .combine_pool_bytes = pools.combine_bytes,
           .checkpoint_pool_bytes = pools.checkpoint_bytes,
           .result_pool_bytes = pools.result_bytes,
@@ -37,6 +39,7 @@ NodeScheduler::NodeScheduler(NodeContext& context, DataService& data, PlanServic
       scheduler.handle_message(message.sender, message.header, std::move(message.payload));
     });
   });
+  context.transport.set_handler(kDiscardJob, std::bind_front(&NodeScheduler::handle_discard, this));
   context.transport.add_connection_lost_handler([this](const NodeId& node_id) {
     scheduler_.apply_input([&](Scheduler& scheduler) { scheduler.handle_disconnect(node_id); });
   });
@@ -80,6 +83,27 @@ void NodeScheduler::stop_job(CoordinatorId coordinator_id, StopMode mode) {
   });
 }
 
+void NodeScheduler::broadcast_discard(const std::string& user_name, const std::string& job_id) {
+  query_wire::JobSelector selector;
+  selector.set_user_name(user_name);
+  selector.set_job_id(job_id);
+  context_.loop.post([this, header = selector.SerializeAsString()] {
+    const auto members = context_.membership.get_members();
+    for (const Member& member : *members) {
+      context_.transport.send(member.id, {kDiscardJob, header});
+    }
+  });
+}
+
+void NodeScheduler::handle_discard(const IncomingMessage& message) {
+  const auto selector = parse_header<query_wire::JobSelector>(message);
+  const auto is_selected = [&](const JobIdentity& job) {
+    return selector && job.user == selector->user_name() &&
+           job.job_id.substr(0, job.job_id.rfind('.')) == selector->job_id();
+  };
+  scheduler_.apply_input([&](Scheduler& scheduler) { scheduler.discard_jobs(is_selected); });
+}
+
 SchedulerMetrics NodeScheduler::get_metrics() const {
   const std::scoped_lock lock(metrics_mutex_);
   return metrics_;
@@ -101,6 +125,10 @@ std::chrono::nanoseconds NodeScheduler::get_time() {
 }
 
 bool NodeScheduler::is_cpu_saturated() { return executor_.get_cpu_scheduler().is_saturated(); }
+
+std::size_t NodeScheduler::get_disk_waiter_count() {
+  return executor_.get_cpu_scheduler().get_disk_waiter_count();
+}
 
 void NodeScheduler::send_message(const std::string& node_id, std::string message) {
   context_.transport.send(node_id, {kSchedulerMessage, std::move(message)});

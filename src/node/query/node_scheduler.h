@@ -29,6 +29,9 @@ class NodeScheduler final : private SchedulerHost {
   [[nodiscard]] JobStatistics get_job_statistics(CoordinatorId coordinator_id) const;
   /// Must follow each start_job(). Frees the frames that are still in the channel.
   void stop_job(CoordinatorId coordinator_id, StopMode mode);
+  /// Makes every node free the work that it keeps for a reconnection of the job. `job_id` is the
+  /// client's, which is JobIdentity::job_id up to its last dot.
+  void broadcast_discard(const std::string& user_name, const std::string& job_id);
 
   /// Returns the values of the last tick.
   [[nodiscard]] SchedulerMetrics get_metrics() const;
@@ -37,9 +40,11 @@ class NodeScheduler final : private SchedulerHost {
 
  private:
   void handle_tick();
+  void handle_discard(const IncomingMessage& message);
 
   std::chrono::nanoseconds get_time() override;
   bool is_cpu_saturated() override;
+  std::size_t get_disk_waiter_count() override;
   void send_message(const std::string& node_id, std::string message) override;
   void send_payload(const std::string& node_id, std::string message, Block payload,
                     SendToken token) override;

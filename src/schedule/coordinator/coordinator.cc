@@ -9,6 +9,7 @@ namespace nearcut::schedule {
 namespace {
 
 constexpr int kMaxExclusionDoublings = 8;
+constexpr int kMaxRelayedPingCount = 8;
 
 bool is_retriable(ErrorCode code) {
   return code == ErrorCode::unavailable || code == ErrorCode::data_loss ||
@@ -108,6 +109,7 @@ void Coordinator::handle_tick() {
                            job_.node.options.node_id)});
   } else if (phase_ == Phase::running) {
     segments_.handle_tick();
+    probe_suspected_nodes();
   }
 }
 
@@ -308,6 +310,47 @@ bool Coordinator::check_isolation() {
     std::ignore = job_.sessions.get_session(node_id);
   }
   return session_count == job_.sessions.get_sessions().size() && reachable_counts[1] == 1;
+}
+
+void Coordinator::probe_suspected_nodes() {
+  const Time now = job_.node.now;
+  const Time interval = job_.node.options.silence_timeout;
+  if (job_.request.identity.is_small || !job_.request.can_reconnect ||
+      now - probe_time_ < interval) {
+    return;
+  }
+  for (const auto& [node_id, session] : job_.sessions.get_sessions()) {
+    const Peer& peer = *session.peer;
+    if (session.is_compute_node || !session.was_confirmed || !peer.suspected_since ||
+        now - *peer.suspected_since > kMaxRelayedPingCount * interval) {
+      continue;
+    }
+    // A node that has woken from a pause answers the direct pings within the interval too.
+    if (now - peer.relayed_answer_time.value_or(now) > interval) {
+      finish_job({make_error(ErrorCode::unavailable,
+                             "gateway '{}' cannot reach node '{}', but other nodes can",
+                             job_.node.options.node_id, node_id)});
+      return;
+    }
+    probe_time_ = now;
+    send_relayed_ping(node_id);
+  }
+}
+
+void Coordinator::send_relayed_ping(const std::string& target_node_id) {
+  const std::string& own_node_id = job_.node.options.node_id;
+  const Session* relay = job_.sessions.find_usable(job_.request.compute_node_ids, relay_index_++,
+                                                   job_.sessions.find_session(own_node_id));
+  if (relay == nullptr) {
+    return;
+  }
+  wire::Envelope envelope;
+  wire::RelayedPing& ping = *envelope.mutable_relayed_ping();
+  ping.set_target_node_id(target_node_id);
+  for (const std::string& node_id : {own_node_id, relay->node_id, target_node_id}) {
+    ping.add_route_node_ids(node_id);
+  }
+  job_.node.send_envelope(relay->node_id, std::move(envelope));
 }
 
 Dispatcher& Coordinator::get_dispatcher() {

@@ -47,6 +47,9 @@ class Coordinator {
   void drop_session(Session& session);
   /// Returns true if so many nodes are unreachable that the fault is probably this node's.
   [[nodiscard]] bool check_isolation();
+  /// Moves the job to another gateway if one reaches a storage node that this one has lost.
+  void probe_suspected_nodes();
+  void send_relayed_ping(const std::string& target_node_id);
   [[nodiscard]] Dispatcher& get_dispatcher();
   void finish_job(JobOutcome outcome);
 
@@ -56,6 +59,8 @@ class Coordinator {
   Phase phase_ = Phase::running;
   bool has_input_ = true;
   Session* excluded_session_ = nullptr;
+  Time probe_time_{};
+  std::size_t relay_index_ = 0;
 };
 
 }  // namespace nearcut::schedule

@@ -1,6 +1,7 @@
 #include "schedule/coordinator/dispatcher.h"
 
 #include <algorithm>
+#include <limits>
 #include <queue>
 #include <tuple>
 
@@ -274,8 +275,24 @@ std::optional<Route> Dispatcher::find_shared_scan_route(const Task& task) const 
   return job_.router.find_route(task.replicas, is_idle);
 }
 
+TaskId Dispatcher::select_waiting_task(const Session& storage_node) const {
+  if (!has_all_tasks_ || shares_scans_on(storage_node)) {
+    return *storage_node.waiting_tasks.begin();
+  }
+  const auto get_other_backlog = [&](TaskId task_id) {
+    std::size_t backlog = std::numeric_limits<std::size_t>::max();
+    for (const Session* replica : tasks_.at(task_id).replicas) {
+      if (replica != &storage_node && job_.sessions.is_usable(*replica)) {
+        backlog = std::min(backlog, replica->attempt_count + replica->waiting_tasks.size());
+      }
+    }
+    return backlog;
+  };
+  return std::ranges::max(storage_node.waiting_tasks, {}, get_other_backlog);
+}
+
 bool Dispatcher::dispatch_first_task(Session& storage_node) {
-  Task& task = tasks_.at(*storage_node.waiting_tasks.begin());
+  Task& task = tasks_.at(select_waiting_task(storage_node));
   if (std::ranges::none_of(task.replicas,
                            [&](Session* node) { return job_.sessions.is_usable(*node); })) {
     schedule_retry(task, nullptr);

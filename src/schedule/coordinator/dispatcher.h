@@ -32,6 +32,8 @@ class Dispatcher {
   [[nodiscard]] std::vector<TaskId> list_tasks() const;
 
   void add_task(TaskId task_id);
+  /// States whether every unfinished task of the job has been added.
+  void set_has_all_tasks(bool has_all_tasks) { has_all_tasks_ = has_all_tasks; }
   /// Assigns the task to `node`, which has an orphan of it. Returns false if it already runs.
   bool adopt_orphan(TaskId task_id, Session& node);
   /// Removes a task that succeeded or is no longer needed. Ignores an unknown one.
@@ -80,6 +82,9 @@ class Dispatcher {
   /// Returns the first replica, or else an idle one.
   [[nodiscard]] std::optional<Route> find_shared_scan_route(const Task& task) const;
   void mark_dispatchable(Session& node);
+  /// Returns the oldest task or, among the job's last tasks, the one whose other replica has the
+  /// most backlog, so that all nodes finish together.
+  [[nodiscard]] TaskId select_waiting_task(const Session& storage_node) const;
   [[nodiscard]] bool dispatch_first_task(Session& storage_node);
   void record_duration(const Attempt& attempt);
   [[nodiscard]] Time get_expected_duration(const Task& task, const Session& node) const;
@@ -100,6 +105,7 @@ class Dispatcher {
   std::set<std::pair<Time, TaskId>> retry_schedule_;
   std::vector<Session*> dispatchable_nodes_;
   bool should_rebalance_ = false;
+  bool has_all_tasks_ = false;
   /// The preferred cut when the queued attempts were routed.
   std::size_t routed_cut_index_;
   /// Session::nanoseconds_per_byte over all nodes.

@@ -307,6 +307,8 @@ void SegmentTable::create_tasks() {
   while (can_open_segment()) {
     open_next_segment();
   }
+  dispatcher_.set_has_all_tasks(next_segment_id_ == job_.description.get_segment_count() &&
+                                filling_segment_ids_.empty() && expected_task_count_ == 0);
 }
 
 void SegmentTable::create_segment_tasks(Segment& segment) {

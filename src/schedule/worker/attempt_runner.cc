@@ -11,6 +11,7 @@ using Phase = WorkerAttempt::Phase;
 
 /// A job starts no further result work on a node while this much of its output lacks credit.
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
+constexpr double kDiskWaitSampleWeight = 0.1;
 
 // journal/shared-scans.md explains these values.
 constexpr std::size_t kMaxScanMemberCount = 24;
@@ -76,10 +77,19 @@ void AttemptRunner::start_attempt(const std::shared_ptr<WorkerJob>& job,
   enqueue_attempt(attempt);
 }
 
-void AttemptRunner::release_attempt(const WorkerJob& job, AttemptId attempt_id) {
-  if (WorkerAttempt* attempt = find_attached(job, attempt_id)) {
-    abandon_attempt(*attempt);
+void AttemptRunner::release_attempt(WorkerJob& job, AttemptId attempt_id,
+                                    CheckpointStore& checkpoints) {
+  WorkerAttempt* attempt = find_attached(job, attempt_id);
+  if (attempt == nullptr) {
+    return;
   }
+  if (Block partial = attempt->take_partial(); !partial.empty()) {
+    const std::size_t byte_count = get_credit_bytes(*job.description, partial);
+    if (checkpoints.save_partial(job, attempt->get_subtree(), std::move(partial), byte_count)) {
+      encode_subtree(attempt->get_subtree(), *job.add_event().mutable_saved_partial());
+    }
+  }
+  abandon_attempt(*attempt);
 }
 
 void AttemptRunner::detach_attempt(const WorkerJob& job, AttemptId attempt_id) {
@@ -136,6 +146,12 @@ void AttemptRunner::handle_disconnect(const std::string& node_id) {
 }
 
 void AttemptRunner::handle_tick() {
+  if (running_count_ > 0) {
+    const std::size_t waiter_count =
+        std::min(context_.host.get_disk_waiter_count(), running_count_);
+    const double fraction = static_cast<double>(waiter_count) / static_cast<double>(running_count_);
+    disk_wait_fraction_ += kDiskWaitSampleWeight * (fraction - disk_wait_fraction_);
+  }
   if (context_.peers.get_suspected_count() > 0) {
     // The coordinator detects a failed node sooner. What remains is a failed link.
     const Time deadline = context_.now - context_.options.silence_timeout;
@@ -166,8 +182,18 @@ void AttemptRunner::start_queued_attempts() {
   }
 }
 
+std::size_t AttemptRunner::get_slot_count(bool is_small) const {
+  const SchedulerOptions& options = context_.options;
+  if (is_small || disk_wait_fraction_ * static_cast<double>(options.work_slot_count) <=
+                      static_cast<double>(options.disk_queue_depth)) {
+    return options.work_slot_count;
+  }
+  return static_cast<std::size_t>(static_cast<double>(options.disk_queue_depth) /
+                                  disk_wait_fraction_);
+}
+
 bool AttemptRunner::has_free_slot() const {
-  return used_slots_[0].size() < context_.options.work_slot_count && memory_blocked_work_id_ == 0;
+  return used_slots_[0].size() < get_slot_count(/*is_small=*/false) && memory_blocked_work_id_ == 0;
 }
 
 void AttemptRunner::add_metrics(SchedulerMetrics& metrics) const {
@@ -246,7 +272,7 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
     const Work& work = job->next_work;
     // A root reads no input, so it does not wait for work that a slow disk delays.
     const bool lacks_slot = work.input != WorkInput::root_partial &&
-                            used_slots_[job->is_small()].size() >= context_.options.work_slot_count;
+                            used_slots_[job->is_small()].size() >= get_slot_count(job->is_small());
     if (lacks_slot || is_backlogged(*job, work)) {
       continue;
     }

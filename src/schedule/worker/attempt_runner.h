@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "schedule/memory_pool.h"
+#include "schedule/worker/checkpoint_store.h"
 #include "schedule/worker/worker_attempt.h"
 #include "schedule/worker/worker_job.h"
 
@@ -28,7 +29,10 @@ class AttemptRunner {
   /// Adopts an orphan of the same task, or queues new work.
   void start_attempt(const std::shared_ptr<WorkerJob>& job, const wire::StartAttempt& command);
   /// These four methods ignore an unknown attempt.
-  void release_attempt(const WorkerJob& job, AttemptId attempt_id);
+  ///
+  /// The partial of a finished task moves to `checkpoints` if they have free memory, so
+  /// that it survives the loss of a combiner that has not been checkpointed since.
+  void release_attempt(WorkerJob& job, AttemptId attempt_id, CheckpointStore& checkpoints);
   void detach_attempt(const WorkerJob& job, AttemptId attempt_id);
   void add_credit(const WorkerJob& job, const wire::Credit& credit);
   void receive_frame(const WorkerJob& job, const wire::Frame& header, Block frame);
@@ -52,6 +56,9 @@ class AttemptRunner {
   void add_metrics(SchedulerMetrics& metrics) const;
 
  private:
+  /// Large work beyond what keeps the disks busy would only delay the other work, and could no
+  /// longer move to another replica (journal/fault-cost.md).
+  [[nodiscard]] std::size_t get_slot_count(bool is_small) const;
   [[nodiscard]] WorkerAttempt* find_attached(const WorkerJob& job, AttemptId attempt_id);
   [[nodiscard]] bool adopt_orphan(WorkerJob& job, const wire::StartAttempt& command);
   void enqueue_attempt(const WorkerAttempt& attempt);
@@ -90,6 +97,8 @@ class AttemptRunner {
   std::array<std::map<WorkId, int>, 2> used_slots_;
   std::size_t queued_count_ = 0;
   std::size_t running_count_ = 0;
+  /// The recent fraction of running work that waits for a local disk.
+  double disk_wait_fraction_ = 0;
   /// The attempt that is next and lacks memory, or 0.
   WorkId memory_blocked_work_id_ = 0;
 };

@@ -32,14 +32,17 @@ void CheckpointStore::release_attempts(const WorkerJob& job) {
   }
 }
 
-void CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree, Block partial,
+bool CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree, Block partial,
                                    std::size_t slot_bytes) {
   if (find_partial(job, subtree) != nullptr) {
-    return;
+    return false;
   }
-  if (std::optional<Entry> entry = reserve_entry(subtree, slot_bytes)) {
-    insert_entry(job, *std::move(entry), std::move(partial));
+  std::optional<Entry> entry = reserve_entry(subtree, slot_bytes);
+  if (!entry) {
+    return false;
   }
+  insert_entry(job, *std::move(entry), std::move(partial));
+  return true;
 }
 
 const Block* CheckpointStore::find_partial(const WorkerJob& job, const Subtree& subtree) const {

@@ -20,7 +20,8 @@ class CheckpointStore {
   void release_attempt(const WorkerJob& job, AttemptId attempt_id);
   void release_attempts(const WorkerJob& job);
 
-  void save_partial(const WorkerJob& job, const Subtree& subtree, Block partial,
+  /// Returns false if the partial is dropped.
+  bool save_partial(const WorkerJob& job, const Subtree& subtree, Block partial,
                     std::size_t slot_bytes);
   [[nodiscard]] const Block* find_partial(const WorkerJob& job, const Subtree& subtree) const;
   void discard_partial(const WorkerJob& job, const Subtree& subtree);

@@ -143,6 +143,14 @@ void Worker::handle_tick() {
   });
 }
 
+void Worker::discard_jobs(const std::function<bool(const JobIdentity&)>& is_selected) {
+  for (auto entry = jobs_.begin(); entry != jobs_.end();) {
+    if (const JobPointer job = (entry++)->second; is_selected(*job->identity)) {
+      erase_job(job);
+    }
+  }
+}
+
 void Worker::flush() {
   combiner_.grant_slots();
   runner_.start_queued_attempts();
@@ -290,7 +298,7 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
       }
       break;
     case wire::Command::kReleaseAttemptId:
-      runner_.release_attempt(*job, command.release_attempt_id());
+      runner_.release_attempt(*job, command.release_attempt_id(), checkpoints_);
       checkpoints_.release_attempt(*job, command.release_attempt_id());
       break;
     case wire::Command::kDetachAttemptId:

@@ -31,6 +31,7 @@ class Worker {
                            Result<std::shared_ptr<const JobDescription>> description);
   void handle_disconnect(const std::string& node_id);
   void handle_tick();
+  void discard_jobs(const std::function<bool(const JobIdentity&)>& is_selected);
 
   /// Starts what has memory, and sends the reports.
   void flush();

@@ -214,6 +214,11 @@ std::size_t WorkerAttempt::compute_required_bytes() const {
   return input_bytes + description.get_work_memory_bytes(work_) + output_bytes;
 }
 
+Block WorkerAttempt::take_partial() {
+  const bool has_partial = retains_partial() && phase_ == Phase::finished && !outbox_.empty();
+  return has_partial ? std::move(outbox_.front()) : Block();
+}
+
 bool WorkerAttempt::retains_partial() const {
   // A computed partial stays until the combiner has it, so that another combiner can get it.
   return work_.output == WorkOutput::partial && !is_transfer();

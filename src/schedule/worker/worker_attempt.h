@@ -83,6 +83,8 @@ class WorkerAttempt {
   void finish_send(std::size_t memory_bytes);
   /// Sends the frames that have credit, and resumes the work if its window has room.
   void send_frames();
+  /// Returns the partial of finished work, or an empty block. The attempt must be abandoned next.
+  [[nodiscard]] Block take_partial();
 
  private:
   [[nodiscard]] std::size_t compute_required_bytes() const;

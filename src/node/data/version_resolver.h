@@ -14,9 +14,9 @@ namespace nearcut {
 ///
 /// The holders of the group to which a dataset's name hashes are its witnesses. A change is
 /// acknowledged after they have seen it, so they can name the latest version while etcd cannot.
-class DatasetResolver {
+class VersionResolver {
  public:
-  DatasetResolver(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller,
+  VersionResolver(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller,
                   BlobService& blobs);
 
   /// See DataService::resolve_dataset().

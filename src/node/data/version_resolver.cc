@@ -1,4 +1,4 @@
-#include "node/data/dataset_resolver.h"
+#include "node/data/version_resolver.h"
 
 #include <algorithm>
 
@@ -44,7 +44,7 @@ tl::unexpected<Error> make_unknown_dataset_error(const DataSnapshot& snapshot,
                     names.empty() ? "none" : join_names(names));
 }
 
-DatasetResolver::DatasetResolver(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller,
+VersionResolver::VersionResolver(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller,
                                  BlobService& blobs)
     : node_(node), catalog_(catalog), caller_(caller), blobs_(blobs) {
   set_blocking_handler(node.rpc, kGetDatasetRecord, pool_, [this](const IncomingMessage& request) {
@@ -53,7 +53,7 @@ DatasetResolver::DatasetResolver(NodeContext& node, DataCatalog& catalog, Hedged
   });
 }
 
-Result<VersionRecord> DatasetResolver::find_version(const std::string& name,
+Result<VersionRecord> VersionResolver::find_version(const std::string& name,
                                                     std::optional<std::int64_t> version) {
   NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
   const auto find_pinned = [&] {
@@ -78,7 +78,7 @@ Result<VersionRecord> DatasetResolver::find_version(const std::string& name,
       record.last_version());
 }
 
-Result<std::shared_ptr<const Dataset>> DatasetResolver::load_version(const VersionRecord& record) {
+Result<std::shared_ptr<const Dataset>> VersionResolver::load_version(const VersionRecord& record) {
   if (auto cached = find_cached(record.generation())) {
     return cached;
   }
@@ -102,19 +102,19 @@ Result<std::shared_ptr<const Dataset>> DatasetResolver::load_version(const Versi
   return dataset;
 }
 
-void DatasetResolver::notify_witnesses(const std::string& name) {
+void VersionResolver::notify_witnesses(const std::string& name) {
   // An unreachable witness learns of the change from etcd, as it does after any restart.
   std::ignore =
       node_.rpc.call_all_and_wait(list_witnesses(name), kGetDatasetRecord, name, kWitnessTimeout);
 }
 
-std::vector<NodeId> DatasetResolver::list_witnesses(const std::string& name) const {
+std::vector<NodeId> VersionResolver::list_witnesses(const std::string& name) const {
   const auto map = catalog_.get_snapshot()->placement;
   return map->groups.empty() ? std::vector<NodeId>{}
                              : map->groups[map->get_group_index(name)].get_holders();
 }
 
-Result<DatasetRecord> DatasetResolver::read_dataset_record(const std::string& name) {
+Result<DatasetRecord> VersionResolver::read_dataset_record(const std::string& name) {
   const bool was_synchronized = node_.catalog.is_synchronized();
   node_.catalog.try_refresh(get_dataset_key(name));
   const bool is_current = was_synchronized && node_.catalog.is_synchronized();
@@ -135,7 +135,7 @@ Result<DatasetRecord> DatasetResolver::read_dataset_record(const std::string& na
   return get_order(witnessed) > get_order(cached) ? witnessed : cached;
 }
 
-std::shared_ptr<const Dataset> DatasetResolver::find_cached(const std::string& generation) {
+std::shared_ptr<const Dataset> VersionResolver::find_cached(const std::string& generation) {
   const std::lock_guard lock(mutex_);
   const auto entry = std::ranges::find(cache_, generation, &CacheEntry::generation);
   if (entry == cache_.end()) {
@@ -145,7 +145,7 @@ std::shared_ptr<const Dataset> DatasetResolver::find_cached(const std::string& g
   return entry->dataset;
 }
 
-void DatasetResolver::add_to_cache(CacheEntry entry) {
+void VersionResolver::add_to_cache(CacheEntry entry) {
   const std::lock_guard lock(mutex_);
   std::size_t total_bytes = entry.byte_count;
   cache_.remove_if([&](const CacheEntry& older) {

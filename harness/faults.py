@@ -1,0 +1,96 @@
+"""Finds the node that has a role in running queries, and injects faults into it.
+
+A fault is a context manager: the node fails on entry and serves again after the exit.
+"""
+
+import contextlib
+import http.client
+import json
+import ssl
+import subprocess
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from harness.cluster import Cluster, JsonObject
+from harness.gateway import GatewayClient
+from harness.network import Namespace
+
+NAMESPACE_PATH = Path("/proc/thread-self/ns/net")
+INITIAL_NAMESPACE = NAMESPACE_PATH.readlink()
+
+
+@contextlib.contextmanager
+def enter_network_namespace() -> Iterator[None]:
+    """Gives the calling thread, and the threads and processes it starts, a private loopback."""
+    with contextlib.ExitStack() as cleanup, Namespace(cleanup).enter_namespace():
+        yield
+
+
+def get_host(node: JsonObject) -> str:
+    return node["transport_address"].split(":")[0]
+
+
+@contextlib.contextmanager
+def partition_node(
+    cluster: Cluster,
+    node: JsonObject,
+    peers: Sequence[JsonObject] | None = None,
+    directions: Sequence[str] = ("inbound", "outbound"),
+) -> Iterator[None]:
+    """Drops the packets between `node` and `peers`; by default all processes and all clients."""
+    if NAMESPACE_PATH.readlink() == INITIAL_NAMESPACE:
+        raise RuntimeError("partition_node() must run inside enter_network_namespace()")
+    hosts = ",".join({get_host(peer) for peer in peers or cluster.get_nodes()} - {get_host(node)})
+    script = [
+        "add table ip partition",
+        "add chain ip partition input { type filter hook input priority 0; }",
+    ]
+    for direction in directions:
+        own_end, peer_end = {"inbound": ("d", "s"), "outbound": ("s", "d")}[direction]
+        matches = [f"ip {own_end}addr {get_host(node)} ip {peer_end}addr {{{hosts}}}"]
+        if peers is None:
+            url = urlsplit(node["http_url"])
+            matches.append(f"ip {own_end}addr {url.hostname} tcp {own_end}port {url.port}")
+        script += [f"add rule ip partition input {match} drop" for match in matches]
+    subprocess.run(["nft", "--file", "-"], input="\n".join(script), text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", "ip", "partition"], check=True)
+
+
+@contextlib.contextmanager
+def kill_and_restart_node(cluster: Cluster, node: JsonObject) -> Iterator[None]:
+    cluster.kill_node(node)
+    yield
+    cluster.start()
+
+
+def get_node_status(cluster: Cluster, node: JsonObject) -> JsonObject:
+    client = GatewayClient(node["http_url"], cluster.read_config()["token"])
+    return client.request_json("GET", "/v1/node")
+
+
+def find_busiest_node(
+    cluster: Cluster, nodes: Sequence[JsonObject], gauge_name: str
+) -> JsonObject | None:
+    """Returns the node with the highest value of a query gauge, unless all values are 0."""
+    values = [get_node_status(cluster, node)["query"][gauge_name] for node in nodes]
+    return nodes[values.index(max(values))] if any(values) else None
+
+
+def find_etcd_leader(cluster: Cluster) -> JsonObject | None:
+    for member in cluster.get_nodes("metadata"):
+        directory = Path(member["config_path"]).parent
+        context = ssl.create_default_context(cafile=directory / "ca.pem")
+        context.load_cert_chain(directory / "node.pem", directory / "node.key")
+        connection = http.client.HTTPSConnection(
+            urlsplit(member["http_url"]).netloc, context=context
+        )
+        with contextlib.closing(connection):
+            connection.request("POST", "/v3/maintenance/status", "{}")
+            status = json.load(connection.getresponse())
+        if status.get("leader") == status["header"]["member_id"]:
+            return member
+    return None

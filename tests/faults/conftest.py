@@ -1,0 +1,8 @@
+import pytest
+
+from .workload import Sources
+
+
+@pytest.fixture(scope="session")
+def sources(tmp_path_factory):
+    return Sources(tmp_path_factory.mktemp("scanned"), tmp_path_factory.mktemp("appended"))

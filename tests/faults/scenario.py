@@ -1,0 +1,141 @@
+"""Injects one fault into the node that has one role, under the workload."""
+
+import contextlib
+import datetime
+import functools
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.faults import find_busiest_node, find_etcd_leader, partition_node
+from harness.network import can_create_namespaces
+from harness.replicas import wait_until_replicated
+
+from .checker import find_violations
+from .workload import GATEWAY_COUNT, start_workload
+
+requires_partitions = pytest.mark.skipif(
+    not can_create_namespaces(), reason="partitions need the right to create a network namespace"
+)
+# The number of filters on storage nodes. Other roles use the automatic placement.
+CUT_INDEX_BY_ROLE = {"copy": 2}
+
+
+def find_victim(cluster, role):
+    storage_nodes = cluster.get_nodes("storage")
+    gateway, *other_compute_nodes = cluster.get_nodes("compute")
+    if role == "etcd_leader":
+        return find_etcd_leader(cluster)
+    candidates, gauge_name = {
+        "reader": (storage_nodes, "running_work"),
+        "copy": (other_compute_nodes, "running_work"),
+        "combiner": (storage_nodes + other_compute_nodes, "combine_bytes"),
+        "coordinator": ([gateway], "coordinated_jobs"),
+    }[role]
+    return find_busiest_node(cluster, candidates, gauge_name)
+
+
+def get_stale_directory(node):
+    return Path(node["data_dir"] + ".stale")
+
+
+def save_stale_disks(cluster):
+    for node in cluster.get_nodes():
+        with cluster.pause_node(node):
+            subprocess.run(["cp", "-a", node["data_dir"], get_stale_directory(node)], check=True)
+
+
+@contextlib.contextmanager
+def kill_victim(workload, victim):
+    workload.cluster.kill_node(victim)
+    yield
+
+
+@contextlib.contextmanager
+def pause_and_wake_victim(workload, victim):
+    with workload.cluster.pause_node(victim):
+        workload.wait_for_progress()
+    yield
+
+
+@contextlib.contextmanager
+def restart_victim(workload, victim, disk):
+    workload.cluster.kill_node(victim)
+    if disk != "current":
+        with workload.record_disk_loss(victim):
+            shutil.rmtree(victim["data_dir"])
+            if disk == "stale":
+                get_stale_directory(victim).rename(victim["data_dir"])
+    workload.record_processes([victim])
+    workload.cluster.start()
+    yield
+
+
+def partition_victim(workload, victim, **options):
+    return partition_node(workload.cluster, victim, **options)
+
+
+def partition_from_half(workload, victim, first_index):
+    """Half 0 includes gateway 0, which coordinates the scans. Clients reach all nodes."""
+    nodes = [
+        node
+        for role in ("compute", "storage", "metadata")
+        for node in workload.cluster.get_nodes(role)
+    ]
+    nodes.remove(victim)
+    return partition_victim(workload, victim, peers=nodes[first_index::2])
+
+
+FAULTS = {
+    "kill": kill_victim,
+    "pause_and_wake": pause_and_wake_victim,
+    "partition": partition_victim,
+    "partition_inbound": functools.partial(partition_victim, directions=["inbound"]),
+    "partition_outbound": functools.partial(partition_victim, directions=["outbound"]),
+    "partition_from_even_peers": functools.partial(partition_from_half, first_index=0),
+    "partition_from_odd_peers": functools.partial(partition_from_half, first_index=1),
+    "restart_with_current_disk": functools.partial(restart_victim, disk="current"),
+    "restart_with_stale_disk": functools.partial(restart_victim, disk="stale"),
+    "restart_with_empty_disk": functools.partial(restart_victim, disk="empty"),
+}
+parametrize_faults = pytest.mark.parametrize(
+    "fault",
+    [
+        pytest.param(name, marks=[requires_partitions] if name.startswith("partition") else [])
+        for name in FAULTS
+    ],
+)
+
+
+def read_after_second_failure(workload, victim):
+    """The victim must have caught up, because another node's replicas become unreadable."""
+    cluster = workload.cluster
+    cluster.start()
+    wait_until_replicated(cluster)
+    workload.record_processes()
+    cluster.kill_node(
+        next(node for node in cluster.get_nodes("storage") if node["id"] != victim["id"])
+    )
+    for gateway_index in range(GATEWAY_COUNT):
+        workload.read_appended_dataset(gateway_index)
+
+
+def run_scenario(sources, role, fault, **cluster_options):
+    """Returns the violations. A kill or partition lasts until the queries and two appends end."""
+    with start_workload(sources, **cluster_options) as workload:
+        if fault == "restart_with_stale_disk":
+            save_stale_disks(workload.cluster)
+        with workload.run_clients():
+            victim = workload.run_scans_to_fault_point(
+                lambda: find_victim(workload.cluster, role), CUT_INDEX_BY_ROLE.get(role)
+            )
+            print(f"{fault=}, victim={victim['id']}, time={datetime.datetime.now()}")
+            ingest_count = len(workload.history.ingests)
+            with FAULTS[fault](workload, victim):
+                workload.wait_for_scans()
+                workload.wait_for_ingests(ingest_count + 2)
+        workload.record_processes([victim] if fault == "kill" else [])
+        read_after_second_failure(workload, victim)
+    return find_violations(workload.history, sources.get_answer)

@@ -1,0 +1,28 @@
+"""The checker detects the bugs of mutations.cc."""
+
+import pytest
+
+from harness.cluster import NEARCUT_BINARY
+
+from .scenario import run_scenario
+
+
+@pytest.mark.parametrize(
+    ("mutation", "expected_guarantees"),
+    [
+        ("count_partial_twice", {"reference_equality", "bit_identity"}),
+        ("drop_buffer", {"exactly_once"}),
+        ("omit_second_replica", {"durability"}),
+    ],
+)
+def test_checker_detects_injected_bug(sources, mutation, expected_guarantees):
+    violations = run_scenario(
+        sources,
+        "coordinator",
+        "kill",
+        settings={"unreadable_timeout_seconds": 1},
+        binary=NEARCUT_BINARY.with_name("nearcut_mutant"),
+        environment={"NEARCUT_MUTATION": mutation},
+    )
+
+    assert expected_guarantees <= violations.keys()

@@ -1,0 +1,275 @@
+"""The datasets and the concurrent clients of the fault tests."""
+
+import collections
+import contextlib
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from harness.cluster import has_exited, start_cluster, wait_until
+from harness.faults import enter_network_namespace
+from harness.network import can_create_namespaces
+from harness.reference import compute_reference
+from harness.replicas import list_shards
+from harness.source_files import write_random_series, write_source_file
+
+from .checker import MEMORY_BUDGET_BYTES, Answer
+from .history import History, IngestRecord, QueryRecord, run_recorded_query
+
+GATEWAY_COUNT = 3
+# The scans together need about 4 s at this rate.
+DISK_BYTES_PER_SECOND = 1_400_000
+FAULT_FRACTION = 0.6
+MAX_SCAN_ROUND_COUNT = 5
+APPENDED_SEGMENT_LENGTH = 4
+APPEND_INTERVAL_SECONDS = 0.3
+READ_INTERVAL_SECONDS = 0.1
+
+REGRID_CHAIN = [
+    {"name": "decode"},
+    {"name": "mask", "keep": "quality_level >= 2"},
+    {"name": "regrid", "method": "conservative", "resolution": 10},
+]
+MEAN_CHAIN = [*REGRID_CHAIN, {"name": "reduce_time", "statistics": ["mean", "count"]}]
+# Target cells straddle the segments of "tiled", so its tasks also read from other nodes.
+SEGMENT_SHAPES = {
+    "tiled": "2,30,62",
+    "untiled": "1,60,120",
+    "streamed": "1,60,120",
+    "sparse": "1,90,180",
+    "appended": f"{APPENDED_SEGMENT_LENGTH},6,6",
+}
+# Each query has its own dataset, so no read is shared and all read bytes are its own.
+SCANS = {
+    "tiled_mean": ("tiled", ["sst"], MEAN_CHAIN),
+    "single_segment_mean": ("untiled", ["sst"], MEAN_CHAIN),
+    "large_single_segment_mean": ("sparse", ["sst"], MEAN_CHAIN),
+    "streamed_regrid": ("streamed", ["sst", "quality_level"], REGRID_CHAIN),
+}
+APPENDED_QUERY = {"dataset": "appended", "variables": ["sst"], "dtype": "float64"}
+
+
+def make_scan_query(name, cut_index=None):
+    """With `cut_index`, that many filters run on storage nodes and the others on compute nodes."""
+    dataset, variables, filters = SCANS[name]
+    if cut_index is not None:
+        filters = [
+            step | {"placement": "storage" if index < cut_index else "compute"}
+            for index, step in enumerate(filters)
+        ]
+    return {"dataset": dataset, "variables": variables, "filters": filters, "dtype": "float64"}
+
+
+def write_sparse_source(path):
+    """Writes 37 MB of values, which makes a large query, that are stored in only 4 MB."""
+    generator = np.random.default_rng(3)
+    lat, lon, days = np.arange(-89, 90, 2), np.arange(-179, 180, 2), np.arange(256)
+    sst = np.full((days.size, lat.size, lon.size), np.nan)
+    quality = np.zeros(sst.shape, np.int8)
+    sst[:, 38:48] = generator.normal(290, 5, sst[:, 38:48].shape)
+    quality[:, 38:48] = generator.integers(0, 6, sst[:, 38:48].shape)
+    return write_source_file(
+        path, {"sst": (sst, {}), "quality_level": (quality, {})}, lat, lon, days
+    )
+
+
+class Sources:
+    """The source files, and the expected answer of each query."""
+
+    def __init__(self, scanned_directory, appended_directory):
+        lat, lon = np.arange(-88.5, 90, 3), np.arange(-178.5, 180, 3)
+        dense_paths = write_random_series(scanned_directory, 1, lat, lon, 4, 64)
+        # Version N of the dataset "appended" consists of the first N files.
+        self.appended_paths = write_random_series(appended_directory, 2, lat[:12], lon[:24], 200, 1)
+        self._paths = dict.fromkeys(SEGMENT_SHAPES, dense_paths) | {
+            "sparse": [write_sparse_source(scanned_directory / "sparse.nc")],
+            "appended": self.appended_paths[:1],
+        }
+        self._answers = {}
+        with start_cluster() as cluster:
+            self.ingest_datasets(cluster)
+            for name, (dataset, _, _) in SCANS.items():
+                record = run_recorded_query(cluster, QueryRecord(name, make_scan_query(name)))
+                assert (record.description.segment_count == 1) == ("single_segment" in name)
+                assert record.statistics["is_small"] != ("large" in name)
+                reference = compute_reference(self._paths[dataset], record.query)
+                self._answers[name, 1] = Answer(reference, record)
+
+    def ingest_dataset(self, cluster, dataset, name):
+        options = ["--variables", "sst,quality_level", "--segment-shape", SEGMENT_SHAPES[dataset]]
+        cluster.run("ingest", name, *self._paths[dataset], *options)
+
+    def ingest_datasets(self, cluster):
+        for dataset in SEGMENT_SHAPES:
+            self.ingest_dataset(cluster, dataset, dataset)
+
+    def get_answer(self, name, version):
+        if (name, version) not in self._answers:
+            reference = compute_reference(self.appended_paths[:version], APPENDED_QUERY)
+            self._answers[name, version] = Answer(reference)
+        return self._answers[name, version]
+
+
+class Workload:
+    """Scans through gateway 0, a loop of appends, and a loop of small queries on those."""
+
+    def __init__(self, cluster, sources):
+        self.cluster = cluster
+        self.sources = sources
+        self.history = History()
+        self.scan_records = []
+        self.acknowledged_version = 1
+        self.uuids = {
+            name: cluster.run_json("dataset", "show", name)["uuid"] for name in SEGMENT_SHAPES
+        }
+        self._is_stopping = threading.Event()
+        self._disk_lock = threading.Lock()
+        self._erased_shards = collections.defaultdict(set)
+        self._known_shards = set(self._find_shard_holders())
+
+    @contextlib.contextmanager
+    def run_clients(self):
+        self._executor = ThreadPoolExecutor(len(SCANS) + 2)
+        self._futures = [
+            self._executor.submit(loop) for loop in (self._append_repeatedly, self._read_repeatedly)
+        ]
+        try:
+            yield
+        finally:
+            self._is_stopping.set()
+            self._executor.shutdown(wait=False)
+        for future in self._futures:
+            future.result()
+
+    def start_scans(self, cut_index=None):
+        self.scan_records = [QueryRecord(name, make_scan_query(name, cut_index)) for name in SCANS]
+        self.history.queries += self.scan_records
+        for record in self.scan_records:
+            self._futures.append(self._executor.submit(run_recorded_query, self.cluster, record))
+
+    def run_scans_to_fault_point(self, find_victim, cut_index=None):
+        """Returns the victim when a scan has reached FAULT_FRACTION and all are still running.
+
+        If this thread is scheduled too late for that, new scans start. The others are checked too.
+        """
+        for _ in range(MAX_SCAN_ROUND_COUNT):
+            self.start_scans(cut_index)
+            self._wait_for_fraction(FAULT_FRACTION / 2)
+            victim = wait_until(
+                lambda: self._has_ended_scan() or find_victim(), "a victim is found"
+            )
+            self.record_peak_memory()
+            self._wait_for_fraction(FAULT_FRACTION)
+            if not self._has_ended_scan():
+                return victim
+            self.wait_for_scans()
+        errors = [record.error for record in self.scan_records]
+        raise AssertionError(f"a scan always ended before the fault: {errors=}")
+
+    def _has_ended_scan(self):
+        return any(record.has_ended for record in self.scan_records)
+
+    def _wait_for_fraction(self, fraction):
+        wait_until(
+            lambda: any(
+                record.has_ended or record.completed_fraction >= fraction
+                for record in self.scan_records
+            ),
+            f"a scan has completed_fraction={fraction}",
+        )
+
+    def wait_for_progress(self):
+        record = min(self.scan_records, key=lambda record: record.completed_fraction)
+        fraction = record.completed_fraction + 0.2
+        wait_until(
+            lambda: record.has_ended or record.completed_fraction >= fraction,
+            f"query '{record.name}' has completed_fraction={fraction}",
+        )
+
+    def wait_for_scans(self):
+        for record in self.scan_records:
+            wait_until(lambda record=record: record.has_ended, f"query '{record.name}' has ended")
+
+    def wait_for_ingests(self, count):
+        wait_until(lambda: len(self.history.ingests) >= count, f"{count} appends have ended")
+
+    def read_appended_dataset(self, gateway_index):
+        record = QueryRecord("appended", APPENDED_QUERY, self.acknowledged_version)
+        self.history.queries.append(run_recorded_query(self.cluster, record, gateway_index))
+
+    def record_peak_memory(self):
+        self.history.peak_memory_samples.append(self.cluster.get_peak_memory())
+
+    def record_processes(self, killed_nodes=()):
+        self.record_peak_memory()
+        for node in self.cluster.get_nodes():
+            if node not in killed_nodes and has_exited(node["pid"]):
+                self.history.crashed_node_ids.add(node["id"])
+
+    @contextlib.contextmanager
+    def record_disk_loss(self, node):
+        """Files that the test erases still count as replicas of the append that wrote them."""
+        with self._disk_lock:
+            self._erased_shards[node["id"]] |= list_shards(node, self.uuids["appended"])
+            yield
+
+    def _find_shard_holders(self):
+        holders = collections.defaultdict(set)
+        with self._disk_lock:
+            for node in self.cluster.get_nodes("storage"):
+                shards = list_shards(node, self.uuids["appended"])
+                for shard in shards | self._erased_shards[node["id"]]:
+                    holders[shard].add(node["id"])
+        return holders
+
+    def _append_file(self):
+        version = self.acknowledged_version + 1
+        path = self.sources.appended_paths[version - 1]
+        process = self.cluster.run("ingest", "appended", path, "--append", check=False)
+        if process.returncode != 0:
+            return IngestRecord(version, f"exit status {process.returncode}: {process.stderr}", {})
+        self.acknowledged_version = version
+        holders = self._find_shard_holders()
+        new_shards = holders.keys() - self._known_shards
+        self._known_shards |= new_shards
+        # An append that fills a segment publishes compacted shards. Its uploads are then garbage.
+        if version % APPENDED_SEGMENT_LENGTH == 0:
+            new_shards = {shard for shard in new_shards if "-compacted/" in str(shard)}
+        return IngestRecord(version, None, {shard: holders[shard] for shard in new_shards})
+
+    def _append_repeatedly(self):
+        while not self._is_stopping.wait(APPEND_INTERVAL_SECONDS):
+            if self.acknowledged_version < len(self.sources.appended_paths):
+                self.history.ingests.append(self._append_file())
+
+    def _read_repeatedly(self):
+        gateway_indices = itertools.cycle(range(GATEWAY_COUNT))
+        while not self._is_stopping.wait(READ_INTERVAL_SECONDS):
+            self.read_appended_dataset(next(gateway_indices))
+
+
+@contextlib.contextmanager
+def start_workload(sources, settings=None, **cluster_options):
+    """Starts a cluster with slow disks, if possible in its own network namespace."""
+    settings = {"disk_read_bytes_per_second": DISK_BYTES_PER_SECOND, **(settings or {})}
+    settings |= {"worker_threads": 1, "garbage_collection_interval_seconds": 1}
+    with (
+        enter_network_namespace() if can_create_namespaces() else contextlib.nullcontext(),
+        start_cluster(
+            4, GATEWAY_COUNT, MEMORY_BUDGET_BYTES, settings, **cluster_options
+        ) as cluster,
+    ):
+        sources.ingest_datasets(cluster)
+        try:
+            yield Workload(cluster, sources)
+        finally:
+            print_logs(cluster)
+
+
+def print_logs(cluster):
+    """pytest shows this output if the test fails."""
+    for node in cluster.get_nodes("storage", "compute"):
+        with open(node["log_path"]) as log:
+            print(node["id"], *(line for line in log if "completed dataset=appended" not in line))
