@@ -110,6 +110,7 @@ class Scan:
             "reread_fraction": (sum(end_bytes) + victim_bytes - final_bytes)
             / self.fault_free_bytes,
             "extra_seconds": outcome.end_time - fault_time - needed_seconds,
+            "fault_fraction": 1 - remaining_bytes / self.fault_free_bytes,
             "seconds": outcome.latency_seconds,
             "disk_seconds_after_fault": [
                 (end - start) / self.disk_rate
@@ -118,10 +119,14 @@ class Scan:
         }
 
 
-def measure_role(result_kind: str, role: str, options: argparse.Namespace) -> JsonObject:
+def measure_role(
+    result_kind: str, role: str, options: argparse.Namespace, setup_barrier: threading.Barrier
+) -> JsonObject:
     runs = {}
     with enter_network_namespace(), start_cluster(STORAGE_COUNT, compute_count=3) as cluster:
         scan = Scan(cluster, result_kind, options)
+        # The setup of other clusters would delay the fault beyond 70%.
+        setup_barrier.wait()
         for fault in FAULTS:
             name = f"{result_kind}/{role}/{fault}"
             runs[name] = scan.measure_fault(role, fault)
@@ -135,9 +140,10 @@ def main() -> None:
     options = parser.parse_args()
     if not can_create_namespaces():
         parser.error("partitions need the right to create a network namespace; run as root")
-    with ThreadPoolExecutor(len(DATASETS) * len(ROLES)) as executor:
+    setup_barrier = threading.Barrier(len(DATASETS) * len(ROLES), timeout=600)
+    with ThreadPoolExecutor(setup_barrier.parties) as executor:
         futures = [
-            executor.submit(measure_role, result_kind, role, options)
+            executor.submit(measure_role, result_kind, role, options, setup_barrier)
             for result_kind, role in itertools.product(DATASETS, ROLES)
         ]
     runs = {name: run for future in futures for name, run in future.result().items()}

@@ -53,6 +53,7 @@ class Scheduler::Implementation {
       context_.peers.record_payload(node_id, context_.now);
     }
     if (envelope.has_ping()) {
+      worker_.handle_ping(node_id);
       wire::Envelope reply;
       *reply.mutable_pong() = worker_.get_load();
       context_.send_envelope(node_id, std::move(reply));

@@ -78,7 +78,8 @@ TEST(SimulationTest, DetectsEachInjectedDefect) {
                                                 {Defect::backpressure_ignored, "memory:"},
                                                 {Defect::disconnect_unreported, "liveness:"}}) {
     std::optional<std::string> violation;
-    for (std::uint64_t seed = 0; seed < 300 && !violation; ++seed) {
+    // Timeouts and hedging repair most unreported disconnects, so few seeds expose that defect.
+    for (std::uint64_t seed = 0; seed < 5000 && !violation; ++seed) {
       violation = run_fault_seed(seed, defect).violation;
     }
     EXPECT_THAT(violation.value_or("none"), StartsWith(expected_prefix));

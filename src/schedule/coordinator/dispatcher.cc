@@ -279,11 +279,20 @@ TaskId Dispatcher::select_waiting_task(const Session& storage_node) const {
   if (!has_all_tasks_ || shares_scans_on(storage_node)) {
     return *storage_node.waiting_tasks.begin();
   }
+  // Tasks that two nodes share count extra: if one fails, the other must run all of them.
+  constexpr std::size_t kSharedTaskWeight = 2;
+  std::map<const Session*, std::size_t> shared_counts;
+  for (const TaskId task_id : storage_node.waiting_tasks) {
+    for (const Session* replica : tasks_.at(task_id).replicas) {
+      ++shared_counts[replica];
+    }
+  }
   const auto get_other_backlog = [&](TaskId task_id) {
     std::size_t backlog = std::numeric_limits<std::size_t>::max();
     for (const Session* replica : tasks_.at(task_id).replicas) {
       if (replica != &storage_node && job_.sessions.is_usable(*replica)) {
-        backlog = std::min(backlog, replica->attempt_count + replica->waiting_tasks.size());
+        backlog = std::min(backlog, replica->attempt_count + replica->waiting_tasks.size() +
+                                        kSharedTaskWeight * shared_counts[replica]);
       }
     }
     return backlog;

@@ -273,7 +273,12 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
     // A root reads no input, so it does not wait for work that a slow disk delays.
     const bool lacks_slot = work.input != WorkInput::root_partial &&
                             used_slots_[job->is_small()].size() >= get_slot_count(job->is_small());
-    if (lacks_slot || is_backlogged(*job, work)) {
+    // A coordinator that cannot reach this node has given its queued work to others.
+    const bool is_cut_off = !job->is_small() &&
+                            job->coordinator_node_id != context_.options.node_id &&
+                            context_.now - std::max(job->contact_time, job->ping_time) >
+                                2 * context_.options.silence_timeout;
+    if (lacks_slot || is_cut_off || is_backlogged(*job, work)) {
       continue;
     }
     const std::tuple priority(!job->is_small(),

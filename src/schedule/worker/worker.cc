@@ -117,6 +117,14 @@ void Worker::handle_disconnect(const std::string& node_id) {
   runner_.handle_disconnect(node_id);
 }
 
+void Worker::handle_ping(const std::string& node_id) {
+  for (const auto& [job_id, job] : jobs_) {
+    if (job->coordinator_node_id == node_id) {
+      job->ping_time = context_.now;
+    }
+  }
+}
+
 void Worker::handle_tick() {
   saturated_fraction_ +=
       kSaturationSampleWeight * ((context_.host.is_cpu_saturated() ? 1 : 0) - saturated_fraction_);

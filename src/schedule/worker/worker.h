@@ -30,6 +30,7 @@ class Worker {
   void handle_job_prepared(const std::string& job_id,
                            Result<std::shared_ptr<const JobDescription>> description);
   void handle_disconnect(const std::string& node_id);
+  void handle_ping(const std::string& node_id);
   void handle_tick();
   void discard_jobs(const std::function<bool(const JobIdentity&)>& is_selected);
 

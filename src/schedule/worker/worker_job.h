@@ -81,6 +81,8 @@ struct WorkerJob {
   std::uint64_t session_id = 0;
   bool is_session_open = false;
   Time contact_time{};
+  /// The last ping from the coordinator's node.
+  Time ping_time{};
   /// Commands that wait for `description`.
   std::vector<wire::Command> deferred_commands;
   /// Sent by the next flush.
