@@ -6,14 +6,19 @@ the faults; every answer is compared with the reference afterwards.
 
 import argparse
 import itertools
+import os
 import time
+from pathlib import Path
 
 import nearcut
 from bench.chains import place_filters
 from bench.common import log_progress, make_main_job, print_figures
 from bench.load import Outcome, get_answers, run_closed_loops
+from bench.mixed_workload import MixedWorkload
+from bench.scenarios.many_nodes import DISTINCT_QUERY_COUNT
+from bench.scenarios.mixed import run_mixed_load
 from bench.verification import MainJobReference
-from harness.cluster import JsonObject
+from harness.cluster import Cluster, JsonObject
 
 SUMMED_STATISTICS = (
     "segment_count",
@@ -31,6 +36,7 @@ def describe_round(outcomes: list[Outcome]) -> JsonObject:
     latencies = [outcome.latency_seconds for outcome in outcomes]
     selected_bytes = sum(entry["selected_bytes"] for entry in statistics)
     return {
+        "digest": hex(sum(outcome.digest for outcome in outcomes)),
         "seconds": max(latencies),
         "fastest_query_seconds": min(latencies),
         "gigabytes_per_second": selected_bytes / max(latencies) / 1e9,
@@ -46,13 +52,20 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--cut-index", type=int, help="number of filters on storage nodes")
     parser.add_argument("--no-reference", action="store_true", help="only compare the rounds")
+    parser.add_argument("--mixed", action="store_true", help="run the mixed load on dataset sst")
     return parser.parse_args()
 
 
-def main() -> None:
-    arguments = parse_arguments()
-    client = nearcut.connect()
-    day_count = client.dataset(arguments.dataset).describe()["axes"]["time"]["size"]
+def run_mixed(day_count: int) -> list[tuple[JsonObject, int]]:
+    cluster = Cluster(Path(os.environ["NEARCUT_CONFIG"]).parent, [], {})
+    workload = MixedWorkload(seed=1, day_count=day_count)
+    large_queries = workload.draw_large_queries(DISTINCT_QUERY_COUNT)
+    outcomes, figures = run_mixed_load(cluster, workload, large_queries)
+    print_figures(figures)
+    return get_answers(outcomes)
+
+
+def run_rounds(arguments: argparse.Namespace, day_count: int) -> list[tuple[JsonObject, int]]:
     # The queries of a round divide the days, so that they cannot share a scan.
     edges = [day_count * index // arguments.queries for index in range(arguments.queries + 1)]
     queries = [
@@ -67,10 +80,16 @@ def main() -> None:
         print_figures(describe_round(rounds[-1]))
     answers = [get_answers(outcomes) for outcomes in rounds]
     assert all(entry == answers[0] for entry in answers), "answers differ between rounds"
+    return [(query, digest) for query, (_, digest) in zip(queries, answers[0], strict=True)]
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    client = nearcut.connect()
+    day_count = client.dataset(arguments.dataset).describe()["axes"]["time"]["size"]
+    answers = run_mixed(day_count) if arguments.mixed else run_rounds(arguments, day_count)
     if not arguments.no_reference:
-        digests = [digest for _, digest in answers[0]]
-        reference = MainJobReference(client, arguments.dataset)
-        reference.verify_digests(zip(queries, digests, strict=True))
+        MainJobReference(client, arguments.dataset).verify_digests(answers)
         log_progress("Every answer matches the reference")
 
 

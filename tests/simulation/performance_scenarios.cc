@@ -16,10 +16,13 @@ constexpr std::uint64_t kRunBytes = 256'000'000;
 /// A daily series of 30 years has this many runs per tile, and 20 TB have this many tiles.
 constexpr std::int64_t kRunsPerTile = 43;
 constexpr std::int64_t kLargeQueryTileCount = 1817;
+/// Calibrated with the coordinator's CPU time per task in `./run bench many-nodes`.
+constexpr double kPacketsPerSecond = 120'000;
 
 ClusterShape make_cluster(const ScenarioSize& size) {
   ClusterShape cluster{.storage_node_count = size.node_count * 2 / 3,
                        .compute_node_count = size.node_count - size.node_count * 2 / 3};
+  cluster.packets_per_second = kPacketsPerSecond;
   cluster.options.tick_interval *= size.timer_factor;
   cluster.options.silence_timeout *= size.timer_factor;
   return cluster;

@@ -24,7 +24,8 @@ WorkExecutor::WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, D
       resources_{scheduler, cpu_scheduler_, data,
                  static_cast<double>(config.worker_cpu_percent) / 100},
       small_query_threads_("small-query", kMaxThreadCount),
-      large_query_threads_("large-query", kMaxThreadCount) {}
+      large_query_threads_("large-query", kMaxThreadCount),
+      large_merge_threads_("large-merge", config.worker_threads) {}
 
 template <typename Callable>
 void WorkExecutor::run_on_thread(bool is_small, Callable callable) {
@@ -84,14 +85,15 @@ void WorkExecutor::start_merge(MergeRequest request) {
   const bool is_small = request.identity->is_small;
   const WorkId work_id = request.work_id;
   RunningWork& work = add_work(work_id, *request.identity, /*is_urgent=*/true);
-  run_on_thread(is_small, [this, &work, work_id, request = std::move(request)]() mutable {
+  auto run_merge = [this, &work, work_id, request = std::move(request)]() mutable {
     Result<Block> parent = work.run_merge(std::move(request));
     resources_.scheduler.post_input(
         [this, work_id, parent = std::move(parent)](Scheduler& scheduler) mutable {
           running_work_.erase(work_id);
           scheduler.handle_merge_finished(work_id, std::move(parent));
         });
-  });
+  };
+  (is_small ? small_query_threads_ : large_merge_threads_).post(std::move(run_merge));
 }
 
 RunningWork* WorkExecutor::find_work(WorkId work_id) {

@@ -9,8 +9,8 @@
 
 namespace nearcut {
 
-/// Runs each unit of work, shared scan and merge on a thread of its own, and reports the results to
-/// the scheduler. Loop thread only, except for join_threads().
+/// Runs each unit of work and shared scan on a thread of its own, and merges on a pool, and reports
+/// the results to the scheduler. Loop thread only, except for join_threads().
 class WorkExecutor {
  public:
   WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, DataService& data);
@@ -42,6 +42,8 @@ class WorkExecutor {
   /// Separate, because an unprivileged thread cannot raise its priority again.
   ThreadPool small_query_threads_;
   ThreadPool large_query_threads_;
+  /// Bounded: hundreds of nodes can send partials at once, and a merge waits only for a CPU permit.
+  ThreadPool large_merge_threads_;
 };
 
 }  // namespace nearcut
