@@ -20,12 +20,12 @@ install_shared_files() {
 }
 
 build_debian_package() {
-  install -D --strip "$binary" package/usr/bin/nearcut
+  install -D --strip -t package/usr/bin "$binary" "$binary-filter-host"
   install_shared_files package/usr
   mkdir debian package/DEBIAN
   touch debian/control
   local dependencies
-  dependencies="$(dpkg-shlibdeps -O package/usr/bin/nearcut | cut -d = -f 2-)"
+  dependencies="$(dpkg-shlibdeps -O package/usr/bin/* | cut -d = -f 2-)"
   cat >package/DEBIAN/control <<EOF
 Package: nearcut
 Version: $version
@@ -53,19 +53,19 @@ install_license() {
 
 build_archive() {
   local prefix="nearcut-$version" library
-  install -D --strip "$binary" "$prefix/libexec/nearcut"
+  install -D --strip -t "$prefix/libexec" "$binary" "$binary-filter-host"
   install /usr/bin/etcd "$prefix/libexec"
   install_license /usr/bin/etcd "$prefix"
   install -D "$repository/packaging/launcher.sh" "$prefix/bin/nearcut"
   install_shared_files "$prefix"
   cp -r /usr/share/xml/udunits "$prefix/share"
   # The C library must match the host's loader, so it is not bundled.
-  for library in $(ldd "$binary" | awk '$3 && $1 !~ /^lib(c|m|resolv)\.so/ {print $3}'); do
+  for library in $(ldd "$binary"{,-filter-host} | awk '$3 && $1 !~ /^lib(c|m|resolv)\.so/ {print $3}' | sort -u); do
     install -D -m 644 -t "$prefix/lib" "$library"
     install_license "$library" "$prefix"
   done
   # Unlike RUNPATH, RPATH also applies to the libraries' own dependencies.
-  patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$prefix/libexec/nearcut"
+  patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$prefix"/libexec/nearcut{,-filter-host}
   tar --owner 0 --group 0 -czf "$output_directory/$prefix-linux-$(uname -m).tar.gz" "$prefix"
 }
 

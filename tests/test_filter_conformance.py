@@ -17,6 +17,7 @@ from PIL import Image
 from harness.cf_checker import list_cf_findings
 from harness.cluster import start_cluster, wait_until
 from harness.reference import assert_bit_identical, assert_values_match
+from harness.registered_filters import EXAMPLE_SOURCES, register_filter
 from harness.source_files import write_random_series
 
 
@@ -74,6 +75,9 @@ CASES = {
     "track": [MASK, make_filter("track", time=TIMES, **POSITIONS)],
     "difference": [make_filter("difference", other="other:sst")],
     "correlation": [make_filter("correlation", other="other:wind")],
+    "fronts": [make_filter("fronts", threshold=0.008)],
+    "front_frequency": [make_filter("fronts", threshold=0.008), make_filter("reduce_time")],
+    "warm_spell": [MASK, make_filter("warm_spell", threshold=280)],
     "climate_index": [
         MASK,
         POLYGON,
@@ -112,6 +116,8 @@ def cluster(tmp_path_factory):
             own_cluster.run("ingest", name, *paths, "--segment-shape", shape)
         other_paths = write_series(tmp_path_factory.mktemp("other"), seed=2)
         own_cluster.run("ingest", "other", *other_paths, "--segment-shape", "11,9,50")
+        for source in EXAMPLE_SOURCES.values():
+            register_filter(own_cluster, source)
         yield own_cluster
 
 

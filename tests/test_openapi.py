@@ -11,6 +11,7 @@ import yaml
 
 from harness.cluster import start_cluster
 from harness.gateway import list_gateway_clients
+from harness.registered_filters import EXAMPLE_SOURCES, compile_filter
 
 # These take protobuf messages and shards; the ingest tests cover their success through the CLI.
 INGEST_OPERATIONS = (
@@ -125,6 +126,13 @@ def call_dataset_operations(call_operation):
     assert call_operation("deleteDataset", dataset="sst", purge=True)["is_purged"]
 
 
+def call_filter_operations(call_operation, cluster):
+    library = compile_filter(EXAMPLE_SOURCES["warm_spell"], cluster.directory / "warm_spell.so")
+    call_operation("registerFilter", library.read_bytes(), file=library.name)
+    assert call_operation("listFilters")["filters"]
+    call_operation("getFilter", filter="warm_spell")
+
+
 def call_user_operations(call_operation):
     limits = {"max_running_queries": 1, "max_queued_queries": 0, "max_requests_per_second": 5}
     call_operation(
@@ -174,6 +182,7 @@ def test_requests_and_responses_of_every_operation_match_their_schemas():
 
         call_query_operations(client.call_operation)
         call_dataset_operations(client.call_operation)
+        call_filter_operations(client.call_operation, cluster)
         call_user_operations(client.call_operation)
         call_cluster_operations(client.call_operation, cluster)
         client.call_operation("getConsole")

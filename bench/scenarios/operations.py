@@ -26,6 +26,7 @@ from bench.common import (
 )
 from bench.operation_pairs import OPERATION_PAIRS, OTHER_DATASET, TARGET_GRID
 from bench.scenarios.ingest import PACKINGS, measure_ingest
+from bench.scenarios.registered_filters import measure_registered_filters
 from harness.cluster import Cluster, JsonObject, start_cluster
 from harness.reference import assert_values_match
 from harness.source_files import write_source_file
@@ -37,7 +38,7 @@ RESOLUTIONS_BY_SIZE = {"20MB": 3, "200MB": 1, "2GB": 0.3}
 GROWTH_INPUTS = {"base": (1096, 1.5), "longer": (10958, 1.5), "finer": (1096, 0.5)}
 PEER_CHUNK_CELL_COUNT = 12_000_000
 MAX_KELVIN = 310
-PARTS = ("peers", "growth", "ingest")
+PARTS = ("peers", "growth", "ingest", "registered")
 
 
 def time_runs(compute: Callable[[], Any]) -> tuple[float, Any]:
@@ -165,6 +166,8 @@ def main() -> None:
         figures["peak_node_mebibytes"] = max(cluster.get_peak_memory().values()) / 2**20
         if "ingest" in arguments.parts:
             figures |= measure_ingest(cluster, arguments.seed)
+        if "registered" in arguments.parts:
+            figures |= measure_registered_filters(cluster, arguments.seed)
     print_figures(figures)
 
 

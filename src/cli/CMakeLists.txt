@@ -4,3 +4,4 @@ set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
                             NEARCUT_VERSION="${PROJECT_VERSION}")
 add_executable(nearcut main.cc)
 target_link_libraries(nearcut PRIVATE nearcut_cli)
+add_dependencies(nearcut nearcut-filter-host)

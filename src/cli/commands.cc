@@ -10,6 +10,7 @@ Command make_root_command() {
   root.subcommands.push_back(make_ingest_command());
   root.subcommands.push_back(make_generate_command());
   root.subcommands.push_back(make_dataset_command());
+  root.subcommands.push_back(make_filter_command());
   root.subcommands.push_back(make_explain_command());
   root.subcommands.push_back(make_job_command());
   root.subcommands.push_back(make_user_command());

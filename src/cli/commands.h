@@ -13,6 +13,7 @@ namespace nearcut {
 [[nodiscard]] Command make_completion_command();
 [[nodiscard]] Command make_dataset_command();
 [[nodiscard]] Command make_explain_command();
+[[nodiscard]] Command make_filter_command();
 [[nodiscard]] Command make_generate_command();
 [[nodiscard]] Command make_job_command();
 [[nodiscard]] Command make_ingest_command();

@@ -1,6 +1,7 @@
 #include "node/services.h"
 
 #include "node/data/data_service.h"
+#include "node/filter_service.h"
 #include "node/opendap/opendap_service.h"
 #include "node/query/query_service.h"
 #include "node/web/static_files.h"
@@ -11,7 +12,10 @@ Status create_services(NodeContext& context, ServiceList& services) {
   NEARCUT_ASSIGN_OR_RETURN(auto data_service, DataService::create(context));
   DataService& data = *data_service;
   services.push_back(std::move(data_service));
-  auto query_service = std::make_unique<QueryService>(context, data);
+  auto filter_service = std::make_unique<FilterService>(context, data);
+  auto query_service = std::make_unique<QueryService>(
+      context, data, std::bind_front(&FilterService::resolve_filter, filter_service.get()));
+  services.push_back(std::move(filter_service));
   Gateway* const gateway = query_service->find_gateway();
   services.push_back(std::move(query_service));
   if (gateway != nullptr) {

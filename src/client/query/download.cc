@@ -14,22 +14,6 @@ namespace fs = std::filesystem;
 
 std::string generate_job_id() { return generate_random_hex(/*byte_count=*/8); }
 
-/// A file replaces a file, and a Zarr store replaces a Zarr store or an empty directory.
-Status check_replaceable(const fs::path& path, OutputFormat format) {
-  std::error_code error;
-  if (!fs::exists(path, error)) {
-    return {};
-  }
-  const bool is_zarr = format == OutputFormat::zarr;
-  if (is_zarr ? fs::exists(path / ".zgroup", error) || fs::exists(path / "zarr.json", error) ||
-                    fs::is_empty(path, error)
-              : fs::is_regular_file(path, error)) {
-    return {};
-  }
-  return make_error(ErrorCode::failed_precondition, "the output '{}' exists and is not {}",
-                    path.string(), is_zarr ? "a Zarr store" : "a regular file");
-}
-
 struct Destination {
   fs::path path;
   OutputFormat format;
@@ -185,6 +169,21 @@ class Download final : private ResultConsumer {
 };
 
 }  // namespace
+
+Status check_replaceable(const fs::path& path, OutputFormat format) {
+  std::error_code error;
+  if (!fs::exists(path, error)) {
+    return {};
+  }
+  const bool is_zarr = format == OutputFormat::zarr;
+  if (is_zarr ? fs::exists(path / ".zgroup", error) || fs::exists(path / "zarr.json", error) ||
+                    fs::is_empty(path, error)
+              : fs::is_regular_file(path, error)) {
+    return {};
+  }
+  return make_error(ErrorCode::failed_precondition, "the output '{}' exists and is not {}",
+                    path.string(), is_zarr ? "a Zarr store" : "a regular file");
+}
 
 Result<Json> download_query(const Connection& connection, std::string query_text,
                             const DownloadOptions& options) {

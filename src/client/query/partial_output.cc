@@ -102,6 +102,9 @@ Status PartialOutput::write_checkpoint(const QueryRequest& request) const {
 }
 
 Status PartialOutput::discard_request() const {
+  if (!has_request()) {
+    return {};
+  }
   if (::unlink((directory_ / kRequestName).c_str()) != 0) {
     return make_errno_error("remove", directory_ / kRequestName);
   }

@@ -35,6 +35,16 @@ std::vector<Boundary> AxisMapping::map_source_boundaries(
   return map_boundaries(source_boundaries, source_indices);
 }
 
+Region add_halo(Region region, const Grid& grid, std::int64_t halo) {
+  const auto widen_range = [halo](IndexRange range, const Axis& axis) {
+    const IndexRange widened{range.begin - halo, range.end + halo};
+    return axis.is_periodic ? widened : intersect_ranges(widened, {0, axis.size()});
+  };
+  region.lat = widen_range(region.lat, *grid.lat);
+  region.lon = widen_range(region.lon, *grid.lon);
+  return region;
+}
+
 bool is_adjacent_to_next(const Axis& axis, std::int64_t index) {
   const std::int64_t next = wrap_index(index + 1, axis.size());
   if (next == 0) {

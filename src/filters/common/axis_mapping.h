@@ -79,6 +79,9 @@ struct HorizontalMapping {
   }
 };
 
+/// Widens `region` by `halo` cells in latitude and longitude, as far as the axes extend.
+[[nodiscard]] Region add_halo(Region region, const Grid& grid, std::int64_t halo);
+
 /// Returns whether cell `index` borders on cell `index` + 1, with no gap or end of the axis between
 /// them. Indices are taken modulo the axis size.
 [[nodiscard]] bool is_adjacent_to_next(const Axis& axis, std::int64_t index);

@@ -18,16 +18,6 @@ namespace {
 constexpr double kKilometresPerDegree = kEarthRadiusKilometres * kRadiansPerDegree;
 constexpr std::int64_t kStencilRowCount = 3;
 
-Region add_halo(Region region, const Grid& grid) {
-  const auto widen_range = [](IndexRange range, const Axis& axis) {
-    const IndexRange widened{range.begin - 1, range.end + 1};
-    return axis.is_periodic ? widened : intersect_ranges(widened, {0, axis.size()});
-  };
-  region.lat = widen_range(region.lat, *grid.lat);
-  region.lon = widen_range(region.lon, *grid.lon);
-  return region;
-}
-
 /// The cells of a finite difference along one axis.
 struct Stencil {
   bool has_previous = false;
@@ -69,7 +59,7 @@ class GradientFilter final : public Filter {
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     region_ = output_region;
-    source_region_ = add_halo(output_region, grid_);
+    source_region_ = add_halo(output_region, grid_, 1);
     const std::int64_t width = output_region.lon.size();
     has_western_neighbour_ = arena.allocate_array<std::uint64_t>(get_row_word_count(width));
     has_eastern_neighbour_ = arena.allocate_array<std::uint64_t>(get_row_word_count(width));
@@ -175,7 +165,7 @@ class GradientPlan final : public FilterPlan {
       : FilterPlan(std::move(output_schema)), variable_indices_(std::move(variable_indices)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
-    return {add_halo(output_region, get_output_schema().grid)};
+    return {add_halo(output_region, get_output_schema().grid, 1)};
   }
 
   std::unique_ptr<Filter> create_filter() const override {

@@ -238,6 +238,52 @@ paths:
       x-role: ingest
       parameters: [*generation, {name: commit_id, in: path, required: true, schema: *text}]
       responses: *binary_responses
+  /v1/filters:
+    get:
+      operationId: listFilters
+      tags: [Filters]
+      summary: List the latest version of each registered filter
+      x-role: read
+      responses:
+        "200":
+          description: The filters
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [filters]
+                properties:
+                  filters: &filter_versions
+                    {type: array, items: {$ref: "#/components/schemas/FilterVersion"}}
+        default: *error
+    post:
+      operationId: registerFilter
+      tags: [Filters]
+      summary: Register a shared library, unless it is already the latest version
+      x-role: register
+      parameters:
+        - {name: file, in: query, description: Names the library in errors, schema: *text}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The durable version
+          content: {application/json: {schema: {$ref: "#/components/schemas/FilterVersion"}}}
+        default: *error
+  /v1/filters/{filter}:
+    get:
+      operationId: getFilter
+      tags: [Filters]
+      summary: List the versions of a registered filter
+      x-role: read
+      parameters:
+        - {name: filter, in: path, required: true, schema: *text}
+      responses:
+        "200":
+          description: The versions in ascending order
+          content:
+            application/json:
+              schema: {type: object, required: [versions], properties: {versions: *filter_versions}}
+        default: *error
   /v1/users:
     get:
       operationId: listUsers
@@ -687,6 +733,31 @@ components:
         level: *numbers
         lat: *numbers
         lon: *numbers
+    FilterVersion:
+      type: object
+      required: [name, version, user, manifest]
+      properties:
+        name: *text
+        version: {type: integer}
+        user: *text
+        manifest:
+          type: object
+          properties:
+            abi_version: {type: integer}
+            name: *text
+            description: *text
+            input_count: {type: integer}
+            halo: {type: integer}
+            state_count: {type: integer, description: 0 for a streaming filter}
+            memory_bytes: {type: integer}
+            code_bytes: {type: integer}
+            code_sha256: *text
+            parameters:
+              type: array
+              items: {type: object, properties: {name: *text, default: {type: [number, "null"]}}}
+            outputs:
+              type: array
+              items: {type: object, properties: {suffix: *text, title: *text, units: *text}}
     User:
       type: object
       required: [name, roles, is_revoked]

@@ -1,0 +1,6 @@
+foreach(name fronts warm_spell)
+  add_library(${name} MODULE ${name}.cc)
+  set_target_properties(${name} PROPERTIES PREFIX "")
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/include)
+  target_compile_options(${name} PRIVATE -O3 -fno-math-errno -fno-trapping-math)
+endforeach()

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "filters/sandbox/protocol.h"
+
+namespace nearcut::sandbox {
+
+struct ProcessOptions {
+  /// Names the filter in errors.
+  std::string filter_name;
+  std::size_t code_bytes = 0;
+  /// The memory that the filter declares.
+  std::size_t memory_bytes = 0;
+  std::vector<double> parameters;
+
+  /// Returns the memory of a process that shares `value_count` values.
+  [[nodiscard]] std::size_t get_total_bytes(std::size_t value_count) const;
+};
+
+/// A confined child process that has loaded a filter. Any fault of the filter gives
+/// ErrorCode::filter_failed and ends the process. For one thread at a time.
+class Process {
+ public:
+  /// The process shares `value_count` doubles, initially zero, with the caller.
+  [[nodiscard]] static Result<std::unique_ptr<Process>> start(const ProcessOptions& options,
+                                                              std::string_view code,
+                                                              std::size_t value_count);
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process();
+
+  /// Requires is_running().
+  [[nodiscard]] Status call_filter(Request request, const BlockLayout& block);
+
+  [[nodiscard]] bool is_running() const { return process_id_ != 0; }
+
+  /// The filter can change these values at any time, so they must be copied before validation.
+  [[nodiscard]] std::span<double> get_values() const { return values_; }
+
+  /// Returns the text of the last reply, which after start() is the manifest.
+  [[nodiscard]] std::string copy_text() const;
+
+ private:
+  explicit Process(std::string filter_name) : filter_name_(std::move(filter_name)) {}
+
+  Status map_shared_memory(int descriptor, const ProcessOptions& options, std::size_t value_count);
+  Status spawn_host(const ProcessOptions& options, std::string_view code, std::size_t value_count);
+  bool run_on_current_processor(Request request);
+  [[nodiscard]] bool poll_reply() const;
+  Status await_slow_reply();
+  Status check_cpu_time(std::chrono::nanoseconds cpu_time);
+  [[nodiscard]] std::chrono::nanoseconds read_cpu_time() const;
+  /// Returns the wait status.
+  int kill_process();
+  Status report_failure(std::string_view cause);
+
+  std::string filter_name_;
+  pid_t process_id_ = 0;
+  clockid_t cpu_clock_ = 0;
+  int socket_ = -1;
+  int processor_index_ = -1;
+  ControlBlock* control_ = nullptr;
+  std::span<double> values_;
+  std::chrono::nanoseconds cpu_time_at_last_reply_{0};
+};
+
+}  // namespace nearcut::sandbox

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <mutex>
+
+#include "filters/sandbox/process.h"
+#include "stream/memory_budget.h"
+
+namespace nearcut::sandbox {
+
+/// Returns a filter's shared library. May block.
+using CodeLoader = std::function<Result<std::string>()>;
+
+/// One stage of one plan. A process serves only the Program object for which it was started, so it
+/// never sees the data of a different query.
+struct Program {
+  ProcessOptions options;
+  CodeLoader load_code;
+};
+
+struct PooledProcess {
+  std::shared_ptr<const Program> program;
+  /// Covers the memory of the process that its user has not reserved.
+  Reservation reservation;
+  std::unique_ptr<Process> process;
+  std::chrono::steady_clock::time_point release_time;
+};
+
+/// Keeps processes between the tasks of a query. Thread-safe.
+class ProcessPool {
+ public:
+  /// Idle processes use `budget`, but only while a third of it stays available.
+  explicit ProcessPool(MemoryBudget& budget) : budget_(budget) {}
+
+  /// Returns a process that shares at least `value_count` values. `is_reserved` states that the
+  /// caller has reserved ProcessOptions::get_total_bytes(value_count). May block.
+  [[nodiscard]] Result<PooledProcess> acquire_process(const std::shared_ptr<const Program>& program,
+                                                      std::size_t value_count, bool is_reserved);
+
+  /// Keeps or ends the process, if there is one.
+  void release_process(PooledProcess pooled);
+
+  void end_idle_processes(std::chrono::milliseconds min_idle_time);
+
+ private:
+  PooledProcess take_idle_process(const Program& program, std::size_t value_count);
+  Result<Reservation> reserve_memory(const Program& program, std::size_t value_count);
+
+  MemoryBudget& budget_;
+  std::mutex mutex_;
+  /// The most recently released process is first.
+  std::list<PooledProcess> idle_processes_;
+};
+
+}  // namespace nearcut::sandbox
