@@ -214,9 +214,11 @@ def test_truncated_response_is_an_error_in_every_client(gateway, expected):
         assert_clients_fail(url, "NetCDF")
 
 
-@pytest.mark.parametrize("variable", ["sst", "lat"])
+@pytest.mark.parametrize(
+    ("variable", "options"), [("sst", ""), ("sst", "#fetch=disk"), ("lat", "")]
+)
 @pytest.mark.parametrize("data_bytes", [-10000, -20, -6, -1, 0, 4, 8, 12, 60])
-def test_truncation_at_any_position_is_an_error(gateway, expected, variable, data_bytes):
+def test_truncation_at_any_position_is_an_error(gateway, expected, variable, options, data_bytes):
     def get_kept_bytes(body):
         return max(0, body.index(b"Data:\n") + len(b"Data:\n") + data_bytes)
 
@@ -224,7 +226,7 @@ def test_truncation_at_any_position_is_an_error(gateway, expected, variable, dat
         start_truncating_proxy(gateway, variable, get_kept_bytes) as url,
         pytest.raises(READ_ERRORS),
     ):
-        read_variable(url, variable)
+        read_variable(url + options, variable)
 
 
 def test_refused_and_unreadable_reads_are_errors_in_every_client():

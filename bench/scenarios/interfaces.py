@@ -85,8 +85,6 @@ class Interfaces:
         if ca_file := cluster.read_config().get("ca_file"):
             self._curl_command += ["--cacert", ca_file]
             netCDF4.rc_set("HTTP.SSL.CAINFO", ca_file)
-        self._dap_dataset = netCDF4.Dataset(self._gateway.get_opendap_url("sst"))
-        self._dap_dataset.set_auto_maskandscale(False)
 
     def list_readers(self) -> dict[str, Callable[[Subset], ValueLoader]]:
         return {
@@ -95,7 +93,8 @@ class Interfaces:
             "python_netcdf": self.read_with_to_netcdf,
             "python_xarray": self.read_with_to_xarray,
             "xarray_backend": self.read_with_backend,
-            "opendap": self.read_with_opendap,
+            "opendap": self._open_opendap_reader(""),
+            "opendap_fetch_disk": self._open_opendap_reader("#fetch=disk"),
         }
 
     def read_with_cli(self, subset: Subset) -> ValueLoader:
@@ -123,9 +122,15 @@ class Interfaces:
         values = self._lazy_dataset["sst"][subset.index].values
         return lambda: values
 
-    def read_with_opendap(self, subset: Subset) -> ValueLoader:
-        values = self._dap_dataset["sst"][subset.index]
-        return lambda: values
+    def _open_opendap_reader(self, url_options: str) -> Callable[[Subset], ValueLoader]:
+        variable = netCDF4.Dataset(self._gateway.get_opendap_url("sst") + url_options)["sst"]
+        variable.set_auto_maskandscale(False)
+
+        def read_with_opendap(subset: Subset) -> ValueLoader:
+            values = variable[subset.index]
+            return lambda: values
+
+        return read_with_opendap
 
 
 def write_dataset(path: Path, day_count: int, generator: np.random.Generator) -> np.ndarray:
