@@ -89,6 +89,8 @@ CASES = {
 }
 SEGMENT_SHAPES = {"whole": "100,20,90", "tiled": "8,7,32", "thin": "3,20,13"}
 INPUT_MAGNITUDE = 310
+# CDO's data model has neither tracks nor levels along with a dimension of months or seasons.
+CASES_BEYOND_CDO = {"track", "calendar_days", "seasons", "monthly_cycle"}
 # CF recommends, but does not require, that `point` and `bin` precede time and level.
 ORDER_ADVICE = "not in the recommended order"
 
@@ -191,8 +193,9 @@ def test_result_can_be_written_in_every_format(cluster, tmp_path, case):
 
     xr.testing.assert_identical(xr.load_dataset(write_output("zarr")), result)
     assert [text for text in list_cf_findings(netcdf_path) if ORDER_ADVICE not in text] == []
-    listing = subprocess.check_output(["cdo", "-s", "showname", netcdf_path], text=True)
-    assert set(outputs) <= set(listing.split())
+    if case not in CASES_BEYOND_CDO:
+        listing = subprocess.check_output(["cdo", "-s", "showname", netcdf_path], text=True)
+        assert set(outputs) <= set(listing.split())
     table = pd.read_csv(write_output("csv"), float_precision="round_trip")
     assert set(table) == {name for name, array in outputs.variables.items() if array.ndim > 0}
     for name, values in outputs.items():

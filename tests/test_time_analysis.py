@@ -164,7 +164,36 @@ def test_means_match_cdo(cluster, samples_directory, tmp_path, operator, paramet
     )
 
     expected = xr.load_dataset(tmp_path / "cdo.nc").air.sortby("lat")
-    air.assert_matches(air.select().reduce_time(**parameters), mean=expected)
+    query = air.select().reduce_time(**parameters)
+    air.assert_matches(query, mean=expected)
+    query.to_netcdf(tmp_path / "result.nc")
+    assert b"air_mean" in subprocess.check_output(["cdo", "-s", "showname", tmp_path / "result.nc"])
+
+
+@pytest.mark.parametrize("placement", ["storage", "compute"])
+def test_percentiles_of_long_series_are_exact_for_any_distribution(cluster, tmp_path, placement):
+    """Series of this length are read in several passes instead of being stored."""
+    generator = np.random.default_rng(8)
+    normal = generator.normal(size=(6000, 10))
+    adjacent = 1 + generator.integers(0, 3, normal.shape) * 2.0**-52
+    adjacent[:2] = [[-1e300], [1e300]]
+    sparse = np.where(normal > 3.5, normal, np.nan)
+    stored = np.stack([normal, normal.round(), normal**41, adjacent, 0 * normal, sparse], axis=1)
+    axes = {"time": range(6000), "lat": range(6), "lon": range(10), "segment_shape": "500,6,7"}
+    series = ingest_values(cluster, tmp_path, stored, **axes)
+    query = series.select().decode(placement="storage")
+
+    whole = query.reduce_time(list(PERCENTILES), placement=placement).to_xarray()
+    seasons = query.reduce_time("p90", group_by="season", placement=placement).to_xarray()
+
+    for name, percentile in PERCENTILES.items():
+        actual = whole[f"sst_{name}".replace(".", "_")]
+        np.testing.assert_allclose(actual, np.nanpercentile(stored, percentile, axis=0), rtol=1e-13)
+    np.testing.assert_array_equal(whole.sst_median[3], 1 + 2.0**-52)
+    expected = series.values.groupby("time.season").quantile(0.9)
+    np.testing.assert_allclose(
+        seasons.sst_p90, expected.loc[["DJF", "MAM", "JJA", "SON"]], rtol=1e-13
+    )
 
 
 def test_duration_weights_come_from_the_bounds(cluster, samples_directory):

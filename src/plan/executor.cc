@@ -110,6 +110,8 @@ class MonitoredSource : public BufferSource, private BufferSink {
     return source_.stream_region(region, *this);
   }
 
+  Status skip_region(const Region& region) override { return source_.skip_region(region); }
+
  private:
   Status write_buffer(const Buffer& buffer) override {
     statistics_.input_nanoseconds += get_clock_nanoseconds() - start_nanoseconds_;

@@ -14,13 +14,15 @@ namespace {
 
 /// Work above these sizes is divided if that costs little repeated decompression.
 constexpr double kTargetWorkBytes = 10 * kMebibyte;
+constexpr double kTargetPeriodPartialBytes = 512 * kKibibyte;
 constexpr double kMaxCheapAmplification = 1.2;
 /// Work above these sizes is divided at any cost.
 constexpr double kMaxWorkBytes = 32 * kMebibyte;
 constexpr double kMaxPartialBytes = 4 * kMebibyte;
 /// Keeps one row of float64 values within a buffer and within a result frame.
 constexpr std::int64_t kMaxTileWidth = 4096;
-/// A query that covers fewer runs has a task per segment, if its segments have kMinTaskBytes.
+/// A query that covers fewer runs has a task per segment, if its segments have kMinTaskBytes
+/// and its partials are small.
 constexpr std::int64_t kMinRunCount = 512;
 constexpr std::uint64_t kMinTaskBytes = 2 * kMebibyte;
 
@@ -111,6 +113,9 @@ struct WorkSize {
   double total_remote_bytes = 0;
   double total_nanoseconds = 0;
 
+  [[nodiscard]] double get_merge_cost() const {
+    return kPartialByteCost * partial_bytes * task_count;
+  }
   [[nodiscard]] double get_task_nanoseconds() const { return total_nanoseconds / task_count; }
 
   [[nodiscard]] double get_fraction_of_limit() const {
@@ -196,15 +201,12 @@ WorkSize measure_largest_work(const QueryPlan& plan) {
   WorkSize size = measure_input(plan, work.task, task_count);
   size.memory_bytes = static_cast<double>(std::max(root_bytes, get_work_memory_bytes(plan, work)));
   size.partial_bytes = static_cast<double>(plan.get_partial_bytes(work.task.segment_id));
+  size.total_nanoseconds += size.get_merge_cost() * kNanosecondsPerChunkByte;
   return size;
 }
 
 /// Cuts the tilings of `plan` where storage is divided, and returns their axes.
-std::vector<TiledAxis> start_tilings(QueryPlan& plan) {
-  const std::int64_t run_length = plan.sources.front().scan.dataset->layout.run_length;
-  const bool has_task_per_run =
-      plan.merge_stage_index && (plan.input_segment_count >= kMinRunCount * run_length ||
-                                 plan.chunk_bytes < kMinTaskBytes * plan.input_segment_count);
+std::vector<TiledAxis> start_tilings(QueryPlan& plan, Boundary task_boundary) {
   std::vector<TiledAxis> axes;
   const auto add_axes = [&](Tiling& tiling, const Schema& schema, MergeAxes selected) {
     tiling = {.levels = {0, schema.grid.level->size()}};
@@ -214,8 +216,7 @@ std::vector<TiledAxis> start_tilings(QueryPlan& plan) {
           std::pair(selected.lat, TiledAxis{&tiling.lat_edges, &schema.lat_boundaries}),
           std::pair(selected.lon, TiledAxis{&tiling.lon_edges, &schema.lon_boundaries})}) {
       if (is_selected) {
-        *axis.edges = cut_at_boundaries(*axis.boundaries,
-                                        has_task_per_run ? Boundary::run : Boundary::segment);
+        *axis.edges = cut_at_boundaries(*axis.boundaries, task_boundary);
         axes.push_back(axis);
       }
     }
@@ -296,24 +297,37 @@ struct Candidate {
   }
 };
 
-/// A merge over the whole time axis is free, since only it bounds the work that a failure loses.
-/// Shorter periods and climatologies can have partials that are larger than their input.
-double estimate_merge_cost(const QueryPlan& plan, const WorkSize& size) {
+/// Periods and climatologies can have partials that are larger than their input.
+bool merges_several_periods(const QueryPlan& plan) {
   if (!plan.merge_stage_index) {
-    return 0;
+    return false;
   }
   const FilterPlan& reducer = *plan.stages[*plan.merge_stage_index].plan;
-  const bool merges_periods =
-      reducer.get_merge_axes().time && reducer.get_output_schema().grid.time->size() > 1;
-  return merges_periods ? kPartialByteCost * size.partial_bytes * size.task_count : 0;
+  return reducer.get_merge_axes().time && reducer.get_output_schema().grid.time->size() > 1;
+}
+
+bool exceeds_memory_target(const QueryPlan& plan, const WorkSize& size) {
+  return size.get_fraction_of_limit() > 1 || size.memory_bytes > kTargetWorkBytes ||
+         (merges_several_periods(plan) && size.partial_bytes > kTargetPeriodPartialBytes);
+}
+
+/// `size` is that of a task per segment.
+bool needs_task_per_run(const QueryPlan& plan, const WorkSize& size) {
+  const std::int64_t run_length = plan.sources.front().scan.dataset->layout.run_length;
+  return plan.input_segment_count >= kMinRunCount * run_length ||
+         plan.chunk_bytes < kMinTaskBytes * plan.input_segment_count ||
+         size.get_merge_cost() > size.total_chunk_bytes / 3;
 }
 
 Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index) {
   plan.merge_stage_index = merge_stage_index;
-  const std::vector<TiledAxis> axes = start_tilings(plan);
+  std::vector<TiledAxis> axes = start_tilings(plan, Boundary::segment);
   WorkSize size = measure_largest_work(plan);
-  while ((size.get_fraction_of_limit() > 1 || size.memory_bytes > kTargetWorkBytes) &&
-         bisect_best_axis(plan, axes, compare_memory, size)) {
+  if (merge_stage_index && needs_task_per_run(plan, size)) {
+    axes = start_tilings(plan, Boundary::run);
+    size = measure_largest_work(plan);
+  }
+  while (exceeds_memory_target(plan, size) && bisect_best_axis(plan, axes, compare_memory, size)) {
   }
   while (size.task_count < kTargetTaskCount &&
          size.get_task_nanoseconds() > kTargetTaskNanoseconds &&
@@ -322,9 +336,10 @@ Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge
   // The measured task of a climatology may read few of its window's steps.
   const double chunk_bytes =
       std::max(size.total_chunk_bytes, static_cast<double>(plan.chunk_bytes));
-  return {
-      merge_stage_index, plan.result_tiling, plan.task_tiling, size,
-      chunk_bytes + kRemoteByteCost * size.total_remote_bytes + estimate_merge_cost(plan, size)};
+  // Other merges count as free, since only they bound the work that a failure loses.
+  const double merge_cost = merges_several_periods(plan) ? size.get_merge_cost() : 0;
+  return {merge_stage_index, plan.result_tiling, plan.task_tiling, size,
+          chunk_bytes + kRemoteByteCost * size.total_remote_bytes + merge_cost};
 }
 
 /// Lowers plan.chunk_bytes if filters such as `points` or `polygon` read only part of the box.

@@ -79,6 +79,13 @@ Status CutStreamReader::stream_region(const Region& region, BufferSink& sink) {
   return {};
 }
 
+Status CutStreamReader::skip_region(const Region& region) {
+  struct DiscardingSink : BufferSink {
+    Status write_buffer(const Buffer&) override { return {}; }
+  } sink;
+  return stream_region(region, sink);
+}
+
 Status CutStreamReader::read_columns(const Buffer& buffer) {
   for (std::size_t index = 0; index < storage_.columns.size(); ++index) {
     Column& column = storage_.columns[index];

@@ -44,6 +44,8 @@ class CutStreamReader : public BufferSource {
 
   /// Returns ErrorCode::data_loss if the frames do not hold `region`.
   Status stream_region(const Region& region, BufferSink& sink) override;
+  /// Discards the buffers, which the producer sends regardless.
+  Status skip_region(const Region& region) override;
 
  private:
   Status read_columns(const Buffer& buffer);

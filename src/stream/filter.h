@@ -30,6 +30,9 @@ class Filter {
 
   [[nodiscard]] virtual Status init(const Region& /*output_region*/) { return {}; }
 
+  /// Called before each nonempty input region. The driver skips the region if this returns false.
+  [[nodiscard]] virtual bool begin_region(std::size_t /*input_region_index*/) { return true; }
+
   /// Consumes a buffer of element `input_region_index` of FilterPlan::get_input_regions().
   [[nodiscard]] virtual Status process(std::size_t input_region_index, const Buffer& input,
                                        BufferSink& output) = 0;

@@ -89,6 +89,10 @@ class Driver {
       if (input_region.empty()) {
         continue;
       }
+      if (!stage.filter->begin_region(stage.region_index)) {
+        NEARCUT_RETURN_IF_ERROR(skip_region(stage_index, input_region));
+        continue;
+      }
       stage.received_cell_count = 0;
       NEARCUT_RETURN_IF_ERROR(stage_index == 0 ? source_->stream_region(input_region, stage)
                                                : run_stage(stage_index - 1, input_region));
@@ -151,6 +155,16 @@ class Driver {
   };
 
   static constexpr std::size_t kNoStage = SIZE_MAX;
+
+  Status skip_region(std::size_t stream_index, const Region& region) {
+    Status status;
+    visit_regions(pipeline_, stream_index, region, [&](std::size_t index, const Region& upstream) {
+      if (index == 0 && status) {
+        status = source_->skip_region(upstream);
+      }
+    });
+    return status;
+  }
 
   BufferSink& get_output(std::size_t stage_index) {
     if (stage_index + 1 < stages_.size()) {

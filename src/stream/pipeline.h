@@ -38,6 +38,8 @@ class BufferSource {
   virtual ~BufferSource() = default;
   /// Writes the buffers of `region` to `sink`, in order.
   [[nodiscard]] virtual Status stream_region(const Region& region, BufferSink& sink) = 0;
+  /// Takes the place of stream_region() for a region that a filter turned out not to need.
+  [[nodiscard]] virtual Status skip_region(const Region& /*region*/) { return {}; }
 };
 
 /// Runs consecutive stages on one thread for one region of their output, handing buffers from each

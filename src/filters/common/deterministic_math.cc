@@ -19,7 +19,7 @@ double compute_integer_power(double base, int exponent) {
 
 double compute_power(double base, double exponent) {
   const bool is_integer_exponent = std::rint(exponent) == exponent;
-  if (is_integer_exponent && std::abs(exponent) <= 64) {
+  if (is_integer_exponent && std::abs(exponent) <= kMaxMultipliedExponent) {
     return compute_integer_power(base, static_cast<int>(exponent));
   }
   if (base < 0 && std::isfinite(base) && !is_integer_exponent) {

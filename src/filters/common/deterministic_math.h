@@ -158,7 +158,10 @@ inline constexpr double kRadiansPerDegree = std::numbers::pi / 180;
   return std::abs(logarithm - nearest) < 0x1p-51 * std::abs(nearest) ? nearest : logarithm;
 }
 
-/// The relative error is below 1e-12. Small integer exponents use multiplication only.
+/// Powers with integer exponents up to this magnitude use multiplication only.
+inline constexpr double kMaxMultipliedExponent = 64;
+
+/// The relative error is below 1e-12.
 [[nodiscard]] double compute_power(double base, double exponent);
 
 /// Returns sin(north) - sin(south), to which the area of a latitude band is proportional, without

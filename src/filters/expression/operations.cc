@@ -43,6 +43,26 @@ void transform_cells(OperandSlots slots, Function function) {
   transform_arrays<T>(slots.first, slots.first + slots.stride, slots.word_count, function);
 }
 
+/// Vectorizes the usual case of one small positive integer exponent, with the bits of
+/// compute_power(). The slot of the exponents then holds the repeated squares.
+void raise_to_power(OperandSlots slots) {
+  const std::span products(slots.first, slots.word_count * 64);
+  const std::span squares(slots.first + slots.stride, products.size());
+  const auto exponent = std::bit_cast<double>(squares.front());
+  if (!(exponent >= 1 && exponent <= kMaxMultipliedExponent && exponent == std::rint(exponent)) ||
+      !std::equal(squares.begin() + 1, squares.end(), squares.begin())) {
+    return transform_cells<double>(slots, compute_power);
+  }
+  std::ranges::copy(products, squares.begin());
+  transform_cells<double>(slots, [](double) { return 1.0; });
+  for (auto remaining = static_cast<int>(exponent); remaining != 0; remaining >>= 1) {
+    if ((remaining & 1) != 0) {
+      transform_cells<double>(slots, std::multiplies<double>());
+    }
+    transform_cells<double>({squares.data(), 0, slots.word_count}, [](double x) { return x * x; });
+  }
+}
+
 template <typename T, typename Comparison>
 void compare_cells(OperandSlots slots, const Comparison& compare) {
   const VectorTag<T> tag;
@@ -267,7 +287,7 @@ void apply_real_operation(Opcode opcode, OperandSlots slots) {
       return transform_cells<double>(
           slots, [](double x, double y) { return divide_rounding_down(x, y).remainder; });
     case Opcode::power:
-      return transform_cells<double>(slots, compute_power);
+      return raise_to_power(slots);
     case Opcode::numeric_and:
       return transform_cells<double>(slots, [](double x, double y) { return x != 0 ? y : x; });
     case Opcode::numeric_or:

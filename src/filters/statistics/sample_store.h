@@ -57,13 +57,4 @@ class SampleStore {
   std::span<double> series_;
 };
 
-/// Copies the values that are not NaN, and returns their number. `output` has room for all
-/// `values`, and may be the same memory.
-[[nodiscard]] std::size_t copy_valid_values(std::span<const double> values, double* output);
-
-/// Returns the value at rank `percentile` / 100 * (size - 1), interpolated linearly. `values` is
-/// not empty and has no NaN. `scratch` is at least twice as long.
-[[nodiscard]] double compute_percentile(std::span<const double> values, double percentile,
-                                        std::span<double> scratch);
-
 }  // namespace nearcut

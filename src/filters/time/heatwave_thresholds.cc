@@ -4,6 +4,7 @@
 #include <array>
 
 #include "filters/common/deterministic_math.h"
+#include "filters/statistics/percentile.h"
 
 namespace nearcut {
 

@@ -154,6 +154,14 @@ TimeGroups::TimeGroups(std::vector<std::int32_t> group_by_step, std::int64_t gro
   }
 }
 
+std::int64_t TimeGroups::get_largest_size(IndexRange groups) const {
+  std::int64_t step_count = 0;
+  for (std::int64_t group = groups.begin; group < groups.end; ++group) {
+    step_count = std::max(step_count, get_ranks({group, group + 1}).size());
+  }
+  return step_count;
+}
+
 std::vector<Region> TimeGroups::list_step_regions(const Region& group_region) const {
   Region region = group_region;
   if (is_sequential_) {

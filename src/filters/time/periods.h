@@ -56,6 +56,8 @@ class TimeGroups {
     return {offsets_[groups.begin], offsets_[groups.end]};
   }
 
+  [[nodiscard]] std::int64_t get_largest_size(IndexRange groups) const;
+
   /// Replaces the groups `group_region.time` by their steps, in the order of time.
   [[nodiscard]] std::vector<Region> list_step_regions(const Region& group_region) const;
 

@@ -2,14 +2,42 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "filters/common/column_kernels.h"
 #include "filters/common/output_buffer.h"
 #include "filters/statistics/moment_partial.h"
+#include "filters/statistics/percentile.h"
+#include "filters/statistics/radix_selector.h"
 #include "filters/statistics/sample_store.h"
 
 namespace nearcut {
 namespace {
+
+enum class PercentileMethod : std::uint8_t { none, stored_samples, radix_selection };
+
+/// Storing more samples shrinks the tiles, and each tile of a chunk decompresses all of it. Beyond
+/// some length that costs more than the further passes of a radix selection.
+PercentileMethod choose_percentile_method(const Schema& input, const TimeReduction& reduction) {
+  constexpr std::size_t kMaxMemoryRatio = 12;
+  const std::size_t percentile_count = std::ranges::count_if(
+      reduction.statistics,
+      [](const Statistic& statistic) { return statistic.percentile.has_value(); });
+  if (percentile_count == 0) {
+    return PercentileMethod::none;
+  }
+  std::size_t sample_bytes = 0;
+  for (const std::size_t index : reduction.variable_indices) {
+    sample_bytes += get_element_bytes(input.variables[index].column_type);
+  }
+  const std::size_t selector_bytes =
+      reduction.variable_indices.size() * percentile_count * RadixSelector::kBytesPerCell;
+  const TimeGroups& groups = reduction.groups;
+  return groups.get_largest_size({0, groups.get_group_count()}) * sample_bytes >
+                 kMaxMemoryRatio * selector_bytes
+             ? PercentileMethod::radix_selection
+             : PercentileMethod::stored_samples;
+}
 
 class TimeReducerPlan final : public FilterPlan {
  public:
@@ -17,23 +45,30 @@ class TimeReducerPlan final : public FilterPlan {
       : FilterPlan(std::move(output_schema)),
         input_schema(input),
         reduction(std::move(time_reduction)),
-        has_percentiles(std::ranges::any_of(
-            reduction.statistics,
-            [](const Statistic& statistic) { return statistic.percentile.has_value(); })),
+        percentile_method(choose_percentile_method(input, reduction)),
         moments_(list_moments(reduction.statistics)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
-    return reduction.groups.list_step_regions(output_region);
+    const std::vector<Region> pass = reduction.groups.list_step_regions(output_region);
+    std::vector<Region> regions = pass;
+    while (percentile_method == PercentileMethod::radix_selection &&
+           regions.size() < RadixSelector::kMaxPassCount * pass.size()) {
+      regions.insert(regions.end(), pass.begin(), pass.end());
+    }
+    return regions;
   }
 
   std::unique_ptr<Filter> create_filter() const override;
   std::unique_ptr<Filter> create_merging_filter() const override;
 
   double get_nanoseconds_per_input_cell() const override {
-    return (has_percentiles ? 2 : 0.08) * static_cast<double>(get_output_schema().variables.size());
+    return (percentile_method == PercentileMethod::none ? 0.08 : 4) *
+           static_cast<double>(get_output_schema().variables.size());
   }
 
-  MergeAxes get_merge_axes() const override { return {.time = !has_percentiles}; }
+  MergeAxes get_merge_axes() const override {
+    return {.time = percentile_method == PercentileMethod::none};
+  }
 
   std::size_t get_partial_bytes(const Region& output_region) const override {
     return get_layout(output_region, output_region.time.size()).measure_bytes();
@@ -52,7 +87,7 @@ class TimeReducerPlan final : public FilterPlan {
 
   const Schema& input_schema;
   const TimeReduction reduction;
-  const bool has_percentiles;
+  const PercentileMethod percentile_method;
 
  private:
   std::vector<Moment> moments_;
@@ -66,8 +101,18 @@ class TimeReducer final : public Filter {
       : plan_(plan),
         reduction_(plan.reduction),
         is_streaming_(is_streaming),
-        output_buffer_(plan.get_output_schema()),
-        sample_stores_(plan.has_percentiles ? reduction_.variable_indices.size() : 0) {}
+        output_buffer_(plan.get_output_schema()) {
+    if (plan.percentile_method == PercentileMethod::stored_samples) {
+      sample_stores_.resize(reduction_.variable_indices.size());
+      return;
+    }
+    for (std::size_t column = 0; column < plan.get_output_schema().variables.size(); ++column) {
+      const Statistic& statistic = reduction_.statistics[column % reduction_.statistics.size()];
+      if (statistic.percentile) {
+        selectors_by_column_.emplace(column, *statistic.percentile);
+      }
+    }
+  }
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     region_ = output_region;
@@ -79,41 +124,52 @@ class TimeReducer final : public Filter {
       covariates_ = arena.allocate_array<double>(get_max_buffer_cells(region_));
       pair_validity_ = allocate_bitmap(region_, arena);
     }
-    if (plan_.has_percentiles) {
+    if (!sample_stores_.empty()) {
       allocate_sample_stores(arena);
+    }
+    for (auto& [column_index, selector] : selectors_by_column_) {
+      selector.allocate_cells(get_column_type(column_index / reduction_.statistics.size()),
+                              held_groups_.size(), region_.lat.size(), region_.lon.size(), arena);
     }
   }
 
   Status init(const Region&) override {
     accumulators_ = plan_.get_layout(region_, held_groups_.size()).view_accumulators(partial_);
     std::ranges::for_each(accumulators_, reset_moments);
+    for (auto& [column_index, selector] : selectors_by_column_) {
+      selector.reset_cells();
+    }
+    regions_per_pass_ = reduction_.groups.list_step_regions(region_).size();
+    pass_index_ = 0;
+    is_pass_needed_ = true;
     return {};
   }
 
+  bool begin_region(std::size_t input_region_index) override {
+    if (input_region_index / regions_per_pass_ != pass_index_) {
+      finish_pass();
+    }
+    return is_pass_needed_;
+  }
+
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
-    const TimeGroups& groups = reduction_.groups;
-    const std::int64_t group = groups.get_group(input.time_index);
+    const std::int64_t group = reduction_.groups.get_group(input.time_index);
     while (!held_groups_.contains(group)) {
       NEARCUT_RETURN_IF_ERROR(advance_group(output));
     }
-    const SampleProperties properties = prepare_properties(input);
-    for (std::size_t index = 0; index < accumulators_.size(); ++index) {
-      Column column = input.columns[reduction_.variable_indices[index]];
-      if (reduction_.covariate_index) {
-        intersect_bitmaps(column.validity, input.columns[*reduction_.covariate_index].validity,
-                          pair_validity_.first(get_word_count(input)));
-        column.validity = pair_validity_.data();
-      }
-      accumulate_moments(accumulators_[index], get_rows(group, input.lat), column, properties);
-      if (plan_.has_percentiles) {
-        sample_stores_[index].store_rows(groups.get_rank(input.time_index) - get_first_rank(),
-                                         get_plane_rows(region_, 0, input.lat), column);
-      }
+    if (pass_index_ == 0) {
+      accumulate_buffer(input, group);
+    }
+    for (auto& [column_index, selector] : selectors_by_column_) {
+      const std::size_t index = column_index / reduction_.statistics.size();
+      selector.add_rows(group - held_groups_.begin, get_plane_rows(region_, 0, input.lat),
+                        input.columns[reduction_.variable_indices[index]]);
     }
     return {};
   }
 
   Status finalize(BufferSink& output) override {
+    finish_pass();
     while (held_groups_.end < region_.time.end) {
       NEARCUT_RETURN_IF_ERROR(advance_group(output));
     }
@@ -124,17 +180,18 @@ class TimeReducer final : public Filter {
 
  private:
   void allocate_sample_stores(Arena& arena) {
-    std::int64_t sample_count = 0;
-    for (IndexRange groups = held_groups_; groups.end <= region_.time.end;
-         groups = shift_range(groups, 1)) {
-      sample_count = std::max(sample_count, reduction_.groups.get_ranks(groups).size());
-    }
+    const std::int64_t sample_count = is_streaming_
+                                          ? reduction_.groups.get_largest_size(region_.time)
+                                          : reduction_.groups.get_ranks(region_.time).size();
     for (std::size_t index = 0; index < sample_stores_.size(); ++index) {
-      sample_stores_[index].allocate_samples(
-          plan_.input_schema.variables[reduction_.variable_indices[index]].column_type,
-          sample_count, region_.lat.size(), region_.lon.size(), arena);
+      sample_stores_[index].allocate_samples(get_column_type(index), sample_count,
+                                             region_.lat.size(), region_.lon.size(), arena);
     }
     selection_scratch_ = arena.allocate_array<double>(2 * sample_count);
+  }
+
+  DataType get_column_type(std::size_t variable_index) const {
+    return plan_.input_schema.variables[reduction_.variable_indices[variable_index]].column_type;
   }
 
   IndexRange get_rows(std::int64_t group, IndexRange lat) const {
@@ -142,6 +199,11 @@ class TimeReducer final : public Filter {
   }
 
   std::int64_t get_first_rank() const { return reduction_.groups.get_ranks(held_groups_).begin; }
+
+  /// Requires equal weights.
+  double get_min_sample_count(std::int64_t group) const {
+    return std::max(reduction_.coverages[group].count, reduction_.coverages[group].weight);
+  }
 
   SampleProperties prepare_properties(const Buffer& input) {
     SampleProperties properties;
@@ -159,6 +221,33 @@ class TimeReducer final : public Filter {
     return properties;
   }
 
+  void accumulate_buffer(const Buffer& input, std::int64_t group) {
+    const SampleProperties properties = prepare_properties(input);
+    for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+      Column column = input.columns[reduction_.variable_indices[index]];
+      if (reduction_.covariate_index) {
+        intersect_bitmaps(column.validity, input.columns[*reduction_.covariate_index].validity,
+                          pair_validity_.first(get_word_count(input)));
+        column.validity = pair_validity_.data();
+      }
+      accumulate_moments(accumulators_[index], get_rows(group, input.lat), column, properties);
+      if (!sample_stores_.empty()) {
+        sample_stores_[index].store_rows(
+            reduction_.groups.get_rank(input.time_index) - get_first_rank(),
+            get_plane_rows(region_, 0, input.lat), column);
+      }
+    }
+  }
+
+  void finish_pass() {
+    ++pass_index_;
+    is_pass_needed_ = false;
+    for (auto& [column_index, selector] : selectors_by_column_) {
+      selector.finish_pass();
+      is_pass_needed_ |= !selector.is_complete();
+    }
+  }
+
   Status advance_group(BufferSink& output) {
     NEARCUT_RETURN_IF_ERROR(write_held_groups(output));
     held_groups_ = shift_range(held_groups_, 1);
@@ -171,6 +260,10 @@ class TimeReducer final : public Filter {
     return for_each_buffer(held_region, [&](std::int64_t group, IndexRange lat) {
       for (std::size_t index = 0; index < accumulators_.size(); ++index) {
         write_statistics(index, group, lat);
+      }
+      for (const auto& [column_index, selector] : selectors_by_column_) {
+        selector.write_percentiles(get_rows(group, lat), get_min_sample_count(group),
+                                   output_buffer_.get_column(column_index));
       }
       return output_buffer_.write_rows(group, lat, output);
     });
@@ -189,19 +282,19 @@ class TimeReducer final : public Filter {
     }
     const IndexRange samples =
         shift_range(reduction_.groups.get_ranks({group, group + 1}), -get_first_rank());
-    for (std::int64_t row = lat.begin; row < lat.end && plan_.has_percentiles; ++row) {
+    for (std::int64_t row = lat.begin; row < lat.end && !sample_stores_.empty(); ++row) {
       sample_stores_[variable_index].visit_series(
           samples, row - region_.lat.begin, [&](std::int64_t x, std::span<double> series) {
-            write_percentiles(series, reduction_.coverages[group], variable_index,
+            write_percentiles(series, get_min_sample_count(group), variable_index,
                               (row - lat.begin) * get_row_stride(region_.lon.size()) + x);
           });
     }
   }
 
-  void write_percentiles(std::span<double> series, MinimumCoverage coverage,
-                         std::size_t variable_index, std::int64_t cell) {
+  void write_percentiles(std::span<double> series, double min_count, std::size_t variable_index,
+                         std::int64_t cell) {
     const auto values = series.first(copy_valid_values(series, series.data()));
-    if (static_cast<double>(values.size()) < std::max(coverage.count, coverage.weight)) {
+    if (static_cast<double>(values.size()) < min_count) {
       return;
     }
     std::size_t column_index = variable_index * reduction_.statistics.size();
@@ -228,10 +321,16 @@ class TimeReducer final : public Filter {
   std::span<std::uint64_t> pair_validity_;
   std::vector<SampleStore> sample_stores_;
   std::span<double> selection_scratch_;
+  std::map<std::size_t, RadixSelector> selectors_by_column_;
+  std::size_t regions_per_pass_ = 1;
+  std::size_t pass_index_ = 0;
+  bool is_pass_needed_ = true;
 };
 
 std::unique_ptr<Filter> TimeReducerPlan::create_filter() const {
-  return std::make_unique<TimeReducer>(*this, reduction.groups.is_sequential());
+  return std::make_unique<TimeReducer>(
+      *this,
+      reduction.groups.is_sequential() && percentile_method != PercentileMethod::radix_selection);
 }
 
 std::unique_ptr<Filter> TimeReducerPlan::create_merging_filter() const {
