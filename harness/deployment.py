@@ -76,8 +76,9 @@ class DeployedCluster(Cluster):
             f"while sleep 0.1; do {unit['ExecStart']} & echo $! >pid; wait; done"
         )
         host = self.get_host(node["transport_address"].split(":")[0])
+        # Linux would give each session an equal CPU share, whatever its threads' nice values.
         self._supervisors[node["id"]] = subprocess.Popen(
-            [*host.command_prefix, "sh", "-c", script], start_new_session=True
+            [*host.command_prefix, "sh", "-c", script], process_group=0
         )
         self._cleanup.callback(self.kill_node, node)
 

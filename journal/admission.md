@@ -40,8 +40,10 @@ A gateway can queue a query while another has a free slot. Clients pick gateways
 share of at least 4 slots makes this rare: 40 queries on 200 gateways put five on one of them in
 about 0.04% of the cases.
 
-Queued queries do not move between gateways. After a failure, one gateway was seen with 56 queries
-queued while the other was idle, when the clients tried endpoints in a fixed order.
+At first, queued queries did not move between gateways. After a failure, one gateway was seen with 56
+queries queued while the other was idle. A gateway with a queue now polls one other per tick and tells
+some clients to move. The hint names no address, because clients may know gateways by other names. A
+client can therefore reach another busy gateway, and moves at most 4 times.
 
 ## Measurements
 

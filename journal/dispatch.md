@@ -7,7 +7,7 @@ knows neither the nodes' speeds nor what other gateways send them.
 
 ## Options
 
-All figures are simulated with the real state machines: `simulate scenario straggler --work-fraction
+These figures are simulated with the real state machines: `simulate scenario straggler --work-fraction
 0.1`, which is 5,000 tasks with regrid on compute nodes, one of them 5 times slower. They are throughput
 over the sum of the copies' rates.
 
@@ -27,6 +27,24 @@ a quarter of the running ones queued. The window then grows to whatever the node
 few KiB finish within a round trip, so they queue up to 4 MiB of input or 16 tasks. A lookahead of 8
 waiting tasks per node lets one query use 98% of 400 disks. None of these values was swept.
 
+### On real processes
+
+`./run bench straggler`, one run each, with the two builds and `client-link` sharing 8 cores. The round-robin
+build is commit 1ff2fcb with the three changes of e22f069: unconditional demand, hosts in turn, no rebalancing.
+
+| Dispatch | Seconds | Time over ideal | Peak buffered MB | Over a 5,000-segment query |
+|---|---|---|---|---|
+| Round-robin | 36.5 | 2.91 | 27.5 | 4.25 |
+| By demand | 11.7 | 1.13 | 5.2 | 1.14 |
+
+Both ratios of the second row missed their target of 1.10, and the benchmark changed afterwards. Its two equal
+copies had measured 1,974 and 2,371 segments/s, so it now takes the median of three rounds. Repeating one query
+unchanged raised the summed peaks by 7%, and doubling its length added nothing: a peak is a coincidence of tasks.
+The reference is now ten short queries, and the ratio to the first is still printed.
+
+The first slow copy ran 22 times slower instead of 5. It slept every 2 ms, and each sleep's own CPU time was
+multiplied too. `worker_cpu_percent` now sleeps once per 0.5 ms of CPU time.
+
 ## What went wrong
 
 - Hedging by age alone reached 0.89 with 400 + 200 nodes, since the job took 5 s and waited 2.5 task
@@ -38,6 +56,10 @@ waiting tasks per node lets one query use 98% of 400 disks. None of these values
   evicted, dispatched again at once, and so received its fair share of memory time. Pausing an evicted job
   until its client has caught up gave 15.5 s. Evicting a job's oldest work after 2 s instead of 5 s brought
   that below 13 s.
+- On real 256 MiB nodes, a subset of 0.2 to 0.45 s took 59.7, 1.7 and 2.2 s beside 45 stalled clients. Each of them took a
+  quarter of the free result pool but at least one frame, so about twelve emptied it until their stall timeout.
+  The pool now keeps a frame for each slot, and the eviction time follows the work that an eviction wastes.
+  With both changes the subset took 0.5, 0.7 and 0.3 s; they were not measured separately.
 
 Hedging has a budget and needs an idle node, because elapsed time alone cannot tell a slow node from a
 busy or rate-limited cluster. A test checks that disks of 2 to 50 MB/s cause no duplicate.

@@ -26,6 +26,15 @@ Simulated seconds for 40 queries of 64 tasks, with four 1-core storage nodes, th
 
 Adaptive placement beats every fixed cut on the last two, since it uses both sides, or changes sides.
 
+On real processes (`./run bench placement` at commit 1ff2fcb, 8 cores), in seconds:
+
+| Chain | Static, all on storage | Static, all on compute | Worst manual cut | Adaptive |
+|---|---|---|---|---|
+| Reducing | 4.6 | 18.5 | 37.0 | 4.8 |
+| Expanding | 19.1 | 4.5 | 19.1 | 4.5 |
+| CPU-heavy | 14.0 | 4.5 | 16.1 | 4.3 |
+| Changing compression | 4.3 | 4.5 | 8.9 | 2.7 |
+
 ## The constants
 
 These come from reasoning, not from a sweep.
@@ -34,10 +43,15 @@ These come from reasoning, not from a sweep.
   outrun such a link, so staying on storage is at least as good as the other manual choice. The main job is far
   below it, which keeps it off the link and, on one machine, avoids copying chunks between processes that share
   cores. The cost is that a cheap chain never overflows, even on a very fast link.
-- **No earlier cut is trusted below 3% of the input** (10% for overflow). Tasks over land read almost nothing.
+- **No earlier cut is trusted below 3% of the input** (30% for overflow). Tasks over land read almost nothing.
   Without a floor, a row of them would move the following ocean tasks of a reducing chain behind the link.
 
 ## What did not work
+
+The simulation's tasks are all alike; real ones are not. On storage nodes at a quarter of a core, the reducing
+chain sent up to 75 of 2,400 tasks across the link, which made 3.5 times the minimum bytes. Raising the overflow
+floor from 10% to 30% left 19 tasks in one run of three, or 1.65 times. CPU times are now averaged over about 20
+tasks instead of 3, and 25 ms of a job's measured time count as noise.
 
 When the best cut changes, queued tasks are recalled. Time over that of the best manual cut, for the changing
 chain:

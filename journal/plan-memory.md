@@ -22,8 +22,13 @@ with the heap.
 |---|---|
 | A worker declines the job until there is room | Built first. Jobs can each hold plans on some of the nodes they need and wait for the others forever. |
 | Gateways admit only what fits on every worker | By arithmetic, about 8 main jobs per 256 MiB gateway instead of 20. |
-| A worker without room derives the plan again for each unit of work | Chosen. It costs a few planning times per task, some on the event loop, and only while the pool is full. |
+| A worker without room derives the plan again for each unit of work | Built second, with some derivations on the event loop. Plans with a registered filter or a long text can block there, so they kept the first option and its deadlock. |
+| The coordinator sends memory sizes with its commands | Not built: it moves per-task planning from 400 workers to one event loop. |
+| A worker derives the plan again on a planning thread, and its commands wait | Chosen. Workers already defer a job's first commands in this way. It costs up to two planning times per task, only while the pool is full. |
 
-Plans with a registered filter or a long text still use the first option, because deriving them can
-block the event loop. Removing that case needs the coordinator to send memory sizes with its commands,
-so that only work threads use a worker's plan.
+## Unfinished plans
+
+A plan's size is known only when it is built, and a chain of 30 fine regrids was built whole before it
+was refused. The planner now reports after each stage. Reserving those increments from the pool would
+let unfinished plans wait for each other, so they are bounded instead: planning stops at the pool's size,
+and a mutex admits one large unfinished plan. Each planning thread can still build one stage beyond that.

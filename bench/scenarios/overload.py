@@ -22,6 +22,7 @@ DAY_COUNT = 192
 # 69 MB.
 SEGMENT_SHAPE = "64,600,600"
 MEMORY_MEBIBYTES = 256
+CLIENT_START_SECONDS = 5
 KILL_DELAY_SECONDS = 2
 SAMPLE_INTERVAL_SECONDS = 0.25
 
@@ -51,13 +52,18 @@ def submit_query(client: nearcut.Client, query: JsonObject, arrival_time: float)
 
 
 def submit_queries(requests: list[Request], arrival_time: float) -> list[Submission]:
+    # Loads each client's certificates. The query still opens a new connection.
+    for client, query in requests:
+        client.dataset(query["dataset"]).describe()
+        client.close()
     with ThreadPoolExecutor(len(requests)) as executor:
-        return list(executor.map(lambda request: submit_query(*request, arrival_time), requests))
+        futures = [executor.submit(submit_query, *request, arrival_time) for request in requests]
+        return [future.result() for future in futures]
 
 
 def run_overload(cluster: Cluster, requests: list[Request]) -> tuple[list[Submission], JsonObject]:
     with start_client_processes() as pool:
-        arrival_time = time.monotonic() + 1
+        arrival_time = time.monotonic() + CLIENT_START_SECONDS
         futures = [
             pool.submit(submit_queries, requests[index::CLIENT_PROCESS_COUNT], arrival_time)
             for index in range(CLIENT_PROCESS_COUNT)

@@ -1,5 +1,7 @@
 """50,000 small segments through three regrid copies, of which one is 5 times slower."""
 
+import statistics
+
 from bench.chains import place_filters
 from bench.common import (
     create_argument_parser,
@@ -22,6 +24,8 @@ DAY_COUNT = 2000
 # The limits make the copies the bottleneck on any machine.
 COPY_CPU_PERCENTS = (10, 10, 2)
 REGRID_INDEX = 2
+SHORT_QUERY_COUNT = 10
+ROUND_COUNT = 3
 
 
 def run_main_job(
@@ -44,36 +48,46 @@ def main() -> None:
         storage_host = cluster.get_host(STORAGE_ADDRESS)
         storage_host.limit_link(10e9)
 
-        # The peaks never fall, so the short query is the nodes' first.
-        log_progress("Running the short and the long query")
-        short = run_main_job(cluster, DAY_COUNT // 10)
-        short_peak_bytes = sum(cluster.read_query_gauge("peak_buffered_bytes"))
+        # The peaks never fall, so the short queries run first. A peak is a rare coincidence of
+        # tasks; together, the short queries have as many tasks as the long one.
+        log_progress("Running the short queries")
+        outcomes, short_peaks = [], []
+        for _ in range(SHORT_QUERY_COUNT):
+            outcomes.append(run_main_job(cluster, DAY_COUNT // SHORT_QUERY_COUNT))
+            short_peaks.append(sum(cluster.read_query_gauge("peak_buffered_bytes")))
         short_memory = cluster.get_peak_memory()
-        start_link_bytes = storage_host.read_link_bytes()
-        long = run_main_job(cluster, DAY_COUNT)
-        link_bytes = storage_host.read_link_bytes() - start_link_bytes
-        long_peak_bytes = sum(cluster.read_query_gauge("peak_buffered_bytes"))
-        long_memory = cluster.get_peak_memory()
 
-        log_progress("Measuring the rate of each copy alone")
-        alone = [
-            run_main_job(cluster, 64 * percent, index, copies=1)
-            for index, percent in enumerate(COPY_CPU_PERCENTS)
-        ]
+        long_peaks, time_ratios = [], []
+        for _ in range(ROUND_COUNT):
+            log_progress("Running the long query, then each copy alone")
+            start_link_bytes = storage_host.read_link_bytes()
+            long = run_main_job(cluster, DAY_COUNT)
+            link_bytes = storage_host.read_link_bytes() - start_link_bytes
+            long_peaks.append(sum(cluster.read_query_gauge("peak_buffered_bytes")))
+            alone = [
+                run_main_job(cluster, 64 * percent, index, copies=1)
+                for index, percent in enumerate(COPY_CPU_PERCENTS)
+            ]
+            rates = [get_segments_per_second(outcome) for outcome in alone]
+            time_ratios.append(sum(rates) / get_segments_per_second(long))
+            outcomes += [long, *alone]
+        long_memory = cluster.get_peak_memory()
         MainJobReference(
             connect_user(load_config(cluster.config_path), 0), placement="storage"
         ).verify_digests(
             (place_filters(query, len(query["filters"])), digest)
-            for query, digest in get_answers([short, long, *alone])
+            for query, digest in get_answers(outcomes)
         )
 
-    rates = [get_segments_per_second(outcome) for outcome in alone]
     print_figures(
         {
-            "time_over_ideal": sum(rates) / get_segments_per_second(long),
-            "peak_buffered_over_short_query": long_peak_bytes / short_peak_bytes,
-            "peak_buffered_bytes": long_peak_bytes,
-            "peak_memory_over_short_query": sum(long_memory.values()) / sum(short_memory.values()),
+            "time_over_ideal": statistics.median(time_ratios),
+            "time_over_ideal_by_round": time_ratios,
+            "peak_buffered_over_short_queries": long_peaks[0] / short_peaks[-1],
+            "peak_buffered_over_first_short_query": long_peaks[0] / short_peaks[0],
+            "peak_buffered_bytes": long_peaks[0],
+            "peak_memory_over_short_queries": sum(long_memory.values())
+            / sum(short_memory.values()),
             "peak_memory_bytes": max(long_memory.values()),
             "copy_segments_per_second": rates,
             "link_bytes": link_bytes,

@@ -51,7 +51,10 @@ class ReconnectPolicy:
         self._record_failure(error, attempt)
         if self._corruption_count > MAX_CORRUPTION_COUNT:
             raise error
-        if time.monotonic() - self._progress_time >= self._timeout_seconds:
+        if (
+            self.failure_count > 1
+            and time.monotonic() - self._progress_time >= self._timeout_seconds
+        ):
             raise UnavailableError(
                 f"no gateway completed the request in {self.failure_count} attempts: {error}"
             ) from error

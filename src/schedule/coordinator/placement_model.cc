@@ -9,7 +9,9 @@ namespace {
 
 // journal/placement.md explains these values.
 
-constexpr double kEstimateDecay = 0.7;
+constexpr double kSizeDecay = 0.7;
+/// CPU times are noisy, so they are averaged over more tasks.
+constexpr double kTimeDecay = 0.95;
 /// An earlier cut must save this factor of link bytes.
 constexpr double kMinLinkSaving = 1.05;
 /// An earlier cut is not trusted to be smaller than this. A few tasks that read almost nothing must
@@ -20,12 +22,14 @@ constexpr double kMinOverflowLinkBytes = 0.3;
 constexpr double kLinkByteNanoseconds = 16;
 /// The part of a task's CPU time that moving the task does not save.
 constexpr double kFixedTaskNanoseconds = 1e6;
+/// The part of a job's measured CPU time that cold caches or an interruption may explain.
+constexpr double kNoiseNanoseconds = 25e6;
 
 }  // namespace
 
-void PlacementModel::Estimate::add_sample(double value, double input_bytes) {
-  value_ = kEstimateDecay * value_ + value;
-  input_bytes_ = kEstimateDecay * input_bytes_ + input_bytes;
+void PlacementModel::Estimate::add_sample(double value, double input_bytes, double decay) {
+  value_ = decay * value_ + value;
+  input_bytes_ = decay * input_bytes_ + input_bytes;
 }
 
 PlacementModel::PlacementModel(const JobDescription& job)
@@ -47,6 +51,7 @@ void PlacementModel::add_measurement(const wire::Measurement& measurement, bool 
     return;
   }
   const auto input_bytes = static_cast<double>(measurement.task_input_bytes());
+  measured_input_bytes_ += input_bytes;
   const auto cpu_nanoseconds = static_cast<double>(measurement.cpu_nanoseconds());
   // Busy times are elapsed times, which include preemption.
   double busy_nanoseconds = 1;
@@ -61,16 +66,17 @@ void PlacementModel::add_measurement(const wire::Measurement& measurement, bool 
     StageEstimates& estimates = stages_[index];
     (is_compute_node ? estimates.compute_nanoseconds : estimates.storage_nanoseconds)
         .add_sample(busy_scale * static_cast<double>(stage.busy_nanoseconds()) + read_nanoseconds,
-                    input_bytes);
+                    input_bytes, kTimeDecay);
     // The member of a shared scan reads less than it would have to send.
     if (index > 0 || measurement.shared_bytes() == 0) {
       estimates.cut_bytes.add_sample(
           static_cast<double>(index == 0 ? measurement.read_bytes() : stage.input_bytes()),
-          input_bytes);
+          input_bytes, kSizeDecay);
     }
   }
   if (output == WorkOutput::result) {
-    result_bytes_.add_sample(static_cast<double>(measurement.output_bytes()), input_bytes);
+    result_bytes_.add_sample(static_cast<double>(measurement.output_bytes()), input_bytes,
+                             kSizeDecay);
   }
   rank_cuts();
 }
@@ -124,6 +130,7 @@ double PlacementModel::get_overflow_benefit(std::size_t cut_index) const {
   const double added_bytes =
       std::max(get_link_bytes(cut_index), kMinOverflowLinkBytes) - get_link_bytes(preferred_cut_);
   return saved_nanoseconds - kFixedTaskNanoseconds / task_input_bytes_ -
+         kNoiseNanoseconds / std::max(measured_input_bytes_, task_input_bytes_) -
          kLinkByteNanoseconds * added_bytes;
 }
 

@@ -43,7 +43,7 @@ class PlacementModel {
   /// A ratio of sums in which recent samples weigh most.
   class Estimate {
    public:
-    void add_sample(double value, double input_bytes);
+    void add_sample(double value, double input_bytes, double decay);
     [[nodiscard]] double get_value_or(double fallback) const {
       return input_bytes_ > 0 ? value_ / input_bytes_ : fallback;
     }
@@ -68,6 +68,7 @@ class PlacementModel {
   /// The partials of all tasks; 0 without a merge stage.
   double partial_bytes_ = 0;
   double task_input_bytes_ = 1;
+  double measured_input_bytes_ = 0;
   std::vector<StageEstimates> stages_;
   Estimate result_bytes_;
   std::size_t preferred_cut_ = 0;
