@@ -78,6 +78,7 @@ class DispatchCluster {
 
     std::chrono::nanoseconds get_time() override { return std::chrono::seconds(1); }
     bool is_cpu_saturated() override { return false; }
+    std::size_t get_disk_waiter_count() override { return 0; }
     void send_message(const std::string& node_id, std::string message) override {
       cluster.post_input(node_id, [this, message = std::move(message)](Scheduler& receiver) {
         receiver.handle_message(id, message, {});

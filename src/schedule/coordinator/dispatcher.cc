@@ -45,6 +45,19 @@ bool has_demand(const Session& node) {
 
 bool is_idle(const Session& node) { return node.queued_count == 0 && node.peer->has_free_slot; }
 
+/// Removes and returns enough of `sources` to fill a queue. Every storage node can be waiting for
+/// the gateway, and examining all of them for each task would saturate the coordinator.
+std::vector<Session*> take_oldest_sources(std::vector<Session*>& sources) {
+  std::erase_if(sources, [](const Session* source) { return source->waiting_tasks.empty(); });
+  const auto end = std::ranges::next(sources.begin(), kMaxQueuedCount, sources.end());
+  std::ranges::partial_sort(sources, end, {}, [](const Session* source) {
+    return std::tie(*source->waiting_tasks.begin(), source->node_id);
+  });
+  std::vector<Session*> oldest(sources.begin(), end);
+  sources.erase(sources.begin(), end);
+  return oldest;
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(JobContext& job, TaskOwner& owner)
@@ -137,7 +150,7 @@ void Dispatcher::handle_demand(Session& node) {
     return;
   }
   mark_dispatchable(node);
-  for (Session* source : std::exchange(node.waiting_sources, {})) {
+  for (Session* source : take_oldest_sources(node.waiting_sources)) {
     mark_dispatchable(*source);
   }
   should_rebalance_ |=
