@@ -24,7 +24,9 @@ QUERY = {
 
 @pytest.fixture(scope="module")
 def inventory_text():
-    return (REPOSITORY_DIRECTORY / "examples/inventory.toml").read_text()
+    """The default data directory would be outside the test's own."""
+    text = (REPOSITORY_DIRECTORY / "examples/inventory.toml").read_text()
+    return text.replace('role = "compute"', 'role = "compute"\ndata_directories = ["/srv/data"]')
 
 
 @pytest.fixture(scope="module")
