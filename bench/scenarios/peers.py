@@ -37,7 +37,7 @@ from harness.reference import assert_values_match, compute_reference, read_field
 # A prepare function of bench.peers with its options.
 Variant = partial[Any]
 
-# The first variant of each peer was the fastest with --tune on the machine of docs/performance.md.
+# Without --tune, each peer uses its first variant. journal/peer-comparison.md has their times.
 VARIANTS: dict[str, list[Variant]] = {
     "numba": [
         partial(prepare_numba, codec=codec, target_row_count=row_count)
@@ -53,7 +53,7 @@ VARIANTS: dict[str, list[Variant]] = {
     "dask": [
         partial(prepare_dask, codec="lz4hc", chunk_shape=shape, scheduler=scheduler)
         for scheduler in ("threads", "processes")
-        for shape in ((1, 360), (2, 360), (1, 90))
+        for shape in ((2, 360), (4, 360), (1, 360))
     ],
     "cdo": [partial(prepare_cdo)],
 }
