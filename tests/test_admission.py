@@ -212,6 +212,7 @@ def test_last_slot_is_served_while_all_other_clients_are_stalled():
         assert cluster.read_query_gauge("large_running") == [len(stalled)]
 
 
+@pytest.mark.release_only
 def test_overload_stays_within_memory_budget():
     """Each gateway gets 20 stalled subsets, then 100 main jobs to queue and 10 to refuse."""
     main_job = {**LARGE_QUERY, "box": {"lat": [-20, 20]}, "filters": MAIN_JOB_FILTERS}
@@ -242,6 +243,7 @@ def test_overload_stays_within_memory_budget():
         assert max(peak_memory.values()) <= 256 * 2**20, peak_memory
 
 
+@pytest.mark.release_only
 def test_planning_stops_when_plan_exceeds_its_pool(cluster, gateways):
     filters = [{"name": "regrid", "resolution": resolution} for resolution in [0.004, 0.005] * 15]
     query = {**LARGE_QUERY, "box": {"lat": [0, 1]}, "filters": filters}
@@ -257,6 +259,7 @@ def test_planning_stops_when_plan_exceeds_its_pool(cluster, gateways):
 
 # Workers fetch a query above 4 KiB from its gateway.
 @pytest.mark.parametrize("keep", ["sst > 0", f"sst >{' ' * 4080}0"], ids=["short", "long"])
+@pytest.mark.release_only
 def test_queries_complete_when_their_plans_exceed_the_plan_pools(keep):
     queries = [
         {

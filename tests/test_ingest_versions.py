@@ -127,6 +127,7 @@ def test_incomplete_ingest_continues_only_with_unchanged_sources(
     assert_dataset_equals(cluster, dataset_name, *sources)
 
 
+@pytest.mark.release_only
 def test_memory_stays_within_the_limit_when_one_segment_time_exceeds_it(
     cluster, dataset_name, tmp_path
 ):

@@ -2,12 +2,16 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 import nearcut
 from bench.chains import place_filters
 from bench.common import make_main_job
 from bench.load import run_query
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import count_replicas
+
+pytestmark = pytest.mark.release_only
 
 BUDGET_BYTES = 256 * 2**20
 NODE_COUNT = 4

@@ -9,9 +9,9 @@ import numpy as np
 import psutil
 import pytest
 import xarray as xr
+from analysis_support import ingest_random_values
 
 import nearcut
-from analysis_support import ingest_random_values
 from harness.cluster import (
     NEARCUT_BINARY,
     REPOSITORY_DIRECTORY,

@@ -423,6 +423,7 @@ def write_step_indices(path):
     return path
 
 
+@pytest.mark.release_only
 def test_p19_climatology_and_anomaly_stay_within_the_memory_budget(tmp_path):
     path = write_step_indices(tmp_path / "steps.nc")
     with start_cluster(2, 1, memory="64MiB") as small, nearcut.connect(small.config_path) as client:
