@@ -42,10 +42,11 @@ bool add_record(const KeyValue& entry, const DataSnapshot& previous, DataSnapsho
     return true;
   }
   Result<PlacementMap> map = parse_placement_map(entry.value);
-  if (map) {
-    snapshot.placement = std::make_shared<PlacementMap>(*std::move(map));
+  if (!map) {
+    return false;
   }
-  return map.has_value();
+  snapshot.placement = std::make_shared<PlacementMap>(*std::move(map));
+  return true;
 }
 
 }  // namespace
