@@ -12,6 +12,7 @@ import xarray as xr
 
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster
 from harness.reference import assert_matches_reference, compute_reference
+from harness.registered_filters import EXAMPLE_SOURCES, register_filter
 from harness.source_files import write_random_series
 
 pytestmark = pytest.mark.release_only
@@ -47,6 +48,7 @@ def assert_binary_runs_main_job(binary, source_paths):
         assert_matches_reference(cluster.query(MAIN_JOB), compute_reference(source_paths, MAIN_JOB))
         conversion = {**MAIN_JOB, "filters": [{"name": "convert_units", "units": "degC"}]}
         assert cluster.query(conversion)["sst"].max() < 100
+        assert register_filter(cluster, EXAMPLE_SOURCES["fronts"])["version"] == 1
         return Path(f"/proc/{cluster.get_nodes('storage')[0]['pid']}/maps").read_text()
 
 

@@ -33,6 +33,8 @@ constexpr std::chrono::seconds kCallTimeout{30};
 constexpr std::chrono::milliseconds kPollInterval{20};
 constexpr std::size_t kMaxMessageBytes = 1000;
 
+thread_local std::chrono::nanoseconds child_cpu_time{0};
+
 struct ScopedDescriptor {
   explicit ScopedDescriptor(int descriptor) : value(descriptor) {}
   ScopedDescriptor(const ScopedDescriptor&) = delete;
@@ -87,6 +89,8 @@ Result<pid_t> run_on_permanent_thread(std::function<Result<pid_t>()> function) {
 
 }  // namespace
 
+std::chrono::nanoseconds get_inclusive_cpu_time() { return get_thread_cpu_time() + child_cpu_time; }
+
 std::size_t ProcessOptions::get_total_bytes(std::size_t value_count) const {
   // The code is in a memory file, and also in the node's heap or the host's private pages.
   return kHostBytes + kLoaderBytes + 2 * code_bytes + memory_bytes + value_count * sizeof(double);
@@ -131,10 +135,11 @@ Status Process::spawn_host(const ProcessOptions& options, std::string_view code,
                            std::size_t value_count) {
   const ScopedDescriptor shared_memory(memfd_create("filter-buffers", MFD_CLOEXEC));
   const ScopedDescriptor code_file(memfd_create("filter-code", MFD_CLOEXEC));
+  // With SOCK_STREAM, reading a reply would wake the host, which is waiting for the next request.
   std::array<int, 2> sockets{};
   if (shared_memory.value < 0 || code_file.value < 0 ||
       pwrite(code_file.value, code.data(), code.size(), 0) != std::ssize(code) ||
-      socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+      socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_errno_error("create the descriptors of", kHostName);
   }
   socket_ = sockets[0];
@@ -169,7 +174,7 @@ Status Process::call_filter(Request request, const BlockLayout& block) {
   }
   const std::chrono::nanoseconds cpu_time = read_cpu_time();
   NEARCUT_RETURN_IF_ERROR(check_cpu_time(cpu_time));
-  cpu_time_at_last_reply_ = cpu_time;
+  child_cpu_time += cpu_time - std::exchange(cpu_time_at_last_reply_, cpu_time);
   return {};
 }
 

@@ -26,6 +26,9 @@ struct ProcessOptions {
   [[nodiscard]] std::size_t get_total_bytes(std::size_t value_count) const;
 };
 
+/// Returns the CPU time of the calling thread, plus that of filter processes during its calls.
+[[nodiscard]] std::chrono::nanoseconds get_inclusive_cpu_time();
+
 /// A confined child process that has loaded a filter. Any fault of the filter gives
 /// ErrorCode::filter_failed and ends the process. For one thread at a time.
 class Process {

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "filters/sandbox/process.h"
 #include "node/query/exceptions.h"
 #include "node/query/input_probe.h"
 #include "node/query/unpinned_job.h"
@@ -144,7 +145,7 @@ Status RunningWork::run_with_permit(const std::function<Status()>& function) {
   if (scan_member_ != nullptr) {
     return run_function();  // The shared scan acquires and releases the permits.
   }
-  start_cpu_time_ = get_thread_cpu_time();
+  start_cpu_time_ = sandbox::get_inclusive_cpu_time();
   permit_.acquire();
   exchange_thread_observer(&permit_);
   Status status = run_function();
@@ -172,7 +173,7 @@ Status RunningWork::check_cancellation() const {
 
 std::chrono::nanoseconds RunningWork::get_cpu_time() const {
   return scan_member_ != nullptr ? scan_member_->get_cpu_time()
-                                 : get_thread_cpu_time() - start_cpu_time_;
+                                 : sandbox::get_inclusive_cpu_time() - start_cpu_time_;
 }
 
 void RunningWork::throttle_cpu(std::chrono::nanoseconds min_cpu_time) {
