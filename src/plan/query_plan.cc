@@ -340,13 +340,15 @@ class Planner {
     return {};
   }
 
-  std::string compute_identity(Json document) const {
+  /// Removes from `document` the members that do not affect the result.
+  std::string compute_identity(Json& document) const {
+    std::size_t erased_count = 0;
     for (Json& filter : document["filters"]) {
-      filter.erase("placement");
-      filter.erase("copies");
+      erased_count += filter.erase("placement") + filter.erase("copies");
     }
-    std::string identity = fmt::format("{} {} {} {}", kKernelVersion, kBufferCellCount,
-                                       kMaxFrameBytes, format_json(document));
+    std::string identity =
+        fmt::format("{} {} {} {}", kKernelVersion, kBufferCellCount, kMaxFrameBytes,
+                    erased_count == 0 ? plan_.query_text : format_json(document));
     for (const auto& dataset : plan_.datasets) {
       identity += fmt::format(" {}@{}", dataset->uuid, dataset->version);
       // After a catalog restore, a version number can denote other data.
