@@ -183,6 +183,19 @@ TEST(DeriveTest, AddsOrReplacesAVariable) {
   EXPECT_EQ(get_text_attribute(chain.get_variable("v"), "units"), "knot");
 }
 
+TEST(DeriveTest, WidensAConditionOverALargeBuffer) {
+  const std::vector<double> values = make_sequence(0, 1, 4000);
+  const TestDataset data = TestDataset(1, make_sequence(0, 1, 40), make_sequence(0, 1, 100))
+                               .add_variable("v", DataType::int16, values);
+  std::vector<double> expected(values.size(), 0);
+  std::fill(expected.begin() + 2500, expected.end(), 1);
+
+  const TestChain chain =
+      plan_chain(data, R"({"name": "derive", "variable": "is_high", "expression": "v >= 2500"})");
+
+  expect_values_near(chain.run().at("is_high"), expected);
+}
+
 TEST(DeriveTest, RejectsNamesThatOutputsCannotHold) {
   for (const char* name : {"", "a/b", "1a", "not", "a:b", "_FillValue", " a", "lat", "time_bnds"}) {
     EXPECT_THAT(

@@ -47,8 +47,10 @@ void ExpressionEvaluator::evaluate_values(const Buffer& input, MutableColumn out
 void ExpressionEvaluator::run_program(const Buffer& input, std::size_t elements_per_word,
                                       void* output) {
   const std::size_t total_word_count = get_word_count(input);
-  for (std::size_t first_word = 0; first_word < total_word_count; first_word += block_word_count_) {
-    const std::size_t word_count = std::min(block_word_count_, total_word_count - first_word);
+  // The result must fit in a slot too, also when it is a condition that was widened to integers.
+  const std::size_t max_word_count = std::min(block_word_count_, kSlotSize / elements_per_word);
+  for (std::size_t first_word = 0; first_word < total_word_count; first_word += max_word_count) {
+    const std::size_t word_count = std::min(max_word_count, total_word_count - first_word);
     std::size_t depth = 0;
     for (std::size_t index = 0; index < program_.instructions.size(); ++index, ++depth) {
       depth -= get_operand_count(program_.instructions[index].opcode);
