@@ -16,6 +16,7 @@ from ingest_support import (
 )
 
 from harness.cluster import NEARCUT_BINARY
+from harness.source_files import write_source_file
 
 
 def write_days(directory, day_count):
@@ -152,3 +153,15 @@ def test_memory_stays_within_the_limit_when_one_segment_time_exceeds_it(
     actual = query_subset(cluster, dataset_name, ["sst"], lon=[100, 101]).sst
     expected = decode_sources(source.sel(lon=slice(100, 101))).sst.values
     np.testing.assert_array_equal(actual, np.repeat(expected, 70, axis=0))
+
+
+def test_generate_does_not_replace_ingested_data(cluster, dataset_name, tmp_path):
+    variables = {"sst": (np.full(4, 7.0), {})}
+    cluster.run(
+        "ingest", dataset_name, write_source_file(tmp_path / "a.nc", variables, [0, 1], [0, 1])
+    )
+
+    process = cluster.run("generate", dataset_name, "--days", 1, "--resolution", 10, check=False)
+
+    assert process.returncode != 0 and "holds ingested data" in process.stderr
+    assert (cluster.query({"dataset": dataset_name})["sst"] == 7).all()

@@ -63,7 +63,7 @@ Json describe_etcd_members(EtcdClient& etcd, const std::vector<std::string>& end
     description["state"] = status ? "ready" : "unreachable";
     if (status) {
       description["is_leader"] =
-          status->value("leader", "") == status->at("header").at("member_id");
+          status->value("leader", "") == status->at("header").at("member_id").get<std::string>();
       description["database_bytes"] = std::stoll(status->value("dbSize", "0"));
       members = etcd.call_member(endpoint, "cluster/member/list", Json::object(), kProbeTimeout)
                     .map(parse_members)

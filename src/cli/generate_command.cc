@@ -8,6 +8,27 @@
 namespace nearcut {
 namespace {
 
+/// Only a dataset that one run of this command wrote may be replaced, since it can be made again.
+Status check_replaceable(const Connection& connection, const Dataset& synthetic) {
+  const Result<Dataset> existing = fetch_dataset(connection, synthetic.name);
+  if (!existing) {
+    return existing.error().code == ErrorCode::not_found ? Status()
+                                                         : tl::make_unexpected(existing.error());
+  }
+  const auto source = existing->attributes.find("source");
+  const auto* text =
+      source == existing->attributes.end() ? nullptr : std::get_if<std::string>(&source->second);
+  const bool has_appended_steps =
+      existing->extents.size() > 1 || existing->extents.front().generation.ends_with("-compacted");
+  if (text != nullptr && text->starts_with("nearcut generate") && !has_appended_steps) {
+    return {};
+  }
+  return make_error(ErrorCode::already_exists,
+                    "dataset '{}' holds ingested data; choose another name, or run `nearcut "
+                    "dataset delete` first",
+                    synthetic.name);
+}
+
 Status generate_dataset(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const auto segment_shape, parse_segment_shape(arguments));
   const auto seed = static_cast<std::uint64_t>(*arguments.find_integer("--seed"));
@@ -21,6 +42,7 @@ Status generate_dataset(const Arguments& arguments) {
       static_cast<double>(segment_count * dataset.variables.size() * kReplicaCount);
 
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_RETURN_IF_ERROR(check_replaceable(connection, dataset));
   std::optional<ProgressLine> progress(std::in_place);
   const auto show_progress = [&](std::int64_t written_count) {
     progress->show_fraction(std::min(static_cast<double>(written_count) / replica_count, 1.0),
@@ -51,7 +73,7 @@ Command make_generate_command() {
           .summary = "Generate a synthetic global dataset with `sst` and `quality_level`",
           .examples = {"nearcut generate sst --days 365 --resolution 0.25 --seed 7"},
           .parameters = {{.name = "DATASET",
-                          .help = "The dataset to create, or to replace with a new version",
+                          .help = "The dataset to create, or a generated one to replace",
                           .is_required = true},
                          {.name = "--days",
                           .help = "The number of daily time steps from 2020-01-01",
