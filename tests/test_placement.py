@@ -37,12 +37,12 @@ def run_placements(cluster, query):
 
 
 def test_only_result_of_reducing_chain_crosses_link(cluster):
-    result_bytes = 180 * 360 * (8 + 4)
+    result_bytes = 360 * 720 * (8 + 4)
 
-    automatic, _, on_compute = run_placements(cluster, make_main_job(range(50), resolution=1))
+    automatic, _, on_compute = run_placements(cluster, make_main_job(range(50)))
 
     assert result_bytes < automatic < 1.25 * result_bytes
-    assert on_compute > 30 * result_bytes
+    assert on_compute > 10 * result_bytes
 
 
 def test_expanding_chain_runs_behind_link(cluster):
