@@ -165,3 +165,15 @@ def test_generate_does_not_replace_ingested_data(cluster, dataset_name, tmp_path
 
     assert process.returncode != 0 and "holds ingested data" in process.stderr
     assert (cluster.query({"dataset": dataset_name})["sst"] == 7).all()
+
+
+def test_another_region_does_not_replace_a_dataset(cluster, dataset_name, tmp_path):
+    variables = {"sst": (np.full(4, 7.0), {})}
+    north = write_source_file(tmp_path / "north.nc", variables, [1, 2], [0, 1])
+    south = write_source_file(tmp_path / "south.nc", variables, [-2, -1], [0, 1])
+    cluster.run("ingest", dataset_name, north)
+
+    process = cluster.run("ingest", dataset_name, south, check=False)
+
+    assert process.returncode != 0 and "grid cells" in process.stderr
+    assert list(cluster.query({"dataset": dataset_name})["lat"]) == [1, 2]

@@ -17,15 +17,24 @@ Status check_replacement(const Dataset& existing, const Dataset& replacement) {
       std::ranges::all_of(existing.variables, [&](const DatasetVariable& variable) {
         return std::ranges::count(replacement.variables, variable.name, &DatasetVariable::name) > 0;
       });
-  if (has_all_variables &&
-      std::ranges::includes(replacement.grid.time->values, existing.grid.time->values)) {
+  const auto has_all_values = [&](std::shared_ptr<const Axis> Grid::* axis) {
+    return std::ranges::includes((replacement.grid.*axis)->values, (existing.grid.*axis)->values);
+  };
+  std::string_view absent_contents;
+  if (!has_all_variables) {
+    absent_contents = "variables";
+  } else if (!has_all_values(&Grid::time)) {
+    absent_contents = "time steps";
+  } else if (!std::ranges::all_of(std::array{&Grid::level, &Grid::lat, &Grid::lon},
+                                  has_all_values)) {
+    absent_contents = "grid cells";
+  } else {
     return {};
   }
   return make_error(ErrorCode::already_exists,
                     "dataset '{}' already exists and has {} that these files lack; pass --append "
-                    "to add time steps to it, "
-                    "or --replace to discard its contents",
-                    existing.name, has_all_variables ? "time steps" : "variables");
+                    "to add time steps to it, or --replace to discard its contents",
+                    existing.name, absent_contents);
 }
 
 /// Returns the ids of the segments in one part of the last extent. If possible, parts consist of

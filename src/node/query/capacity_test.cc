@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include "node/query/plan_cache.h"
 #include "node/query/unpinned_job.h"
 #include "storage/synthetic_dataset.h"
 
