@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
-#include "node/query/plan_cache.h"
 #include "node/query/unpinned_job.h"
 #include "storage/synthetic_dataset.h"
 
@@ -44,30 +43,24 @@ TEST(CapacityTest, PlanMemoryEstimateCoversHeapUse) {
   }
 }
 
-TEST(CapacityTest, UnpinnedJobDerivesPlanAgainUntilPoolHasRoom) {
+TEST(CapacityTest, UnpinnedJobHoldsItsPlanOnlyWhileItIsInUse) {
   const PlanCatalog catalog = make_catalog(/*day_count=*/100, /*resolution=*/1);
-  PlanCache cache(2 * kMebibyte);
   int derivation_count = 0;
   const auto derive_job = [&] {
     ++derivation_count;
     return std::make_shared<const PlannedJob>(plan_query(kMainJob, catalog).value(), nullptr);
   };
-  Reservation other_plans = cache.reserve_bytes(2 * kMebibyte).value();
-  const UnpinnedJob first(cache, derive_job(), derive_job);
-  const UnpinnedJob second(cache, derive_job(), derive_job);
-  const auto count_derivations = [&] {
-    derivation_count = 0;
-    const std::int64_t task_count = first.get_task_count(0);
-    EXPECT_EQ(second.get_task_count(0), task_count);
-    return derivation_count;
-  };
-  EXPECT_EQ(count_derivations(), 2);
+  const UnpinnedJob job(derive_job(), derive_job);
+  EXPECT_FALSE(job.run_with_plan([] {}));
 
-  other_plans = {};
+  auto planned_job = job.acquire_job().value();
 
-  EXPECT_EQ(count_derivations(), 1);
-  EXPECT_EQ(count_derivations(), 0);
-  EXPECT_GT(cache.get_used_bytes(), 0U);
+  EXPECT_EQ(job.acquire_job().value(), planned_job);
+  EXPECT_EQ(derivation_count, 2);
+  EXPECT_TRUE(
+      job.run_with_plan([&] { EXPECT_EQ(job.get_task_count(0), planned_job->get_task_count(0)); }));
+  planned_job.reset();
+  EXPECT_FALSE(job.run_with_plan([] {}));
 }
 
 }  // namespace
