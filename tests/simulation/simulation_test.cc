@@ -256,8 +256,9 @@ TEST(ScenarioTest, FaultAtSeventyPercentCostsLittle) {
 }
 
 TEST(ScenarioTest, SlowCopyTakesLessWorkAndBuffersDoNotGrow) {
-  const Figures short_job = run_scenario("straggler", {.node_count = 7, .work_fraction = 0.02});
-  const Figures long_job = run_scenario("straggler", {.node_count = 7, .work_fraction = 0.2});
+  // A shorter job ends before a combiner reaches its maximum number of open result segments.
+  const Figures short_job = run_scenario("straggler", {.node_count = 7, .work_fraction = 0.1});
+  const Figures long_job = run_scenario("straggler", {.node_count = 7, .work_fraction = 1});
 
   EXPECT_GE(long_job.at("throughput_over_limit"), 0.95);
   EXPECT_LE(long_job.at("compute_node_max_memory_mebibytes"),

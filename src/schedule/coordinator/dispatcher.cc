@@ -11,10 +11,15 @@ namespace {
 // journal/dispatch.md explains these values.
 
 constexpr std::int64_t kWaitingTasksPerNode = 8;
-constexpr std::int64_t kMinWaitingTaskCount = 32;
+/// Consecutive tasks share a replica pair, and select_waiting_task() needs several runs per pair to
+/// balance the pairs before a node fails (journal/fault-cost.md).
+constexpr std::int64_t kMinWaitingTaskCount = 64;
 /// Short tasks need a longer queue to cover a round trip to the coordinator.
 constexpr std::size_t kMaxQueuedCount = 16;
 constexpr std::uint64_t kMinQueuedBytes = 4 * kMebibyte;
+/// Queued tasks of this duration cover any round trip, and a partitioned node would run further
+/// ones redundantly.
+constexpr double kLongQueueNanoseconds = 1e9;
 /// The queue in which a node looks for tasks that can share a scan (journal/shared-scans.md).
 constexpr std::size_t kMaxSharedQueuedCount = 64;
 
@@ -39,8 +44,12 @@ constexpr std::size_t kMaxEagerRebalanceCount = 256;
 
 bool has_demand(const Session& node) {
   const std::size_t running_count = node.attempt_count - node.queued_count;
+  const bool is_long_queue =
+      node.nanoseconds_per_byte * static_cast<double>(node.queued_input_bytes) >
+      kLongQueueNanoseconds;
+  const std::size_t target_count = (is_long_queue ? 1 : 2) + running_count / 4;
   return node.queued_count < kMaxQueuedCount &&
-         (node.queued_count < 2 + running_count / 4 || node.queued_input_bytes < kMinQueuedBytes);
+         (node.queued_count < target_count || node.queued_input_bytes < kMinQueuedBytes);
 }
 
 bool is_idle(const Session& node) { return node.queued_count == 0 && node.peer->has_free_slot; }
