@@ -16,6 +16,7 @@ placement differs between benchmarks. The changes within a row were not measured
 | The same, measured beside the fault tests | 0.047 | 4.6 |
 | At least 64 waiting tasks instead of 32 | 0.052 | 1.4 |
 | One queued task instead of two if it takes over a second (chosen) | 0.035 | 1.6 |
+| The same again | 0.044 | 1.9 |
 
 ## Causes
 
