@@ -32,7 +32,9 @@ docs/scaling.md has the answers. The rest of this entry is what went wrong on th
    of that alone is not measured: keeping the nodes off 8 cores had already removed all but 5 timeouts.
 5. **Waking every source.** Plain subsets run on the gateway, so all 400 storage nodes wait for its queue,
    and each finished task examined all of them. Four such queries were half done after 80 s, with the event
-   loop at 100% and the dispatcher at the top of the profile. Now only the 16 oldest are woken.
+   loop at 100% and the dispatcher at the top of the profile. Now only the 16 oldest are woken. The
+   busiest loop then ran at 62%, but the total rate stayed near 1,000 segments per second, with the Python
+   client at 100% of a core, so a gain in throughput is not shown.
 6. **Small queries under the mixed load: not solved.** Before the fixes 60% were refused, and 34% with faults;
    afterwards 40% and 84%. In a profile the event loops took 37% of the machine, filters 19%, and deriving
    plans 10%, since each of 400 nodes derives each of 40 plans.
