@@ -38,3 +38,6 @@ storing reads each chunk 64 and 128 times, and for any longer series.
 
 A filter declares the worst case of 12 passes, and the driver skips those that it turns out not to
 need. If the chain is cut before the filter, the producer sends all 12.
+
+On 8 quiet cores, 1,096 days took 0.115 s and 10,958 days 2.9 s, so the time per value still rises
+2.5 times between the two methods. The long query has only 4 tasks, because its grid is one chunk.
