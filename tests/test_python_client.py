@@ -110,7 +110,7 @@ def test_representations_escape_text_and_hide_the_token(cluster, client, dataset
     assert "&lt;script&gt;" in dataset.select().mask("<script>")._repr_html_()
     assert "quality_level" in dataset._repr_html_()
     assert "bottleneck" in dataset.select().explain()._repr_html_()
-    assert dataset.name in client._repr_html_()
+    assert client.list_datasets()[0]["name"] in client._repr_html_()
     assert cluster.read_config()["token"] not in repr(client) + client._repr_html_()
 
 
