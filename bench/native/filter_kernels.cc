@@ -109,7 +109,8 @@ std::vector<StageStatistics> measure_stages(Pipeline pipeline, BufferSource& sou
     pipeline.compute_partial(source).value();
   }
   for (std::size_t stage = 0; stage < medians.size(); ++stage) {
-    std::ranges::sort(repetitions, {}, [&](const auto& statistics) { return statistics[stage].busy_nanoseconds; });
+    std::ranges::sort(repetitions, {},
+                      [&](const auto& statistics) { return statistics[stage].busy_nanoseconds; });
     medians[stage] = repetitions[kRepeatCount / 2][stage];
   }
   return medians;

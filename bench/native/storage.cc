@@ -70,7 +70,8 @@ class StorageBenchmark {
       NEARCUT_ASSIGN_OR_RETURN(timing, time_items(segment_count, scan));
     }
     std::ranges::sort(scans, {}, &Timing::cpu_seconds);
-    NEARCUT_RETURN_IF_ERROR(time_items(segment_count, std::bind_front(&StorageBenchmark::time_stages, this)));
+    NEARCUT_RETURN_IF_ERROR(
+        time_items(segment_count, std::bind_front(&StorageBenchmark::time_stages, this)));
     NEARCUT_ASSIGN_OR_RETURN(const double stored_bytes, evict_page_cache());
     NEARCUT_ASSIGN_OR_RETURN(const Timing cold, time_items(segment_count, scan));
 
@@ -86,7 +87,9 @@ class StorageBenchmark {
         gigabytes * 1e9 / stored_bytes, gigabytes / write.cpu_seconds,
         segment_count / write.elapsed_seconds, gigabytes / scans[scans.size() / 2].cpu_seconds,
         gigabytes / scans.back().cpu_seconds, gigabytes / scans.front().cpu_seconds,
-        stored_bytes / 1e9 / cold.elapsed_seconds, gigabytes / cold.cpu_seconds, gigabytes / stage_seconds_[0], gigabytes / stage_seconds_[1], gigabytes / stage_seconds_[2]);
+        stored_bytes / 1e9 / cold.elapsed_seconds, gigabytes / cold.cpu_seconds,
+        gigabytes / stage_seconds_[0], gigabytes / stage_seconds_[1],
+        gigabytes / stage_seconds_[2]);
     return {};
   }
 
@@ -148,13 +151,16 @@ class StorageBenchmark {
     });
   }
 
-  /// Times the read, the checksum, and the decompression into rows of every chunk that is not constant.
+  /// Times the read, the checksum, and the decompression into rows of every chunk that is not
+  /// constant.
   Status time_stages(std::int64_t segment_id) {
     const BlockShape& shape = dataset_->layout.chunk_shape;
     const Region cells{{0, shape.time}, 0, {0, shape.lat}, {0, shape.lon}};
     std::array<double, kStageCount> seconds{};
     for (const std::size_t variable_index : {0, 1}) {
-      const ShardDescriptor shard = describe_shard(*dataset_, variable_index, get_segment_position(*dataset_, segment_id), dataset_->extents[0]);
+      const ShardDescriptor shard =
+          describe_shard(*dataset_, variable_index, get_segment_position(*dataset_, segment_id),
+                         dataset_->extents[0]);
       NEARCUT_ASSIGN_OR_RETURN(const auto file, store_.open_shard(shard.key));
       const Block buffer = allocate_padded_block(get_max_stored_chunk_bytes(shard));
       const Block planes = allocate_padded_block(shard.get_chunk_bytes());
@@ -162,7 +168,8 @@ class StorageBenchmark {
       auto start_time = std::chrono::steady_clock::now();
       const auto end_stage = [&](std::size_t stage_index) {
         const auto now = std::chrono::steady_clock::now();
-        seconds[stage_index] += std::chrono::duration<double>(now - std::exchange(start_time, now)).count();
+        seconds[stage_index] +=
+            std::chrono::duration<double>(now - std::exchange(start_time, now)).count();
       };
       for (const ChunkEntry& chunk : file->get_metadata().chunks) {
         if (chunk.statistics.is_constant) {
@@ -173,7 +180,9 @@ class StorageBenchmark {
         end_stage(0);
         NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame, verify_chunk(chunk, stored));
         end_stage(1);
-        NEARCUT_ASSIGN_OR_RETURN(const ChunkValues values, decode_chunk(frame, get_element_bytes(shard.type), planes.get_bytes()));
+        NEARCUT_ASSIGN_OR_RETURN(
+            const ChunkValues values,
+            decode_chunk(frame, get_element_bytes(shard.type), planes.get_bytes()));
         copy_cells(values, cells, cells, rows.data(), shape.lon);
         end_stage(2);
       }

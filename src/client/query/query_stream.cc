@@ -142,7 +142,8 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
   ReconnectPolicy policy(endpoints.size());
   QueryProgress failed_work;
   for (std::size_t attempt_index = 0; !is_interrupted(); ++attempt_index) {
-    QueryAttempt attempt(request, consumer, /*may_move=*/endpoints.size() > 1 && attempt_index < kMaxMoveCount);
+    QueryAttempt attempt(request, consumer,
+                         /*may_move=*/endpoints.size() > 1 && attempt_index < kMaxMoveCount);
     const Result<ResultManifest> manifest = attempt.send_request(
         connection, {.url = endpoints[attempt_index % endpoints.size()] + "/v1/query",
                      .connect_timeout = policy.get_stall_timeout(),

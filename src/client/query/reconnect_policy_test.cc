@@ -39,7 +39,8 @@ TEST(ReconnectPolicyTest, ContinuesWhileAttemptsMakeProgress) {
 }
 
 TEST(ReconnectPolicyTest, ContinuesWhenGatewayStopsAfterLongWait) {
-  EXPECT_TRUE(ReconnectPolicy(2).record_failure({.cause = unavailable, .duration = 1h, .streaming_duration = 1h}));
+  EXPECT_TRUE(ReconnectPolicy(2).record_failure(
+      {.cause = unavailable, .duration = 1h, .streaming_duration = 1h}));
 }
 
 TEST(ReconnectPolicyTest, GivesUpOnRepeatedCorruptionOrServerFailure) {

@@ -90,7 +90,7 @@ std::string format_progress(const QueryProgress& progress) {
                       {"completed_fraction", progress.completed_fraction},
                       {"read_bytes", progress.read_bytes},
                       {"network_bytes", progress.network_bytes},
- {"should_move", progress.should_move}});
+                      {"should_move", progress.should_move}});
 }
 
 std::string format_manifest(const ResultManifest& manifest) {

@@ -53,13 +53,17 @@ bool AdmissionService::Ticket::should_move() const {
 }
 
 AdmissionService::AdmissionService(NodeContext& context, bool is_small)
-    : context_(context), is_small_(is_small), polled_index_(compute_crc32c(as_byte_span(context.self.id))), timer_(context.loop) {
+    : context_(context),
+      is_small_(is_small),
+      polled_index_(compute_crc32c(as_byte_span(context.self.id))),
+      timer_(context.loop) {
   if (!is_small) {
     context.rpc.set_handler(kRequestQuota,
                             [this](const IncomingMessage& request, const Rpc::Responder& respond) {
                               respond(serve_quota_request(request));
                             });
-    context.rpc.set_handler(kCountFreeSlots, [this](const IncomingMessage&, const Rpc::Responder& respond) {
+    context.rpc.set_handler(kCountFreeSlots, [this](const IncomingMessage&,
+                                                    const Rpc::Responder& respond) {
       const AdmissionLoad load = get_load();
       query_wire::FreeSlots response;
       response.set_slot_count(load.capacity.slot_count - load.running_count - load.queued_count);
@@ -71,9 +75,9 @@ AdmissionService::AdmissionService(NodeContext& context, bool is_small)
 void AdmissionService::start_ticks() {
   update_capacity();
   timer_.run_every(kTickInterval, [this] {
- update_capacity();
- poll_other_gateway();
- });
+    update_capacity();
+    poll_other_gateway();
+  });
 }
 
 AdmissionLoad AdmissionService::get_load() const {
@@ -153,13 +157,14 @@ void AdmissionService::poll_other_gateway() {
   if (node_ids.empty()) {
     return;
   }
-  context_.rpc.call(node_ids[++polled_index_ % node_ids.size()], {kCountFreeSlots}, kQuotaTimeout,
-                    [this](const Result<IncomingMessage>& response) {
-                      if (const auto free = response.and_then(parse_header<query_wire::FreeSlots>)) {
-                        // Other gateways, and the next poll, may count the same slots.
-                        mark_queries_to_move((free->slot_count() + 1) / 2);
-                      }
-                    });
+  context_.rpc.call(
+      node_ids[++polled_index_ % node_ids.size()], {kCountFreeSlots}, kQuotaTimeout,
+      [this](const Result<IncomingMessage>& response) {
+        if (const auto free = response.and_then(parse_header<query_wire::FreeSlots>)) {
+          // Other gateways, and the next poll, may count the same slots.
+          mark_queries_to_move((free->slot_count() + 1) / 2);
+        }
+      });
 }
 
 void AdmissionService::mark_queries_to_move(std::int64_t query_count) {

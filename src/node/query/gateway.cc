@@ -252,7 +252,7 @@ class QueryRun {
     report_.progress = {.queue_position = ticket_ ? ticket_->get_status().queue_position : 0,
                         .read_bytes = statistics_.read_bytes,
                         .network_bytes = statistics_.network_bytes,
- .should_move = ticket_ && ticket_->should_move()};
+                        .should_move = ticket_ && ticket_->should_move()};
     if (coordinator_id_ != 0) {
       report_.progress.completed_fraction = get_completed_fraction();
       report_.statistics_text = format_job_statistics(

@@ -14,16 +14,17 @@ constexpr std::size_t kExtraWorkSlotCount = 2;
 
 SchedulerOptions make_scheduler_options(const NodeContext& context) {
   const QueryPools pools = compute_query_pools(context.self);
-  return {.node_id = context.self.id,
-          .work_slot_count = context.config.worker_threads + kExtraWorkSlotCount,
-          .disk_queue_depth = context.config.disk_queue_depth * context.config.data_directories.size(),
-.work_pool_bytes = pools.work_bytes,
-          .combine_pool_bytes = pools.combine_bytes,
-          .checkpoint_pool_bytes = pools.checkpoint_bytes,
-          .result_pool_bytes = pools.result_bytes,
-          .max_large_job_count = static_cast<std::size_t>(
-              compute_large_query_capacity(context.config, /*gateway_count=*/1).slot_count),
-          .unreadable_timeout = context.config.unreadable_timeout};
+  return {
+      .node_id = context.self.id,
+      .work_slot_count = context.config.worker_threads + kExtraWorkSlotCount,
+      .disk_queue_depth = context.config.disk_queue_depth * context.config.data_directories.size(),
+      .work_pool_bytes = pools.work_bytes,
+      .combine_pool_bytes = pools.combine_bytes,
+      .checkpoint_pool_bytes = pools.checkpoint_bytes,
+      .result_pool_bytes = pools.result_bytes,
+      .max_large_job_count = static_cast<std::size_t>(
+          compute_large_query_capacity(context.config, /*gateway_count=*/1).slot_count),
+      .unreadable_timeout = context.config.unreadable_timeout};
 }
 
 }  // namespace
