@@ -79,7 +79,8 @@ TEST(SimulationTest, DetectsEachInjectedDefect) {
                                                 {Defect::disconnect_unreported, "liveness:"}}) {
     std::optional<std::string> violation;
     // Timeouts and hedging repair most unreported disconnects, so few seeds expose that defect.
-    for (std::uint64_t seed = 0; seed < 5000 && !violation; ++seed) {
+    const std::uint64_t seed_count = defect == Defect::disconnect_unreported ? 5000 : 300;
+    for (std::uint64_t seed = 0; seed < seed_count && !violation; ++seed) {
       violation = run_fault_seed(seed, defect).violation;
     }
     EXPECT_THAT(violation.value_or("none"), StartsWith(expected_prefix));
