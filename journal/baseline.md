@@ -19,6 +19,23 @@ The baseline already has our own LZ4 codec and the packed-integer kernels, becau
 while the cluster was being integrated. Their separate gains are in `chunk-codec.md` and
 `filter-kernels.md`, and do not show in comparisons with this commit.
 
+## Comparison on 32 cores
+
+The baseline and commit `86698ba5decd` ran alternately on an otherwise idle virtual machine with 32 AMD
+EPYC cores (family 25, model 1): `./run bench scan`, then the first phase of `./run bench mixed`. All runs
+are listed. The later commit's third `mixed` run was not started, for lack of time.
+
+| Figure | Baseline | `86698ba5decd` | Ratio of medians |
+|---|---|---|---|
+| `scan` `gigabytes_per_cpu_second` | 1.83, 1.86, 1.87 | 2.05, 2.11, 1.90 | 1.10 |
+| `scan` `gigabytes_per_second` | 40.1, 39.8, 40.5 | 43.7, 45.0, 39.0 | 1.09 |
+| `mixed` `gigabytes_per_second` | 45.0, 40.2, 40.7 | 60.6, 58.9 | 1.47 |
+| `mixed` `small_p50_ms` | 36.5, 40.4, 36.9 | 19.4, 18.8 | 0.52 |
+| `mixed` `small_p99_ms` | 128, 141, 137 | 81, 64 | 0.53 |
+| `mixed` highest peak memory of a node, MB | 149, 149, 145 | 159, 162 | 1.07 |
+
+The gain in `scan` `gigabytes_per_second` is uncertain: the third run was slower than every baseline run.
+
 ## Verifying benchmark answers
 
 The NumPy reference needs minutes for the 515 distinct queries of `mixed`. Checking only sample
