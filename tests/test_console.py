@@ -49,7 +49,7 @@ def add_filter(browser, name, **values):
 
 
 def run_query(browser):
-    browser.find_element("button.primary:enabled").click()
+    browser.find_element("button.primary:enabled:not(.sign-in *)").click()
 
 
 def read_pointer_values(browser, x_offset, y_offset):
