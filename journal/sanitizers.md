@@ -28,8 +28,9 @@ command, and the C++ unit tests have not run under either.
 | ASan + UBSan | db32991 | About 730 | The overflow and the leak above. About 30 tests failed, most of them after the overflow had ended shared nodes; their causes were not read one by one. |
 | ASan + UBSan | a9ba884 | 374: conformance, registered filters, delivery, replication, admission, combiner faults and others | All pass, with no report |
 | TSan | a9ba884 | 874 of 992, without `tests/faults` | No report. One browser test clicked the wrong button; its selector is fixed. |
-| TSan | a9ba884 | 36: replication, shared scans, combiner faults and others | All pass, with no report |
+| TSan | a9ba884 | 36: replication, shared scans, combiner faults and others | No report. The shared-scan test fails: its answers are right, but it reads 0.99 of the sequential bytes, against a limit of 0.8. |
 
+The cause of the shared-scan failure is not known. The release build reads 0.25 to 0.30 in 11 runs.
 The fault tests of the other four roles have not run under a sanitizer.
 
 The four libFuzzer targets ran four times for 40 to 45 s, keeping their corpus, with no finding. Only the
