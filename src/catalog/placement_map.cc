@@ -131,18 +131,6 @@ Status PlacementMap::visit_group_shards(
       });
 }
 
-IndexRange get_segment_times(const Dataset& dataset, IndexRange time) {
-  const std::int64_t length = dataset.layout.segment_shape.time;
-  return time.empty() ? IndexRange{}
-                      : IndexRange{time.begin / length, divide_rounding_up(time.end, length)};
-}
-
-std::int64_t get_tile_count(const Dataset& dataset) { return get_segment_id(dataset, {.time = 1}); }
-
-std::int64_t get_segment_count(const Dataset& dataset) {
-  return get_segment_times(dataset, {0, dataset.grid.time->size()}).end * get_tile_count(dataset);
-}
-
 std::string serialize_placement_map(const PlacementMap& map) {
   PlacementRecord record;
   record.set_epoch(map.epoch);

@@ -81,14 +81,6 @@ struct PlacementMap {
   return (position.time + position.level + position.lat + position.lon) % kReplicaCount;
 }
 
-/// Returns the values of SegmentPosition::time of the segments that overlap the time steps `time`.
-[[nodiscard]] IndexRange get_segment_times(const Dataset& dataset, IndexRange time);
-
-/// Returns the number of segments that share one value of SegmentPosition::time.
-[[nodiscard]] std::int64_t get_tile_count(const Dataset& dataset);
-
-[[nodiscard]] std::int64_t get_segment_count(const Dataset& dataset);
-
 [[nodiscard]] std::string serialize_placement_map(const PlacementMap& map);
 [[nodiscard]] Result<PlacementMap> parse_placement_map(std::string_view bytes);
 

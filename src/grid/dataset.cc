@@ -15,14 +15,22 @@ std::int64_t count_lon_segments(const Dataset& dataset) {
   return divide_rounding_up(dataset.grid.lon->size(), dataset.layout.segment_shape.lon);
 }
 
-IndexRange get_segment_range(std::int64_t index, std::int64_t extent, const Axis& axis) {
-  return intersect_ranges({index * extent, (index + 1) * extent}, {0, axis.size()});
+IndexRange get_segment_range(std::int64_t index, std::int64_t extent, std::int64_t axis_size) {
+  return intersect_ranges({index * extent, (index + 1) * extent}, {0, axis_size});
 }
 
 }  // namespace
 
 const Packing& DatasetVariable::get_packing(std::int64_t time_index) const {
   return *std::prev(std::ranges::upper_bound(packings, time_index, {}, &Packing::time_begin));
+}
+
+std::int64_t get_step_count(const Dataset& dataset) {
+  return dataset.omitted_step_count + dataset.grid.time->size();
+}
+
+double get_time_value(const Dataset& dataset, std::int64_t time_index) {
+  return dataset.grid.time->values[time_index - dataset.omitted_step_count];
 }
 
 std::int64_t get_segment_id(const Dataset& dataset, const SegmentPosition& position) {
@@ -40,17 +48,23 @@ SegmentPosition get_segment_position(const Dataset& dataset, std::int64_t segmen
           .lon = segment_id % count_lon_segments(dataset)};
 }
 
-std::int64_t get_run_id(const Dataset& dataset, const SegmentPosition& position) {
-  SegmentPosition first_position = position;
-  first_position.time -= position.time % dataset.layout.run_length;
-  return get_segment_id(dataset, first_position);
+IndexRange get_segment_times(const Dataset& dataset, IndexRange time) {
+  const std::int64_t length = dataset.layout.segment_shape.time;
+  return time.empty() ? IndexRange{}
+                      : IndexRange{time.begin / length, divide_rounding_up(time.end, length)};
+}
+
+std::int64_t get_tile_count(const Dataset& dataset) { return get_segment_id(dataset, {.time = 1}); }
+
+std::int64_t get_segment_count(const Dataset& dataset) {
+  return get_segment_times(dataset, {0, get_step_count(dataset)}).end * get_tile_count(dataset);
 }
 
 Region get_segment_region(const Dataset& dataset, const SegmentPosition& position) {
   const BlockShape& shape = dataset.layout.segment_shape;
-  return {get_segment_range(position.time, shape.time, *dataset.grid.time), position.level,
-          get_segment_range(position.lat, shape.lat, *dataset.grid.lat),
-          get_segment_range(position.lon, shape.lon, *dataset.grid.lon)};
+  return {get_segment_range(position.time, shape.time, get_step_count(dataset)), position.level,
+          get_segment_range(position.lat, shape.lat, dataset.grid.lat->size()),
+          get_segment_range(position.lon, shape.lon, dataset.grid.lon->size())};
 }
 
 }  // namespace nearcut

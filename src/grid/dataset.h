@@ -80,14 +80,29 @@ struct Dataset {
   SegmentLayout layout;
   /// Sorted, and covering the time axis without gaps.
   std::vector<TimeExtent> extents;
+  /// The number of leading time steps that `grid.time` omits. It is 0 except in the suffix that an
+  /// append loads. `extents` and the packings then begin with those of the last omitted step, and
+  /// their time indices still count the omitted steps.
+  std::int64_t omitted_step_count = 0;
 };
+
+/// Includes the omitted steps.
+[[nodiscard]] std::int64_t get_step_count(const Dataset& dataset);
+
+/// Requires that the step is not omitted.
+[[nodiscard]] double get_time_value(const Dataset& dataset, std::int64_t time_index);
 
 /// Returns the row-major index of `position` in the segment grid, which appends do not change.
 [[nodiscard]] std::int64_t get_segment_id(const Dataset& dataset, const SegmentPosition& position);
 [[nodiscard]] SegmentPosition get_segment_position(const Dataset& dataset, std::int64_t segment_id);
 
-/// Returns the id of the first segment of the run that holds `position`.
-[[nodiscard]] std::int64_t get_run_id(const Dataset& dataset, const SegmentPosition& position);
+/// Returns the values of SegmentPosition::time of the segments that overlap the time steps `time`.
+[[nodiscard]] IndexRange get_segment_times(const Dataset& dataset, IndexRange time);
+
+/// Returns the number of segments that share one value of SegmentPosition::time.
+[[nodiscard]] std::int64_t get_tile_count(const Dataset& dataset);
+
+[[nodiscard]] std::int64_t get_segment_count(const Dataset& dataset);
 
 /// Returns the segment's cells, clipped to the dataset.
 [[nodiscard]] Region get_segment_region(const Dataset& dataset, const SegmentPosition& position);

@@ -16,6 +16,14 @@ namespace nearcut {
 using AttributeValue = std::variant<std::string, std::vector<double>>;
 using Attributes = std::map<std::string, AttributeValue, std::less<>>;
 
+/// Returns the attribute `name`, or an empty value unless it exists and has the type `T`.
+template <typename T>
+[[nodiscard]] T get_attribute(const Attributes& attributes, std::string_view name) {
+  const auto entry = attributes.find(name);
+  const T* value = entry == attributes.end() ? nullptr : std::get_if<T>(&entry->second);
+  return value == nullptr ? T() : *value;
+}
+
 /// A further coordinate along an axis, such as the latitude of each point of a ship track. One
 /// named "time" holds time values.
 struct AuxiliaryCoordinate {

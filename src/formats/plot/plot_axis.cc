@@ -9,10 +9,7 @@ namespace nearcut {
 namespace {
 
 std::string get_text(const ResultVariable& variable, std::string_view attribute_name) {
-  const auto entry = variable.attributes.find(attribute_name);
-  const auto* text =
-      entry == variable.attributes.end() ? nullptr : std::get_if<std::string>(&entry->second);
-  return text != nullptr ? *text : "";
+  return get_attribute<std::string>(variable.attributes, attribute_name);
 }
 
 const ResultCoordinate* find_coordinate(const ResultDescription& description,

@@ -45,9 +45,6 @@ class ResultStreamEncoder {
 
   [[nodiscard]] Status write_failure(const QueryFailure& failure);
 
-  /// Returns the request's cursor, advanced by the buffers that were sent.
-  [[nodiscard]] const Cursor& get_cursor() const { return cursor_; }
-
  private:
   /// The part of a result segment that the client had before this response.
   struct ResumedPrefix {

@@ -11,13 +11,6 @@
 namespace nearcut {
 namespace {
 
-template <typename T>
-T get_attribute(const Attributes& attributes, std::string_view name) {
-  const auto entry = attributes.find(name);
-  const T* value = entry == attributes.end() ? nullptr : std::get_if<T>(&entry->second);
-  return value == nullptr ? T() : *value;
-}
-
 Status check_units(std::string_view name, const Attributes& actual, const Attributes& expected) {
   const auto actual_units = get_attribute<std::string>(actual, "units");
   const auto expected_units = get_attribute<std::string>(expected, "units");
