@@ -49,6 +49,11 @@ def get_peak_resident_bytes(pid: int) -> int:
     return int(status.split("VmHWM:")[1].split()[0]) * 1024
 
 
+def exceeds_memory_limit(resident_bytes: int, limit_bytes: int) -> bool:
+    """A sanitizer build has no limit, because its shadow memory is resident too."""
+    return resident_bytes > limit_bytes and "NEARCUT_SANITIZER" not in os.environ
+
+
 class Cluster:
     """The cluster of `nearcut cluster up --dir directory`. A node is its cluster.json entry."""
 
@@ -142,6 +147,11 @@ class Cluster:
             for node in self.get_nodes("storage", "compute")
             if not has_exited(node["pid"])
         }
+
+    def assert_peak_memory_within(self, limit_bytes: int) -> None:
+        peak_memory = self.get_peak_memory()
+        if exceeds_memory_limit(max(peak_memory.values()), limit_bytes):
+            raise AssertionError(f"{peak_memory=} exceeds {limit_bytes=}")
 
 
 @contextlib.contextmanager

@@ -212,7 +212,6 @@ def test_last_slot_is_served_while_all_other_clients_are_stalled():
         assert cluster.read_query_gauge("large_running") == [len(stalled)]
 
 
-@pytest.mark.release_only
 def test_overload_stays_within_memory_budget():
     """Each gateway gets 20 stalled subsets, then 100 main jobs to queue and 10 to refuse."""
     main_job = {**LARGE_QUERY, "box": {"lat": [-20, 20]}, "filters": MAIN_JOB_FILTERS}
@@ -238,12 +237,10 @@ def test_overload_stays_within_memory_budget():
             statistics = list(executor.map(ResultStream.read_statistics, accepted))
 
         assert len({entry["result_bytes"] for entry in statistics}) == 1
-        peak_memory = cluster.get_peak_memory()
-        assert len(peak_memory) == 5
-        assert max(peak_memory.values()) <= 256 * 2**20, peak_memory
+        assert len(cluster.get_peak_memory()) == 5
+        cluster.assert_peak_memory_within(256 * 2**20)
 
 
-@pytest.mark.release_only
 def test_planning_stops_when_plan_exceeds_its_pool(cluster, gateways):
     filters = [{"name": "regrid", "resolution": resolution} for resolution in [0.004, 0.005] * 15]
     query = {**LARGE_QUERY, "box": {"lat": [0, 1]}, "filters": filters}
@@ -254,12 +251,11 @@ def test_planning_stops_when_plan_exceeds_its_pool(cluster, gateways):
         ):
             assert "of plan memory" in response["error"]["message"]
 
-    assert max(cluster.get_peak_memory().values()) <= 512 * 2**20
+    cluster.assert_peak_memory_within(512 * 2**20)
 
 
 # Workers fetch a query above 4 KiB from its gateway.
 @pytest.mark.parametrize("keep", ["sst > 0", f"sst >{' ' * 4080}0"], ids=["short", "long"])
-@pytest.mark.release_only
 def test_queries_complete_when_their_plans_exceed_the_plan_pools(keep):
     queries = [
         {
@@ -284,4 +280,4 @@ def test_queries_complete_when_their_plans_exceed_the_plan_pools(keep):
             statistics = list(executor.map(ResultStream.read_statistics, streams))
 
         assert {entry["result_bytes"] for entry in statistics} == {5 * 6000 * 8}
-        assert max(cluster.get_peak_memory().values()) <= 80 * 2**20
+        cluster.assert_peak_memory_within(80 * 2**20)

@@ -15,7 +15,7 @@ from ingest_support import (
     write_netcdf,
 )
 
-from harness.cluster import NEARCUT_BINARY
+from harness.cluster import NEARCUT_BINARY, exceeds_memory_limit
 from harness.source_files import write_source_file
 
 
@@ -128,7 +128,6 @@ def test_incomplete_ingest_continues_only_with_unchanged_sources(
     assert_dataset_equals(cluster, dataset_name, *sources)
 
 
-@pytest.mark.release_only
 def test_memory_stays_within_the_limit_when_one_segment_time_exceeds_it(
     cluster, dataset_name, tmp_path
 ):
@@ -149,7 +148,8 @@ def test_memory_stays_within_the_limit_when_one_segment_time_exceeds_it(
     )
 
     assert "temporary disk space" in output.stderr
-    assert int(output.stderr.split()[-1]) * 1024 <= 256 * 2**20 + 4 * source.sst.nbytes
+    peak_bytes = int(output.stderr.split()[-1]) * 1024
+    assert not exceeds_memory_limit(peak_bytes, 256 * 2**20 + 4 * source.sst.nbytes)
     actual = query_subset(cluster, dataset_name, ["sst"], lon=[100, 101]).sst
     expected = decode_sources(source.sel(lon=slice(100, 101))).sst.values
     np.testing.assert_array_equal(actual, np.repeat(expected, 70, axis=0))

@@ -2,16 +2,12 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 import nearcut
 from bench.chains import place_filters
 from bench.common import make_main_job
 from bench.load import run_query
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import count_replicas
-
-pytestmark = pytest.mark.release_only
 
 BUDGET_BYTES = 256 * 2**20
 NODE_COUNT = 4
@@ -20,9 +16,8 @@ DATASET_OPTIONS = ("--days=128", "--resolution=0.3", "--segment-shape=64,600,600
 
 
 def assert_within_budget(cluster, node_count):
-    peak_memory = cluster.get_peak_memory()
-    assert len(peak_memory) == node_count
-    assert max(peak_memory.values()) <= BUDGET_BYTES, peak_memory
+    assert len(cluster.get_peak_memory()) == node_count
+    cluster.assert_peak_memory_within(BUDGET_BYTES)
 
 
 def test_results_and_accumulators_exceed_cluster_memory():

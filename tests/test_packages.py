@@ -15,8 +15,6 @@ from harness.reference import assert_matches_reference, compute_reference
 from harness.registered_filters import EXAMPLE_SOURCES, register_filter
 from harness.source_files import write_random_series
 
-pytestmark = pytest.mark.release_only
-
 MAIN_JOB = json.loads((REPOSITORY_DIRECTORY / "examples/main_job.json").read_text())
 PYTHON_PROGRAM = """
 import json, sys, nearcut

@@ -423,7 +423,6 @@ def write_step_indices(path):
     return path
 
 
-@pytest.mark.release_only
 def test_p19_climatology_and_anomaly_stay_within_the_memory_budget(tmp_path):
     path = write_step_indices(tmp_path / "steps.nc")
     with start_cluster(2, 1, memory="64MiB") as small, nearcut.connect(small.config_path) as client:
@@ -434,7 +433,7 @@ def test_p19_climatology_and_anomaly_stay_within_the_memory_budget(tmp_path):
         climatology = query.reduce_time(group_by="calendar_day").to_xarray()
         extremes = query.anomaly("calendar_day").reduce_space("min", "max").to_xarray()
 
-        assert max(small.get_peak_memory().values()) <= 64 * 2**20
+        small.assert_peak_memory_within(64 * 2**20)
     assert (climatology.v_mean == 495 + np.arange(10)[:, None, None]).all()
     for anomaly in (extremes.v_anomaly_min, extremes.v_anomaly_max):
         np.testing.assert_array_equal(anomaly, np.arange(1000) // 10 * 10 - 495)

@@ -2,12 +2,12 @@
 
 import collections
 import json
-import os
 import struct
 from dataclasses import dataclass
 
 import numpy as np
 
+from harness.cluster import exceeds_memory_limit
 from harness.gateway import FRAME_HEADER, FRAME_TYPES
 from harness.reference import Field, assert_values_match
 
@@ -117,8 +117,7 @@ def find_violations(history, get_answer):
             violations[guarantee].append(f"ingest of version {record.version}: {message}")
     for sample in history.peak_memory_samples:
         for node_id, peak_bytes in sample.items():
-            # Shadow memory is outside the budget.
-            if peak_bytes > MEMORY_BUDGET_BYTES and "NEARCUT_SANITIZER" not in os.environ:
+            if exceeds_memory_limit(peak_bytes, MEMORY_BUDGET_BYTES):
                 violations["memory_budget"].append(f"{node_id=} had {peak_bytes=}")
     for node_id in history.crashed_node_ids:
         violations["no_crash"].append(f"{node_id=} exited by itself")
