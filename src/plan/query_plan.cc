@@ -17,7 +17,7 @@ namespace {
 
 /// Increase this when a change to a filter, the tiling or the result frames can alter a result's
 /// bytes: cursors and nodes of different kernel versions then refuse each other.
-constexpr int kKernelVersion = 1;
+constexpr int kKernelVersion = 2;
 constexpr std::int64_t kMaxCopyCount = 10000;
 
 /// An element of the query's "filters".

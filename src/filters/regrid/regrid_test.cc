@@ -2,6 +2,8 @@
 
 #include <cmath>
 #include <numbers>
+#include <random>
+#include <ranges>
 
 #include "filters/common/variables.h"
 #include "filters/testing/test_chain.h"
@@ -79,6 +81,28 @@ TEST(RegridTest, MatchesDenseSumForEveryTypeResolutionAndSeam) {
                                                  chain.get_schema().grid);
       for_each_simd_target([&] { expect_values_near(chain.run().at("v"), expected, 1e-11); });
     }
+  }
+}
+
+TEST(RegridTest, MatchesDenseSumOnWideRowsWithFewValidCells) {
+  constexpr std::int64_t kWidth = 1440;
+  constexpr std::int64_t kHeight = 28;
+  std::mt19937 generator(1);
+  std::vector<double> values(kWidth * kHeight, kMissing);
+  for (int run = 0; run < 100; ++run) {
+    const std::size_t first = generator() % values.size();
+    for (double& value : std::span(values).subspan(first) | std::views::take(generator() % 20)) {
+      value = static_cast<double>(generator() % 1000);
+    }
+  }
+  const TestDataset data =
+      TestDataset(1, make_sequence(0.125, 0.25, kHeight), make_sequence(0.125, 0.25, kWidth))
+          .add_variable("v", DataType::float32, values);
+  for (const double resolution : {1.2, 2.0, 30.0, 45.0}) {
+    const TestChain chain =
+        plan_chain(data, format_regrid(fmt::format(R"("resolution": {})", resolution)));
+    const auto expected = compute_dense_regrid(data.dataset.grid, values, chain.get_schema().grid);
+    for_each_simd_target([&] { expect_values_near(chain.run().at("v"), expected, 1e-10); });
   }
 }
 

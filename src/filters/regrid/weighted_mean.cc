@@ -66,10 +66,26 @@ TargetColumns allocate_target_columns(const AxisMapping& mapping, IndexRange lon
   columns.block_offsets = arena.allocate_array<std::int32_t>(block_count);
   columns.block_weights = arena.allocate_array<double>(block_count * kTapBlockSize);
   columns.threshold_factors = arena.allocate_array<double>(cell_count);
+  columns.group_windows = arena.allocate_array<GroupWindow>(cell_count / kTargetGroupSize);
   return columns;
 }
 
-void fill_target_columns(const RegridWeights& weights, IndexRange lon, std::int64_t source_begin,
+/// `source_columns` are offsets in the source region.
+GroupWindow make_group_window(IndexRange source_columns) {
+  if (source_columns.empty()) {
+    return {};
+  }
+  const std::int64_t first_group = source_columns.begin / kSourceGroupSize;
+  const std::int64_t byte_offset = first_group / 8;
+  const std::int64_t last_bit = (source_columns.end - 1) / kSourceGroupSize - byte_offset * 8;
+  if (last_bit >= 64) {
+    return {.is_truncated = true};
+  }
+  return {.mask = (UINT64_MAX << first_group % 8) & (UINT64_MAX >> (63 - last_bit)),
+          .byte_offset = static_cast<std::uint32_t>(byte_offset)};
+}
+
+void fill_target_columns(const RegridWeights& weights, IndexRange lon, IndexRange source_lon,
                          const TargetColumns& columns) {
   std::ranges::fill(columns.block_offsets, 0);
   std::ranges::fill(columns.block_weights, 0);
@@ -79,12 +95,21 @@ void fill_target_columns(const RegridWeights& weights, IndexRange lon, std::int6
   weights.mapping.lon.visit_targets(lon, [&](std::span<const Tap> taps, std::int64_t shift) {
     visit_tap_blocks(taps, [&](std::int64_t block_index, std::int64_t block_begin, const Tap& tap) {
       const std::int64_t block = cell * columns.blocks_per_cell + block_index;
-      columns.block_offsets[block] = static_cast<std::int32_t>(block_begin + shift - source_begin);
+      columns.block_offsets[block] =
+          static_cast<std::int32_t>(block_begin + shift - source_lon.begin);
       columns.block_weights[block * kTapBlockSize + tap.source_index - block_begin] += tap.weight;
     });
     columns.threshold_factors[cell] = factors[wrap_index(lon.begin + cell, std::ssize(factors))];
     ++cell;
   });
+  for (std::int64_t group = 0; group < std::ssize(columns.group_windows); ++group) {
+    const std::int64_t first = lon.begin + group * kTargetGroupSize;
+    const IndexRange sources = intersect_ranges(
+        source_lon, weights.mapping.lon.get_source_range(
+                        {first, std::clamp(lon.end, first, first + kTargetGroupSize)}));
+    columns.group_windows[group] =
+        make_group_window({sources.begin - source_lon.begin, sources.end - source_lon.begin});
+  }
 }
 
 /// Sums source rows into target rows as they arrive, and sums along longitude once per target row.
@@ -99,16 +124,19 @@ class WeightedMeanFilter final : public Filter {
     source_region_ = weights_.mapping.get_source_region(output_region);
     columns_ = allocate_target_columns(weights_.mapping.lon, output_region.lon, arena);
     open_row_count_ = count_max_open_rows(weights_.mapping.lat, rows_);
-    for (std::span<double>& sums : sums_) {
-      sums = arena.allocate_array<double>(open_row_count_ * 2 * get_sum_array_size());
+    for (SumRing& ring : sums_) {
+      ring = {arena.allocate_array<double>(open_row_count_ * 2 * get_sum_array_size()),
+              arena.allocate_array<std::uint64_t>(open_row_count_ *
+                                                  get_group_word_count(source_region_.lon.size()))};
     }
     output_buffer_.allocate_rows(output_region, arena);
   }
 
   Status init(const Region& output_region) override {
-    fill_target_columns(weights_, output_region.lon, source_region_.lon.begin, columns_);
-    for (const std::span<double> sums : sums_) {
-      std::ranges::fill(sums, 0);
+    fill_target_columns(weights_, output_region.lon, source_region_.lon, columns_);
+    for (const SumRing& ring : sums_) {
+      std::ranges::fill(ring.arrays, 0);
+      std::ranges::fill(ring.occupied_groups, 0);
     }
     return {};
   }
@@ -137,6 +165,12 @@ class WeightedMeanFilter final : public Filter {
   }
 
  private:
+  /// The memory of the RowSums of `open_row_count_` target rows of one variable.
+  struct SumRing {
+    std::span<double> arrays;
+    std::span<std::uint64_t> occupied_groups;
+  };
+
   std::int64_t get_sum_array_size() const {
     return get_row_stride(source_region_.lon.size()) + kTapBlockSize;
   }
@@ -147,8 +181,12 @@ class WeightedMeanFilter final : public Filter {
   }
 
   RowSums accumulate_row(const Buffer& input, std::size_t variable_index, std::int64_t row) {
-    double* values = &sums_[variable_index][row % open_row_count_ * 2 * get_sum_array_size()];
-    const RowSums sums{values, values + get_sum_array_size(), input.lon.size()};
+    const SumRing& ring = sums_[variable_index];
+    const std::int64_t slot = row % open_row_count_;
+    double* values = &ring.arrays[slot * 2 * get_sum_array_size()];
+    const RowSums sums{values, values + get_sum_array_size(),
+                       &ring.occupied_groups[slot * get_group_word_count(input.lon.size())],
+                       input.lon.size()};
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     const auto first = std::ranges::lower_bound(taps, input.lat.begin, {}, &Tap::source_index);
     const auto last = std::ranges::lower_bound(taps, input.lat.end, {}, &Tap::source_index);
@@ -162,8 +200,7 @@ class WeightedMeanFilter final : public Filter {
   IndexRange rows_;
   Region source_region_;
   TargetColumns columns_;
-  /// For each variable, a ring of the RowSums of `open_row_count_` target rows.
-  std::vector<std::span<double>> sums_;
+  std::vector<SumRing> sums_;
   std::int64_t open_row_count_ = 0;
   /// The first unfinished target row of this time step.
   std::int64_t next_row_ = 0;

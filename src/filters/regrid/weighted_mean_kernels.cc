@@ -1,6 +1,9 @@
 #include "filters/regrid/weighted_mean_kernels.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
 #include <utility>
 
 #undef HWY_TARGET_INCLUDE
@@ -16,7 +19,6 @@ namespace {
 constexpr std::int64_t kLanes = kDoubleLaneCount;
 /// The source rows whose pointers and weights fit in registers.
 constexpr std::size_t kMaxPassRowCount = kLanes > 1 ? 5 : 1;
-constexpr std::int64_t kCellsPerByte = 8;
 
 struct Sums {
   DoubleVector values;
@@ -27,75 +29,120 @@ HWY_INLINE Sums add_sums(Sums left, Sums right) {
   return {hn::Add(left.values, right.values), hn::Add(left.weights, right.weights)};
 }
 
-template <typename T>
-HWY_INLINE Sums multiply_valid_cells(const T* values, DoubleVector valid_lanes,
-                                     DoubleVector weight) {
-  const DoubleVector valid_weights = hn::And(valid_lanes, weight);
-  DoubleVector cells = load_as_doubles(values);
-  if constexpr (std::is_floating_point_v<T>) {
-    cells = hn::And(valid_lanes, cells);  // A zero weight does not cancel NaN.
-  }
-  return {hn::Mul(cells, valid_weights), valid_weights};
+/// Rounds once on every instruction set.
+HWY_INLINE DoubleVector multiply_add(DoubleVector left, DoubleVector right, DoubleVector addend) {
+#if HWY_TARGET == HWY_SCALAR
+  return hn::Set(kDoubles, std::fma(hn::GetLane(left), hn::GetLane(right), hn::GetLane(addend)));
+#else
+  return hn::MulAdd(left, right, addend);
+#endif
 }
 
-/// Adds the first `kRowCount` rows of `source` to `sums`, in one pass.
-template <typename T, std::size_t kRowCount, bool kIsContinued>
-HWY_NOINLINE void accumulate_pass(const SourceRows& source, const RowSums sums) {
-  const std::int64_t row_word_count = get_row_word_count(sums.source_width);
-  const T* values[kRowCount];
-  const std::uint8_t* validity[kRowCount];
-  DoubleVector weights[kRowCount];
-#pragma GCC unroll 8
-  for (std::size_t row = 0; row < kRowCount; ++row) {
-    const std::size_t word = (source.taps[row].source_index - source.first_index) * row_word_count;
-    values[row] = static_cast<const T*>(source.column.values) + word * kCellsPerValidityWord;
-    validity[row] = reinterpret_cast<const std::uint8_t*>(source.column.validity + word);
-    weights[row] = hn::Set(kDoubles, source.taps[row].weight);
+/// Returns a bit for each byte of `word` that is not zero.
+HWY_INLINE std::uint64_t find_nonzero_bytes(std::uint64_t word) {
+  constexpr std::uint64_t kLowBits = 0x7f7f7f7f7f7f7f7f;
+  const std::uint64_t high_bits = (((word & kLowBits) + kLowBits) | word) & ~kLowBits;
+  return high_bits * 0x0002040810204081 >> 56;
+}
+
+/// Stores `groups` in word `word_index` of the occupied groups, and zeroes the sums of the groups
+/// that leave it.
+HWY_INLINE void replace_occupied_groups(const RowSums& sums, std::size_t word_index,
+                                        std::uint64_t groups) {
+  for (std::uint64_t stale = std::exchange(sums.occupied_groups[word_index], groups) & ~groups;
+       stale != 0; stale &= stale - 1) {
+    const std::size_t first = (word_index * 64 + std::countr_zero(stale)) * kSourceGroupSize;
+#pragma GCC unroll 2
+    for (std::size_t offset = 0; offset < kSourceGroupSize; offset += kLanes) {
+      hn::Store(hn::Zero(kDoubles), kDoubles, sums.values + first + offset);
+      hn::Store(hn::Zero(kDoubles), kDoubles, sums.weights + first + offset);
+    }
   }
-  // Starting from +0 matters only if a valid cell is -0.
-  constexpr bool kOmitsZero = !kIsContinued && std::is_integral_v<T>;
-  const auto accumulate_byte = [&](std::size_t byte) HWY_ATTR {
-    Sums totals[kCellsPerByte / kLanes];
+}
+
+/// Source rows that are added in one pass over the sums.
+template <typename T, std::size_t kRowCount>
+class RowPass {
+ public:
+  HWY_INLINE RowPass(const SourceRows& source, std::size_t row_word_count)
+      : row_word_count_(row_word_count) {
 #pragma GCC unroll 8
     for (std::size_t row = 0; row < kRowCount; ++row) {
-      const std::uint8_t bits = validity[row][byte];
+      const std::size_t word =
+          (source.taps[row].source_index - source.first_index) * row_word_count;
+      values_[row] = static_cast<const T*>(source.column.values) + word * kCellsPerValidityWord;
+      validity_[row] = source.column.validity + word;
+      weights_[row] = hn::Set(kDoubles, source.taps[row].weight);
+    }
+  }
+
+  /// Returns one word of the bitmap of the source groups with a valid cell.
+  [[nodiscard]] HWY_INLINE std::uint64_t find_occupied_groups(std::size_t word_index) const {
+    std::uint64_t groups = 0;
+    const std::size_t first_word = word_index * kSourceGroupSize;
+    for (std::size_t word = std::min(first_word + kSourceGroupSize, row_word_count_);
+         word-- > first_word;) {
+      std::uint64_t valid_columns = 0;
+#pragma GCC unroll 8
+      for (std::size_t row = 0; row < kRowCount; ++row) {
+        valid_columns |= validity_[row][word];
+      }
+      groups = groups << 8 | find_nonzero_bytes(valid_columns);
+    }
+    return groups;
+  }
+
+  template <bool kIsContinued>
+  HWY_INLINE void accumulate_group(std::size_t group, const RowSums& sums) const {
+    Sums totals[kSourceGroupSize / kLanes];
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      const std::uint8_t bits = reinterpret_cast<const std::uint8_t*>(validity_[row])[group];
 #pragma GCC unroll 2
-      for (std::int64_t bit = 0; bit < kCellsPerByte; bit += kLanes) {
-        const std::size_t x = byte * kCellsPerByte + bit;
+      for (std::int64_t bit = 0; bit < kSourceGroupSize; bit += kLanes) {
+        const std::size_t x = group * kSourceGroupSize + bit;
+        const DoubleVector valid_lanes = expand_bits_to_lanes<kSourceGroupSize>(bits, bit);
+        const DoubleVector weights = hn::And(valid_lanes, weights_[row]);
+        DoubleVector cells = load_as_doubles(values_[row] + x);
+        if constexpr (std::is_floating_point_v<T>) {
+          cells = hn::And(valid_lanes, cells);  // A zero weight does not cancel NaN.
+        }
         Sums& total = totals[bit / kLanes];
         if (row == 0) {
           total = kIsContinued ? Sums{hn::Load(kDoubles, sums.values + x),
                                       hn::Load(kDoubles, sums.weights + x)}
                                : Sums{hn::Zero(kDoubles), hn::Zero(kDoubles)};
         }
-        const Sums term = multiply_valid_cells(
-            values[row] + x, expand_bits_to_lanes<kCellsPerByte>(bits, bit), weights[row]);
-        total = kOmitsZero && row == 0 ? term : add_sums(total, term);
+        total = {multiply_add(cells, weights, total.values),
+                 kIsContinued || row > 0 ? hn::Add(total.weights, weights) : weights};
         if (row + 1 == kRowCount) {
           hn::Store(total.values, kDoubles, sums.values + x);
           hn::Store(total.weights, kDoubles, sums.weights + x);
         }
       }
     }
-  };
-  const std::size_t byte_count = divide_rounding_up(sums.source_width, kCellsPerByte);
-  for (std::size_t byte = 0; byte < byte_count;) {
-    std::uint64_t valid_columns = 0;
-#pragma GCC unroll 8
-    for (const std::uint8_t* bytes : validity) {
-      valid_columns |= *reinterpret_cast<const std::uint64_t*>(bytes + byte);
+  }
+
+ private:
+  DoubleVector weights_[kRowCount];
+  const T* values_[kRowCount];
+  const std::uint64_t* validity_[kRowCount];
+  std::size_t row_word_count_;
+};
+
+/// Adds the first `kRowCount` rows of `source` to `sums`.
+template <typename T, std::size_t kRowCount, bool kIsContinued>
+HWY_NOINLINE void accumulate_pass(const SourceRows& source, const RowSums sums) {
+  const RowPass<T, kRowCount> pass(source, get_row_word_count(sums.source_width));
+  for (std::int64_t word = 0; word + 1 < get_group_word_count(sums.source_width); ++word) {
+    std::uint64_t groups = pass.find_occupied_groups(word);
+    if constexpr (kIsContinued) {
+      sums.occupied_groups[word] |= groups;
+    } else {
+      replace_occupied_groups(sums, word, groups);
     }
-    const std::size_t end = std::min(byte + sizeof(valid_columns), byte_count);
-    if (valid_columns == 0) {
-#pragma GCC unroll 16
-      for (std::int64_t x = 0; x < (kIsContinued ? 0 : kCellsPerValidityWord); x += kLanes) {
-        hn::Store(hn::Zero(kDoubles), kDoubles, sums.values + byte * kCellsPerByte + x);
-        hn::Store(hn::Zero(kDoubles), kDoubles, sums.weights + byte * kCellsPerByte + x);
-      }
-      byte = end;
-    }
-    for (; byte < end; ++byte) {
-      accumulate_byte(byte);
+    for (; groups != 0; groups &= groups - 1) {
+      pass.template accumulate_group<kIsContinued>(word * 64 + std::countr_zero(groups), sums);
     }
   }
 }
@@ -109,8 +156,9 @@ void accumulate_typed_rows(SourceRows source, RowSums sums, bool is_continued) {
   if constexpr (kRowCount > 1) {
     accumulate_typed_rows<T, kRowCount - 1>(source, sums, is_continued);
   } else if (!is_continued) {
-    std::fill_n(sums.values, sums.source_width, 0);
-    std::fill_n(sums.weights, sums.source_width, 0);
+    for (std::int64_t word = 0; word < get_group_word_count(sums.source_width); ++word) {
+      replace_occupied_groups(sums, word, 0);
+    }
   }
 }
 
@@ -130,19 +178,24 @@ HWY_INLINE DoubleVector add_lane_pairs(hn::Vec<Tag> first, hn::Vec<Tag> second) 
   }
 }
 
-/// Returns the products of one vector of taps of block `block`, from position `position` on.
+/// Returns the products of one vector of taps of block `block`, from position `position` on, plus
+/// `addend` unless that is null.
 template <bool kIsFinite>
 HWY_INLINE Sums multiply_taps(RowSums sums, const TargetColumns& columns, std::int64_t block,
-                              std::int64_t position) {
-  const DoubleVector weights =
+                              std::int64_t position, const Sums* addend = nullptr) {
+  const DoubleVector taps =
       hn::Load(kDoubles, &columns.block_weights[block * kTapBlockSize + position]);
   const std::int64_t offset = columns.block_offsets[block] + position;
+  const DoubleVector weights = hn::LoadU(kDoubles, sums.weights + offset);
   DoubleVector values = hn::LoadU(kDoubles, sums.values + offset);
   if constexpr (!kIsFinite) {
     // A zero weight does not cancel the infinity of another target cell.
-    values = hn::IfThenElseZero(hn::Gt(weights, hn::Zero(kDoubles)), values);
+    values = hn::IfThenElseZero(hn::Gt(taps, hn::Zero(kDoubles)), values);
   }
-  return {hn::Mul(values, weights), hn::Mul(hn::LoadU(kDoubles, sums.weights + offset), weights)};
+  if (addend == nullptr) {
+    return {hn::Mul(values, taps), hn::Mul(weights, taps)};
+  }
+  return {multiply_add(values, taps, addend->values), multiply_add(weights, taps, addend->weights)};
 }
 
 /// With the default `kDistance`, returns the sums of the kLanes target cells from `cell` on.
@@ -157,8 +210,7 @@ HWY_INLINE Sums sum_taps(RowSums sums, const TargetColumns& columns, std::int64_
     const std::int64_t block_count = kMaxSpan <= kTapBlockSize ? 1 : columns.blocks_per_cell;
     Sums total = multiply_taps<kIsFinite>(sums, columns, cell * block_count, position);
     for (std::int64_t block = 1; block < block_count; ++block) {
-      total = add_sums(
-          total, multiply_taps<kIsFinite>(sums, columns, cell * block_count + block, position));
+      total = multiply_taps<kIsFinite>(sums, columns, cell * block_count + block, position, &total);
     }
     return total;
   } else if constexpr (kDistance >= kMaxSpan && kDistance >= kLanes) {
@@ -187,23 +239,48 @@ HWY_INLINE DoubleVector round_near_integers(DoubleVector means) {
   return hn::IfThenElse(hn::Lt(hn::Abs(hn::Sub(means, rounded)), tolerance), rounded, means);
 }
 
+/// Returns a bit for each of at most 64 `windows` that may hold an occupied source group.
+HWY_INLINE std::uint64_t find_occupied_windows(const RowSums& sums,
+                                               std::span<const GroupWindow> windows) {
+  std::uint64_t occupied = 0;
+  for (std::size_t index = windows.size(); index-- > 0;) {
+    const GroupWindow& window = windows[index];
+    std::uint64_t groups = 0;
+    std::memcpy(&groups, reinterpret_cast<const char*>(sums.occupied_groups) + window.byte_offset,
+                sizeof(groups));
+    occupied += occupied +
+                std::uint64_t{((groups & window.mask) | std::uint64_t{window.is_truncated}) != 0};
+  }
+  return occupied;
+}
+
 template <bool kIsInteger, std::int64_t kMaxSpan>
 void write_means(RowSums sums, const TargetColumns columns, double row_threshold_factor,
                  MutableColumn output) {
-  for (std::int64_t first = 0; first < columns.width; first += 64) {
-    std::uint64_t word = 0;
-    for (std::int64_t cell = first; cell < std::min(first + 64, columns.width); cell += kLanes) {
-      const Sums total = sum_taps<kIsInteger, kMaxSpan>(sums, columns, cell);
-      const DoubleVector means = hn::Div(total.values, total.weights);
-      hn::Store(kIsInteger ? round_near_integers(means) : means, kDoubles,
-                static_cast<double*>(output.values) + cell);
-      const DoubleVector min_weights =
-          hn::Mul(hn::Set(kDoubles, row_threshold_factor),
-                  hn::Load(kDoubles, &columns.threshold_factors[cell]));
-      const DoubleMask is_valid = hn::And(hn::Eq(means, means), hn::Ge(total.weights, min_weights));
-      word |= convert_mask_to_bits(kDoubles, is_valid) << (cell - first);
+  auto* const output_values = static_cast<double*>(output.values);
+  std::fill_n(output_values, columns.width, 0);
+  std::fill_n(output.validity, get_row_word_count(columns.width), 0);
+  const auto write_vector = [&](std::size_t cell) HWY_ATTR {
+    const Sums total = sum_taps<kIsInteger, kMaxSpan>(sums, columns, cell);
+    const DoubleVector means = hn::Div(total.values, total.weights);
+    hn::Store(kIsInteger ? round_near_integers(means) : means, kDoubles, output_values + cell);
+    const DoubleVector min_weights = hn::Mul(hn::Set(kDoubles, row_threshold_factor),
+                                             hn::Load(kDoubles, &columns.threshold_factors[cell]));
+    const DoubleMask is_valid = hn::And(hn::Eq(means, means), hn::Ge(total.weights, min_weights));
+    output.validity[cell / 64] |= convert_mask_to_bits(kDoubles, is_valid) << cell % 64;
+  };
+  const std::size_t group_count = columns.group_windows.size();
+  for (std::size_t first = 0; first < group_count; first += 64) {
+    std::uint64_t groups = find_occupied_windows(
+        sums, columns.group_windows.subspan(first, std::min<std::size_t>(64, group_count - first)));
+    if constexpr (kLanes > kTargetGroupSize) {
+      groups = (groups | groups >> 1) & 0x5555555555555555;
     }
-    output.validity[first / 64] = word;
+    for (; groups != 0; groups &= groups - 1) {
+      for (std::size_t offset = 0; offset < kTargetGroupSize; offset += kLanes) {
+        write_vector((first + std::countr_zero(groups)) * kTargetGroupSize + offset);
+      }
+    }
   }
 }
 
