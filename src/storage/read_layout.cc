@@ -69,6 +69,8 @@ ReadLayout compute_read_layout(const ScanRequest& scan, const Region& region) {
   for (const std::size_t variable_index : scan.variable_indices) {
     layout.slot_storage_bytes +=
         layout.slot_row_count * layout.slot_column_count * get_slot_bytes(dataset, variable_index);
+    layout.row_bytes +=
+        region.lon.size() * get_element_bytes(dataset.variables[variable_index].stored_type);
   }
   const std::size_t stored_bytes =
       get_max_frame_bytes(get_cell_count(chunk_shape) * get_max_element_bytes(scan)) +

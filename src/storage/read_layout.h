@@ -37,6 +37,8 @@ struct ReadLayout {
   std::int64_t slot_row_count = 0;
   std::int64_t slot_column_count = 0;
   std::size_t slot_storage_bytes = 0;
+  /// The size of one row of the region in all variables.
+  std::size_t row_bytes = 0;
   std::size_t read_buffer_bytes = 0;
   std::size_t max_open_segment_count = 0;
 

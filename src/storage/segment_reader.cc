@@ -127,7 +127,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
         const std::int64_t chunk_depth = dataset_.layout.chunk_shape.time;
         member_->advance_position(
             {time_index / chunk_depth, chunk_depth > 1 ? 0 : row / chunk_height},
-            layout_.slot_storage_bytes);
+            layout_.slot_storage_bytes, rows.size() * layout_.row_bytes);
       }
       for (const TileSpan& span : layout_.spans) {
         for (std::size_t shard_index = 0; shard_index < scan_.variable_indices.size();
@@ -169,9 +169,6 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
 
   /// Returns true if `slot` now refers to the chunk in another member of the shared scan.
   bool borrow_chunk(const ShardDescriptor& shard, const ChunkPosition& position, ChunkSlot& slot) {
-    if (member_ == nullptr) {
-      return false;
-    }
     const Region region = ChunkGrid(shard.region, shard.chunk_shape).get_chunk_region(position);
     const Region cells = intersect_regions(region, shard.region);
     const ChunkValues* values = member_->borrow_chunk(dataset_, shard.key.variable_index, cells);
@@ -185,6 +182,9 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   /// Fills `first_slot`, and the following slots of `row` up to the first that can be borrowed.
   Status fill_slots(OpenSegment& segment, ChunkRow row, const TileSpan& span,
                     ChunkSlot* first_slot) {
+    if (member_ == nullptr || member_->has_left()) {
+      return load_chunks(segment, row, span, first_slot);
+    }
     const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
     for (std::int64_t index = 0; index < row.chunk_count; ++index) {
       if (borrow_chunk(shard, {row.first.time, row.first.lat, row.first.lon + index},
@@ -192,7 +192,15 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
         row.chunk_count = index;
       }
     }
-    return row.chunk_count == 0 ? Status() : load_chunks(segment, row, span, first_slot);
+    if (row.chunk_count == 0) {
+      return {};
+    }
+    const std::chrono::nanoseconds start_time = member_->get_cpu_time();
+    const std::uint64_t start_bytes = statistics_.decompressed_bytes;
+    NEARCUT_RETURN_IF_ERROR(load_chunks(segment, row, span, first_slot));
+    member_->record_load(member_->get_cpu_time() - start_time,
+                         statistics_.decompressed_bytes - start_bytes);
+    return {};
   }
 
   [[nodiscard]] Status validate_region(const Region& region) const {

@@ -1,6 +1,8 @@
 #include "storage/shared_scan.h"
 
 #include <algorithm>
+#include <exception>
+#include <limits>
 
 #include "base/thread.h"
 
@@ -10,6 +12,16 @@ namespace {
 /// A shorter elapsed time counts as CPU time, which takes a system call to read.
 constexpr std::chrono::microseconds kMaxUninterruptedTime{200};
 
+/// A member's filters may take this multiple of the time that the fastest member would need alone
+/// for the same chunks and for kInitialChunkBytes, which cover the initialization of filters.
+constexpr double kMaxCostRatio = 6;
+constexpr std::uint64_t kInitialChunkBytes = 8 * kMebibyte;
+
+double get_nanoseconds_per_byte(std::chrono::nanoseconds time, std::uint64_t byte_count) {
+  return byte_count == 0 ? std::numeric_limits<double>::infinity()
+                         : static_cast<double>(time.count()) / static_cast<double>(byte_count);
+}
+
 }  // namespace
 
 void SharedScan::add_member(ScanWork work) {
@@ -18,7 +30,6 @@ void SharedScan::add_member(ScanWork work) {
 
 void SharedScan::run_members() {
   observer_.end_blocking();
-  std::chrono::nanoseconds thread_cpu_time = get_thread_cpu_time();
   while (!members_.empty()) {
     // Ties go to the first member, so the same memory receives the chunks of each position.
     const auto next = std::ranges::min_element(members_, {}, [](const auto& member) {
@@ -26,7 +37,7 @@ void SharedScan::run_members() {
                        member->position_);
     });
     ScanMember& member = **next;
-    thread_cpu_time = member.resume_work(thread_cpu_time);
+    member.resume_work(options_.read_cpu_clock);
     if (member.has_left()) {
       options_.start_thread([leaving = *next] { leaving->finish_work_alone(); });
       members_.erase(next);
@@ -38,6 +49,26 @@ void SharedScan::run_members() {
   observer_.begin_blocking(WaitCause::other);
 }
 
+CpuClock SharedScan::make_cpu_clock() {
+  return [cpu_time = std::chrono::nanoseconds(),
+          read_time = std::chrono::steady_clock::time_point()]() mutable {
+    const auto now = std::chrono::steady_clock::now();
+    const auto elapsed_time = now - std::exchange(read_time, now);
+    cpu_time = elapsed_time < kMaxUninterruptedTime ? cpu_time + elapsed_time
+                                                    : std::max(cpu_time, get_thread_cpu_time());
+    return cpu_time;
+  };
+}
+
+double SharedScan::get_reference_nanoseconds_per_byte() const {
+  double filter_cost = std::numeric_limits<double>::infinity();
+  for (const auto& member : members_) {
+    filter_cost = std::min(filter_cost, member->filter_nanoseconds_per_byte_);
+  }
+  return filter_cost +
+         (loaded_bytes_ == 0 ? 0 : get_nanoseconds_per_byte(load_time_, loaded_bytes_));
+}
+
 ScanMember::ScanMember(SharedScan& scan, ScanWork work)
     : scan_(&scan), work_(std::move(work)), fiber_([this] {
         exchange_thread_observer(this);
@@ -46,21 +77,35 @@ ScanMember::ScanMember(SharedScan& scan, ScanWork work)
       }) {}
 
 std::chrono::nanoseconds ScanMember::get_cpu_time() const {
-  return cpu_time_ + std::max(get_thread_cpu_time(), resume_cpu_time_) - resume_cpu_time_;
+  return cpu_time_ + read_cpu_clock() - resume_cpu_time_;
 }
 
-void ScanMember::advance_position(ScanPosition position, std::uint64_t chunk_bytes) {
-  if (has_left() || position == position_ || scan_->members_.size() == 1) {
-    return;
+void ScanMember::remove_holder(ChunkHolder& holder) {
+  if (std::uncaught_exceptions() == 0) {
+    advance_position({position_.time, position_.lat + 1}, /*chunk_bytes=*/0, /*selected_bytes=*/0);
   }
-  position_ = position;
-  chunk_bytes_ += chunk_bytes;
-  const SharedScan::Options& options = scan_->options_;
-  if (static_cast<double>((cpu_time_ - options.initial_cpu_time).count()) >
-      options.max_nanoseconds_per_byte * static_cast<double>(chunk_bytes_)) {
-    const BlockingScope leaving;
-  } else {
-    suspend_work();
+  std::erase(holders_, &holder);
+}
+
+void ScanMember::advance_position(ScanPosition position, std::uint64_t chunk_bytes,
+                                  std::uint64_t selected_bytes) {
+  if (!has_left() && position != position_ && scan_->members_.size() > 1) {
+    position_ = position;
+    chunk_bytes_ += chunk_bytes;
+    if (is_too_slow()) {
+      const BlockingScope leaving;
+    } else {
+      suspend_work();
+    }
+  }
+  selected_bytes_ += selected_bytes;
+}
+
+void ScanMember::record_load(std::chrono::nanoseconds cpu_time, std::uint64_t chunk_bytes) {
+  if (!has_left()) {
+    load_time_ += cpu_time;
+    scan_->load_time_ += cpu_time;
+    scan_->loaded_bytes_ += chunk_bytes;
   }
 }
 
@@ -98,16 +143,21 @@ void ScanMember::end_blocking() {
   (has_left() ? *work_.observer : scan_->observer_).end_blocking();
 }
 
-std::chrono::nanoseconds ScanMember::resume_work(std::chrono::nanoseconds thread_cpu_time) {
-  resume_cpu_time_ = thread_cpu_time;
-  const auto start_time = std::chrono::steady_clock::now();
+std::chrono::nanoseconds ScanMember::read_cpu_clock() const {
+  return has_left() ? get_thread_cpu_time() : scan_->options_.read_cpu_clock();
+}
+
+bool ScanMember::is_too_slow() const {
+  return get_nanoseconds_per_byte(filter_time_, chunk_bytes_ + kInitialChunkBytes) >
+         kMaxCostRatio * scan_->get_reference_nanoseconds_per_byte();
+}
+
+void ScanMember::resume_work(const CpuClock& read_clock) {
+  resume_cpu_time_ = read_clock();
   fiber_.resume();
-  const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
-  thread_cpu_time = elapsed_time < kMaxUninterruptedTime
-                        ? thread_cpu_time + elapsed_time
-                        : std::max(thread_cpu_time, get_thread_cpu_time());
-  cpu_time_ += thread_cpu_time - resume_cpu_time_;
-  return thread_cpu_time;
+  cpu_time_ += read_clock() - resume_cpu_time_;
+  filter_time_ = cpu_time_ - load_time_;
+  filter_nanoseconds_per_byte_ = get_nanoseconds_per_byte(filter_time_, selected_bytes_);
 }
 
 void ScanMember::suspend_work() {
@@ -120,7 +170,7 @@ void ScanMember::suspend_work() {
 }
 
 void ScanMember::finish_work_alone() {
-  resume_work(get_thread_cpu_time());
+  resume_work(get_thread_cpu_time);
   work_.observer->begin_blocking(WaitCause::other);
   work_.report_completion();
 }

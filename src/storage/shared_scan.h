@@ -5,6 +5,7 @@
 #include <compare>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <vector>
 
@@ -38,6 +39,8 @@ class ChunkHolder {
 
 class ScanMember;
 
+using CpuClock = std::function<std::chrono::nanoseconds()>;
+
 /// A blocking function that reads segments.
 struct ScanWork {
   /// Must not throw.
@@ -55,16 +58,15 @@ struct ScanWork {
 /// the processor's cache. The scan holds no chunk itself.
 ///
 /// Work leaves the scan for a thread of its own when it would delay the others: when it waits for
-/// anything but the local disk, or uses more CPU time than `Options` permit.
+/// anything but the local disk, or is much slower than the fastest member. That test compares
+/// measured times only with each other, so it does not depend on the speed of the processor.
 class SharedScan {
  public:
   struct Options {
-    /// Several times the cost of reading and decompressing, which is all that sharing can save.
-    double max_nanoseconds_per_byte = 2;
-    /// Covers the initialization of filters.
-    std::chrono::nanoseconds initial_cpu_time = std::chrono::milliseconds(10);
     /// Runs its argument on another thread.
     std::function<void(std::function<void()>)> start_thread;
+    /// Returns the CPU time of the thread of run_members().
+    CpuClock read_cpu_clock = make_cpu_clock();
   };
 
   /// `observer` observes the thread of run_members(), and starts in the blocked state.
@@ -78,9 +80,16 @@ class SharedScan {
  private:
   friend class ScanMember;
 
+  [[nodiscard]] static CpuClock make_cpu_clock();
+  /// Returns the time per byte that the fastest member would need alone.
+  [[nodiscard]] double get_reference_nanoseconds_per_byte() const;
+
   const Options options_;
   BlockingObserver& observer_;
   std::vector<std::shared_ptr<ScanMember>> members_;
+  /// The cost of the chunks that all members have read and decompressed.
+  std::chrono::nanoseconds load_time_{};
+  std::uint64_t loaded_bytes_ = 0;
 };
 
 /// The interface of a SharedScan to one ScanWork::function.
@@ -93,11 +102,16 @@ class ScanMember final : private BlockingObserver {
   [[nodiscard]] std::chrono::nanoseconds get_cpu_time() const;
 
   void add_holder(ChunkHolder& holder) { holders_.push_back(&holder); }
-  void remove_holder(ChunkHolder& holder) { std::erase(holders_, &holder); }
+  /// First lets the other members at this position borrow the last chunks of `holder`.
+  void remove_holder(ChunkHolder& holder);
 
   /// Lets the members at lower positions run first. `chunk_bytes` is the uncompressed size of the
-  /// chunks that the caller needs at `position`.
-  void advance_position(ScanPosition position, std::uint64_t chunk_bytes);
+  /// chunks that the caller needs at `position`, of which it now delivers `selected_bytes`.
+  void advance_position(ScanPosition position, std::uint64_t chunk_bytes,
+                        std::uint64_t selected_bytes);
+
+  /// Notes that this member spent `cpu_time` to read and decompress `chunk_bytes` for all members.
+  void record_load(std::chrono::nanoseconds cpu_time, std::uint64_t chunk_bytes);
 
   /// Returns ChunkHolder::find_chunk() of another member, or nullptr. The bytes are valid until
   /// ChunkHolder::discard_borrowed_chunks().
@@ -110,8 +124,9 @@ class ScanMember final : private BlockingObserver {
   void begin_blocking(WaitCause cause) override;
   void end_blocking() override;
 
-  /// Takes and returns an estimate of the calling thread's CPU time.
-  std::chrono::nanoseconds resume_work(std::chrono::nanoseconds thread_cpu_time);
+  [[nodiscard]] std::chrono::nanoseconds read_cpu_clock() const;
+  [[nodiscard]] bool is_too_slow() const;
+  void resume_work(const CpuClock& read_clock);
   void suspend_work();
   void finish_work_alone();
 
@@ -121,6 +136,11 @@ class ScanMember final : private BlockingObserver {
   std::vector<ChunkHolder*> holders_;
   ScanPosition position_;
   std::uint64_t chunk_bytes_ = 0;
+  std::uint64_t selected_bytes_ = 0;
+  std::chrono::nanoseconds load_time_{};
+  /// The CPU time without loads before the last resumption, in all and per selected byte.
+  std::chrono::nanoseconds filter_time_{};
+  double filter_nanoseconds_per_byte_ = std::numeric_limits<double>::infinity();
   /// The CPU time before the last resumption, and that of the thread at that moment.
   std::chrono::nanoseconds cpu_time_{};
   std::chrono::nanoseconds resume_cpu_time_{};

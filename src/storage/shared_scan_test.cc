@@ -62,6 +62,17 @@ class SharedScanTest : public testing::Test {
     return readings.back();
   }
 
+  /// Adds a reading of `tile` that takes `row_time` of CPU time for each row.
+  Reading& add_timed_reading(std::chrono::nanoseconds row_time) {
+    Reading& reading = add_reading(tile);
+    reading.run_hook = [this, row_time](ScanMember& member, std::int64_t) {
+      if (!member.has_left()) {
+        cpu_time += row_time;
+      }
+    };
+    return reading;
+  }
+
   void read_region(Reading& reading, ScanMember& member) {
     const Region& region = reading.region;
     const auto reader = create_segment_reader({dataset, {0}, reading.constraints}, replicas,
@@ -98,7 +109,9 @@ class SharedScanTest : public testing::Test {
   }
 
   const Region tile{{0, 12}, 0, {0, 30}, {0, 40}};
-  SharedScan::Options options{.initial_cpu_time = std::chrono::hours(1)};
+  /// The scan's CPU clock, which only hooks advance.
+  std::chrono::nanoseconds cpu_time{};
+  SharedScan::Options options{.read_cpu_clock = [this] { return cpu_time; }};
   std::shared_ptr<const Dataset> dataset;
   std::shared_ptr<LocalReplicas> replicas;
   std::deque<Reading> readings;
@@ -174,16 +187,32 @@ TEST_F(SharedScanTest, CompletesWhileAnotherMemberIsBlocked) {
   EXPECT_FALSE(running.has_left);
 }
 
-TEST_F(SharedScanTest, RemovesMemberThatExceedsItsCpuTime) {
+TEST_F(SharedScanTest, RemovesMembersThatAreMuchSlowerThanTheFastest) {
   load_dataset();
-  options = {.max_nanoseconds_per_byte = 0, .initial_cpu_time = {}};
-  const Reading& first = add_reading(tile);
-  add_reading(tile);
+  const Reading& first_slow = add_timed_reading(std::chrono::milliseconds(1));
+  const Reading& second_slow = add_timed_reading(std::chrono::milliseconds(1));
+  const Reading& fast = add_timed_reading(std::chrono::nanoseconds(10));
 
   run_scan();
 
-  EXPECT_TRUE(first.has_left);
-  expect_pattern(first);
+  EXPECT_TRUE(first_slow.has_left);
+  EXPECT_TRUE(second_slow.has_left);
+  EXPECT_FALSE(fast.has_left);
+  expect_pattern(first_slow);
+  expect_pattern(fast);
+}
+
+TEST_F(SharedScanTest, KeepsSimilarMembersAtAnyProcessorSpeed) {
+  load_dataset();
+  for (const std::int64_t row_nanoseconds : {1, 1000, 1'000'000'000}) {
+    readings.clear();
+    add_timed_reading(std::chrono::nanoseconds(row_nanoseconds));
+    const Reading& slower = add_timed_reading(std::chrono::nanoseconds(3 * row_nanoseconds));
+
+    run_scan();
+
+    EXPECT_EQ(slower.statistics.read_bytes, 0) << "row_nanoseconds=" << row_nanoseconds;
+  }
 }
 
 TEST_F(SharedScanTest, EndsCancelledMemberBeforeItsPositionIsReached) {
