@@ -279,7 +279,12 @@ class Planner {
       auto filter_plan =
           filter.definition.create_plan({filter.parameters, *stage.input_schema, resolver});
       if (!filter_plan) {
-        return tl::make_unexpected(add_dataset_variables(std::move(filter_plan.error())));
+        const bool has_all_variables =
+            std::ranges::all_of(filter.referenced_names, [&](const std::string& name) {
+              return find_variable(*stage.input_schema, name).has_value();
+            });
+        return tl::make_unexpected(has_all_variables ? filter_plan.error()
+                                                     : add_dataset_variables(filter_plan.error()));
       }
       stage.plan = *std::move(filter_plan);
       schema = &stage.plan->get_output_schema();
@@ -302,11 +307,9 @@ class Planner {
 
   /// A stream holds only the variables that the query uses, so its list of choices is incomplete.
   Error add_dataset_variables(Error error) const {
-    if (error.message.find("unknown variable") != std::string::npos) {
-      const Dataset& dataset = *plan_.datasets.front();
-      error.message += fmt::format("; dataset '{}' has: {}", dataset.name,
-                                   join_names(get_stored_variable_names(dataset)));
-    }
+    const Dataset& dataset = *plan_.datasets.front();
+    error.message += fmt::format("; dataset '{}' has: {}", dataset.name,
+                                 join_names(get_stored_variable_names(dataset)));
     return error;
   }
 

@@ -250,7 +250,7 @@ BisectionEffect compare_duration(const WorkSize& before, const WorkSize& after) 
 }
 
 /// Bisects the largest tiles of the axis that lowers `size` most for the cost it adds. Returns
-/// false if no bisection is worthwhile.
+/// false if no bisection lowers it at an acceptable cost.
 bool bisect_best_axis(const QueryPlan& plan, const std::vector<TiledAxis>& axes,
                       BisectionEffect (*compare_sizes)(const WorkSize&, const WorkSize&),
                       WorkSize& size) {
