@@ -354,6 +354,24 @@ def test_marine_heatwave_days_match_numpy(daily, definition):
     )
 
 
+@pytest.mark.parametrize("window_days", [1, 11, 121, 359])
+def test_marine_heatwave_reads_a_long_baseline_in_blocks(cluster, tmp_path, window_days):
+    """No year has steps from May to October, so some blocks of calendar days are empty."""
+    days = np.arange(30 * 365)
+    days = days[(days % 365.25 < 120) | (days % 365.25 > 305)]
+    # Packed values would tie with thresholds, which the reference's mean does not keep exact.
+    stored = np.random.default_rng(3).normal(size=(days.size, 2, 3)).astype(np.float32)
+    stored[stored < -2] = np.nan
+    axes = {"time": days, "lat": range(2), "lon": range(3), "segment_shape": "500,2,3"}
+    series = ingest_values(cluster, tmp_path, stored, **axes)
+    lengths = {"min_duration_days": 3, "max_gap_days": 4}
+    flags = compute_heatwave_days(series.values, series.values, 51.7, window_days, 31, **lengths)
+
+    query = series.select().marine_heatwave(percentile=51.7, window_days=window_days, **lengths)
+
+    series.assert_matches(query, heatwave=flags)
+
+
 def test_marine_heatwave_on_daily_means_of_a_real_series(cluster, samples_directory):
     air = ingest_sample(cluster, samples_directory, "ncep_air_temperature_6hourly.nc", "256,25,53")
     query, values = select_corner(air)

@@ -58,6 +58,15 @@ HWY_INLINE DoubleVector apply_packing(DoubleVector stored, double scale, double 
   return hn::Add(hn::Mul(stored, hn::Set(kDoubles, scale)), hn::Set(kDoubles, offset));
 }
 
+// Unlike Min() and Max(), comparisons treat signed zeros and NaN alike on every instruction set.
+HWY_INLINE DoubleVector select_smaller(DoubleVector previous, DoubleVector values) {
+  return hn::IfThenElse(hn::Lt(values, previous), values, previous);
+}
+
+HWY_INLINE DoubleVector select_larger(DoubleVector previous, DoubleVector values) {
+  return hn::IfThenElse(hn::Gt(values, previous), values, previous);
+}
+
 /// Returns the vector whose lane i has all bits set if bit `first_bit` + i of `bits` is set, and
 /// none otherwise. Only the low `kBitCount` bits are used, and `first_bit` is a multiple of the
 /// lane count. A load from a table is cheaper than computing this, and than a move into a mask

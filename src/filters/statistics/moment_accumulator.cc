@@ -30,15 +30,6 @@ HWY_INLINE void add_where(DoubleMask mask, DoubleVector addends, double* sums) {
   hn::StoreU(hn::Add(hn::LoadU(kDoubles, sums), hn::IfThenElseZero(mask, addends)), kDoubles, sums);
 }
 
-// Unlike Min() and Max(), comparisons treat signed zeros and NaN alike on every instruction set.
-HWY_INLINE DoubleVector select_smaller(DoubleVector previous, DoubleVector values) {
-  return hn::IfThenElse(hn::Lt(values, previous), values, previous);
-}
-
-HWY_INLINE DoubleVector select_larger(DoubleVector previous, DoubleVector values) {
-  return hn::IfThenElse(hn::Gt(values, previous), values, previous);
-}
-
 HWY_INLINE DoubleVector add_vectors(DoubleVector left, DoubleVector right) {
   return hn::Add(left, right);
 }

@@ -9,7 +9,7 @@
 namespace nearcut {
 namespace {
 
-/// Returns the median of three pseudo-random elements: fixed positions would resonate with the
+/// Returns the median of three pseudo-random elements: fixed positions would alias with the
 /// annual cycle.
 double choose_pivot(std::span<const double> values) {
   const std::uint64_t random_bits = mix_bits(/*key=*/0, values.size());

@@ -3,16 +3,22 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 
-#include "filters/statistics/percentile.h"
+#include "filters/common/column_kernels.h"
+#include "filters/common/deterministic_math.h"
 
 namespace nearcut {
 namespace {
 
+constexpr std::size_t kExtremesPass = 0;
+/// Bins of keys would be wasted on the exponents near zero if the samples have both signs.
+constexpr std::size_t kLinearPass = 1;
 constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63;
 
+/// Both zeros have the key of +0.
 std::uint64_t convert_to_key(double value) {
-  const auto bits = std::bit_cast<std::uint64_t>(value);
+  const auto bits = std::bit_cast<std::uint64_t>(value + 0.0);
   return bits ^ (-(bits >> 63) | kSignBit);
 }
 
@@ -20,123 +26,191 @@ double convert_to_value(std::uint64_t key) {
   return std::bit_cast<double>((key & kSignBit) != 0 ? key ^ kSignBit : ~key);
 }
 
+/// Returns exactly the values that compute_linear_bins() assigns to `bin`, which is not empty.
+ValueRange find_linear_bin_range(std::size_t bin, double scale, double offset) {
+  const auto lower = static_cast<double>(bin);
+  return find_stored_range(
+      {bin == 0 ? -kInfinity : lower,
+       bin + 1 == kRadixBinCount ? kInfinity : std::nextafter(lower + 1, lower)},
+      scale, offset);
+}
+
 }  // namespace
 
-void RadixSelector::allocate_cells(DataType type, std::int64_t plane_count, std::int64_t row_count,
-                                   std::int64_t width, Arena& arena) {
-  row_count_ = row_count;
+inline void RadixSelector::Cell::add_candidate(std::uint64_t key) {
+  if (key > last_key) {
+    smallest_key_above = std::min(smallest_key_above, key);
+    return;
+  }
+  if (!has_histogram) {
+    const std::span keys = std::span(distinct.keys).first(distinct_count);
+    const std::size_t index = std::ranges::find(keys, key) - keys.begin();
+    if (index < distinct_count) {
+      ++distinct.counts[index];
+      return;
+    }
+    if (index < kMaxDistinctCount) {
+      distinct.keys[index] = key;
+      distinct.counts[distinct_count++] = 1;
+      return;
+    }
+    Histogram counts{};
+    for (std::size_t entry = 0; entry < kMaxDistinctCount; ++entry) {
+      counts[(keys[entry] - first_key) >> get_bin_shift()] += distinct.counts[entry];
+    }
+    histogram = counts;
+    has_histogram = true;
+  }
+  ++histogram[(key - first_key) >> get_bin_shift()];
+}
+
+int RadixSelector::Cell::get_bin_shift() const {
+  return static_cast<int>(std::bit_width((last_key - first_key) >> kRadixBits));
+}
+
+ValueRange RadixSelector::Cell::get_key_bin_range(std::size_t bin) const {
+  const std::uint64_t bin_key = first_key + (bin << get_bin_shift());
+  const std::uint64_t extent =
+      std::min(last_key - bin_key, (std::uint64_t{1} << get_bin_shift()) - 1);
+  // As an upper bound, -0 would include +0, which belongs to the next bin.
+  const std::uint64_t end_key = bin_key + extent - (bin_key + extent == ~kSignBit ? 1 : 0);
+  return {convert_to_value(bin_key), convert_to_value(end_key)};
+}
+
+double RadixSelector::Cell::select_distinct_value(const PercentileRank& rank) const {
+  std::array<std::pair<std::uint64_t, std::uint32_t>, kMaxDistinctCount + 1> entries;
+  for (std::size_t index = 0; index < distinct_count; ++index) {
+    entries[index] = {distinct.keys[index], distinct.counts[index]};
+  }
+  std::sort(entries.begin(), entries.begin() + distinct_count);
+  entries[distinct_count].first = smallest_key_above;
+  std::size_t end_rank = 0;
+  for (std::size_t index = 0; index < distinct_count; ++index) {
+    end_rank += entries[index].second;
+    if (rank.index < end_rank) {
+      const std::size_t next_index = rank.index + 1 < end_rank ? index : index + 1;
+      return rank.interpolate_values(convert_to_value(entries[index].first),
+                                     convert_to_value(entries[next_index].first));
+    }
+  }
+  return kNan;  // A nondeterministic filter has changed the samples between passes.
+}
+
+void RadixSelector::allocate_cells(std::int64_t row_count, std::int64_t width, Arena& arena) {
   width_ = width;
-  cells_ = arena.allocate_array<Cell>(plane_count * row_count * width);
-  candidates_ = arena.allocate_array<Candidates>(plane_count * row_count * width);
-  batch_.allocate_samples(type, kMaxBatchSize, row_count, width, arena);
+  cells_ = arena.allocate_array<Cell>(row_count * width);
+  for (std::span<double>* array : {&minima_, &maxima_, &bin_scales_, &bin_offsets_}) {
+    *array = arena.allocate_array<double>(row_count * get_row_stride(width));
+  }
+  row_values_ = arena.allocate_array<double>(get_row_stride(width));
+  row_bins_ = arena.allocate_array<std::int32_t>(get_row_stride(width));
+  row_selection_ = arena.allocate_array<std::uint64_t>(get_row_word_count(width));
 }
 
 void RadixSelector::reset_cells() {
-  std::ranges::fill(cells_, Cell());
-  batch_size_ = 0;
+  pass_index_ = kExtremesPass;
+  open_cell_count_ = cells_.size();
+  std::ranges::fill(minima_, kInfinity);
+  std::ranges::fill(maxima_, -kInfinity);
+  std::ranges::fill(bin_scales_, 0);
+  std::ranges::fill(bin_offsets_, 0);
 }
 
-inline void RadixSelector::add_sample(double value, Cell& cell, Candidates& candidates) {
-  const std::uint64_t key = convert_to_key(value);
-  const std::uint64_t key_if_above = key | -std::uint64_t{key <= cell.last_key};
-  cell.smallest_key_above = std::min(cell.smallest_key_above, key_if_above);
-  if (key - cell.first_key > cell.last_key - cell.first_key) {
-    return;
-  }
-  cell.smallest_candidate = std::min(cell.smallest_candidate, key);
-  cell.largest_candidate = std::max(cell.largest_candidate, key);
-  if (cell.is_collecting) {
-    candidates.values[cell.candidate_count % kMaxCollectedCount] = value;
-  } else if (cell.sample_count != 0) {
-    ++candidates.histogram[(key - cell.first_key) >> cell.bin_shift];
-  }
-  ++cell.candidate_count;
-}
-
-void RadixSelector::add_rows(std::int64_t plane_index, IndexRange rows, const Column& column) {
-  if (rows.begin == 0) {
-    if (plane_index != batch_plane_index_ || batch_size_ == kMaxBatchSize) {
-      flush_batch();
+void RadixSelector::add_rows(IndexRange rows, const Column& column) {
+  const std::int64_t stride = get_row_stride(width_);
+  const auto visit_selection = [selection = row_selection_](const auto& visitor) {
+    for (std::size_t word = 0; word < selection.size(); ++word) {
+      visit_set_bits(selection[word],
+                     [&](int bit) { visitor(word * kCellsPerValidityWord + bit); });
     }
-    batch_plane_index_ = plane_index;
-    ++batch_size_;
+  };
+  for (std::int64_t row = rows.begin; row < rows.end; ++row) {
+    unpack_column_with_fill(slice_column(column, (row - rows.begin) * stride), kNan, row_values_);
+    Cell* const cells = &cells_[row * width_];
+    const std::int64_t first = row * stride;
+    if (pass_index_ == kExtremesPass) {
+      extend_cell_ranges(row_values_, &minima_[first], &maxima_[first]);
+    } else if (pass_index_ == kLinearPass) {
+      compute_linear_bins(row_values_, &bin_scales_[first], &bin_offsets_[first], row_bins_.data(),
+                          row_selection_.data());
+      visit_selection([&](std::size_t x) { ++cells[x].histogram[row_bins_[x]]; });
+    } else {
+      select_in_cell_ranges(row_values_, &minima_[first], &maxima_[first], row_selection_.data());
+      visit_selection(
+          [&](std::size_t x) { cells[x].add_candidate(convert_to_key(row_values_[x])); });
+    }
   }
-  batch_.store_rows(batch_size_ - 1, rows, column);
 }
 
-void RadixSelector::flush_batch() {
-  for (std::int64_t row = 0; row < row_count_; ++row) {
-    batch_.visit_series({0, batch_size_}, row, [&](std::int64_t x, std::span<double> series) {
-      const std::int64_t index = (batch_plane_index_ * row_count_ + row) * width_ + x;
-      // The copy can stay in registers.
-      if (Cell cell = cells_[index]; !cell.is_complete) {
-        for (const double value : series.first(copy_valid_values(series, series.data()))) {
-          add_sample(value, cell, candidates_[index]);
-        }
-        cells_[index] = cell;
-      }
-    });
+void RadixSelector::prepare_linear_bins(Cell& cell, std::size_t index) {
+  cell = {.first_key = convert_to_key(minima_[index]), .last_key = convert_to_key(maxima_[index])};
+  const double scale = kRadixBinCount / (maxima_[index] - minima_[index]);
+  // Otherwise all samples fall into bin 0.
+  if (const double offset = -minima_[index] * scale; std::isfinite(offset)) {
+    bin_scales_[index] = scale;
+    bin_offsets_[index] = offset;
   }
-  batch_size_ = 0;
 }
 
-bool RadixSelector::finish_cell(Cell& cell, Candidates& candidates) const {
-  const bool has_histogram = cell.sample_count != 0;
-  cell.sample_count = has_histogram ? cell.sample_count : cell.candidate_count;
+std::optional<ValueRange> RadixSelector::narrow_range(Cell& cell, std::size_t index) const {
+  if (pass_index_ == kLinearPass) {
+    cell.sample_count = std::reduce(cell.histogram.begin(), cell.histogram.end());
+  }
   PercentileRank rank(percentile_, std::max(cell.sample_count, 1U));
   rank.index -= cell.smaller_count;
-  // This holds without samples, or if a nondeterministic filter has changed them between passes.
-  if (rank.index >= cell.candidate_count ||
-      (cell.is_collecting && cell.candidate_count > kMaxCollectedCount)) {
-    cell.sample_count = 0;
-    return true;
+  if (!cell.has_histogram) {
+    cell.result = cell.select_distinct_value(rank);
+    return std::nullopt;
   }
-  const double value_above = convert_to_value(cell.smallest_key_above);
-  if (cell.smallest_candidate == cell.largest_candidate) {
-    const double value = convert_to_value(cell.smallest_candidate);
-    cell.result =
-        rank.interpolate_values(value, rank.index + 1 < cell.candidate_count ? value : value_above);
-    return true;
+  if (cell.first_key == cell.last_key) {
+    cell.result = convert_to_value(cell.first_key);
+    return std::nullopt;
   }
-  if (cell.is_collecting) {
-    std::array<double, 2 * kMaxCollectedCount> scratch{};
-    cell.result = select_rank(std::span(candidates.values).first(cell.candidate_count), rank,
-                              value_above, scratch);
-    return true;
+  Histogram end_ranks;
+  std::partial_sum(cell.histogram.begin(), cell.histogram.end(), end_ranks.begin());
+  const std::size_t bin = std::ranges::upper_bound(end_ranks, rank.index) - end_ranks.begin();
+  if (bin == kRadixBinCount) {
+    return std::nullopt;  // The cell has no samples, or they have changed between passes.
   }
-
-  Cell next{.first_key = cell.smallest_candidate,
-            .last_key = cell.largest_candidate,
-            .sample_count = cell.sample_count,
-            .smaller_count = cell.smaller_count};
-  std::uint32_t next_count = cell.candidate_count;
-  if (has_histogram) {
-    std::uint64_t bin = 0;
-    for (; rank.index >= (next_count = candidates.histogram[bin]); ++bin) {
-      rank.index -= next_count;
-      next.smaller_count += next_count;
-    }
-    const std::uint64_t bin_key = cell.first_key + (bin << cell.bin_shift);
-    next.first_key = std::max(next.first_key, bin_key);
-    next.last_key =
-        bin_key + std::min(next.last_key - bin_key, (std::uint64_t{1} << cell.bin_shift) - 1);
+  const auto get_bin_range = [&](std::size_t bin_index) {
+    return pass_index_ == kLinearPass
+               ? find_linear_bin_range(bin_index, bin_scales_[index], bin_offsets_[index])
+               : cell.get_key_bin_range(bin_index);
+  };
+  const ValueRange candidates = get_bin_range(bin);
+  ValueRange range = candidates;
+  // The sample after the percentile may be the smallest of a later bin.
+  const std::size_t next_bin =
+      std::ranges::upper_bound(end_ranks, rank.index + 1) - end_ranks.begin();
+  if (next_bin != bin && next_bin != kRadixBinCount) {
+    range.inclusive_max = get_bin_range(next_bin).inclusive_max;
   }
-  next.bin_shift = std::bit_width((next.last_key - next.first_key) >> kRadixBits);
-  next.is_collecting = next_count <= kMaxCollectedCount;
-  cell = next;
-  candidates = next.is_collecting ? Candidates{.values = {}} : Candidates{.histogram = {}};
-  return false;
+  cell.first_key = std::max(cell.first_key, convert_to_key(candidates.inclusive_min));
+  cell.last_key = std::min(cell.last_key, convert_to_key(candidates.inclusive_max));
+  cell.smaller_count += end_ranks[bin] - cell.histogram[bin];
+  cell.distinct_count = 0;
+  cell.has_histogram = false;
+  cell.distinct = {};
+  range.inclusive_min = convert_to_value(cell.first_key);
+  return range;
 }
 
 void RadixSelector::finish_pass() {
-  flush_batch();
-  for (std::size_t index = 0; index < cells_.size(); ++index) {
-    Cell& cell = cells_[index];
-    cell.is_complete = cell.is_complete || finish_cell(cell, candidates_[index]);
+  for (std::size_t cell_index = 0; cell_index < cells_.size(); ++cell_index) {
+    Cell& cell = cells_[cell_index];
+    const std::size_t index = cell_index / width_ * get_row_stride(width_) + cell_index % width_;
+    if (pass_index_ == kExtremesPass) {
+      prepare_linear_bins(cell, index);
+    } else if (!cell.is_complete) {
+      const std::optional<ValueRange> range = narrow_range(cell, index);
+      minima_[index] = range ? range->inclusive_min : kNan;
+      maxima_[index] = range ? range->inclusive_max : kNan;
+      cell.is_complete = !range;
+      open_cell_count_ -= range ? 0 : 1;
+    }
   }
+  ++pass_index_;
 }
-
-bool RadixSelector::is_complete() const { return std::ranges::all_of(cells_, &Cell::is_complete); }
 
 void RadixSelector::write_percentiles(IndexRange rows, double min_count,
                                       MutableColumn output) const {

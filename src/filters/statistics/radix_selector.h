@@ -2,81 +2,93 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
-#include "filters/statistics/sample_store.h"
+#include "filters/common/columns.h"
+#include "filters/statistics/percentile.h"
+#include "filters/statistics/selection_kernels.h"
 
 namespace nearcut {
 
-/// Finds one exact percentile for each cell of some planes, in memory that does not depend on
-/// the number of samples. It needs several passes over the samples. Each narrows the range that
-/// holds the percentile by means of a histogram, until the samples in it are few or equal.
+/// Finds one exact percentile for each cell of a block of rows, in memory that does not depend on
+/// the number of samples. The first pass over the samples finds their range. Each later one narrows
+/// the range that holds the percentile by means of a histogram, until it has few distinct values.
 class RadixSelector {
  public:
-  /// One pass finds the extremes, ten resolve 64 bits, and one reads the result. Most data need
-  /// three to five.
+  /// One pass finds the extremes, one has linear bins, nine resolve 63 bits of a key, and one reads
+  /// the result. Most data need three or four.
   static constexpr std::size_t kMaxPassCount = 12;
   static constexpr std::size_t kBytesPerCell = 576;
 
   explicit RadixSelector(double percentile) : percentile_(percentile) {}
 
-  void allocate_cells(DataType type, std::int64_t plane_count, std::int64_t row_count,
-                      std::int64_t width, Arena& arena);
+  void allocate_cells(std::int64_t row_count, std::int64_t width, Arena& arena);
   void reset_cells();
 
-  /// Adds the first rows.size() rows of `column` to `rows` of one plane. The calls for a sample
-  /// cover its rows in order, and every pass has the same samples.
-  void add_rows(std::int64_t plane_index, IndexRange rows, const Column& column);
+  /// Adds the first rows.size() rows of `column` to `rows`. Every pass has the same samples.
+  void add_rows(IndexRange rows, const Column& column);
   void finish_pass();
 
-  [[nodiscard]] bool is_complete() const;
+  [[nodiscard]] bool is_complete() const { return open_cell_count_ == 0; }
 
-  /// Requires is_complete(). Sets the validity bits of the cells with `min_count` samples, at
-  /// least 1. `rows` count on through the planes.
+  /// Sets the validity bits of the complete cells with `min_count` samples, at least 1.
   void write_percentiles(IndexRange rows, double min_count, MutableColumn output) const;
 
  private:
-  static constexpr std::int64_t kMaxBatchSize = 48;
-  static constexpr int kRadixBits = 7;
-  static constexpr std::size_t kMaxCollectedCount = 64;
+  static constexpr std::size_t kMaxDistinctCount = 42;
+
+  using Histogram = std::array<std::uint32_t, kRadixBinCount>;
+  struct DistinctKeys {
+    std::array<std::uint64_t, kMaxDistinctCount> keys;
+    std::array<std::uint32_t, kMaxDistinctCount> counts;
+  };
 
   /// A key is an integer that sorts like its sample. Candidates are the samples in the key range.
-  struct Cell {
+  struct alignas(Arena::kAlignment) Cell {
+    void add_candidate(std::uint64_t key);
+    [[nodiscard]] int get_bin_shift() const;
+    [[nodiscard]] ValueRange get_key_bin_range(std::size_t bin) const;
+    /// `rank` counts from the first candidate.
+    [[nodiscard]] double select_distinct_value(const PercentileRank& rank) const;
+
     std::uint64_t first_key = 0;
-    std::uint64_t last_key = UINT64_MAX;
+    std::uint64_t last_key = 0;
+    /// Is exact if the percentile lies between the last candidate and that sample.
     std::uint64_t smallest_key_above = UINT64_MAX;
-    std::uint64_t smallest_candidate = UINT64_MAX;
-    std::uint64_t largest_candidate = 0;
-    double result = 0;
+    double result = std::numeric_limits<double>::quiet_NaN();
     std::uint32_t sample_count = 0;
-    /// The number of samples below `first_key`, and of the candidates seen in this pass.
+    /// The number of samples below `first_key`.
     std::uint32_t smaller_count = 0;
-    std::uint32_t candidate_count = 0;
-    std::uint8_t bin_shift = 64 - kRadixBits;
-    bool is_collecting = false;
+    std::uint32_t distinct_count = 0;
+    bool has_histogram = true;
     bool is_complete = false;
+    union {
+      Histogram histogram{};
+      DistinctKeys distinct;
+    };
   };
+  static_assert(sizeof(Cell) == kBytesPerCell);
 
-  union Candidates {
-    std::array<std::uint32_t, 1 << kRadixBits> histogram;
-    std::array<double, kMaxCollectedCount> values;
-  };
-  static_assert(sizeof(Cell) + sizeof(Candidates) == kBytesPerCell);
-
-  static void add_sample(double value, Cell& cell, Candidates& candidates);
-  void flush_batch();
-  /// Returns whether the cell has its result.
-  bool finish_cell(Cell& cell, Candidates& candidates) const;
+  /// `index` locates the cell in the padded arrays.
+  void prepare_linear_bins(Cell& cell, std::size_t index);
+  /// Returns the values that the next pass must add to the cell, or nullopt if it is complete.
+  std::optional<ValueRange> narrow_range(Cell& cell, std::size_t index) const;
 
   double percentile_;
-  std::int64_t row_count_ = 0;
   std::int64_t width_ = 0;
+  std::size_t pass_index_ = 0;
+  std::size_t open_cell_count_ = 0;
   std::span<Cell> cells_;
-  std::span<Candidates> candidates_;
-  /// Consecutive samples of one plane. Adding them cell by cell loads each histogram once.
-  SampleStore batch_;
-  std::int64_t batch_size_ = 0;
-  std::int64_t batch_plane_index_ = 0;
+  /// These have the row padding of columns. A pass ignores the samples outside a cell's range.
+  std::span<double> minima_;
+  std::span<double> maxima_;
+  std::span<double> bin_scales_;
+  std::span<double> bin_offsets_;
+  /// Scratch memory for one row.
+  std::span<double> row_values_;
+  std::span<std::int32_t> row_bins_;
+  std::span<std::uint64_t> row_selection_;
 };
 
 }  // namespace nearcut

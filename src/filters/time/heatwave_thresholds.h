@@ -4,17 +4,15 @@
 #include <span>
 
 #include "filters/statistics/sample_store.h"
-#include "filters/time/periods.h"
+#include "filters/time/baseline_blocks.h"
 
 namespace nearcut {
 
 struct ThresholdSettings {
   double percentile = 90;
-  /// Both are odd.
-  std::int64_t window_days = 1;
+  /// Is odd.
   std::int64_t smoothing_days = 1;
-  /// The steps of the baseline, counted from its first, with a group for every calendar day.
-  TimeGroups calendar_days;
+  BaselineBlocks blocks;
 };
 
 /// A percentile of the baseline for each calendar day and each cell of a block of rows.
@@ -24,12 +22,12 @@ class HeatwaveThresholds {
 
   void allocate_scratch(DataType type, std::int64_t row_count, std::int64_t width, Arena& arena);
 
-  void store_baseline_rows(std::int64_t baseline_step, IndexRange rows, const Column& column) {
-    samples_.store_rows(settings_.calendar_days.get_rank(baseline_step), rows, column);
-  }
+  void reset_thresholds();
 
-  /// Requires the whole baseline to be stored.
-  void compute_thresholds();
+  /// The calls cover BaselineBlocks::get_step_ranges() in order. The last one completes the
+  /// thresholds.
+  void add_baseline_rows(std::size_t range_index, std::int64_t step, IndexRange rows,
+                         const Column& column);
 
   /// Returns the thresholds of one row, with NaN for cells without one.
   [[nodiscard]] std::span<double> get_row(std::int64_t calendar_day, std::int64_t row) const {
@@ -37,11 +35,10 @@ class HeatwaveThresholds {
   }
 
  private:
-  [[nodiscard]] std::int64_t get_day_count() const {
-    return settings_.calendar_days.get_group_count();
-  }
-  double compute_window_percentile(std::span<const double> series, std::int64_t calendar_day);
-  void compute_cell_thresholds(std::span<const double> series, std::int64_t row, std::int64_t x);
+  [[nodiscard]] std::int64_t get_day_count() const { return settings_.blocks.get_day_count(); }
+  void compute_block_percentiles(std::int64_t block_index);
+  double compute_window_percentile(std::span<const double> series, IndexRange samples);
+  void smooth_percentiles(std::int64_t row, std::int64_t x);
 
   const ThresholdSettings& settings_;
   std::int64_t row_count_ = 0;

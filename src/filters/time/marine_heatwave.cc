@@ -16,6 +16,8 @@ namespace nearcut {
 namespace {
 
 constexpr std::int64_t kMaxDayCount = 359;
+/// The output steps whose bits are held at a time.
+constexpr std::int64_t kStepsPerInterval = 2048;
 
 struct HeatwaveSettings {
   ThresholdSettings thresholds;
@@ -23,7 +25,6 @@ struct HeatwaveSettings {
   std::int64_t max_gap_days = 0;
   std::size_t variable_index = 0;
   DataType column_type = DataType::float64;
-  IndexRange baseline;
   /// For each time step, its calendar day, and its day on an axis whose long gaps are shortened.
   std::vector<std::int32_t> phases;
   std::vector<std::int64_t> days;
@@ -34,7 +35,21 @@ struct HeatwaveSettings {
     return intersect_ranges({output_steps.begin - halo, output_steps.end + halo},
                             {0, std::ssize(days)});
   }
+
+  /// The margins make the days before the first run and after the last one a long gap.
+  [[nodiscard]] IndexRange get_days_with_margins(IndexRange output_steps) const {
+    const IndexRange steps = add_halo(output_steps);
+    return {days[steps.begin] - max_gap_days - 1, days[steps.end - 1] + max_gap_days + 2};
+  }
 };
+
+std::vector<IndexRange> divide_into_intervals(IndexRange steps) {
+  std::vector<IndexRange> intervals;
+  for (std::int64_t step = steps.begin; step < steps.end; step += kStepsPerInterval) {
+    intervals.push_back(intersect_ranges({step, step + kStepsPerInterval}, steps));
+  }
+  return intervals;
+}
 
 /// Clears each bit unless the same bit is set in `min_length` consecutive words around it.
 void clear_short_runs(std::span<std::uint64_t> words, std::int64_t min_length) {
@@ -63,12 +78,13 @@ class HeatwaveFilter final : public Filter {
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     region_ = output_region;
-    const IndexRange steps = settings_.add_halo(region_.time);
-    // The margins make the days before the first run and after the last one a long gap.
-    const std::int64_t margin = settings_.max_gap_days + 1;
-    days_ = {settings_.days[steps.begin] - margin, settings_.days[steps.end - 1] + 1 + margin};
+    intervals_ = divide_into_intervals(region_.time);
+    std::int64_t day_count = 0;
+    for (const IndexRange steps : intervals_) {
+      day_count = std::max(day_count, settings_.get_days_with_margins(steps).size());
+    }
     row_word_count_ = get_row_word_count(region_.lon.size());
-    const std::int64_t word_count = days_.size() * region_.lat.size() * row_word_count_;
+    const std::int64_t word_count = day_count * region_.lat.size() * row_word_count_;
     flags_ = arena.allocate_array<std::uint64_t>(word_count);
     validity_ = arena.allocate_array<std::uint64_t>(word_count);
     row_values_ = arena.allocate_array<double>(get_row_stride(region_.lon.size()));
@@ -78,42 +94,53 @@ class HeatwaveFilter final : public Filter {
   }
 
   Status init(const Region&) override {
-    std::ranges::fill(flags_, 0);
+    thresholds_.reset_thresholds();
     return {};
   }
 
-  Status process(std::size_t input_region_index, const Buffer& input, BufferSink&) override {
-    if (input_region_index > 0) {
-      for (std::int64_t lat_index = input.lat.begin; lat_index < input.lat.end; ++lat_index) {
-        compare_row(get_buffer_row(input, settings_.variable_index, lat_index), input.time_index,
-                    lat_index - region_.lat.begin);
-      }
-      return {};
+  bool begin_region(std::size_t input_region_index) override {
+    const std::size_t baseline_count = settings_.thresholds.blocks.get_step_ranges().size();
+    output_steps_ = {};
+    if (input_region_index >= baseline_count) {
+      output_steps_ = intervals_[input_region_index - baseline_count];
+      days_ = settings_.get_days_with_margins(output_steps_);
+      std::ranges::fill(flags_, 0);
     }
-    thresholds_.store_baseline_rows(input.time_index - settings_.baseline.begin,
+    return true;
+  }
+
+  Status process(std::size_t input_region_index, const Buffer& input, BufferSink& output) override {
+    if (output_steps_.empty()) {
+      thresholds_.add_baseline_rows(input_region_index, input.time_index,
                                     get_plane_rows(region_, 0, input.lat),
                                     input.columns[settings_.variable_index]);
-    if (input.time_index + 1 == settings_.baseline.end && input.lat.end == region_.lat.end) {
-      thresholds_.compute_thresholds();
+      return {};
     }
-    return {};
+    for (std::int64_t lat_index = input.lat.begin; lat_index < input.lat.end; ++lat_index) {
+      compare_row(get_buffer_row(input, settings_.variable_index, lat_index), input.time_index,
+                  lat_index - region_.lat.begin);
+    }
+    const bool is_last_buffer = input.time_index + 1 == settings_.add_halo(output_steps_).end &&
+                                input.lat.end == region_.lat.end;
+    return is_last_buffer ? write_output_steps(output) : Status();
   }
 
-  Status finalize(BufferSink& output) override {
-    for (std::size_t first = 0; first < flags_.size(); first += days_.size()) {
-      const std::span<std::uint64_t> series = flags_.subspan(first, days_.size());
+ private:
+  Status write_output_steps(BufferSink& output) {
+    for (std::int64_t word = 0; word < region_.lat.size() * row_word_count_; ++word) {
+      const std::span<std::uint64_t> series = flags_.subspan(word * days_.size(), days_.size());
       clear_short_runs(series, settings_.min_duration_days);
       invert_words(series);
       clear_short_runs(series, settings_.max_gap_days + 1);
       invert_words(series);
     }
-    return for_each_buffer(region_, [&](std::int64_t step, IndexRange lat) {
+    const Region interval{output_steps_, region_.level_index, region_.lat, region_.lon};
+    return for_each_buffer(interval, [&](std::int64_t step, IndexRange lat) {
       expand_flags(step, get_plane_rows(region_, 0, lat), output_buffer_.get_column(0));
       return output_buffer_.write_rows(step, lat, output);
     });
   }
 
- private:
   /// The days of one word of a plane are consecutive in `flags_` and `validity_`.
   std::int64_t get_word_index(std::int64_t step, std::int64_t plane_word) const {
     return plane_word * days_.size() + settings_.days[step] - days_.begin;
@@ -150,6 +177,9 @@ class HeatwaveFilter final : public Filter {
   HeatwaveThresholds thresholds_;
   OutputBuffer output_buffer_;
   Region region_;
+  std::vector<IndexRange> intervals_;
+  /// The current interval and its days. Empty while the baseline is read.
+  IndexRange output_steps_;
   IndexRange days_;
   std::int64_t row_word_count_ = 0;
   std::span<std::uint64_t> flags_;
@@ -163,9 +193,13 @@ class HeatwavePlan final : public FilterPlan {
       : FilterPlan(std::move(output_schema)), settings_(std::move(settings)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
-    std::vector<Region> regions(2, output_region);
-    regions[0].time = settings_.baseline;
-    regions[1].time = settings_.add_halo(output_region.time);
+    std::vector<Region> regions;
+    for (const auto& range : settings_.thresholds.blocks.get_step_ranges()) {
+      regions.emplace_back(output_region).time = range.steps;
+    }
+    for (const IndexRange steps : divide_into_intervals(output_region.time)) {
+      regions.emplace_back(output_region).time = settings_.add_halo(steps);
+    }
     return regions;
   }
 
@@ -174,7 +208,7 @@ class HeatwavePlan final : public FilterPlan {
   }
 
   double get_nanoseconds_per_input_cell() const override {
-    return 3 + static_cast<double>(settings_.thresholds.window_days);
+    return 3 + static_cast<double>(settings_.thresholds.blocks.get_window_days());
   }
 
  private:
@@ -213,9 +247,9 @@ Result<std::vector<std::int64_t>> number_days(const Grid& grid, std::int64_t max
 
 Result<std::unique_ptr<FilterPlan>> create_heatwave_plan(const FilterArguments& arguments) {
   JsonObjectReader& parameters = arguments.parameters;
+  const std::int64_t window_days = read_window_length(parameters, "window_days", 11);
   HeatwaveSettings settings{
       {parameters.get_in_range<double>("percentile", 0, 100).value_or(90),
-       read_window_length(parameters, "window_days", 11),
        read_window_length(parameters, "smoothing_days", 31)},
       parameters.get_in_range<std::int64_t>("min_duration_days", 1, kMaxDayCount).value_or(5),
       parameters.get_in_range<std::int64_t>("max_gap_days", 0, kMaxDayCount).value_or(2)};
@@ -226,14 +260,14 @@ Result<std::unique_ptr<FilterPlan>> create_heatwave_plan(const FilterArguments& 
   Schema schema = arguments.input_schema;
   NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'marine_heatwave'"));
   NEARCUT_ASSIGN_OR_RETURN(settings.variable_index, select_single_variable(schema, name));
-  NEARCUT_ASSIGN_OR_RETURN(settings.baseline, find_baseline_steps(schema.grid, baseline));
+  NEARCUT_ASSIGN_OR_RETURN(const IndexRange baseline_steps,
+                           find_baseline_steps(schema.grid, baseline));
   NEARCUT_ASSIGN_OR_RETURN(settings.days, number_days(schema.grid, settings.max_gap_days));
   settings.column_type = schema.variables[settings.variable_index].column_type;
   settings.phases = compute_phases(schema.grid, PeriodUnit::day);
-  const auto phases = settings.phases.begin();
-  settings.thresholds.calendar_days =
-      TimeGroups({phases + settings.baseline.begin, phases + settings.baseline.end},
-                 get_cycle_length(schema.grid.calendar, PeriodUnit::day));
+  settings.thresholds.blocks =
+      BaselineBlocks(settings.phases, get_cycle_length(schema.grid.calendar, PeriodUnit::day),
+                     baseline_steps, window_days, get_element_bytes(settings.column_type));
 
   StreamVariable flag = make_related_variable(schema.variables[settings.variable_index], "heatwave",
                                               "marine heatwave days", "1");

@@ -154,7 +154,7 @@ class RollingMeanPlan final : public FilterPlan {
 };
 
 /// Joins segments until a task's halo is at most a quarter of its own steps.
-void thin_boundaries(std::int64_t window_length, std::vector<Boundary>& boundaries) {
+void join_short_segments(std::int64_t window_length, std::vector<Boundary>& boundaries) {
   std::int64_t previous_step = 0;
   Boundary strongest = Boundary::none;
   for (std::int64_t step = 1; step < std::ssize(boundaries); ++step) {
@@ -190,7 +190,7 @@ Result<std::unique_ptr<FilterPlan>> create_rolling_mean_plan(const FilterArgumen
     append_cell_method(variable, fmt::format("time: mean ({} window of {} steps)",
                                              is_centred ? "centred" : "trailing", window.length));
   }
-  thin_boundaries(window.length, schema.time_boundaries);
+  join_short_segments(window.length, schema.time_boundaries);
   return std::make_unique<RollingMeanPlan>(std::move(schema), window);
 }
 

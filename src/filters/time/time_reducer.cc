@@ -16,10 +16,21 @@ namespace {
 
 enum class PercentileMethod : std::uint8_t { none, stored_samples, radix_selection };
 
+std::size_t get_largest_chunk_extent(std::span<const Boundary> boundaries) {
+  std::size_t extent = 0;
+  std::size_t largest_extent = 0;
+  for (const Boundary boundary : boundaries) {
+    extent = boundary == Boundary::none ? extent + 1 : 1;
+    largest_extent = std::max(largest_extent, extent);
+  }
+  return largest_extent;
+}
+
 /// Storing more samples shrinks the tiles, and each tile of a chunk decompresses all of it. Beyond
 /// some length that costs more than the further passes of a radix selection.
 PercentileMethod choose_percentile_method(const Schema& input, const TimeReduction& reduction) {
-  constexpr std::size_t kMaxMemoryRatio = 12;
+  constexpr std::size_t kMaxStoredBytesPerChunk = 24 * kMebibyte;
+  constexpr std::size_t kMaxMemoryRatio = 2;
   const std::size_t percentile_count = std::ranges::count_if(
       reduction.statistics,
       [](const Statistic& statistic) { return statistic.percentile.has_value(); });
@@ -32,9 +43,12 @@ PercentileMethod choose_percentile_method(const Schema& input, const TimeReducti
   }
   const std::size_t selector_bytes =
       reduction.variable_indices.size() * percentile_count * RadixSelector::kBytesPerCell;
+  const std::size_t cells_per_chunk = get_largest_chunk_extent(input.lat_boundaries) *
+                                      get_largest_chunk_extent(input.lon_boundaries);
   const TimeGroups& groups = reduction.groups;
   return groups.get_largest_size({0, groups.get_group_count()}) * sample_bytes >
-                 kMaxMemoryRatio * selector_bytes
+                 std::max(kMaxMemoryRatio * selector_bytes,
+                          kMaxStoredBytesPerChunk / cells_per_chunk)
              ? PercentileMethod::radix_selection
              : PercentileMethod::stored_samples;
 }
@@ -62,7 +76,9 @@ class TimeReducerPlan final : public FilterPlan {
   std::unique_ptr<Filter> create_merging_filter() const override;
 
   double get_nanoseconds_per_input_cell() const override {
-    return (percentile_method == PercentileMethod::none ? 0.08 : 4) *
+    // In the order of PercentileMethod, for one pass.
+    constexpr std::array kNanosecondsPerVariable = {0.08, 4.0, 1.0};
+    return kNanosecondsPerVariable[static_cast<std::size_t>(percentile_method)] *
            static_cast<double>(get_output_schema().variables.size());
   }
 
@@ -128,8 +144,7 @@ class TimeReducer final : public Filter {
       allocate_sample_stores(arena);
     }
     for (auto& [column_index, selector] : selectors_by_column_) {
-      selector.allocate_cells(get_column_type(column_index / reduction_.statistics.size()),
-                              held_groups_.size(), region_.lat.size(), region_.lon.size(), arena);
+      selector.allocate_cells(held_groups_.size() * region_.lat.size(), region_.lon.size(), arena);
     }
   }
 
@@ -162,7 +177,7 @@ class TimeReducer final : public Filter {
     }
     for (auto& [column_index, selector] : selectors_by_column_) {
       const std::size_t index = column_index / reduction_.statistics.size();
-      selector.add_rows(group - held_groups_.begin, get_plane_rows(region_, 0, input.lat),
+      selector.add_rows(get_rows(group, input.lat),
                         input.columns[reduction_.variable_indices[index]]);
     }
     return {};
