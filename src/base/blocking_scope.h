@@ -14,6 +14,8 @@ class BlockingObserver {
   virtual void begin_blocking(WaitCause cause) = 0;
   /// May itself wait.
   virtual void end_blocking() = 0;
+  /// Returns whether the work of the thread has been cancelled.
+  [[nodiscard]] virtual bool is_cancelled() const { return false; }
 };
 
 /// Sets the calling thread's observer, which may be null, and returns the previous one. Never
@@ -42,6 +44,11 @@ class BlockingScope {
       observer_->end_blocking();
       exchange_thread_observer(observer_);
     }
+  }
+
+  /// A wait that nothing else interrupts polls this.
+  [[nodiscard]] bool is_cancelled() const {
+    return observer_ != nullptr && observer_->is_cancelled();
   }
 
  private:

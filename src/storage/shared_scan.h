@@ -123,6 +123,7 @@ class ScanMember final : private BlockingObserver {
 
   void begin_blocking(WaitCause cause) override;
   void end_blocking() override;
+  [[nodiscard]] bool is_cancelled() const override { return *work_.is_cancelled; }
 
   [[nodiscard]] std::chrono::nanoseconds read_cpu_clock() const;
   [[nodiscard]] bool is_too_slow() const;

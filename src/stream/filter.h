@@ -37,11 +37,15 @@ class Filter {
   [[nodiscard]] virtual Status process(std::size_t input_region_index, const Buffer& input,
                                        BufferSink& output) = 0;
 
+  /// Follows the last process(), also when the driver takes a partial instead of calling
+  /// finalize().
+  [[nodiscard]] virtual Status end_input(BufferSink& /*output*/) { return {}; }
+
   /// When this returns, the filter has written its whole output region, in order.
   [[nodiscard]] virtual Status finalize(BufferSink& /*output*/) { return {}; }
 
   /// Returns a mergeable reducer's whole state, FilterPlan::get_partial_bytes() long. The driver
-  /// reads it after process(), or overwrites it between init() and finalize().
+  /// reads it after end_input(), or overwrites it between init() and finalize().
   [[nodiscard]] virtual MutableByteSpan get_partial() { return {}; }
 };
 

@@ -102,7 +102,7 @@ class Driver {
                           input_region.get_cell_count());
       }
     }
-    return {};
+    return time_call(stage_index, [&] { return stage.filter->end_input(get_output(stage_index)); });
   }
 
   Status finalize_stage(std::size_t stage_index) {

@@ -17,13 +17,18 @@ namespace {
 template <bool kFillsMissing, typename T>
 void unpack_values(const Column column, double missing_value, std::span<double> output) {
   const T* values = static_cast<const T*>(column.values);
-  for (std::size_t cell = 0; cell < output.size(); cell += kDoubleLaneCount) {
-    auto decoded = apply_packing(load_as_doubles(values + cell), column.scale, column.offset);
-    if constexpr (kFillsMissing) {
-      const auto is_valid = convert_bits_to_mask(column.validity[cell / 64] >> (cell % 64));
-      decoded = hn::IfThenElse(is_valid, decoded, hn::Set(kDoubles, missing_value));
+  const DoubleVector missing_values = hn::Set(kDoubles, missing_value);
+  for (std::size_t first = 0; first < output.size(); first += kCellsPerValidityWord) {
+    const std::uint64_t bits = kFillsMissing ? column.validity[first / kCellsPerValidityWord] : 0;
+#pragma GCC unroll 16
+    for (std::int64_t cell = 0; cell < kCellsPerValidityWord; cell += kDoubleLaneCount) {
+      auto decoded =
+          apply_packing(load_as_doubles(values + first + cell), column.scale, column.offset);
+      if constexpr (kFillsMissing) {
+        decoded = hn::IfThenElse(convert_bits_to_mask(bits >> cell), decoded, missing_values);
+      }
+      hn::StoreU(decoded, kDoubles, &output[first + cell]);
     }
-    hn::StoreU(decoded, kDoubles, output.data() + cell);
   }
 }
 

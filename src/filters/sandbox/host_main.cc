@@ -19,8 +19,7 @@
 #include <string_view>
 #include <utility>
 
-#include "filters/sandbox/protocol.h"
-#include "nearcut/filter.h"
+#include "filters/sandbox/block_calls.h"
 
 namespace nearcut::sandbox {
 namespace {
@@ -163,31 +162,6 @@ std::string format_manifest(const nearcut_filter& filter) {
   return manifest.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-void call_function(const nearcut_filter& filter, Request request) {
-  auto* const values = reinterpret_cast<double*>(control + 1);
-  const BlockLayout& layout = control->block;
-  std::array<const double*, kMaxPlaneCount> inputs{};
-  std::array<double*, kMaxPlaneCount> outputs{};
-  for (std::int64_t index = 0; index < std::ssize(inputs); ++index) {
-    inputs[index] = values + layout.inputs.get_offset(index);
-    outputs[index] = values + layout.outputs.get_offset(index);
-  }
-  nearcut_block block{layout.row_count,          layout.column_count, inputs.data(),
-                      layout.inputs.row_stride,  outputs.data(),      layout.outputs.row_stride,
-                      control->parameters.data()};
-  nearcut_function function = request == Request::merge ? filter.merge : filter.finalize;
-  if (request == Request::process) {
-    function = filter.process;
-    block.latitudes = values + layout.latitude_offset;
-    block.longitudes = values + layout.longitude_offset;
-    block.time = layout.time;
-    block.level = layout.level;
-  }
-  if (const char* message = function(&block)) {
-    exit_with_error(message);
-  }
-}
-
 Request receive_request() {
   Request request{};
   if (read(kSocketDescriptor, &request, 1) != 1) {
@@ -208,7 +182,9 @@ Request receive_request() {
     append_text(format_manifest(filter));
     while (true) {
       send_reply(Reply::success);
-      call_function(filter, receive_request());
+      if (const char* message = call_filter_function(filter, receive_request(), *control)) {
+        exit_with_error(message);
+      }
     }
   } catch (const std::bad_alloc&) {
     exit_with_error("an allocation exceeds the declared memory_bytes");
@@ -219,6 +195,9 @@ Request receive_request() {
 
 }  // namespace
 }  // namespace nearcut::sandbox
+
+/// The host does not link base/simd_target.cc: its kernels use the instruction set of its node.
+nearcut::SimdTarget nearcut::get_simd_target() { return sandbox::control->simd_target; }
 
 int main() {
   if (!nearcut::sandbox::map_shared_memory()) {

@@ -27,9 +27,9 @@ constexpr std::string_view kHostName = "nearcut-filter-host";
 constexpr std::size_t kHostBytes = kMebibyte;
 /// Address space for the loader, the manifest and the allocator's padding.
 constexpr std::size_t kLoaderBytes = 256 * kKibibyte;
-constexpr std::chrono::seconds kCpuLimitPerCall{2};
+constexpr std::chrono::seconds kCpuLimitPerBlock{2};
 /// Ends a filter that blocks without using the CPU.
-constexpr std::chrono::seconds kCallTimeout{30};
+constexpr std::chrono::seconds kBlockTimeout{30};
 constexpr std::chrono::milliseconds kPollInterval{20};
 constexpr std::size_t kMaxMessageBytes = 1000;
 
@@ -125,7 +125,8 @@ Status Process::map_shared_memory(int descriptor, const ProcessOptions& options,
   }
   control_ = new (memory)
       ControlBlock{.parent_process_id = getpid(),
-                   .private_bytes = kLoaderBytes + options.code_bytes + options.memory_bytes};
+                   .private_bytes = kLoaderBytes + options.code_bytes + options.memory_bytes,
+                   .simd_target = get_simd_target()};
   std::ranges::copy(options.parameters, control_->parameters.begin());
   values_ = {reinterpret_cast<double*>(control_ + 1), value_count};
   return {};
@@ -157,8 +158,24 @@ Status Process::spawn_host(const ProcessOptions& options, std::string_view code,
 
 Status Process::call_filter(Request request, const BlockLayout& block) {
   control_->block = block;
+  return run_request(request, /*block_count=*/1);
+}
+
+Result<std::chrono::nanoseconds> Process::process_batch(const BlockLayout& rows,
+                                                        const BatchLayout& batch) {
+  control_->block = rows;
+  control_->batch = batch;
+  const std::chrono::nanoseconds start_cpu_time = cpu_time_at_last_reply_;
+  NEARCUT_RETURN_IF_ERROR(
+      run_request(Request::process,
+                  batch.step_count * divide_rounding_up(rows.row_count, batch.rows_per_block)));
+  return cpu_time_at_last_reply_ - start_cpu_time;
+}
+
+Status Process::run_request(Request request, std::int64_t block_count) {
+  control_->completed_block_count = 0;
   if (!run_on_current_processor(request)) {
-    NEARCUT_RETURN_IF_ERROR(await_slow_reply());
+    NEARCUT_RETURN_IF_ERROR(await_slow_reply(block_count));
   }
   std::array<Reply, 2> replies{};
   const ssize_t reply_count = recv(socket_, replies.data(), replies.size(), MSG_DONTWAIT);
@@ -173,7 +190,7 @@ Status Process::call_filter(Request request, const BlockLayout& block) {
     return report_failure(replies[0] == Reply::failure ? copy_text() : "malformed reply");
   }
   const std::chrono::nanoseconds cpu_time = read_cpu_time();
-  NEARCUT_RETURN_IF_ERROR(check_cpu_time(cpu_time));
+  NEARCUT_RETURN_IF_ERROR(check_cpu_time((cpu_time - cpu_time_at_last_reply_) / block_count));
   child_cpu_time += cpu_time - std::exchange(cpu_time_at_last_reply_, cpu_time);
   return {};
 }
@@ -203,23 +220,36 @@ bool Process::poll_reply() const {
   return poll(&descriptor, 1, kPollInterval.count()) > 0;
 }
 
-Status Process::await_slow_reply() {
+Status Process::await_slow_reply(std::int64_t block_count) {
   const BlockingScope blocking;
+  std::int64_t block_index = 0;
+  std::chrono::nanoseconds block_start_cpu_time = cpu_time_at_last_reply_;
   // Counting intervals excludes the time for which the node itself is paused.
-  for (auto remaining_count = kCallTimeout / kPollInterval; remaining_count > 0;
-       --remaining_count) {
+  for (std::int64_t poll_count = 0; poll_count < kBlockTimeout / kPollInterval; ++poll_count) {
+    if (blocking.is_cancelled()) {
+      kill_process();
+      return make_error(ErrorCode::cancelled, "filter '{}' was cancelled", filter_name_);
+    }
     if (poll_reply()) {
       return {};
     }
-    NEARCUT_RETURN_IF_ERROR(check_cpu_time(read_cpu_time()));
+    const std::chrono::nanoseconds cpu_time = read_cpu_time();
+    // A false count gains the filter no more than the limits of the request's blocks.
+    const std::int64_t completed_count = std::atomic_ref(control_->completed_block_count).load();
+    if (block_index < completed_count && completed_count < block_count) {
+      block_index = completed_count;
+      block_start_cpu_time = cpu_time;
+      poll_count = 0;
+    }
+    NEARCUT_RETURN_IF_ERROR(check_cpu_time(cpu_time - block_start_cpu_time));
   }
-  return report_failure(fmt::format("no reply within {} s", kCallTimeout.count()));
+  return report_failure(fmt::format("no reply within {} s", kBlockTimeout.count()));
 }
 
-Status Process::check_cpu_time(std::chrono::nanoseconds cpu_time) {
-  if (cpu_time - cpu_time_at_last_reply_ > kCpuLimitPerCall) {
+Status Process::check_cpu_time(std::chrono::nanoseconds time_per_block) {
+  if (time_per_block > kCpuLimitPerBlock) {
     return report_failure(
-        fmt::format("exceeded the CPU limit of {} s per block", kCpuLimitPerCall.count()));
+        fmt::format("exceeded the CPU limit of {} s per block", kCpuLimitPerBlock.count()));
   }
   return {};
 }

@@ -41,8 +41,15 @@ class Process {
   Process& operator=(const Process&) = delete;
   ~Process();
 
-  /// Requires is_running().
+  /// These require is_running(). If the calling thread's work is cancelled, they end the process
+  /// and return ErrorCode::cancelled.
   [[nodiscard]] Status call_filter(Request request, const BlockLayout& block);
+  /// Requires the first batch.step_count elements of get_batch_steps() to be set. Returns the CPU
+  /// time of the process.
+  [[nodiscard]] Result<std::chrono::nanoseconds> process_batch(const BlockLayout& rows,
+                                                               const BatchLayout& batch);
+
+  [[nodiscard]] std::span<BatchStep> get_batch_steps() const { return control_->steps; }
 
   [[nodiscard]] bool is_running() const { return process_id_ != 0; }
 
@@ -59,8 +66,9 @@ class Process {
   Status spawn_host(const ProcessOptions& options, std::string_view code, std::size_t value_count);
   bool run_on_current_processor(Request request);
   [[nodiscard]] bool poll_reply() const;
-  Status await_slow_reply();
-  Status check_cpu_time(std::chrono::nanoseconds cpu_time);
+  Status run_request(Request request, std::int64_t block_count);
+  Status await_slow_reply(std::int64_t block_count);
+  Status check_cpu_time(std::chrono::nanoseconds time_per_block);
   [[nodiscard]] std::chrono::nanoseconds read_cpu_time() const;
   /// Returns the wait status.
   int kill_process();

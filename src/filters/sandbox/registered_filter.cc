@@ -1,12 +1,15 @@
 #include "filters/sandbox/registered_filter.h"
 
 #include <algorithm>
+#include <climits>
+#include <cstring>
 
 #include "filters/common/axis_mapping.h"
-#include "filters/common/column_kernels.h"
 #include "filters/common/deterministic_math.h"
 #include "filters/common/output_buffer.h"
 #include "filters/common/variables.h"
+#include "filters/sandbox/copy_kernels.h"
+#include "filters/sandbox/shared_layout.h"
 #include "grid/axis_factory.h"
 
 namespace nearcut {
@@ -15,48 +18,12 @@ namespace {
 using sandbox::PlaneSet;
 using sandbox::Request;
 
-/// The input and output values of one call, which should stay in a core's L2 cache.
-constexpr std::int64_t kBatchValueCount = 96 * 1024;
 /// The cells that are copied out of shared memory and passed on at once.
 constexpr std::int64_t kCopiedCellCount = 8192;
-constexpr std::int64_t kValuesPerCacheLine = Arena::kAlignment / sizeof(double);
-
-/// The division of a process's shared values for one output region.
-struct SharedLayout {
-  SharedLayout() = default;
-  SharedLayout(const FilterManifest& manifest, const Region& region, const Region& source_region)
-      : margin(round_up(manifest.halo, kValuesPerCacheLine)) {
-    const std::int64_t input_stride = get_row_stride(source_region.lon.size()) + 2 * margin;
-    const std::int64_t output_count = std::ssize(manifest.outputs);
-    batch_row_count = std::clamp<std::int64_t>(
-        kBatchValueCount / (manifest.input_count + output_count) / input_stride, 1,
-        region.lat.size());
-    inputs = add_planes(manifest.input_count, batch_row_count + 2 * manifest.halo, input_stride);
-    outputs = add_planes(output_count, batch_row_count, get_row_stride(region.lon.size()));
-    latitude_offset = add_planes(1, 1, region.lat.size() + 2 * margin).offset + margin;
-    longitude_offset = add_planes(1, 1, region.lon.size() + 2 * margin).offset + margin;
-    state = add_planes(manifest.state_count, region.lat.size(), region.lon.size());
-  }
-
-  PlaneSet add_planes(std::int64_t plane_count, std::int64_t row_count, std::int64_t row_stride) {
-    const PlaneSet planes{round_up(value_count, kValuesPerCacheLine), row_count * row_stride,
-                          row_stride};
-    value_count = planes.get_offset(plane_count);
-    return planes;
-  }
-
-  /// The cells at each end of an input row that stay NaN.
-  std::int64_t margin = 0;
-  std::int64_t batch_row_count = 0;
-  PlaneSet inputs;
-  PlaneSet outputs;
-  /// Those of the region's first cell.
-  std::int64_t latitude_offset = 0;
-  std::int64_t longitude_offset = 0;
-  /// Ends at `value_count`.
-  PlaneSet state;
-  std::int64_t value_count = 0;
-};
+/// The values of both states in one request `merge`.
+constexpr std::int64_t kMergedValueCount = 65536;
+/// A slow filter gets fewer time steps per batch, because work is preempted only between batches.
+constexpr std::chrono::nanoseconds kMaxBatchCpuTime = std::chrono::milliseconds(4);
 
 class RegisteredPlan final : public FilterPlan {
  public:
@@ -85,15 +52,15 @@ class RegisteredPlan final : public FilterPlan {
 
   Status merge_partials(const Region& output_region, MutableByteSpan left,
                         ByteSpan right) const override {
-    NEARCUT_ASSIGN_OR_RETURN(
-        sandbox::PooledProcess pooled,
-        pool->acquire_process(program, 2 * manifest.state_count * kCopiedCellCount,
-                              /*is_reserved=*/false));
+    NEARCUT_ASSIGN_OR_RETURN(sandbox::PooledProcess pooled,
+                             pool->acquire_process(program, kMergedValueCount,
+                                                   /*is_reserved=*/false));
     const std::int64_t cell_count = output_region.get_cell_count();
-    for (std::int64_t cell = 0; cell < cell_count; cell += kCopiedCellCount) {
+    const std::int64_t cells_per_request = kMergedValueCount / 2 / manifest.state_count;
+    for (std::int64_t cell = 0; cell < cell_count; cell += cells_per_request) {
       NEARCUT_RETURN_IF_ERROR(merge_cells(*pooled.process,
-                                          std::min(kCopiedCellCount, cell_count - cell), cell_count,
-                                          reinterpret_cast<double*>(left.data()) + cell,
+                                          std::min(cells_per_request, cell_count - cell),
+                                          cell_count, reinterpret_cast<double*>(left.data()) + cell,
                                           reinterpret_cast<const double*>(right.data()) + cell));
     }
     pool->release_process(std::move(pooled));
@@ -103,6 +70,7 @@ class RegisteredPlan final : public FilterPlan {
   FilterManifest manifest;
   Grid input_grid;
   std::vector<std::size_t> input_indices;
+  std::vector<DataType> input_types;
   std::shared_ptr<const sandbox::Program> program;
   std::shared_ptr<sandbox::ProcessPool> pool;
 
@@ -130,7 +98,7 @@ class RegisteredPlan final : public FilterPlan {
   }
 };
 
-/// Collects decoded rows in shared memory, and calls the process for each batch of them.
+/// Collects packed rows in shared memory, and calls the process for each batch of them.
 class RegisteredFilter final : public Filter {
  public:
   explicit RegisteredFilter(const RegisteredPlan& plan)
@@ -139,8 +107,8 @@ class RegisteredFilter final : public Filter {
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     region_ = output_region;
-    source_region_ = add_halo(region_, plan_.input_grid, manifest_.halo);
-    layout_ = SharedLayout(manifest_, region_, source_region_);
+    source_region_ = plan_.get_input_regions(region_).front();
+    layout_ = sandbox::SharedLayout(manifest_, plan_.input_types, region_, source_region_);
     max_value_count_ = std::max(max_value_count_, layout_.value_count);
     output_buffer_.allocate_rows(region_, arena);
     // Declares the shared memory. These pages of the arena are never accessed.
@@ -153,44 +121,50 @@ class RegisteredFilter final : public Filter {
                                                                     /*is_reserved=*/true));
       values_ = pooled_.process->get_values().data();
     }
-    std::fill(values_ + layout_.inputs.offset, values_ + layout_.outputs.offset, kNan);
+    std::fill(values_ + layout_.decoded_planes.offset, values_ + layout_.outputs.offset, kNan);
     std::fill(values_ + layout_.state.offset, values_ + layout_.value_count, 0);
-    write_coordinates(*plan_.input_grid.lat, region_.lat, values_ + layout_.latitude_offset);
-    write_coordinates(*plan_.input_grid.lon, region_.lon, values_ + layout_.longitude_offset);
+    write_coordinates(*plan_.input_grid.lat, region_.lat, values_ + layout_.batch.latitude_offset);
+    write_coordinates(*plan_.input_grid.lon, region_.lon, values_ + layout_.batch.longitude_offset);
+    max_step_count_ = layout_.batch.step_count;
     return {};
   }
 
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
-    const std::int64_t halo = manifest_.halo;
     // The first and last buffer of a time step also supply the missing rows beyond the axis.
     IndexRange rows = input.lat;
     if (rows.begin == source_region_.lat.begin) {
-      rows.begin = region_.lat.begin - halo;
-      start_batch(region_.lat.begin);
+      rows.begin = region_.lat.begin - manifest_.halo;
+      start_step(input, region_.lat.begin);
     }
     if (rows.end == source_region_.lat.end) {
-      rows.end = region_.lat.end + halo;
+      rows.end = region_.lat.end + manifest_.halo;
     }
-    for (std::int64_t row = rows.begin; row < rows.end; ++row) {
-      write_input_row(input, row);
-      if (row + 1 == batch_.end + halo) {
-        NEARCUT_RETURN_IF_ERROR(process_batch(input.time_index, output));
-        keep_halo_rows();
-        start_batch(batch_.end);
-      }
+    while (batch_rows_.end < region_.lat.end && rows.end >= batch_rows_.end + manifest_.halo) {
+      const std::int64_t end_row = batch_rows_.end + manifest_.halo;
+      write_input_rows(input, {std::exchange(rows.begin, end_row), end_row});
+      NEARCUT_RETURN_IF_ERROR(process_batch(output));
+      keep_halo_rows();
+      start_step(input, batch_rows_.end);
     }
-    return {};
+    write_input_rows(input, rows);
+    const bool is_full =
+        input.lat.end == source_region_.lat.end && batch_steps_.size() >= max_step_count_;
+    return is_full ? process_batch(output) : Status();
+  }
+
+  Status end_input(BufferSink& output) override {
+    return batch_steps_.empty() ? Status() : process_batch(output);
   }
 
   Status finalize(BufferSink& output) override {
-    for (start_batch(region_.lat.begin); manifest_.is_reducer() && !batch_.empty();
-         start_batch(batch_.end)) {
-      NEARCUT_RETURN_IF_ERROR(pooled_.process->call_filter(
-          Request::finalize,
-          {batch_.size(), region_.lon.size(), get_batch_state(), layout_.outputs}));
-      NEARCUT_RETURN_IF_ERROR(write_output_rows(region_.time.begin, output));
+    if (!manifest_.is_reducer()) {
+      return {};
     }
-    return {};
+    return for_each_buffer(region_, [&](std::int64_t time_index, IndexRange rows) -> Status {
+      NEARCUT_RETURN_IF_ERROR(pooled_.process->call_filter(
+          Request::finalize, {rows.size(), region_.lon.size(), get_state(rows), layout_.outputs}));
+      return write_output_rows(layout_.outputs, time_index, rows, output);
+    });
   }
 
   MutableByteSpan get_partial() override {
@@ -208,66 +182,86 @@ class RegisteredFilter final : public Filter {
     }
   }
 
-  void start_batch(std::int64_t first_row) {
-    batch_ = intersect_ranges({first_row, first_row + layout_.batch_row_count}, region_.lat);
-  }
-
-  PlaneSet get_batch_state() const {
-    return layout_.state.shift_origin(batch_.begin - region_.lat.begin);
-  }
-
-  /// Replaces missing and padding cells, which may hold bytes of other queries, with NaN.
-  void write_input_row(const Buffer& input, std::int64_t row) {
-    const PlaneSet planes =
-        layout_.inputs.shift_origin(row - batch_.begin + manifest_.halo, layout_.margin);
+  /// Adds the time step of `input` to the batch.
+  void start_step(const Buffer& input, std::int64_t first_row) {
+    batch_rows_ = intersect_ranges({first_row, first_row + layout_.batch_row_count}, region_.lat);
+    sandbox::BatchStep& step = pooled_.process->get_batch_steps()[batch_steps_.size()];
+    batch_steps_ = {input.time_index - batch_steps_.size(), input.time_index + 1};
+    step.time = plan_.input_grid.time->values[input.time_index];
     for (std::int64_t index = 0; index < manifest_.input_count; ++index) {
-      const std::span cells(values_ + planes.get_offset(index), input.get_row_stride());
-      if (input.lat.contains(row)) {
-        unpack_column_with_fill(get_buffer_row(input, plan_.input_indices[index], row), kNan,
-                                cells);
-      } else {
-        std::ranges::fill(cells, kNan);
+      const Column& column = input.columns[plan_.input_indices[index]];
+      step.packings[index] = {column.scale, column.offset};
+    }
+  }
+
+  PlaneSet get_state(IndexRange rows) const {
+    return layout_.state.shift_origin(rows.begin - region_.lat.begin);
+  }
+
+  /// Those of `rows` that `input` lacks are missing.
+  void write_input_rows(const Buffer& input, IndexRange rows) {
+    const IndexRange present_rows = intersect_ranges(rows, input.lat);
+    const std::int64_t row_word_count = get_row_word_count(input.lon.size());
+    for (std::int64_t index = 0; index < manifest_.input_count; ++index) {
+      const auto get_target = [&](std::int64_t row) {
+        return layout_.batch.get_packed_row(values_, index, batch_steps_.size() - 1,
+                                            row - batch_rows_.begin + manifest_.halo);
+      };
+      if (present_rows != rows) {
+        std::fill_n(get_target(rows.begin).validity, rows.size() * row_word_count, 0);
+      }
+      if (!present_rows.empty()) {
+        sandbox::export_valid_cells(
+            get_buffer_row(input, plan_.input_indices[index], present_rows.begin),
+            present_rows.size() * row_word_count, get_target(present_rows.begin));
       }
     }
   }
 
+  /// Moves the rows that the next batch of the same time step needs again.
   void keep_halo_rows() {
-    const PlaneSet& planes = layout_.inputs;
+    const std::int64_t cell_count = 2 * manifest_.halo * layout_.batch.packed_row_stride;
     for (std::int64_t index = 0; index < manifest_.input_count; ++index) {
-      std::copy(values_ + planes.get_offset(index, batch_.size()),
-                values_ + planes.get_offset(index, batch_.size() + 2 * manifest_.halo),
-                values_ + planes.get_offset(index));
+      const MutableColumn source =
+          layout_.batch.get_packed_row(values_, index, 0, batch_rows_.size());
+      const MutableColumn target = layout_.batch.get_packed_row(values_, index, 0, 0);
+      std::memmove(target.values, source.values,
+                   cell_count * get_element_bytes(plan_.input_types[index]));
+      std::memmove(target.validity, source.validity, cell_count / CHAR_BIT);
     }
   }
 
-  Status process_batch(std::int64_t time_index, BufferSink& output) {
-    const std::int64_t first_column = layout_.margin + region_.lon.begin - source_region_.lon.begin;
-    const sandbox::BlockLayout block{
-        .row_count = batch_.size(),
-        .column_count = region_.lon.size(),
-        .inputs = layout_.inputs.shift_origin(manifest_.halo, first_column),
-        .outputs = manifest_.is_reducer() ? get_batch_state() : layout_.outputs,
-        .latitude_offset = layout_.latitude_offset + batch_.begin - region_.lat.begin,
-        .longitude_offset = layout_.longitude_offset,
-        .time = plan_.input_grid.time->values[time_index],
-        .level = plan_.input_grid.level->values[region_.level_index]};
-    NEARCUT_RETURN_IF_ERROR(pooled_.process->call_filter(Request::process, block));
-    return manifest_.is_reducer() ? Status() : write_output_rows(time_index, output);
+  Status process_batch(BufferSink& output) {
+    const IndexRange steps = std::exchange(batch_steps_, {});
+    sandbox::BatchLayout batch = layout_.batch;
+    batch.step_count = steps.size();
+    batch.latitude_offset += batch_rows_.begin - region_.lat.begin;
+    batch.level = plan_.input_grid.level->values[region_.level_index];
+    const sandbox::BlockLayout rows{
+        batch_rows_.size(), region_.lon.size(), layout_.block_inputs,
+        manifest_.is_reducer() ? get_state(batch_rows_) : layout_.outputs};
+    NEARCUT_ASSIGN_OR_RETURN(const auto cpu_time, pooled_.process->process_batch(rows, batch));
+    max_step_count_ = std::min(layout_.batch.step_count,
+                               steps.size() * kMaxBatchCpuTime.count() / (cpu_time.count() + 1));
+    for (std::int64_t step = 0; step < steps.size() && !manifest_.is_reducer(); ++step) {
+      NEARCUT_RETURN_IF_ERROR(
+          write_output_rows(layout_.outputs.shift_origin(step * batch.output_rows_per_step),
+                            steps.begin + step, batch_rows_, output));
+    }
+    return {};
   }
 
-  Status write_output_rows(std::int64_t time_index, BufferSink& output) {
-    const std::int64_t stride = layout_.outputs.row_stride;
-    const std::int64_t row_count = divide_rounding_up(kCopiedCellCount, stride);
-    for (std::int64_t row = batch_.begin; row < batch_.end; row += row_count) {
-      const IndexRange rows = intersect_ranges({row, row + row_count}, batch_);
+  Status write_output_rows(const PlaneSet& planes, std::int64_t time_index, IndexRange plane_rows,
+                           BufferSink& output) {
+    const std::int64_t row_count = divide_rounding_up(kCopiedCellCount, planes.row_stride);
+    for (std::int64_t row = plane_rows.begin; row < plane_rows.end; row += row_count) {
+      const IndexRange rows = intersect_ranges({row, row + row_count}, plane_rows);
+      const std::size_t cell_count = rows.size() * planes.row_stride;
       for (std::int64_t index = 0; index < std::ssize(manifest_.outputs); ++index) {
         const MutableColumn column = output_buffer_.get_column(index);
-        const std::span validity(column.validity, rows.size() * stride / kCellsPerValidityWord);
-        set_all_valid(region_.lon.size(), validity);
-        std::copy_n(values_ + layout_.outputs.get_offset(index, row - batch_.begin),
-                    rows.size() * stride, static_cast<double*>(column.values));
-        select_stored_range({.values = column.values, .validity = column.validity}, kFiniteValues,
-                            {}, validity);
+        set_all_valid(region_.lon.size(), {column.validity, cell_count / kCellsPerValidityWord});
+        sandbox::import_finite_values(
+            {values_ + planes.get_offset(index, row - plane_rows.begin), cell_count}, column);
       }
       NEARCUT_RETURN_IF_ERROR(output_buffer_.write_rows(time_index, rows, output));
     }
@@ -279,13 +273,15 @@ class RegisteredFilter final : public Filter {
   OutputBuffer output_buffer_;
   Region region_;
   Region source_region_;
-  SharedLayout layout_;
+  sandbox::SharedLayout layout_;
   /// The maximum over all regions, which the driver measures before the first init().
   std::int64_t max_value_count_ = 0;
   sandbox::PooledProcess pooled_;
   double* values_ = nullptr;
-  /// The output rows of the next call.
-  IndexRange batch_;
+  /// The input steps and output rows of the batch that is being filled.
+  IndexRange batch_steps_;
+  IndexRange batch_rows_;
+  std::int64_t max_step_count_ = 0;
 };
 
 std::unique_ptr<Filter> RegisteredPlan::create_filter() const {
@@ -361,6 +357,9 @@ FilterDefinition define_registered_filter(const FilterManifest& manifest, std::i
     auto plan = std::make_unique<RegisteredPlan>(
         describe_outputs(manifest, input, input.variables[indices.front()]), manifest);
     plan->input_grid = input.grid;
+    for (const std::size_t index : indices) {
+      plan->input_types.push_back(input.variables[index].column_type);
+    }
     plan->input_indices = std::move(indices);
     plan->program = std::make_shared<sandbox::Program>(sandbox::Program{options, load_code});
     plan->pool = pool;

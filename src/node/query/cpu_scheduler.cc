@@ -185,6 +185,11 @@ void CpuPermit::end_blocking() {
   acquire();
 }
 
+bool CpuPermit::is_cancelled() const {
+  const std::scoped_lock lock(scheduler_.mutex_);
+  return is_interrupted_;
+}
+
 void CpuPermit::yield_permit() {
   std::unique_lock lock(scheduler_.mutex_);
   scheduler_.remove_holder(*this);

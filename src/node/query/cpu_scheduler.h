@@ -105,6 +105,7 @@ class CpuPermit final : public BlockingObserver {
 
   void begin_blocking(WaitCause cause) override;
   void end_blocking() override;
+  [[nodiscard]] bool is_cancelled() const override;
 
  private:
   friend class CpuScheduler;
