@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 import psutil
 import pytest
 
+import nearcut
 from harness.cluster import start_cluster
 
 ORDINARY_ROLES = {"read", "ingest", "register"}
@@ -185,3 +186,5 @@ def test_client_sends_no_token_to_an_unverified_or_unencrypted_server(
         result = tls_cluster.run("cluster", "status", check=False)
         assert result.returncode == 1
         assert expected_message in result.stderr
+        with pytest.raises(nearcut.ConfigurationError, match=expected_message):
+            nearcut.connect(config_path).list_datasets()

@@ -1,5 +1,6 @@
 """The client's configuration file."""
 
+import ipaddress
 import json
 import os
 from dataclasses import dataclass, field
@@ -22,6 +23,12 @@ class ClientConfig:
             raise ConfigurationError(
                 f"endpoints={list(self.endpoints)!r} must be a list of http:// or https:// URLs"
             )
+        for url in map(urlsplit, self.endpoints):
+            if url.scheme == "http" and not is_loopback_host(url.hostname or ""):
+                raise ConfigurationError(
+                    f"the endpoint '{url.geturl()}' would receive the token unencrypted; "
+                    "it must start with https:// unless its address is loopback"
+                )
         if not (self.token and self.token.isascii() and self.token.isprintable()):
             raise ConfigurationError("'token' is required and must be printable ASCII text")
 
@@ -32,6 +39,13 @@ def is_http_url(text: object) -> bool:
         return url.scheme in ("http", "https") and bool(url.hostname) and url.port != 0
     except ValueError:
         return False
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def load_config(path: PathLike | None) -> ClientConfig:

@@ -38,7 +38,7 @@ class ReconnectPolicy:
         self._corruption_count = 0
 
     def wait_for_retry(self, error: Exception, attempt: Attempt, was_accepted: bool) -> None:
-        """Raises if `error` is final or the client should give up.
+        """Raises if `error` is final or the reconnect timeout has expired.
 
         A query that `was_accepted` once also waits for a temporary refusal to end.
         """

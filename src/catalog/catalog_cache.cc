@@ -92,10 +92,8 @@ std::int64_t CatalogCache::get_revision() const {
 
 Status CatalogCache::refresh(std::string_view prefix) { return refresh_within(prefix, {}); }
 
-void CatalogCache::try_refresh(std::string_view prefix) {
-  if (is_synchronized_) {
-    std::ignore = refresh_within(prefix, kQuickRefreshTimeout);
-  }
+bool CatalogCache::try_refresh(std::string_view prefix) {
+  return is_synchronized_ && refresh_within(prefix, kQuickRefreshTimeout);
 }
 
 void CatalogCache::subscribe(std::string prefix, std::function<void()> on_change) {

@@ -8,6 +8,7 @@
 
 #include "catalog/catalog_cache.h"
 #include "net/user.h"
+#include "node/access_lease.h"
 #include "node/config.h"
 
 namespace nearcut {
@@ -24,19 +25,22 @@ class RequestRateLimiter {
   std::map<std::string, std::chrono::steady_clock::time_point> finish_times_;
 };
 
-/// Checks tokens against the cached catalog, without a request to etcd. Thread-safe.
+/// Checks tokens against the cached catalog, while the node holds its access lease. Thread-safe.
 class TokenAuthenticator {
  public:
-  /// Both arguments must outlive the authenticator.
-  TokenAuthenticator(const NodeConfig& config, const CatalogCache& catalog)
-      : config_(config), catalog_(catalog) {}
+  /// The arguments must outlive the authenticator.
+  TokenAuthenticator(const NodeConfig& config, const CatalogCache& catalog,
+                     AccessLease& access_lease)
+      : config_(config), catalog_(catalog), access_lease_(access_lease) {}
 
-  /// Returns ErrorCode::unauthenticated, or resource_exhausted above the user's request rate.
+  /// Returns ErrorCode::unauthenticated, resource_exhausted above the user's request rate, or
+  /// unavailable if the lease cannot be renewed. The root token needs no lease.
   [[nodiscard]] Result<User> authenticate_token(std::string_view token);
 
  private:
   const NodeConfig& config_;
   const CatalogCache& catalog_;
+  AccessLease& access_lease_;
   RequestRateLimiter rate_limiter_;
 };
 

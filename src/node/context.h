@@ -15,6 +15,8 @@
 
 namespace nearcut {
 
+class AccessLease;
+
 /// The shared parts of a node. The context and its members outlive every service.
 struct NodeContext {
   const NodeConfig& config;
@@ -28,6 +30,7 @@ struct NodeContext {
   /// Loaded before the services are created, from the snapshot if etcd is unavailable.
   CatalogCache& catalog;
   Membership& membership;
+  AccessLease& access_lease;
   MetricsRegistry& metrics;
 };
 

@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "catalog/registration.h"
+#include "node/access_lease.h"
 #include "node/authenticator.h"
 #include "node/data_directories.h"
 #include "node/services.h"
@@ -72,11 +73,12 @@ class Node {
   EtcdClient etcd_{make_etcd_options(config_)};
   CatalogCache catalog_{etcd_, config_.data_directories.front() / "catalog.snapshot"};
   Membership membership_{catalog_};
-  TokenAuthenticator authenticator_{config_, catalog_};
   MetricsRegistry metrics_;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<Transport> transport_;
   std::optional<Rpc> rpc_;
+  std::optional<AccessLease> access_lease_;
+  std::optional<TokenAuthenticator> authenticator_;
   std::optional<NodeContext> context_;
   ServiceList services_;
 };
@@ -135,8 +137,10 @@ Status Node::open_listeners() {
 
 Status Node::start_services() {
   rpc_.emplace(loop_, *transport_);
+  access_lease_.emplace(*rpc_, catalog_, membership_);
+  authenticator_.emplace(config_, catalog_, *access_lease_);
   context_.emplace(NodeContext{config_, record_, memory_, loop_, *transport_, *rpc_, *http_server_,
-                               etcd_, catalog_, membership_, metrics_});
+                               etcd_, catalog_, membership_, *access_lease_, metrics_});
   services_.push_back(create_status_service(*context_, services_));
   services_.push_back(create_user_service(*context_));
   NEARCUT_RETURN_IF_ERROR(create_services(*context_, services_));
@@ -147,7 +151,8 @@ Status Node::start_services() {
     const auto member = membership_.find_member(id);
     return member ? std::optional(member->transport_address) : std::nullopt;
   });
-  http_server_->start(std::bind_front(&TokenAuthenticator::authenticate_token, &authenticator_));
+  access_lease_->start();
+  http_server_->start(std::bind_front(&TokenAuthenticator::authenticate_token, &*authenticator_));
   return {};
 }
 
@@ -164,6 +169,7 @@ Node::~Node() {
   }
   if (context_) {
     http_server_->stop();
+    access_lease_->stop();
   }
   loop_.stop();
   while (!services_.empty()) {

@@ -4,12 +4,10 @@
 
 #include "base/log.h"
 #include "catalog/users.h"
+#include "node/access_lease.h"
 
 namespace nearcut {
 namespace {
-
-constexpr MessageType kRefreshUsers{Channel::node, 1};
-constexpr std::chrono::milliseconds kPropagationTimeout{1500};
 
 Result<std::string> get_user_name(const HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(std::string name,
@@ -29,12 +27,6 @@ tl::unexpected<Error> make_unknown_user_error(std::string_view name) {
 class UserService final : public Service {
  public:
   explicit UserService(NodeContext& context) : context_(context) {
-    context.rpc.set_handler(kRefreshUsers, [this](IncomingMessage, Rpc::Responder respond) {
-      refresh_thread_.post([this, respond = std::move(respond)] {
-        context_.catalog.try_refresh(kUsersPrefix);
-        respond(RpcResponse{});
-      });
-    });
     if (context.config.role != NodeRole::compute) {
       return;
     }
@@ -48,8 +40,6 @@ class UserService final : public Service {
     server.add_route("DELETE", "/v1/users/{user}", Role::admin,
                      std::bind_front(&UserService::delete_user, this));
   }
-
-  void stop() override { refresh_thread_.stop(); }
 
  private:
   Status list_users(HttpExchange& exchange) {
@@ -89,30 +79,27 @@ class UserService final : public Service {
                                             .puts = {{key, value}}}));
     }
     log_info("user '{}' stored {}", exchange.get_user().name, format_json(describe_user(record)));
-    propagate_change();
+    // A new user invalidates no token, so it is safe if some nodes learn of it later.
+    if (Status status = context_.access_lease.enforce_change(key); !status && !is_new) {
+      return status;
+    }
     return exchange.send_json(describe_user(record));
   }
 
   Status delete_user(HttpExchange& exchange) {
     NEARCUT_ASSIGN_OR_RETURN(const std::string name, get_user_name(exchange));
-    NEARCUT_ASSIGN_OR_RETURN(const auto entry, read_current_entry(get_user_key(name)));
-    if (!entry) {
-      return make_unknown_user_error(name);
+    const std::string key = get_user_key(name);
+    NEARCUT_ASSIGN_OR_RETURN(const auto entry, read_current_entry(key));
+    if (entry) {
+      NEARCUT_RETURN_IF_ERROR(context_.etcd.delete_key(key));
+      log_info("user '{}' deleted the user '{}'", exchange.get_user().name, name);
     }
-    NEARCUT_RETURN_IF_ERROR(context_.etcd.delete_key(entry->key));
-    log_info("user '{}' deleted the user '{}'", exchange.get_user().name, name);
-    propagate_change();
-    return {};
-  }
-
-  /// A node that does not answer gets the change from its watch.
-  void propagate_change() {
-    std::ignore = context_.rpc.call_all_and_wait(list_node_ids(*context_.membership.get_members()),
-                                                 kRefreshUsers, {}, kPropagationTimeout);
+    // An earlier request may have deleted the user and then failed here.
+    NEARCUT_RETURN_IF_ERROR(context_.access_lease.enforce_change(key));
+    return entry ? Status{} : make_unknown_user_error(name);
   }
 
   NodeContext& context_;
-  ThreadPool refresh_thread_{"user-refresh", 1};
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "catalog/data_transactions.h"
 #include "catalog/dataset_codec.h"
 #include "catalog/dataset_validation.h"
+#include "node/access_lease.h"
 #include "node/data/dataset_description.h"
 #include "node/data/path_parameters.h"
 #include "node/data/routes.h"
@@ -130,6 +131,7 @@ Status restrict_dataset(DataContext& data, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data.catalog.update_records(set_users));
   log_info("user '{}' set allowed_users=[{}] on dataset '{}'", exchange.get_user().name,
            join_names(users), name);
+  NEARCUT_RETURN_IF_ERROR(data.node.access_lease.enforce_change(key));
   return exchange.send_json(
       {{"allowed_users", users}, {"exists", snapshot->get_dataset(name).has_latest()}});
 }
