@@ -50,9 +50,15 @@ class GatewayClient:
     url: str
     token: str
 
-    def send_request(self, method: str, path: str, body: Any = None) -> http.client.HTTPResponse:
+    def send_request(
+        self, method: str, path: str, body: Any = None, headers: dict[str, str] | None = None
+    ) -> http.client.HTTPResponse:
         connection = http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=300)
-        headers = {"Authorization": f"Bearer {self.token}", "Connection": "close"}
+        headers = {
+            "Authorization": f"Bearer {self.token}",
+            "Connection": "close",
+            **(headers or {}),
+        }
         encoded = body if body is None or isinstance(body, bytes) else json.dumps(body)
         connection.request(method, path, encoded, headers)
         return connection.getresponse()

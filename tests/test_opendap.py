@@ -1,8 +1,6 @@
 """The DAP2 endpoint, through netCDF4-python, ncdump and CDO."""
 
 import contextlib
-import http.server
-import multiprocessing
 import subprocess
 from pathlib import Path
 
@@ -13,6 +11,7 @@ import xarray as xr
 
 from harness.cluster import start_cluster
 from harness.gateway import GatewayClient, add_user, list_gateway_clients
+from harness.opendap_proxy import start_opendap_proxy
 from harness.replicas import list_shards
 from harness.source_files import write_random_series, write_source_file
 
@@ -57,24 +56,12 @@ def assert_clients_fail(url, message):
 def start_truncating_proxy(gateway, variable, get_kept_bytes):
     """Closes the connection during each data response that was requested for `variable`."""
 
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            body = gateway.send_request("GET", self.path).read()
-            is_truncated = variable in self.path.partition(".dods")[2]
-            self.send_response(200)
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body[: get_kept_bytes(body)] if is_truncated else body)
+    def get_response(path, user_agent):
+        body = gateway.send_request("GET", path, headers={"User-Agent": user_agent}).read()
+        return body, get_kept_bytes(body) if variable in path.partition(".dods")[2] else len(body)
 
-    # netCDF4 holds the interpreter lock during some requests, so a thread cannot serve them.
-    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
-        process = multiprocessing.get_context("fork").Process(target=server.serve_forever)
-        process.start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}/opendap/dap.series"
-        finally:
-            process.kill()
-            process.join()
+    with start_opendap_proxy(get_response) as url:
+        yield f"{url}/dap.series"
 
 
 def test_xarray_reads_the_same_dataset_as_a_query(gateway, expected):
@@ -144,6 +131,32 @@ def test_integer_types_and_attribute_text_are_preserved(cluster, gateway, datase
         assert dataset["time"].calendar == "360_day"
 
 
+def test_values_may_contain_the_data_marker(cluster, gateway, dataset_name, tmp_path):
+    values = np.frombuffer(b"\nData:\r\n\nData:\n\n", ">f4").astype(np.float32)
+    path = write_source_file(tmp_path / "marker.nc", {"sst": (values, {})}, [0, 1], [0, 1])
+    cluster.run("ingest", dataset_name, path)
+
+    actual = read_variable(gateway.get_opendap_url(dataset_name), "sst")
+
+    np.testing.assert_array_equal(actual.ravel(), values)
+    # pydap and other clients need the marker without a carriage return.
+    body = gateway.send_request("GET", f"/opendap/{dataset_name}.dods?sst").read()
+    assert body.split(b"\nData:\n", 1)[1][8:24] == values.astype(">f4").tobytes()
+
+
+def test_result_segments_of_several_frames_are_sent_in_row_major_order(
+    cluster, gateway, dataset_name
+):
+    shape = ["--segment-shape", "2,400,1000"]
+    cluster.run("generate", dataset_name, "--days", 3, "--resolution", 0.25, *shape)
+    expected = cluster.query({"dataset": dataset_name})
+
+    with netCDF4.Dataset(gateway.get_opendap_url(dataset_name)) as dataset:
+        for name in ("sst", "quality_level"):
+            actual = dataset[name][:, 7:, 9:].astype(np.float32).filled(np.nan)
+            np.testing.assert_array_equal(actual, expected[name][:, 7:, 9:])
+
+
 def test_levels_are_indexed(cluster, gateway, dataset_name, tmp_path):
     values = np.random.default_rng(3).random((3, 5, 30, 40), np.float32)
     units = {
@@ -157,7 +170,7 @@ def test_levels_are_indexed(cluster, gateway, dataset_name, tmp_path):
         for name, size in zip(units, values.shape, strict=True)
     }
     xr.Dataset({"salinity": (list(units), values)}, coordinates).to_netcdf(tmp_path / "levels.nc")
-    cluster.run("ingest", dataset_name, tmp_path / "levels.nc")
+    cluster.run("ingest", dataset_name, tmp_path / "levels.nc", "--segment-shape", "2,16,16")
 
     with netCDF4.Dataset(gateway.get_opendap_url(dataset_name) + "#noprefetch") as dataset:
         np.testing.assert_array_equal(dataset["salinity"][:], values)
@@ -217,10 +230,10 @@ def test_truncated_response_is_an_error_in_every_client(gateway, expected):
 @pytest.mark.parametrize(
     ("variable", "options"), [("sst", ""), ("sst", "#fetch=disk"), ("lat", "")]
 )
-@pytest.mark.parametrize("data_bytes", [-10000, -20, -6, -1, 0, 4, 8, 12, 60])
+@pytest.mark.parametrize("data_bytes", [-10000, -20, -7, -2, -1, 0, 4, 8, 12, 60])
 def test_truncation_at_any_position_is_an_error(gateway, expected, variable, options, data_bytes):
     def get_kept_bytes(body):
-        return max(0, body.index(b"Data:\n") + len(b"Data:\n") + data_bytes)
+        return max(0, body.index(b"Data:\r\n") + len(b"Data:\r\n") + data_bytes)
 
     with (
         start_truncating_proxy(gateway, variable, get_kept_bytes) as url,

@@ -2,15 +2,19 @@
 
 The queries have no filters, because OPeNDAP and the xarray backend only select. Every answer is
 compared with the source file. Clients that run in this process are connected before the timing.
+The readers `opendap_replay*` get the gateway's responses from the memory of a proxy, without TLS,
+which gives the limit of the OPeNDAP client itself.
 """
 
+import contextlib
 import functools
 import json
+import shutil
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,7 +25,8 @@ import xarray as xr
 import nearcut
 from bench.common import FIRST_DATE, create_argument_parser, log_progress, print_figures
 from harness.cluster import Cluster, JsonObject, start_cluster
-from harness.gateway import list_gateway_clients
+from harness.gateway import GatewayClient, list_gateway_clients
+from harness.opendap_proxy import start_opendap_proxy
 from harness.source_files import write_source_file
 from nearcut.cursor import Cursor
 from nearcut.description import ResultDescription
@@ -35,7 +40,10 @@ SMALL_SHAPE = (4, 50, 50)
 # libnetcdf caches a variable that is read whole, so large subsets have a margin in which they move.
 LARGE_INDEX = np.s_[:, 50:, 50:]
 SMALL_RUN_COUNT = 20
-LARGE_RUN_COUNT = 3
+LARGE_RUN_COUNT = 5
+OPENDAP_OPTIONS = {"": "", "_fetch_disk": "#fetch=disk"}
+# Fills the memory of the proxy before the replays. Its time is not reported.
+RECORDING_READER = "opendap_recording"
 
 # Returns the values of a finished request. It runs outside the timing.
 ValueLoader = Callable[[], np.ndarray]
@@ -52,7 +60,10 @@ class Subset:
         return {"dataset": "sst", "variables": ["sst"], "box": box}
 
 
-def load_netcdf_file(path: Path) -> np.ndarray:
+Reader = Callable[[Subset], ValueLoader]
+
+
+def load_output(path: Path) -> np.ndarray:
     return xr.load_dataset(path, decode_cf=False)["sst"].values
 
 
@@ -70,11 +81,35 @@ def load_result_stream(path: Path) -> np.ndarray:
     return values
 
 
+def open_opendap_reader(url: str) -> Reader:
+    variable = netCDF4.Dataset(url)["sst"]
+    variable.set_auto_maskandscale(False)
+
+    def read_with_opendap(subset: Subset) -> ValueLoader:
+        values = variable[subset.index]
+        return lambda: values
+
+    return read_with_opendap
+
+
+@contextlib.contextmanager
+def start_replay_proxy(gateway: GatewayClient) -> Iterator[str]:
+    """Yields the dataset's URL at a proxy that answers a repeated request from memory."""
+
+    @functools.lru_cache(maxsize=1)
+    def get_response(path: str, user_agent: str) -> tuple[bytes, int]:
+        body = gateway.send_request("GET", path, headers={"User-Agent": user_agent}).read()
+        return body, len(body)
+
+    with start_opendap_proxy(get_response) as url:
+        yield f"{url}/sst"
+
+
 class Interfaces:
-    """Each `read_*` method delivers a subset to memory, or to `output_path`."""
+    """Each `read_*` method delivers a subset to memory, or to `output_directory`."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self.output_path = cluster.directory / "output.nc"
+        self.output_directory = cluster.directory / "output"
         self._cluster = cluster
         self._gateway = list_gateway_clients(cluster)[0]
         self._client = nearcut.connect(cluster.config_path)
@@ -86,33 +121,45 @@ class Interfaces:
             self._curl_command += ["--cacert", ca_file]
             netCDF4.rc_set("HTTP.SSL.CAINFO", ca_file)
 
-    def list_readers(self) -> dict[str, Callable[[Subset], ValueLoader]]:
+    def list_readers(self) -> dict[str, Reader]:
+        url = self._gateway.get_opendap_url("sst")
         return {
-            "cli": self.read_with_cli,
+            "cli": functools.partial(self.read_with_cli, "result.nc"),
+            "cli_zarr": functools.partial(self.read_with_cli, "result.zarr"),
             "http": self.read_with_curl,
             "python_netcdf": self.read_with_to_netcdf,
+            "python_zarr": self.read_with_to_zarr,
             "python_xarray": self.read_with_to_xarray,
             "xarray_backend": self.read_with_backend,
-            "opendap": self._open_opendap_reader(""),
-            "opendap_fetch_disk": self._open_opendap_reader("#fetch=disk"),
+            **{
+                f"opendap{suffix}": open_opendap_reader(url + options)
+                for suffix, options in OPENDAP_OPTIONS.items()
+            },
         }
 
-    def read_with_cli(self, subset: Subset) -> ValueLoader:
-        query_path = self._cluster.directory / "query.json"
+    def read_with_cli(self, output_name: str, subset: Subset) -> ValueLoader:
+        query_path, path = self.output_directory / "query.json", self.output_directory / output_name
         query_path.write_text(json.dumps(subset.make_query()))
-        self._cluster.run("query", query_path, "-o", self.output_path)
-        return functools.partial(load_netcdf_file, self.output_path)
+        self._cluster.run("query", query_path, "-o", path)
+        return functools.partial(load_output, path)
 
     def read_with_curl(self, subset: Subset) -> ValueLoader:
-        arguments = ["--json", json.dumps(subset.make_query()), "--output", str(self.output_path)]
+        path = self.output_directory / "stream"
+        arguments = ["--json", json.dumps(subset.make_query()), "--output", str(path)]
         subprocess.run(
             [*self._curl_command, *arguments, f"{self._gateway.url}/v1/query"], check=True
         )
-        return functools.partial(load_result_stream, self.output_path)
+        return functools.partial(load_result_stream, path)
 
     def read_with_to_netcdf(self, subset: Subset) -> ValueLoader:
-        self._client.query(subset.make_query()).to_netcdf(self.output_path, progress=False)
-        return functools.partial(load_netcdf_file, self.output_path)
+        path = self.output_directory / "result.nc"
+        self._client.query(subset.make_query()).to_netcdf(path, progress=False)
+        return functools.partial(load_output, path)
+
+    def read_with_to_zarr(self, subset: Subset) -> ValueLoader:
+        path = self.output_directory / "result.zarr"
+        self._client.query(subset.make_query()).to_zarr(path, progress=False)
+        return functools.partial(load_output, path)
 
     def read_with_to_xarray(self, subset: Subset) -> ValueLoader:
         result = self._client.query(subset.make_query()).to_xarray(progress=False)
@@ -121,16 +168,6 @@ class Interfaces:
     def read_with_backend(self, subset: Subset) -> ValueLoader:
         values = self._lazy_dataset["sst"][subset.index].values
         return lambda: values
-
-    def _open_opendap_reader(self, url_options: str) -> Callable[[Subset], ValueLoader]:
-        variable = netCDF4.Dataset(self._gateway.get_opendap_url("sst") + url_options)["sst"]
-        variable.set_auto_maskandscale(False)
-
-        def read_with_opendap(subset: Subset) -> ValueLoader:
-            values = variable[subset.index]
-            return lambda: values
-
-        return read_with_opendap
 
 
 def write_dataset(path: Path, day_count: int, generator: np.random.Generator) -> np.ndarray:
@@ -154,21 +191,27 @@ def draw_subset(
     )
 
 
+def assert_equal_values(reader_name: str, actual: np.ndarray, expected: np.ndarray) -> None:
+    for field, reference in zip(actual, expected, strict=True):
+        is_equal = (field == reference) | (np.isnan(field) & np.isnan(reference))
+        assert is_equal.all(), f"{reader_name} differs from the source file"
+
+
 def measure_seconds(
-    interfaces: Interfaces, subsets: list[Subset], expected: np.ndarray
+    readers: dict[str, Reader], output_directory: Path, subsets: list[Subset], expected: np.ndarray
 ) -> dict[str, float]:
-    """Returns each interface's median. The interfaces alternate, and the first subset warms up."""
-    readers = interfaces.list_readers()
+    """Returns each reader's median. The readers alternate, and the first subset warms up."""
     durations: dict[str, list[float]] = {name: [] for name in readers}
     for subset in subsets:
         for name, read_subset in readers.items():
+            output_directory.mkdir()
             start_time = time.perf_counter()
             load_values = read_subset(subset)
             durations[name].append(time.perf_counter() - start_time)
-            for field, reference in zip(load_values(), expected[subset.index], strict=True):
-                is_equal = (field == reference) | (np.isnan(field) & np.isnan(reference))
-                assert is_equal.all(), f"{name} differs for {subset}"
-            interfaces.output_path.unlink(missing_ok=True)
+            assert_equal_values(name, load_values(), expected[subset.index])
+            del load_values
+            shutil.rmtree(output_directory)
+    durations.pop(RECORDING_READER, None)
     return {name: statistics.median(seconds[1:]) for name, seconds in durations.items()}
 
 
@@ -176,21 +219,31 @@ def measure_cluster(
     cluster: Cluster, expected: np.ndarray, generator: np.random.Generator
 ) -> JsonObject:
     interfaces = Interfaces(cluster)
-    small_seconds, large_seconds = (
-        measure_seconds(
-            interfaces,
-            [draw_subset(shape, expected, generator) for _ in range(count + 1)],
-            expected,
+    readers = interfaces.list_readers()
+    with contextlib.ExitStack() as cleanup:
+        if "ca_file" not in cluster.read_config():
+            url = cleanup.enter_context(start_replay_proxy(list_gateway_clients(cluster)[0]))
+            readers[RECORDING_READER] = open_opendap_reader(url)
+            for suffix, options in OPENDAP_OPTIONS.items():
+                readers[f"opendap_replay{suffix}"] = open_opendap_reader(url + options)
+        small_seconds, large_seconds = (
+            measure_seconds(
+                readers,
+                interfaces.output_directory,
+                [draw_subset(shape, expected, generator) for _ in range(count + 1)],
+                expected,
+            )
+            for shape, count in (
+                (SMALL_SHAPE, SMALL_RUN_COUNT),
+                (expected[LARGE_INDEX].shape, LARGE_RUN_COUNT),
+            )
         )
-        for shape, count in (
-            (SMALL_SHAPE, SMALL_RUN_COUNT),
-            (expected[LARGE_INDEX].shape, LARGE_RUN_COUNT),
-        )
-    )
     return {
-        "small_milliseconds": {name: 1e3 * seconds for name, seconds in small_seconds.items()},
+        "small_milliseconds": {
+            name: round(1e3 * seconds, 1) for name, seconds in small_seconds.items()
+        },
         "large_megabytes_per_second": {
-            name: expected[LARGE_INDEX].nbytes / 1e6 / seconds
+            name: round(expected[LARGE_INDEX].nbytes / 1e6 / seconds)
             for name, seconds in large_seconds.items()
         },
     }
@@ -214,11 +267,21 @@ def main() -> None:
                 scenarios[name] = measure_cluster(cluster, expected, generator)
 
     rates = [scenario["large_megabytes_per_second"] for scenario in scenarios.values()]
-    ratios = {name: min(rate[name] / rate["cli"] for rate in rates) for name in rates[0]}
+
+    def get_worst_ratio(*pairs: tuple[str, str]) -> float:
+        return min(
+            rate[name] / rate[base] for name, base in pairs for rate in rates if base in rate
+        )
+
     print_figures(
         {
-            "python_to_cli_rate_ratio": min(ratios["python_netcdf"], ratios["python_xarray"]),
-            "worst_to_cli_rate_ratio": min(ratios.values()),
+            "python_to_cli_rate_ratio": get_worst_ratio(
+                ("python_netcdf", "cli"), ("python_xarray", "cli"), ("python_zarr", "cli_zarr")
+            ),
+            "worst_to_cli_rate_ratio": min(min(rate.values()) / rate["cli"] for rate in rates),
+            "opendap_to_client_limit_ratio": get_worst_ratio(
+                *((f"opendap{suffix}", f"opendap_replay{suffix}") for suffix in OPENDAP_OPTIONS)
+            ),
             "worst_small_milliseconds": max(
                 max(scenario["small_milliseconds"].values()) for scenario in scenarios.values()
             ),

@@ -6,7 +6,6 @@
 #include "node/opendap/data_response.h"
 #include "node/opendap/documents.h"
 #include "node/query/capacity.h"
-#include "node/query/file_response.h"
 #include "node/query/routes.h"
 
 namespace nearcut {
@@ -108,21 +107,21 @@ class OpendapService final : public Service {
     if (arrays.back().variable != all_arrays.back().variable) {
       arrays.push_back(all_arrays.back());
     }
-    NEARCUT_ASSIGN_OR_RETURN(
-        const DapResponse response,
-        prepare_dap_response(*view->dataset, arrays,
-                             gateway_.context.config.data_directories.front(), disk_budget_));
+    NEARCUT_ASSIGN_OR_RETURN(DapResponse response,
+                             prepare_dap_response(*view->dataset, arrays,
+                                                  gateway_.context.config.data_directories.front(),
+                                                  disk_budget_, exchange));
     view.reset();
     return send_data(response, exchange);
   }
 
-  Status send_data(const DapResponse& response, HttpExchange& exchange) {
+  Status send_data(DapResponse& response, HttpExchange& exchange) {
     if (const auto outcome = run_dap_reads(gateway_, response, exchange); !outcome) {
       return send_dap_failure(exchange, outcome.error());
     }
     exchange.set_stall_timeout(gateway_.context.config.client_stall_timeout);
     exchange.set_header("Content-Description", "dods_data");
-    return send_file(exchange, kBinaryContentType, response.file);
+    return send_dap_response(response, exchange);
   }
 
   /// The caller releases the view, and thus its memory, before it waits for a job or the client.

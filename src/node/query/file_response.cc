@@ -127,9 +127,11 @@ class FileSink final : public ResultSink {
 
   Status send_output() const {
     NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(output_path_, O_RDONLY));
+    NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
     exchange_.set_header("Content-Disposition",
                          "attachment; filename=" + output_path_.filename().string());
-    return send_file(exchange_, format_.content_type, file);
+    NEARCUT_RETURN_IF_ERROR(exchange_.begin_stream(format_.content_type, size));
+    return send_file_range(exchange_, file, 0, size);
   }
 
  private:
@@ -159,12 +161,11 @@ Status check_client_connection(const HttpExchange& exchange) {
   return {};
 }
 
-Status send_file(HttpExchange& exchange, std::string_view content_type, const File& file) {
-  NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
-  NEARCUT_RETURN_IF_ERROR(exchange.begin_stream(content_type, size));
+Status send_file_range(HttpExchange& exchange, const File& file, std::uint64_t begin,
+                       std::uint64_t end) {
   std::vector<std::byte> buffer;
-  for (std::uint64_t offset = 0; offset < size; offset += buffer.size()) {
-    buffer.resize(std::min(kSendBufferBytes, size - offset));
+  for (std::uint64_t offset = begin; offset < end; offset += buffer.size()) {
+    buffer.resize(std::min(kSendBufferBytes, end - offset));
     NEARCUT_RETURN_IF_ERROR(file.read_at(offset, buffer));
     NEARCUT_RETURN_IF_ERROR(exchange.write_stream({buffer}));
   }

@@ -11,9 +11,9 @@ namespace nearcut {
 /// Returns ErrorCode::cancelled once the client has disconnected.
 [[nodiscard]] Status check_client_connection(const HttpExchange& exchange);
 
-/// Sends all of `file` as a response with a Content-Length.
-[[nodiscard]] Status send_file(HttpExchange& exchange, std::string_view content_type,
-                               const File& file);
+/// Appends the bytes of `file` from `begin` to `end` to a response that has started.
+[[nodiscard]] Status send_file_range(HttpExchange& exchange, const File& file, std::uint64_t begin,
+                                     std::uint64_t end);
 
 /// Answers queries with whole NetCDF, CSV or PNG files. A file is complete on disk before its
 /// response starts, so every failure is an HTTP error or a body shorter than its Content-Length.

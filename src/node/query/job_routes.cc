@@ -1,8 +1,8 @@
-#include <charconv>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/text.h"
+#include "node/data/path_parameters.h"
 #include "node/query/capacity.h"
 #include "node/query/message_types.h"
 #include "node/query/query.pb.h"
@@ -127,9 +127,8 @@ Result<Json> find_job(Gateway& gateway, const HttpExchange& exchange) {
 Status serve_job_list(Gateway& gateway, HttpExchange& exchange) {
   std::size_t finished_count = kDefaultFinishedCount;
   if (const auto text = exchange.find_query_parameter("finished")) {
-    const char* end = text->data() + text->size();
-    if (std::from_chars(text->data(), end, finished_count) != std::from_chars_result{end} ||
-        finished_count > kMaxFinishedCount) {
+    NEARCUT_ASSIGN_OR_RETURN(finished_count, parse_index_parameter("finished", *text));
+    if (finished_count > kMaxFinishedCount) {
       return make_error(ErrorCode::invalid_argument, "'finished' is '{}'; expected 0 to {}", *text,
                         kMaxFinishedCount);
     }
