@@ -1,10 +1,13 @@
-"""The queries of 40 users share one 1 Gb/s client link, which is the bottleneck."""
+"""The queries of 40 users share one 1 Gb/s client link, which is the bottleneck.
+
+First each user runs one query at a time. Then some users run several, spread over the gateways.
+"""
 
 import itertools
 import random
 import time
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 import nearcut
@@ -27,8 +30,12 @@ from bench.users import (
 from bench.verification import compute_digest
 from harness.cluster import JsonObject
 from harness.deployment import CLIENT_ADDRESS, start_networked_cluster
+from harness.network import Host
+from nearcut.config import ClientConfig
 
 USER_COUNT = 40
+# The concurrent queries of each user.
+QUERY_COUNTS_BY_PHASE = {"even": [1] * USER_COUNT, "uneven": [12, 6, 3] + [1] * (USER_COUNT - 3)}
 LINK_BITS_PER_SECOND = 1e9
 DAY_COUNT = 64
 # One day of the result has 1 MB.
@@ -40,8 +47,9 @@ MEMORY_MEBIBYTES = 256
 
 @dataclass
 class Download:
-    """A user who runs one query after another, and counts the bytes of the measured interval."""
+    """A connection that runs one query after another, and counts the measured bytes."""
 
+    user_index: int
     client: nearcut.Client
     queries: list[JsonObject]
     start_time: float
@@ -70,50 +78,77 @@ def run_downloads(downloads: list[Download]) -> list[Download]:
         return list(executor.map(Download.run_queries, downloads))
 
 
+def run_phase(
+    pool: Executor,
+    client_host: Host,
+    users: list[ClientConfig],
+    query_counts: list[int],
+    generator: random.Random,
+) -> tuple[list[Download], JsonObject]:
+    queries = [remove_time_reduction(make_main_job(range(count))) for count in QUERY_DAY_COUNTS]
+    user_indices = [index for index, count in enumerate(query_counts) for _ in range(count)]
+    start_time = time.monotonic() + WARM_UP_SECONDS
+    downloads = [
+        Download(
+            user_index,
+            connect_user(users[user_index], gateway_index),
+            generator.sample(queries, len(queries)),
+            start_time,
+        )
+        for gateway_index, user_index in enumerate(user_indices)
+    ]
+    futures = [
+        pool.submit(run_downloads, downloads[index::CLIENT_PROCESS_COUNT])
+        for index in range(CLIENT_PROCESS_COUNT)
+    ]
+    sleep_until(start_time)
+    start_link_bytes = client_host.read_link_bytes()
+    sleep_until(start_time + MEASURED_SECONDS)
+    link_bytes = client_host.read_link_bytes() - start_link_bytes
+    downloads = [download for future in futures for download in future.result()]
+
+    shares = [0] * len(users)
+    for download in downloads:
+        shares[download.user_index] += download.result_bytes
+    return downloads, {
+        "link_utilization": sum(shares) / (LINK_BITS_PER_SECOND / 8 * MEASURED_SECONDS),
+        "fairness_index": compute_fairness_index(shares),
+        "link_bytes_over_result_bytes": link_bytes / sum(shares),
+        "min_over_mean_share": min(shares) * len(users) / sum(shares),
+        "first_user_over_mean_share": shares[0] * len(users) / sum(shares),
+        "completed_count": sum(len(download.answers) for download in downloads),
+    }
+
+
 def main() -> None:
     seed = create_argument_parser(__doc__).parse_args().seed
-    generator = random.Random(seed)
-    queries = [remove_time_reduction(make_main_job(range(count))) for count in QUERY_DAY_COUNTS]
     settings = {"memory": f"{MEMORY_MEBIBYTES}MiB", "worker_threads": 2}
+    phases, answers = {}, []
     with (
         start_networked_cluster([settings] * 4, [settings] * 3) as cluster,
         start_client_processes() as pool,
     ):
         generate_dataset(cluster, DAY_COUNT, seed, 0.25, "16,360,720")
-        clients = [connect_user(user) for user in add_users(cluster, USER_COUNT)]
-        reference = ChainReference(clients[0])
+        users = add_users(cluster, USER_COUNT)
+        reference = ChainReference(connect_user(users[0]))
         client_host = cluster.get_host(CLIENT_ADDRESS)
         client_host.limit_link(LINK_BITS_PER_SECOND)
-
-        log_progress("Running the queries")
-        start_time = time.monotonic() + WARM_UP_SECONDS
-        downloads = [
-            Download(client, generator.sample(queries, len(queries)), start_time)
-            for client in clients
-        ]
-        futures = [
-            pool.submit(run_downloads, downloads[index::CLIENT_PROCESS_COUNT])
-            for index in range(CLIENT_PROCESS_COUNT)
-        ]
-        sleep_until(start_time)
-        start_link_bytes = client_host.read_link_bytes()
-        sleep_until(start_time + MEASURED_SECONDS)
-        link_bytes = client_host.read_link_bytes() - start_link_bytes
-        downloads = [download for future in futures for download in future.result()]
+        for name, query_counts in QUERY_COUNTS_BY_PHASE.items():
+            log_progress(f"Running the {name} load")
+            downloads, phases[name] = run_phase(
+                pool, client_host, users, query_counts, random.Random(seed)
+            )
+            answers += [answer for download in downloads for answer in download.answers]
         peak_memory = cluster.get_peak_memory()
-        reference.verify_digests(answer for download in downloads for answer in download.answers)
+        reference.verify_digests(answers)
 
-    shares = [download.result_bytes for download in downloads]
-    capacity_bytes = LINK_BITS_PER_SECOND / 8 * MEASURED_SECONDS
     print_figures(
         {
-            "link_utilization": sum(shares) / capacity_bytes,
-            "fairness_index": compute_fairness_index(shares),
-            "peak_memory_over_budget": max(peak_memory.values()) / (MEMORY_MEBIBYTES * 2**20),
-            "link_bytes_over_result_bytes": link_bytes / sum(shares),
-            "min_over_mean_share": min(shares) * USER_COUNT / sum(shares),
-            "completed_count": sum(len(download.answers) for download in downloads),
+            key: min(phase[key] for phase in phases.values())
+            for key in ("link_utilization", "fairness_index")
         }
+        | {"peak_memory_over_budget": max(peak_memory.values()) / (MEMORY_MEBIBYTES * 2**20)}
+        | phases
     )
 
 

@@ -1,17 +1,20 @@
 """The main figure: 40 concurrent main jobs of very uneven size, with small queries beside them.
 
-Then one user submits 10 times as many queries as each of the others. Last, the first phase runs
-again while a storage node is killed.
+The same load then runs on a cluster with TLS and shaped 10 Gb/s links, which needs root. There, one
+user next submits 10 times as many queries as each of the others. Last, the first load runs again
+while a storage node is killed.
 """
 
 import itertools
 import multiprocessing
+import os
 import random
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
+import psutil
 
 import nearcut
 from bench.common import (
@@ -21,11 +24,12 @@ from bench.common import (
     log_progress,
     print_figures,
 )
-from bench.load import Outcome, get_answers, run_closed_loops, run_open_loop
+from bench.load import Outcome, get_answers, run_closed_loops, run_open_loop, sleep_until
 from bench.mixed_workload import MixedWorkload
 from bench.users import add_users, compute_fairness_index, connect_user, start_client_processes
 from bench.verification import MainJobReference
 from harness.cluster import Cluster, JsonObject, start_cluster
+from harness.deployment import CLIENT_ADDRESS, STORAGE_ADDRESS, start_networked_cluster
 
 DAY_COUNT = 32 * CORE_COUNT
 CLIENT_COUNT = 40
@@ -62,7 +66,10 @@ def run_mixed_load(
             pool.submit(run_closed_loops, loops[index::CLIENT_PROCESS_COUNT], load_time, end_time)
             for index in range(CLIENT_PROCESS_COUNT)
         ]
-        small = pool.submit(run_open_loop, nearcut.connect(cluster.config_path), arrivals).result()
+        small_future = pool.submit(run_open_loop, nearcut.connect(cluster.config_path), arrivals)
+        sleep_until(start_time)
+        cpu_percents = psutil.cpu_percent(MEASURED_SECONDS, percpu=True)
+        small = small_future.result()
         large = [outcome for future in futures for outcome in future.result()]
 
     completed = [outcome for outcome in large + small if start_time <= outcome.end_time < end_time]
@@ -74,6 +81,7 @@ def run_mixed_load(
     return large + small, {
         "gigabytes_per_second": gigabytes / MEASURED_SECONDS,
         "gigabytes_per_second_per_core": gigabytes / MEASURED_SECONDS / CORE_COUNT,
+        "cpu_utilization": np.mean([cpu_percents[cpu] for cpu in os.sched_getaffinity(0)]) / 100,
         "small_p50_ms": 1000 * np.percentile(latencies, 50),
         "small_p99_ms": 1000 * np.percentile(latencies, 99),
         "large_query_count": len(large),
@@ -127,6 +135,39 @@ def run_with_node_failure(
     return outcomes, {f"node_failure_{key}": figures[key] for key in keys}
 
 
+def run_networked_phases(
+    seed: int, workload: MixedWorkload, large_queries: list[JsonObject]
+) -> JsonObject:
+    # The threads that `nearcut cluster up` chooses for four storage nodes.
+    settings = {"memory": f"{MEMORY_MEBIBYTES}MiB", "worker_threads": max(2, CORE_COUNT // 2)}
+    with start_networked_cluster([settings] * 4, [settings] * 3) as cluster:
+        generate_dataset(cluster, DAY_COUNT, seed)
+        storage_host = cluster.get_host(STORAGE_ADDRESS)
+        for host in (storage_host, cluster.get_host(CLIENT_ADDRESS)):
+            host.limit_link(10e9)
+        log_progress("Running the mixed load over shaped links")
+        start_link_bytes = storage_host.read_link_bytes()
+        outcomes, figures = run_mixed_load(cluster, workload, large_queries)
+        figures["link_bytes"] = storage_host.read_link_bytes() - start_link_bytes
+        log_progress("Running users with uneven load")
+        user_outcomes, user_figures = run_uneven_users(cluster, large_queries)
+        peak_memory = cluster.get_peak_memory()
+        log_progress("Running the mixed load while a storage node is killed")
+        failure_outcomes, failure_figures = run_with_node_failure(cluster, workload, large_queries)
+        figures |= describe_peak_memory(peak_memory | cluster.get_peak_memory())
+        MainJobReference(nearcut.connect(cluster.config_path)).verify_digests(
+            get_answers(outcomes + user_outcomes + failure_outcomes)
+        )
+    return user_figures | failure_figures | {"networked": figures}
+
+
+def describe_peak_memory(peak_memory: dict[str, int]) -> JsonObject:
+    return {
+        "peak_memory_over_budget": max(peak_memory.values()) / (MEMORY_MEBIBYTES * 2**20),
+        "peak_memory_bytes": peak_memory,
+    }
+
+
 def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--main-only", action="store_true", help="run only the first phase")
@@ -139,28 +180,14 @@ def main() -> None:
         generate_dataset(cluster, DAY_COUNT, arguments.seed)
         log_progress("Running the mixed load")
         outcomes, figures = run_mixed_load(cluster, workload, large_queries)
-        peak_memory = cluster.get_peak_memory()
-        if not arguments.main_only:
-            log_progress("Running users with uneven load")
-            user_outcomes, user_figures = run_uneven_users(cluster, large_queries)
-            peak_memory = cluster.get_peak_memory()
-            log_progress("Running the mixed load while a storage node is killed")
-            failure_outcomes, failure_figures = run_with_node_failure(
-                cluster, workload, large_queries
-            )
-            peak_memory |= cluster.get_peak_memory()
-            outcomes += user_outcomes + failure_outcomes
-            figures |= user_figures | failure_figures
+        figures |= describe_peak_memory(cluster.get_peak_memory())
         MainJobReference(nearcut.connect(cluster.config_path)).verify_digests(get_answers(outcomes))
-    print_figures(
-        figures
-        | {
-            "peak_memory_over_budget": max(peak_memory.values()) / (MEMORY_MEBIBYTES * 2**20),
-            "peak_memory_bytes": peak_memory,
-            "codec": "blosc-lz4",
-            "cache_state": "page cache",
-        }
-    )
+    if not arguments.main_only:
+        figures |= run_networked_phases(arguments.seed, workload, large_queries)
+        figures["loopback_small_p99_ms"] = figures["small_p99_ms"]
+        for key in ("small_p99_ms", "peak_memory_over_budget"):
+            figures[key] = max(figures[key], figures["networked"][key])
+    print_figures(figures | {"codec": "blosc-lz4", "cache_state": "page cache"})
 
 
 if __name__ == "__main__":

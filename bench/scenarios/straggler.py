@@ -1,7 +1,5 @@
 """50,000 small segments through three regrid copies, of which one is 5 times slower."""
 
-import statistics
-
 from bench.chains import place_filters
 from bench.common import (
     create_argument_parser,
@@ -13,7 +11,7 @@ from bench.common import (
 from bench.load import Outcome, get_answers, run_query
 from bench.users import connect_user
 from bench.verification import MainJobReference
-from harness.cluster import Cluster
+from harness.cluster import JsonObject
 from harness.deployment import STORAGE_ADDRESS, start_networked_cluster
 from nearcut.config import load_config
 
@@ -24,20 +22,21 @@ DAY_COUNT = 2000
 # The limits make the copies the bottleneck on any machine.
 COPY_CPU_PERCENTS = (10, 10, 2)
 REGRID_INDEX = 2
-SHORT_QUERY_COUNT = 10
+SHORT_DAY_COUNT = DAY_COUNT // 10
 ROUND_COUNT = 3
 
 
-def run_main_job(
-    cluster: Cluster, day_count: int, gateway_index: int = 0, **options: int
-) -> Outcome:
-    client = connect_user(load_config(cluster.config_path), gateway_index)
-    query = make_main_job(range(day_count), resolution=2)
-    return run_query(client, place_filters(query, REGRID_INDEX, **options))
+def make_query(day_count: int) -> JsonObject:
+    return place_filters(make_main_job(range(day_count), resolution=2), REGRID_INDEX)
 
 
-def get_segments_per_second(outcome: Outcome) -> float:
-    return outcome.statistics["segment_count"] / outcome.statistics["elapsed_seconds"]
+def compute_copy_rates(outcome: Outcome) -> list[float]:
+    """Returns the tasks per second that each copy would finish if it did nothing else.
+
+    The rates come from the measured query itself, since a machine's speed varies between runs. Idle
+    time, merges and duplicated tasks all count against the result, which cannot be below 1.
+    """
+    return [copy["task_count"] / copy["cpu_seconds"] for copy in outcome.statistics["copies"]]
 
 
 def main() -> None:
@@ -47,49 +46,42 @@ def main() -> None:
         generate_dataset(cluster, DAY_COUNT, seed, RESOLUTION, SEGMENT_SHAPE)
         storage_host = cluster.get_host(STORAGE_ADDRESS)
         storage_host.limit_link(10e9)
+        client = connect_user(load_config(cluster.config_path), 0)
+        task_count = client.query(make_query(DAY_COUNT)).explain()["task_count"]
 
-        # The peaks never fall, so the short queries run first. A peak is a rare coincidence of
-        # tasks; together, the short queries have as many tasks as the long one.
-        log_progress("Running the short queries")
-        outcomes, short_peaks = [], []
-        for _ in range(SHORT_QUERY_COUNT):
-            outcomes.append(run_main_job(cluster, DAY_COUNT // SHORT_QUERY_COUNT))
-            short_peaks.append(sum(cluster.read_query_gauge("peak_buffered_bytes")))
+        # The peaks never fall, so the short query runs first.
+        log_progress("Running the short query")
+        outcomes = [run_query(client, make_query(SHORT_DAY_COUNT))]
+        short_peaks = cluster.read_query_gauge("peak_buffered_bytes")
         short_memory = cluster.get_peak_memory()
 
         long_peaks, time_ratios = [], []
         for _ in range(ROUND_COUNT):
-            log_progress("Running the long query, then each copy alone")
+            log_progress("Running the long query")
             start_link_bytes = storage_host.read_link_bytes()
-            long = run_main_job(cluster, DAY_COUNT)
+            long = run_query(client, make_query(DAY_COUNT))
             link_bytes = storage_host.read_link_bytes() - start_link_bytes
-            long_peaks.append(sum(cluster.read_query_gauge("peak_buffered_bytes")))
-            alone = [
-                run_main_job(cluster, 64 * percent, index, copies=1)
-                for index, percent in enumerate(COPY_CPU_PERCENTS)
-            ]
-            rates = [get_segments_per_second(outcome) for outcome in alone]
-            time_ratios.append(sum(rates) / get_segments_per_second(long))
-            outcomes += [long, *alone]
+            long_peaks.append(cluster.read_query_gauge("peak_buffered_bytes"))
+            time_ratios.append(long.latency_seconds / (task_count / sum(compute_copy_rates(long))))
+            outcomes.append(long)
         long_memory = cluster.get_peak_memory()
-        MainJobReference(
-            connect_user(load_config(cluster.config_path), 0), placement="storage"
-        ).verify_digests(
+        log_progress(f"Peak buffered bytes by node: {short_peaks=} {long_peaks=}")
+        MainJobReference(client, placement="storage").verify_digests(
             (place_filters(query, len(query["filters"])), digest)
             for query, digest in get_answers(outcomes)
         )
 
     print_figures(
         {
-            "time_over_ideal": statistics.median(time_ratios),
+            "time_over_ideal": max(time_ratios),
             "time_over_ideal_by_round": time_ratios,
-            "peak_buffered_over_short_queries": long_peaks[0] / short_peaks[-1],
-            "peak_buffered_over_first_short_query": long_peaks[0] / short_peaks[0],
-            "peak_buffered_bytes": long_peaks[0],
-            "peak_memory_over_short_queries": sum(long_memory.values())
-            / sum(short_memory.values()),
+            "peak_buffered_over_short_query": sum(long_peaks[0]) / sum(short_peaks),
+            "peak_buffered_bytes": sum(long_peaks[0]),
+            "peak_memory_over_short_query": sum(long_memory.values()) / sum(short_memory.values()),
             "peak_memory_bytes": max(long_memory.values()),
-            "copy_segments_per_second": rates,
+            "copy_tasks_per_second": compute_copy_rates(long),
+            "copy_task_counts": [copy["task_count"] for copy in long.statistics["copies"]],
+            "task_count": task_count,
             "link_bytes": link_bytes,
         }
         | {

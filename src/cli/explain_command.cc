@@ -58,10 +58,12 @@ Table make_memory_table(const Json& plan) {
 
 Table make_resource_table(const Json& plan) {
   Table rows;
-  rows.push_back({"RESOURCE", "TIME ON AN IDLE CLUSTER"});
+  rows.push_back({"RESOURCE", "TIME ON AN IDLE CLUSTER", "MEASURED RATE"});
   for (const Json& resource : plan.at("resources")) {
-    rows.push_back(
-        {resource.at("name"), fmt::format("{:.3f} s", resource.at("seconds").get<double>())});
+    const Json rate = resource.value("measured_bytes_per_second", Json());
+    rows.push_back({resource.at("name"),
+                    fmt::format("{:.3f} s", resource.at("seconds").get<double>()),
+                    rate.is_null() ? "-" : format_byte_size(rate) + "/s"});
   }
   return rows;
 }

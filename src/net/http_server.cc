@@ -50,6 +50,16 @@ class ThreadedHttpServer final : public HttpServer {
   void close_connections(std::chrono::milliseconds grace_period) override;
   void stop() override;
 
+  void visit_connections(
+      const std::function<void(const std::string&, TcpFlow&)>& visitor) override {
+    const std::lock_guard lock(mutex_);
+    for (Client& client : clients_) {
+      if (!client.user_name.empty()) {
+        visitor(client.user_name, client.flow);
+      }
+    }
+  }
+
   std::string get_url() const override { return url_; }
   std::vector<HttpRouteSummary> list_routes() const override {
     return {routes_.begin(), routes_.end()};
@@ -68,6 +78,8 @@ class ThreadedHttpServer final : public HttpServer {
     /// Whether the connection counts against the limit; others serve no request.
     bool is_admitted = false;
     std::jthread thread;
+    std::string user_name;
+    TcpFlow flow{socket.get_descriptor()};
   };
   using ClientIterator = std::list<Client>::iterator;
 
@@ -160,6 +172,14 @@ void ThreadedHttpServer::serve_client(Client& client) {
   std::unique_lock lock(mutex_);
   const auto header_timeout = client.is_admitted ? options_.idle_timeout : kFirstRequestTimeout;
   lock.unlock();
+  const Authenticator authenticate = [&](std::string_view token) {
+    Result<User> user = authenticator_(token);
+    if (user && user->name != client.user_name) {
+      const std::lock_guard name_lock(mutex_);
+      client.user_name = user->name;
+    }
+    return user;
+  };
   while (true) {
     Status status = session.read_request_header(header_timeout);
     if (!status && status.error().code == ErrorCode::cancelled) {
@@ -167,7 +187,7 @@ void ThreadedHttpServer::serve_client(Client& client) {
     }
     ++request_count_;
     status = status.and_then([&] { return begin_request(client); }).and_then([&] {
-      return dispatch_request(routes_, authenticator_, session);
+      return dispatch_request(routes_, authenticate, session);
     });
     failed_request_count_ += status ? 0 : 1;
     if (!session.finish_exchange(status) || !end_request(client)) {

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "net/address.h"
 #include "net/http_exchange.h"
+#include "net/tcp_flow.h"
 #include "net/tls.h"
 #include "net/user.h"
 
@@ -73,6 +74,11 @@ class HttpServer {
 
   /// Closes all connections and waits for the handlers to return.
   virtual void stop() = 0;
+
+  /// Calls `visitor` for each connection, with the user of its last authenticated request.
+  /// `visitor` must not block or use the server.
+  virtual void visit_connections(
+      const std::function<void(const std::string& user_name, TcpFlow&)>& visitor) = 0;
 
   /// Returns a URL such as "http://127.0.0.1:7401".
   [[nodiscard]] virtual std::string get_url() const = 0;

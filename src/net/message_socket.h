@@ -21,6 +21,8 @@ class MessageSocket : public std::enable_shared_from_this<MessageSocket> {
   void push_message(QueuedMessage entry);
   void allow_large_messages() { decoder_.allow_large_messages(); }
 
+  [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
+
   /// Returns the messages that were not sent.
   [[nodiscard]] std::list<QueuedMessage> close_socket();
 

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <map>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "base/hash.h"
@@ -32,6 +33,9 @@ constexpr std::chrono::milliseconds kRedialDelay{20};
 
 /// Further connections wait in the kernel's backlog.
 constexpr std::size_t kMaxUnauthenticatedCount = 64;
+
+/// A write of this size is taken to be payload.
+constexpr std::size_t kMinSampledWriteBytes = 8 * kKibibyte;
 
 class SocketTransport final : public Transport {
  public:
@@ -66,6 +70,8 @@ class SocketTransport final : public Transport {
       }
     });
   }
+
+  std::vector<std::pair<NodeId, TcpSample>> sample_connections() override;
 
   const NodeId& get_node_id() const override { return options_.node_id; }
   Address get_listen_address() const override { return listen_address_; }
@@ -107,6 +113,10 @@ class SocketTransport final : public Transport {
       if (state != LinkState::handshaking) {
         activity_time = Clock::now();
       }
+      if (sent_bytes >= kMinSampledWriteBytes && peer != nullptr && !transport.is_loopback_ &&
+          transport.sampled_links_.insert(this).second) {
+        flow.take_sample();  // Excludes the earlier control messages.
+      }
     }
 
     void send_handshake() { push_message({{kHandshake, handshake.write_message()}}); }
@@ -121,6 +131,7 @@ class SocketTransport final : public Transport {
     /// Null for an accepted link that is not open yet.
     Peer* peer;
     Handshake handshake;
+    TcpFlow flow{get_descriptor()};
     LinkState state = LinkState::handshaking;
     Clock::time_point activity_time = Clock::now();
   };
@@ -146,6 +157,7 @@ class SocketTransport final : public Transport {
   const TransportOptions options_;
   HandshakeIdentity identity_;
   const Address listen_address_;
+  const bool is_loopback_ = is_loopback_host(listen_address_.host);
   /// Absent after stop().
   std::optional<Socket> listener_;
   std::optional<DescriptorWatcher> listener_watcher_;
@@ -154,6 +166,7 @@ class SocketTransport final : public Transport {
   std::vector<std::function<void(const NodeId&)>> connection_lost_handlers_;
   std::unordered_map<NodeId, Peer> peers_;
   std::unordered_map<Link*, std::shared_ptr<Link>> links_;
+  std::unordered_set<Link*> sampled_links_;
   std::vector<Peer*> delayed_peers_;
   std::size_t unauthenticated_count_ = 0;
   std::size_t queued_bytes_ = 0;
@@ -192,6 +205,16 @@ void SocketTransport::stop() {
     expiry_timer_.cancel();
     redial_timer_.cancel();
   });
+}
+
+std::vector<std::pair<NodeId, TcpSample>> SocketTransport::sample_connections() {
+  std::vector<std::pair<NodeId, TcpSample>> samples;
+  std::erase_if(sampled_links_, [&](Link* link) {
+    const TcpSample& sample = samples.emplace_back(link->peer->id, link->flow.take_sample()).second;
+    return !sample.has_unsent_bytes && !sample.has_bytes_in_flight &&
+           sample.acknowledged_bytes < kMinSampledWriteBytes;
+  });
+  return samples;
 }
 
 SocketTransport::Peer& SocketTransport::get_peer(const NodeId& id) {
@@ -382,6 +405,7 @@ void SocketTransport::remove_link(Link& link) {
       listener_watcher_->watch_events(POLLIN);
     }
   }
+  sampled_links_.erase(&link);
   links_.erase(&link);
   connection_count_ = links_.size();
 }

@@ -7,11 +7,14 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "net/message.h"
+#include "net/tcp_flow.h"
 #include "net/tls.h"
 
 namespace nearcut {
@@ -72,6 +75,10 @@ class Transport {
   /// Queues `message` for `peer`, which may be this node. Never blocks. `on_sent` is called once,
   /// with ErrorCode::unavailable if the message was dropped.
   virtual void send(const NodeId& peer, OutgoingMessage message, SendCallback on_sent = {}) = 0;
+
+  /// Returns a sample of each connection that has carried payload since the previous call; none if
+  /// this node listens on a loopback address. Loop thread only.
+  [[nodiscard]] virtual std::vector<std::pair<NodeId, TcpSample>> sample_connections() = 0;
 
   [[nodiscard]] virtual const NodeId& get_node_id() const = 0;
   [[nodiscard]] virtual Address get_listen_address() const = 0;

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -38,6 +39,9 @@ struct ChainProfile {
   double read_nanoseconds = 0;
   std::vector<double> stage_nanoseconds;
 };
+
+/// The stored bytes of tasks, per byte of their input.
+using StoredRatios = std::map<TaskId, double>;
 
 struct TaskLocation {
   /// The storage nodes that hold most of the task's input. Shared scans prefer the first.

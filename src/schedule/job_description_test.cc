@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "schedule/coordinator/placement_model.h"
 #include "schedule/prediction.h"
 #include "schedule/subtree.h"
 #include "storage/synthetic_dataset.h"
@@ -65,7 +66,11 @@ TEST(PredictionTest, KeepsReducingChainOnStorageNodes) {
   const PlacementPrediction prediction = predict_placement(job, {});
 
   EXPECT_THAT(prediction.stage_placements, Each(storage));
-  EXPECT_EQ(prediction.overflow_cut_index, std::nullopt);
+  const StoredRatios stored_ratios;
+  const LinkEstimate link;
+  EXPECT_EQ(PlacementModel(job, stored_ratios, link).choose_task_cuts({}).compute_overflow_cut,
+            std::nullopt);
+  EXPECT_TRUE(list_tasks_to_measure(job, static_cast<double>(job.get_plan().chunk_bytes)).empty());
   EXPECT_EQ(prediction.link_bytes, job.get_plan().stream_bytes.back());
 }
 
@@ -73,7 +78,7 @@ TEST(PredictionTest, MovesPlainSubsetAcrossLinkCompressed) {
   const PlannedJob job = plan_job("");
 
   const PlacementPrediction prediction =
-      predict_placement(job, {.compute_thread_count = 8, .link_bytes_per_second = 1.25e8});
+      predict_placement(job, {.compute_thread_count = 8, .link = {1.25e8}});
 
   EXPECT_THAT(prediction.stage_placements, ElementsAre(compute));
   EXPECT_LT(prediction.link_bytes, job.get_plan().selected_bytes / 2);

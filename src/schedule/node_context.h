@@ -43,6 +43,7 @@ struct NodeContext {
   const SchedulerOptions options;
   SchedulerHost& host;
   PeerMonitor peers;
+  LinkEstimator link;
   /// The time of the current input.
   Time now{};
   std::deque<LocalMessage> local_messages;

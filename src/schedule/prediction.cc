@@ -6,16 +6,40 @@
 #include "schedule/subtree.h"
 
 namespace nearcut {
+namespace {
+
+constexpr double kAssumedDiskBytesPerSecond = 1e9;
+constexpr double kAssumedLinkBytesPerSecond = 1.25e9;
+
+/// Fewer tasks do not justify a round trip, and more learn their sizes at little cost.
+constexpr std::int64_t kMinMeasuredTaskCount = 4;
+constexpr std::int64_t kMaxMeasuredTaskCount = 256;
+
+bool depends_on_compression(const JobDescription& description, double chunk_bytes) {
+  const StoredRatios stored_ratios;
+  const LinkEstimate link;
+  const schedule::PlacementModel model(description, stored_ratios, link);
+  return model.choose_cuts(/*stored_ratio=*/0).preferred_cut !=
+         model.choose_cuts(chunk_bytes / description.get_chain_profile().input_bytes).preferred_cut;
+}
+
+ResourceTime estimate_link_time(std::string resource, double byte_count,
+                                std::optional<double> measured_bytes_per_second) {
+  return {std::move(resource),
+          byte_count / measured_bytes_per_second.value_or(kAssumedLinkBytesPerSecond),
+          measured_bytes_per_second};
+}
+
+}  // namespace
 
 PlacementPrediction predict_placement(const JobDescription& description,
-                                      const ClusterCapacity& capacity) {
+                                      const ClusterCapacity& capacity,
+                                      const StoredRatios& stored_ratios) {
   const ChainProfile& profile = description.get_chain_profile();
-  const schedule::PlacementModel model(description);
+  const schedule::PlacementModel model(description, stored_ratios, capacity.link);
   const std::size_t cut_index = model.get_preferred_cut();
   const double link_bytes = model.get_link_bytes(cut_index) * profile.input_bytes;
   PlacementPrediction prediction{
-      .overflow_cut_index = model.can_overflow_to_storage() ? profile.task_stage_count
-                                                            : model.get_compute_overflow_cut(),
       .link_bytes = static_cast<std::uint64_t>(std::min(link_bytes + 0.5, 0x1p63))};
   if (const std::int64_t task_count = description.get_task_count(0); task_count > 1) {
     prediction.combine_memory_bytes =
@@ -35,14 +59,33 @@ PlacementPrediction predict_placement(const JobDescription& description,
     return std::max(1.0, static_cast<double>(count));
   };
   prediction.resource_times = {
-      {"disk", profile.cut_bytes.front() / capacity.disk_bytes_per_second_per_node /
+      {"disk", model.get_link_bytes(0) * profile.input_bytes / kAssumedDiskBytesPerSecond /
                    get_count(capacity.storage_node_count)},
       {"storage_cpu", storage_seconds / get_count(capacity.storage_thread_count)},
-      {"link", link_bytes / capacity.link_bytes_per_second},
+      estimate_link_time("link", link_bytes, capacity.link.bytes_per_second),
       {"compute_cpu", compute_seconds / get_count(capacity.compute_thread_count)},
-      {"client_link", profile.result_bytes / capacity.client_link_bytes_per_second}};
+      estimate_link_time("client_link", profile.result_bytes,
+                         capacity.client_link_bytes_per_second)};
   std::ranges::stable_sort(prediction.resource_times, std::greater(), &ResourceTime::seconds);
   return prediction;
+}
+
+std::vector<TaskId> list_tasks_to_measure(const JobDescription& description, double chunk_bytes) {
+  if (description.get_segment_count() > kMaxMeasuredTaskCount ||
+      !depends_on_compression(description, chunk_bytes)) {
+    return {};
+  }
+  std::vector<TaskId> tasks;
+  for (std::int64_t segment_id = 0; segment_id < description.get_segment_count(); ++segment_id) {
+    const std::int64_t task_count = description.get_task_count(segment_id);
+    if (std::ssize(tasks) + task_count > kMaxMeasuredTaskCount) {
+      return {};
+    }
+    for (std::int64_t task_index = 0; task_index < task_count; ++task_index) {
+      tasks.push_back({segment_id, task_index});
+    }
+  }
+  return std::ssize(tasks) < kMinMeasuredTaskCount ? std::vector<TaskId>() : tasks;
 }
 
 }  // namespace nearcut

@@ -95,6 +95,7 @@ class Scheduler::Implementation {
       context_.send_envelope(node_id, std::move(envelope));
     }
     worker_.handle_tick();
+    context_.link.handle_tick(context_.now);
     record_load(context_.options.node_id, worker_.get_load());
     for (auto& [coordinator_id, coordinator] : coordinators_) {
       coordinator.handle_tick();
@@ -113,7 +114,8 @@ class Scheduler::Implementation {
   SchedulerMetrics get_metrics() const {
     SchedulerMetrics metrics{.result_pool_used_bytes = result_pool_.memory.get_used_bytes(),
                              .coordinated_job_count = coordinators_.size(),
-                             .suspected_peer_count = context_.peers.get_suspected_count()};
+                             .suspected_peer_count = context_.peers.get_suspected_count(),
+                             .link = context_.link.get_estimate()};
     worker_.add_metrics(metrics);
     return metrics;
   }
@@ -133,6 +135,11 @@ class Scheduler::Implementation {
   void record_load(const std::string& node_id, const wire::NodeLoad& load) {
     context_.peers.record_load(node_id, load.has_free_slot(), load.is_cpu_saturated(),
                                load.has_concurrent_scans());
+    if (load.storage_thread_count() > 0 && !coordinators_.empty()) {
+      context_.link.record_load(
+          node_id, {1e3 * load.link_kilobytes_per_second(), load.link_busy_percent() / 100.0},
+          load.storage_thread_count(), context_.now);
+    }
   }
 
   void deliver_local_messages() {

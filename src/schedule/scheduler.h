@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,6 +13,7 @@
 
 #include "base/result.h"
 #include "schedule/job_description.h"
+#include "schedule/link_estimator.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {
@@ -23,6 +25,7 @@ using WorkId = std::uint64_t;
 
 struct SchedulerOptions {
   std::string node_id;
+  std::size_t cpu_permit_count = 2;
   /// The units of work of large queries that run at once, not counting those blocked on output. A
   /// few more than the CPU permits, so that input overlaps computation. Small queries have as many
   /// slots again.
@@ -70,6 +73,8 @@ struct JobRequest {
   CoordinatorId coordinator_id = 0;
   JobIdentity identity;
   std::shared_ptr<const JobDescription> description;
+  /// The tasks whose size is known before they run. May be empty.
+  StoredRatios stored_ratios;
   /// The cluster's nodes, sorted, this one included. They may be down.
   std::vector<std::string> storage_node_ids;
   std::vector<std::string> compute_node_ids;
@@ -131,11 +136,19 @@ struct JobStageStatistics {
   std::int64_t compute_work_count = 0;
 };
 
+/// The finished tasks of one compute node.
+struct JobCopyStatistics {
+  std::int64_t task_count = 0;
+  /// As in WorkOutcome.
+  std::uint64_t cpu_nanoseconds = 0;
+};
+
 /// Totals over all attempts that were reported to one coordinator.
 struct JobStatistics {
   std::vector<JobStageStatistics> stages;
   /// Finished tasks by cut index (see ChainProfile).
   std::vector<std::int64_t> task_counts_by_cut;
+  std::map<std::string, JobCopyStatistics> copies_by_node_id;
   std::uint64_t read_bytes = 0;
   std::uint64_t decompressed_bytes = 0;
   std::uint64_t shared_bytes = 0;
@@ -180,6 +193,8 @@ class SchedulerHost {
   [[nodiscard]] virtual bool is_cpu_saturated() = 0;
   /// Returns the units of work that wait for a local disk at this moment.
   [[nodiscard]] virtual std::size_t get_disk_waiter_count() = 0;
+  /// Is called at every tick. Returns nothing on a compute node.
+  [[nodiscard]] virtual std::optional<LinkSample> sample_link() = 0;
 
   /// Sends `message` to Scheduler::handle_message() of another node. Messages to one node arrive
   /// in order, and so do payloads; a message may overtake a payload. If either may have been lost,
@@ -238,6 +253,7 @@ struct SchedulerMetrics {
   std::size_t queued_work_count = 0;
   std::size_t running_work_count = 0;
   std::size_t suspected_peer_count = 0;
+  LinkEstimate link;
 };
 
 /// One node's part in the distributed execution of queries: coordinators, worker and combiner. A

@@ -49,29 +49,33 @@ class MappingCache {
 
   void return_mapping(MutableByteSpan mapping) {
     ASAN_POISON_MEMORY_REGION(mapping.data(), mapping.size());
+    std::unique_lock lock(mutex_);
+    mappings_.push_back(mapping);
+    cached_bytes_ += mapping.size();
+    evict_mappings(std::move(lock));
+  }
+
+  void set_limit(std::size_t limit_bytes) {
+    std::unique_lock lock(mutex_);
+    limit_bytes_ = limit_bytes;
+    evict_mappings(std::move(lock));
+  }
+
+ private:
+  void evict_mappings(std::unique_lock<std::mutex> lock) {
     std::vector<MutableByteSpan> evicted_mappings;
-    {
-      const std::lock_guard lock(mutex_);
-      mappings_.push_back(mapping);
-      cached_bytes_ += mapping.size();
-      while (cached_bytes_ > limit_bytes_) {
-        evicted_mappings.push_back(mappings_.front());
-        cached_bytes_ -= mappings_.front().size();
-        mappings_.pop_front();
-      }
+    while (cached_bytes_ > limit_bytes_) {
+      evicted_mappings.push_back(mappings_.front());
+      cached_bytes_ -= mappings_.front().size();
+      mappings_.pop_front();
     }
+    lock.unlock();
     for (const MutableByteSpan evicted : evicted_mappings) {
       ASAN_UNPOISON_MEMORY_REGION(evicted.data(), evicted.size());
       munmap(evicted.data(), evicted.size());
     }
   }
 
-  void set_limit(std::size_t limit_bytes) {
-    const std::lock_guard lock(mutex_);
-    limit_bytes_ = limit_bytes;
-  }
-
- private:
   std::mutex mutex_;
   /// Least recently freed first.
   std::deque<MutableByteSpan> mappings_;

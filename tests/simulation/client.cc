@@ -84,6 +84,7 @@ JobRequest Client::make_request() {
                      .identity = {fmt::format("job-{}", job_index_), job_->get_shape().user,
                                   job_->get_shape().is_small, std::to_string(job_index_)},
                      .description = job_,
+                     .stored_ratios = job_->list_stored_ratios(),
                      .is_resumed = connection_count_ > 1};
   for (const std::unique_ptr<Node>& node : world_.nodes) {
     (node->is_compute_node() ? request.compute_node_ids : request.storage_node_ids)

@@ -74,7 +74,22 @@ Time Network::reserve_transfer(std::size_t sender_index, std::size_t receiver_in
     end_time = std::max(end_time,
                         shared_links_[receiver.is_compute_node()].reserve_bytes(byte_count, now));
   }
+  if (!sender.is_compute_node() && receiver.is_compute_node()) {
+    unsampled_transfers_[sender_index].emplace_back(end_time, byte_count);
+  }
   return end_time + world_.shape.latency;
+}
+
+LinkSample Network::sample_link(std::size_t sender_index) {
+  LinkSample sample;
+  auto& transfers = unsampled_transfers_[sender_index];
+  std::erase_if(transfers, [&](const auto& transfer) {
+    const bool has_ended = transfer.first <= world_.events.get_time();
+    sample.sent_bytes += has_ended ? transfer.second : 0;
+    return has_ended;
+  });
+  sample.is_busy = !transfers.empty();
+  return sample;
 }
 
 void Network::block_direction(std::size_t sender_index, std::size_t receiver_index) {

@@ -36,6 +36,9 @@ class Network {
   [[nodiscard]] Time reserve_transfer(std::size_t sender_index, std::size_t receiver_index,
                                       double byte_count);
 
+  /// Returns the payload from a storage node that has reached compute nodes since the last call.
+  [[nodiscard]] LinkSample sample_link(std::size_t sender_index);
+
   void block_direction(std::size_t sender_index, std::size_t receiver_index);
   void heal_partitions();
   [[nodiscard]] bool is_blocked(std::size_t first_index, std::size_t second_index) const;
@@ -68,6 +71,8 @@ class Network {
   std::set<std::pair<std::size_t, std::size_t>> blocked_directions_;
   /// Towards the storage nodes, and towards the compute nodes.
   std::array<RateLimit, 2> shared_links_;
+  /// The end times and sizes of the unsampled transfers to compute nodes, by storage node.
+  std::unordered_map<std::size_t, std::vector<std::pair<Time, double>>> unsampled_transfers_;
   std::uint64_t trace_hash_ = 0;
 };
 

@@ -42,6 +42,7 @@ Node::~Node() = default;
 void Node::start_process() {
   SchedulerOptions options = world_.shape.options;
   options.node_id = make_node_id(index_);
+  options.cpu_permit_count = thread_count_;
   options.work_slot_count = thread_count_ + 2;
   SchedulerHost& host = *this;
   process_ = std::make_unique<Process>(options, host);
@@ -133,6 +134,10 @@ std::chrono::nanoseconds Node::get_time() { return world_.events.get_time(); }
 std::size_t Node::get_disk_waiter_count() {
   return std::ranges::count_if(
       process_->works, [](const auto& entry) { return entry.second->waits_for_local_disk(); });
+}
+
+std::optional<LinkSample> Node::sample_link() {
+  return is_compute_node() ? std::nullopt : std::optional(world_.network.sample_link(index_));
 }
 
 bool Node::is_cpu_saturated() { return process_->busy_thread_count == thread_count_; }

@@ -70,6 +70,7 @@ class Node : private SchedulerHost {
   std::chrono::nanoseconds get_time() override;
   bool is_cpu_saturated() override;
   std::size_t get_disk_waiter_count() override;
+  std::optional<LinkSample> sample_link() override;
   void send_message(const std::string& node_id, std::string message) override;
   void send_payload(const std::string& node_id, std::string message, Block payload,
                     SendToken token) override;

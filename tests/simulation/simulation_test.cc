@@ -267,9 +267,13 @@ TEST(ScenarioTest, SlowCopyTakesLessWorkAndBuffersDoNotGrow) {
 }
 
 TEST(ScenarioTest, AutomaticPlacementMatchesBestManualPlacement) {
-  EXPECT_LE(run_scenario("placement", {.node_count = 7, .work_fraction = 0.5})
-                .at("auto_over_best_manual"),
-            1.1);
+  // Jobs of 8, 16 and 32 tasks.
+  for (const double work_fraction : {0.125, 0.25, 0.5}) {
+    EXPECT_LE(run_scenario("placement", {.node_count = 7, .work_fraction = work_fraction})
+                  .at("auto_over_best_manual"),
+              1.1)
+        << work_fraction;
+  }
 }
 
 TEST(ScenarioTest, OnlyResultOfReducingChainCrossesLink) {

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "schedule/prediction.h"
 #include "simulation/event_queue.h"
 
 namespace nearcut::simulation {
@@ -81,6 +82,16 @@ double SymbolicJob::get_stream_bytes(TaskId task, std::size_t stream_index) cons
     ratio = shape_.late_stored_bytes.value_or(ratio);
   }
   return ratio * static_cast<double>(shape_.task_input_bytes);
+}
+
+StoredRatios SymbolicJob::list_stored_ratios() const {
+  StoredRatios ratios;
+  for (const TaskId task : list_tasks_to_measure(*this, profile_.input_bytes)) {
+    const double error_factor = 0.8 + static_cast<double>(get_task_hash(task) % 41) / 100;
+    ratios[task] =
+        error_factor * get_stream_bytes(task, 0) / static_cast<double>(shape_.task_input_bytes);
+  }
+  return ratios;
 }
 
 std::uint64_t SymbolicJob::get_task_hash(TaskId task) const {

@@ -84,6 +84,8 @@ class SymbolicJob : public JobDescription {
   [[nodiscard]] std::int64_t get_input_id(TaskId task) const;
   /// Returns the bytes of one task on the stream that enters stage `stream_index`.
   [[nodiscard]] double get_stream_bytes(TaskId task, std::size_t stream_index) const;
+  /// Returns what a gateway fetches before a short job starts, with errors of up to 20%.
+  [[nodiscard]] StoredRatios list_stored_ratios() const;
   [[nodiscard]] std::uint64_t get_task_hash(TaskId task) const;
   [[nodiscard]] std::uint64_t compute_root_hash(std::int64_t segment_id) const;
 

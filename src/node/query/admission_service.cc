@@ -103,23 +103,9 @@ QueryCounts AdmissionService::get_user_limits(const User& user) const {
 }
 
 NodeId AdmissionService::find_ledger_node(const QuotaRequest& request) const {
-  NodeId node_id = context_.self.id;
-  if (is_small_ || request.limits == kUnlimitedQueries) {
-    return node_id;
-  }
-  // Rendezvous hashing: a change of the members moves only the users of the affected gateway.
-  const auto members = context_.membership.get_members();
-  std::string best_hash;
-  for (const Member& member : *members) {
-    if (member.role == NodeRole::compute && member.is_live) {
-      std::string hash = compute_sha256(as_byte_span(member.id + "/" + request.user_name));
-      if (hash > best_hash) {
-        best_hash = std::move(hash);
-        node_id = member.id;
-      }
-    }
-  }
-  return node_id;
+  return is_small_ || request.limits == kUnlimitedQueries
+             ? context_.self.id
+             : find_responsible_gateway(context_.membership, request.user_name, context_.self.id);
 }
 
 Result<RpcResponse> AdmissionService::serve_quota_request(const IncomingMessage& message) {

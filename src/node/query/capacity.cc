@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/hash.h"
+#include "base/mix_bits.h"
 #include "node/memory.h"
 
 namespace nearcut {
@@ -111,8 +113,12 @@ Status check_job_fits(const PlannedJob& job, const Membership& membership) {
   return {};
 }
 
+std::size_t estimate_query_memory_bytes(std::string_view query_text) {
+  return kPlanBytesPerQueryByte * query_text.size();
+}
+
 std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
-  std::size_t byte_count = kPlanBytesPerQueryByte * plan.query_text.size() +
+  std::size_t byte_count = estimate_query_memory_bytes(plan.query_text) +
                            get_schema_bytes(plan.result_schema) +
                            get_axis_bytes(plan.stages.front().input_schema->grid,
                                           plan.sources.front().scan.dataset->grid);
@@ -171,6 +177,25 @@ std::vector<NodeId> list_node_ids(const Membership& membership, NodeRole role) {
     }
   }
   return node_ids;
+}
+
+NodeId find_responsible_gateway(const Membership& membership, std::string_view key,
+                                const NodeId& fallback_id) {
+  // Rendezvous hashing.
+  const auto members = membership.get_members();
+  const std::uint64_t key_hash = compute_crc32c(as_byte_span(key));
+  const NodeId* node_id = &fallback_id;
+  std::uint64_t best_hash = 0;
+  for (const Member& member : *members) {
+    if (member.role == NodeRole::compute && member.is_live) {
+      const std::uint64_t hash = mix_bits(key_hash << 32, compute_crc32c(as_byte_span(member.id)));
+      if (hash >= best_hash) {
+        best_hash = hash;
+        node_id = &member.id;
+      }
+    }
+  }
+  return *node_id;
 }
 
 }  // namespace nearcut

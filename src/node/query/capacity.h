@@ -40,6 +40,8 @@ struct MemoryDemand {
 [[nodiscard]] Status check_memory_demand(const MemoryDemand& demand);
 [[nodiscard]] Status check_job_fits(const PlannedJob& job, const Membership& membership);
 
+/// Covers the parsed query, which is part of its plan.
+[[nodiscard]] std::size_t estimate_query_memory_bytes(std::string_view query_text);
 [[nodiscard]] std::size_t estimate_plan_memory_bytes(const QueryPlan& plan);
 /// Covers the plan's ResultDescription and its serialized form.
 [[nodiscard]] std::size_t estimate_description_memory_bytes(const QueryPlan& plan);
@@ -53,5 +55,10 @@ struct MemoryDemand {
 
 /// Sorted. Includes nodes that are down.
 [[nodiscard]] std::vector<NodeId> list_node_ids(const Membership& membership, NodeRole role);
+
+/// Returns the live gateway to which `key` hashes, or `fallback_id` if there is none. A change of
+/// the members moves only the keys of the affected gateway.
+[[nodiscard]] NodeId find_responsible_gateway(const Membership& membership, std::string_view key,
+                                              const NodeId& fallback_id);
 
 }  // namespace nearcut

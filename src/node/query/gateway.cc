@@ -6,6 +6,7 @@
 #include "node/query/exceptions.h"
 #include "node/query/node_scheduler.h"
 #include "node/query/query_reports.h"
+#include "node/query/stored_sizes.h"
 #include "node/query/unreadable_segments.h"
 
 namespace nearcut {
@@ -183,6 +184,7 @@ class QueryRun {
         .identity = {fmt::format("{}.{:.32}", report_.job_id, compute_sha256(as_byte_span(scope))),
                      user_.name, !report_.is_large, job_->specification},
         .description = job_,
+        .stored_ratios = fetch_stored_ratios(gateway_.context.rpc, *job_),
         .storage_node_ids = list_node_ids(membership, NodeRole::storage),
         .compute_node_ids = list_node_ids(membership, NodeRole::compute),
         .is_resumed = request_.cursor.has_value(),
@@ -318,6 +320,7 @@ Gateway::Gateway(NodeContext& context, PlanService& plans, NodeScheduler& schedu
       scheduler(scheduler),
       small_admission(context, /*is_small=*/true),
       large_admission(context, /*is_small=*/false),
+      client_links(context),
       jobs(context.config.memory_bytes / kNodeBytesPerHistoryByte) {}
 
 void Gateway::cancel_job(const std::string& user_name, const std::string& job_id) {

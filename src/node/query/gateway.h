@@ -7,6 +7,7 @@
 #include "formats/result/description.h"
 #include "formats/result/messages.h"
 #include "node/query/admission_service.h"
+#include "node/query/client_link_service.h"
 #include "node/query/job_registry.h"
 
 namespace nearcut {
@@ -44,6 +45,7 @@ struct Gateway {
   NodeScheduler& scheduler;
   AdmissionService small_admission;
   AdmissionService large_admission;
+  ClientLinkService client_links;
   JobRegistry jobs;
   std::atomic<std::uint64_t> completed_selected_bytes = 0;
   std::atomic<std::uint64_t> delivered_bytes = 0;

@@ -12,6 +12,7 @@ inline constexpr MessageType kDiscardJob{Channel::schedule, 1};
 inline constexpr MessageType kFetchPlanInput{Channel::query, 1};
 inline constexpr MessageType kRequestQuota{Channel::query, 2};
 inline constexpr MessageType kCountFreeSlots{Channel::query, 10};
+inline constexpr MessageType kReportTraffic{Channel::query, 11};
 inline constexpr MessageType kListJobs{Channel::query, 3};
 inline constexpr MessageType kCancelJob{Channel::query, 4};
 

@@ -16,6 +16,7 @@ SchedulerOptions make_scheduler_options(const NodeContext& context) {
   const QueryPools pools = compute_query_pools(context.self);
   return {
       .node_id = context.self.id,
+      .cpu_permit_count = static_cast<std::size_t>(context.config.worker_threads),
       .work_slot_count = context.config.worker_threads + kExtraWorkSlotCount,
       .disk_queue_depth = context.config.disk_queue_depth * context.config.data_directories.size(),
       .work_pool_bytes = pools.work_bytes,
@@ -129,6 +130,23 @@ bool NodeScheduler::is_cpu_saturated() { return executor_.get_cpu_scheduler().is
 
 std::size_t NodeScheduler::get_disk_waiter_count() {
   return executor_.get_cpu_scheduler().get_disk_waiter_count();
+}
+
+std::optional<LinkSample> NodeScheduler::sample_link() {
+  if (context_.self.role != NodeRole::storage) {
+    return std::nullopt;
+  }
+  LinkSample link;
+  for (const auto& [node_id, sample] : context_.transport.sample_connections()) {
+    const auto member = context_.membership.find_member(node_id);
+    if (member && member->role == NodeRole::compute) {
+      link.sent_bytes += static_cast<double>(sample.acknowledged_bytes);
+      // A paused or unreachable receiver says nothing about the link's rate.
+      link.is_busy |= (sample.has_unsent_bytes || sample.has_bytes_in_flight) &&
+                      sample.acknowledged_bytes > 0 && !sample.is_receiver_limited;
+    }
+  }
+  return link;
 }
 
 void NodeScheduler::send_message(const std::string& node_id, std::string message) {

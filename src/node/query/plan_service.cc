@@ -11,8 +11,6 @@
 namespace nearcut {
 namespace {
 
-/// Unfinished plans are overhead: those below this fraction of the plan pool, and one larger plan.
-constexpr std::size_t kLargePlanDivisor = 8;
 constexpr std::size_t kPlanningThreadCount = 4;
 constexpr std::size_t kRebuildingThreadCount = 4;
 constexpr std::size_t kServingThreadCount = 2;
@@ -47,6 +45,7 @@ PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver
       data_(data),
       resolve_filter_(std::move(resolve_filter)),
       cache_(compute_query_pools(context.self).plan_bytes),
+      planning_memory_(context.self),
       planning_threads_("plan", kPlanningThreadCount),
       rebuilding_threads_("plan-rebuild", kRebuildingThreadCount),
       serving_threads_("plan-serve", kServingThreadCount) {
@@ -101,7 +100,8 @@ PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
     return dataset;
   };
   NEARCUT_ASSIGN_OR_RETURN(
-      auto plan, run_planner(query_text, {resolve_dataset, resolve_filter_}, pinned_versions));
+      auto plan, planning_memory_.run_planner(query_text, {resolve_dataset, resolve_filter_},
+                                              pinned_versions));
   const Specification specification = make_specification(*plan);
   if (auto job = cache_.find_plan(specification.plan_key())) {
     return job;
@@ -133,22 +133,6 @@ PlanService::PlanResult PlanService::plan_from_specification(
   return job;
 }
 
-Result<std::shared_ptr<const QueryPlan>> PlanService::run_planner(
-    const std::string& query_text, PlanCatalog catalog, const PinnedVersions& pinned_versions) {
-  const QueryPools pools = compute_query_pools(context_.self);
-  std::unique_lock large_plan_lock(large_plan_mutex_, std::defer_lock);
-  catalog.check_memory = [&](const QueryPlan& plan) -> Status {
-    const std::size_t byte_count = estimate_plan_memory_bytes(plan);
-    NEARCUT_RETURN_IF_ERROR(
-        check_memory_demand({"plan", byte_count, pools.plan_bytes, context_.self.id}));
-    if (byte_count > pools.plan_bytes / kLargePlanDivisor && !large_plan_lock) {
-      large_plan_lock.lock();
-    }
-    return {};
-  };
-  return plan_query(query_text, catalog, pinned_versions);
-}
-
 Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
     const Specification& specification, const NodeId& coordinator_node_id) {
   std::string query_text = specification.query_text();
@@ -161,8 +145,9 @@ Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
     return fetch_dataset(specification, coordinator_node_id, name);
   };
   const auto& versions = specification.pinned_versions();
-  NEARCUT_ASSIGN_OR_RETURN(auto plan, run_planner(query_text, {resolve_dataset, resolve_filter_},
-                                                  {versions.begin(), versions.end()}));
+  NEARCUT_ASSIGN_OR_RETURN(
+      auto plan, planning_memory_.run_planner(query_text, {resolve_dataset, resolve_filter_},
+                                              {versions.begin(), versions.end()}));
   if (plan->computation_id != specification.computation_id()) {
     // During a rolling upgrade, the tasks go to nodes of the coordinator's version.
     return make_error(ErrorCode::unavailable,

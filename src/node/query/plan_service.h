@@ -8,6 +8,7 @@
 #include "node/context.h"
 #include "node/data/data_service.h"
 #include "node/query/plan_cache.h"
+#include "node/query/planning_memory.h"
 
 namespace nearcut {
 
@@ -37,7 +38,9 @@ class PlanService {
   void rebuild_plan(std::string specification, NodeId coordinator_node_id,
                     std::function<void(RebuildResult)> on_planned);
 
-  [[nodiscard]] std::size_t get_used_bytes() const { return cache_.get_used_bytes(); }
+  [[nodiscard]] std::size_t get_used_bytes() const {
+    return cache_.get_used_bytes() + planning_memory_.get_used_bytes();
+  }
 
   void join_threads();
 
@@ -50,9 +53,6 @@ class PlanService {
                                                    const NodeId& coordinator_node_id);
   [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> derive_plan(
       const Specification& specification, const NodeId& coordinator_node_id);
-  /// Calls plan_query(), and bounds the memory of unfinished plans.
-  [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> run_planner(
-      const std::string& query_text, PlanCatalog catalog, const PinnedVersions& pinned_versions);
   /// Adds the job to the cache, or marks it as temporary.
   [[nodiscard]] std::shared_ptr<PreparedJob> make_job(std::shared_ptr<const QueryPlan> plan,
                                                       const Specification& specification);
@@ -69,7 +69,7 @@ class PlanService {
   DataService& data_;
   const FilterResolver resolve_filter_;
   PlanCache cache_;
-  std::mutex large_plan_mutex_;
+  PlanningMemory planning_memory_;
   ThreadPool planning_threads_;
   ThreadPool rebuilding_threads_;
   /// These never wait for another node, so nodes that fetch from each other cannot deadlock.

@@ -41,6 +41,16 @@ Json describe_stage_statistics(const QueryPlan& plan, const JobStatistics& stati
   return stages;
 }
 
+Json describe_copy_statistics(const JobStatistics& statistics) {
+  Json copies = Json::array();
+  for (const auto& [node_id, copy] : statistics.copies_by_node_id) {
+    copies.push_back({{"node", node_id},
+                      {"task_count", copy.task_count},
+                      {"cpu_seconds", convert_to_seconds(copy.cpu_nanoseconds)}});
+  }
+  return copies;
+}
+
 /// Exact up to kMaxSampleCount result segments.
 std::int64_t estimate_task_count(const PlannedJob& job) {
   const std::int64_t segment_count = job.get_segment_count();
@@ -128,6 +138,7 @@ std::string format_job_statistics(const QueryPlan& plan, const JobStatistics& st
                       {"queued_seconds", delivery.queued_seconds},
                       {"is_small", is_small_query(plan)},
                       {"task_counts_by_cut", statistics.task_counts_by_cut},
+                      {"copies", describe_copy_statistics(statistics)},
                       {"hedged_task_count", statistics.hedged_task_count},
                       {"retried_task_count", statistics.retried_task_count},
                       {"checkpoint_count", statistics.checkpoint_count},
@@ -135,12 +146,16 @@ std::string format_job_statistics(const QueryPlan& plan, const JobStatistics& st
                       {"stages", describe_stage_statistics(plan, statistics)}});
 }
 
-std::string format_explanation(const PlannedJob& job, const Membership& membership) {
+std::string format_explanation(const PlannedJob& job, const Membership& membership,
+                               const PlanMeasurements& measurements) {
   const QueryPlan& plan = job.get_plan();
   const Dataset& dataset = *plan.sources.front().scan.dataset;
   const std::int64_t task_count = estimate_task_count(job);
+  ClusterCapacity capacity = estimate_cluster_capacity(job, task_count, membership);
+  capacity.link = measurements.link;
+  capacity.client_link_bytes_per_second = measurements.client_link_bytes_per_second;
   const PlacementPrediction prediction =
-      predict_placement(job, estimate_cluster_capacity(job, task_count, membership));
+      predict_placement(job, capacity, measurements.stored_ratios);
   Json explanation = {{"dataset", dataset.name},
                       {"dataset_version", dataset.version},
                       {"computation_id", plan.computation_id},
@@ -162,7 +177,11 @@ std::string format_explanation(const PlannedJob& job, const Membership& membersh
                                      {"limit_bytes", demand.limit_bytes}});
   }
   for (const ResourceTime& time : prediction.resource_times) {
-    explanation["resources"].push_back({{"name", time.resource}, {"seconds", time.seconds}});
+    const std::optional<double>& rate = time.measured_bytes_per_second;
+    explanation["resources"].push_back(
+        {{"name", time.resource},
+         {"seconds", time.seconds},
+         {"measured_bytes_per_second", rate ? Json(*rate) : Json()}});
   }
   return format_json(explanation);
 }

@@ -22,6 +22,14 @@ struct DeliveryStatistics {
                                                 const JobStatistics& statistics,
                                                 const DeliveryStatistics& delivery);
 
-[[nodiscard]] std::string format_explanation(const PlannedJob& job, const Membership& membership);
+/// The measurements that replace declared and assumed values in an explanation.
+struct PlanMeasurements {
+  LinkEstimate link;
+  std::optional<double> client_link_bytes_per_second;
+  StoredRatios stored_ratios;
+};
+
+[[nodiscard]] std::string format_explanation(const PlannedJob& job, const Membership& membership,
+                                             const PlanMeasurements& measurements);
 
 }  // namespace nearcut

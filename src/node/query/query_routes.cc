@@ -4,8 +4,10 @@
 
 #include "formats/result/stream_encoder.h"
 #include "node/query/file_response.h"
+#include "node/query/node_scheduler.h"
 #include "node/query/query_reports.h"
 #include "node/query/routes.h"
+#include "node/query/stored_sizes.h"
 #include "plan/query.h"
 
 namespace nearcut {
@@ -89,8 +91,12 @@ Status serve_explanation(Gateway& gateway, HttpExchange& exchange) {
                               promise->set_value(std::move(job));
                             });
   NEARCUT_ASSIGN_OR_RETURN(const auto job, future.get());
+  const PlanMeasurements measurements{
+      gateway.scheduler.get_metrics().link,
+      gateway.client_links.find_measured_rate(exchange.get_user().name),
+      fetch_stored_ratios(gateway.context.rpc, *job)};
   return exchange.send_response(kJsonContentType,
-                                format_explanation(*job, gateway.context.membership));
+                                format_explanation(*job, gateway.context.membership, measurements));
 }
 
 }  // namespace

@@ -51,6 +51,7 @@ Status QueryService::start() {
   if (gateway_) {
     gateway_->small_admission.start_ticks();
     gateway_->large_admission.start_ticks();
+    gateway_->client_links.start_ticks();
   }
   return {};
 }
@@ -60,6 +61,7 @@ void QueryService::stop() {
     gateway_->jobs.stop_jobs();
     gateway_->small_admission.stop_ticks();
     gateway_->large_admission.stop_ticks();
+    gateway_->client_links.stop_ticks();
   }
   plans_.join_threads();
   scheduler_.stop_work();
@@ -101,6 +103,8 @@ void QueryService::add_admission_metrics(const std::string& size_class,
 void QueryService::add_gateway_metrics() {
   add_admission_metrics("small", gateway_->small_admission);
   add_admission_metrics("large", gateway_->large_admission);
+  add_gauge("link_bytes_per_second", "The measured rate from storage to compute nodes, or 0.",
+            [this] { return scheduler_.get_metrics().link.bytes_per_second.value_or(0); });
   MetricsRegistry& metrics = context_.metrics;
   for (const JobState state : kFinalJobStates) {
     metrics.add_counter("nearcut_query_jobs_total", "Connections of jobs, by final state.",

@@ -612,7 +612,11 @@ components:
           type: array
           items: {type: object, properties: {pool: *text, required_bytes: *count, limit_bytes: *count}}
         fits_in_memory: *flag
-        resources: {type: array, items: {type: object, properties: {name: *text, seconds: *number}}}
+        resources:
+          type: array
+          items:
+            type: object
+            properties: {name: *text, seconds: *number, measured_bytes_per_second: {type: [number, "null"]}}
         bottleneck: *text
         estimated_seconds: *number
     JobList:
@@ -659,6 +663,9 @@ components:
         elapsed_seconds: *number
         queued_seconds: *number
         task_counts_by_cut: *counts
+        copies:
+          type: array
+          items: {type: object, properties: {node: *text, task_count: *count, cpu_seconds: *number}}
         hedged_task_count: *count
         retried_task_count: *count
         checkpoint_count: *count

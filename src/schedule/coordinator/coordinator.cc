@@ -175,7 +175,7 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
       handle_attempt_failed(session, event.attempt_failed());
       break;
     case wire::Event::kMeasurement:
-      add_to_statistics(job_.description.get_chain_profile(), event.measurement(),
+      add_to_statistics(job_.description.get_chain_profile(), event.measurement(), session.node_id,
                         session.is_compute_node, job_.statistics);
       job_.model.add_measurement(event.measurement(), session.is_compute_node);
       break;

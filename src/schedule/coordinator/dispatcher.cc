@@ -294,7 +294,7 @@ std::optional<Route> Dispatcher::find_shared_scan_route(const Task& task) const 
   if (node.queued_count < kMaxSharedQueuedCount) {
     return job_.router.get_local_route(node);
   }
-  return job_.router.find_route(task.replicas, is_idle);
+  return job_.router.find_route(task.id, task.replicas, is_idle);
 }
 
 TaskId Dispatcher::select_waiting_task(const Session& storage_node) const {
@@ -341,7 +341,7 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
   const std::optional<Route> route =
       shares_scans_on(*task.replicas.front())
           ? find_shared_scan_route(task)
-          : job_.router.find_route(task.replicas, std::cref(accepts));
+          : job_.router.find_route(task.id, task.replicas, std::cref(accepts));
   if (route) {
     start_attempt(task, *route);
   }
@@ -396,9 +396,9 @@ void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
   if (!task.is_movable() && !is_overdue) {
     return;
   }
-  const std::optional<Route> route = job_.router.find_route(task.replicas, [&](Session& node) {
-    return is_overdue ? node.queued_count == 0 : is_idle(node);
-  });
+  const std::optional<Route> route = job_.router.find_route(
+      task.id, task.replicas,
+      [&](Session& node) { return is_overdue ? node.queued_count == 0 : is_idle(node); });
   if (route) {
     release_attempts(task);
     start_attempt(task, *route);
@@ -429,7 +429,7 @@ void Dispatcher::hedge_running_task(Task& task, const Attempt& attempt) {
             (has_demand(node) && age > kOverdueFactor * std::max(expected, silence_timeout)));
   };
   const auto route =
-      job_.router.find_route(task.replicas, std::cref(accepts), attempt.route.source);
+      job_.router.find_route(task.id, task.replicas, std::cref(accepts), attempt.route.source);
   if (route && owner_.reserve_hedge(task.id)) {
     ++job_.statistics.hedged_task_count;
     task.hedge_time = job_.node.now;

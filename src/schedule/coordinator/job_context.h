@@ -14,7 +14,7 @@ struct JobContext {
         sessions(node, request),
         results(node, request, sessions, result_pool),
         attempts(node, sessions, results),
-        model(description),
+        model(description, request.stored_ratios, node.link.get_estimate()),
         router(node, request, sessions, model) {}
 
   /// Returns nothing if the client's cursor holds the whole result segment.

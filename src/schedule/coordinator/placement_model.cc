@@ -18,8 +18,6 @@ constexpr double kMinLinkSaving = 1.05;
 /// not move a strongly reducing chain behind the link.
 constexpr double kMinTrustedLinkBytes = 0.03;
 constexpr double kMinOverflowLinkBytes = 0.3;
-/// The CPU time that one more byte on the link must save: 1 Gb/s is worth two cores.
-constexpr double kLinkByteNanoseconds = 16;
 /// The part of a task's CPU time that moving the task does not save.
 constexpr double kFixedTaskNanoseconds = 1e6;
 /// The part of a job's measured CPU time that cold caches or an interruption may explain.
@@ -32,15 +30,29 @@ void PlacementModel::Estimate::add_sample(double value, double input_bytes, doub
   input_bytes_ = decay * input_bytes_ + input_bytes;
 }
 
-PlacementModel::PlacementModel(const JobDescription& job)
-    : profile_(job.get_chain_profile()), stages_(profile_.task_stage_count) {
+PlacementModel::PlacementModel(const JobDescription& job, const StoredRatios& stored_ratios,
+                               const LinkEstimate& link)
+    : profile_(job.get_chain_profile()),
+      stored_ratios_(stored_ratios),
+      link_(link),
+      stages_(profile_.task_stage_count) {
   const std::int64_t segment_id = job.get_segment_count() / 2;
   const double task_count = static_cast<double>(job.get_segment_count()) *
                             static_cast<double>(job.get_task_count(segment_id));
   task_input_bytes_ = profile_.input_bytes / task_count;
   partial_bytes_ =
       static_cast<double>(job.get_partial_memory_bytes(segment_id)) / task_input_bytes_;
-  rank_cuts();
+  has_independent_tasks_ = job.get_task_count(segment_id) == 1;
+  for (const auto& [task, ratio] : stored_ratios) {
+    mean_stored_ratio_ =
+        mean_stored_ratio_.value_or(0) + ratio / static_cast<double>(stored_ratios.size());
+  }
+  if (mean_stored_ratio_) {
+    // The weight of one exact prediction keeps nearly empty tasks from deciding the correction.
+    const double stored_bytes = *mean_stored_ratio_ * task_input_bytes_;
+    stored_ratio_correction_.add_sample(stored_bytes, stored_bytes, /*decay=*/1);
+  }
+  cuts_ = choose_cuts(get_link_bytes(0));
 }
 
 void PlacementModel::add_measurement(const wire::Measurement& measurement, bool is_compute_node) {
@@ -78,14 +90,20 @@ void PlacementModel::add_measurement(const wire::Measurement& measurement, bool 
     result_bytes_.add_sample(static_cast<double>(measurement.output_bytes()), input_bytes,
                              kSizeDecay);
   }
-  rank_cuts();
+  const auto stored = stored_ratios_.find({measurement.segment_id(), measurement.task_index()});
+  if (stored != stored_ratios_.end() && range.begin == 0 && measurement.shared_bytes() == 0) {
+    stored_ratio_correction_.add_sample(static_cast<double>(measurement.read_bytes()),
+                                        stored->second * input_bytes, /*decay=*/1);
+  }
+  cuts_ = choose_cuts(get_link_bytes(0));
 }
 
 bool PlacementModel::combines_on_compute() const {
   if (profile_.combiner_placement != Placement::automatic) {
     return profile_.combiner_placement == Placement::compute;
   }
-  return preferred_cut_ < stages_.size() || partial_bytes_ * kMinLinkSaving < get_result_bytes();
+  return cuts_.preferred_cut < stages_.size() ||
+         partial_bytes_ * kMinLinkSaving < get_result_bytes();
 }
 
 bool PlacementModel::is_expanding(std::size_t cut_index) const {
@@ -93,6 +111,9 @@ bool PlacementModel::is_expanding(std::size_t cut_index) const {
 }
 
 double PlacementModel::get_link_bytes(std::size_t cut_index) const {
+  if (cut_index == 0 && mean_stored_ratio_) {
+    return *mean_stored_ratio_ * stored_ratio_correction_.get_value_or(1);
+  }
   if (cut_index < stages_.size()) {
     return stages_[cut_index].cut_bytes.get_value_or(profile_.cut_bytes[cut_index] /
                                                      profile_.input_bytes);
@@ -123,38 +144,51 @@ double PlacementModel::get_result_bytes() const {
   return result_bytes_.get_value_or(profile_.result_bytes / profile_.input_bytes);
 }
 
-double PlacementModel::get_overflow_benefit(std::size_t cut_index) const {
-  const double saved_nanoseconds =
-      get_nanoseconds(std::min(cut_index, preferred_cut_), std::max(cut_index, preferred_cut_),
-                      /*is_compute_node=*/cut_index > preferred_cut_);
-  const double added_bytes =
-      std::max(get_link_bytes(cut_index), kMinOverflowLinkBytes) - get_link_bytes(preferred_cut_);
-  return saved_nanoseconds - kFixedTaskNanoseconds / task_input_bytes_ -
-         kNoiseNanoseconds / std::max(measured_input_bytes_, task_input_bytes_) -
-         kLinkByteNanoseconds * added_bytes;
+double PlacementModel::get_saved_nanoseconds(std::size_t preferred_cut,
+                                             std::size_t cut_index) const {
+  return get_nanoseconds(std::min(cut_index, preferred_cut), std::max(cut_index, preferred_cut),
+                         /*is_compute_node=*/cut_index > preferred_cut) -
+         kFixedTaskNanoseconds / task_input_bytes_ -
+         kNoiseNanoseconds / std::max(measured_input_bytes_, task_input_bytes_);
 }
 
-void PlacementModel::rank_cuts() {
-  preferred_cut_ = profile_.max_cut_index;
-  double least_bytes = get_link_bytes(preferred_cut_);
+CutChoice PlacementModel::choose_task_cuts(TaskId task) const {
+  const auto entry = stored_ratios_.find(task);
+  return has_independent_tasks_ && entry != stored_ratios_.end()
+             ? choose_cuts(entry->second * stored_ratio_correction_.get_value_or(1))
+             : cuts_;
+}
+
+CutChoice PlacementModel::choose_cuts(double stored_ratio) const {
+  const auto get_bytes = [&](std::size_t cut_index) {
+    return cut_index == 0 ? stored_ratio : get_link_bytes(cut_index);
+  };
+  CutChoice cuts{.preferred_cut = profile_.max_cut_index};
+  double least_bytes = get_bytes(cuts.preferred_cut);
   for (std::size_t cut_index = profile_.max_cut_index; cut_index-- > profile_.min_cut_index;) {
-    const double link_bytes = get_link_bytes(cut_index);
+    const double link_bytes = get_bytes(cut_index);
     if (std::max(kMinLinkSaving * link_bytes, kMinTrustedLinkBytes) < least_bytes) {
-      preferred_cut_ = cut_index;
+      cuts.preferred_cut = cut_index;
       least_bytes = link_bytes;
     }
   }
-  compute_overflow_cut_.reset();
+  const auto get_overflow_benefit = [&](std::size_t cut_index) {
+    const double added_bytes = std::max(get_bytes(cut_index), kMinOverflowLinkBytes) - least_bytes;
+    return get_saved_nanoseconds(cuts.preferred_cut, cut_index) -
+           link_.byte_cost_nanoseconds * added_bytes;
+  };
   double best_benefit = 0;
-  for (std::size_t cut_index = profile_.min_cut_index; cut_index < preferred_cut_; ++cut_index) {
+  for (std::size_t cut_index = profile_.min_cut_index; cut_index < cuts.preferred_cut;
+       ++cut_index) {
     if (const double benefit = get_overflow_benefit(cut_index); benefit > best_benefit) {
-      compute_overflow_cut_ = cut_index;
+      cuts.compute_overflow_cut = cut_index;
       best_benefit = benefit;
     }
   }
-  can_overflow_to_storage_ = preferred_cut_ < stages_.size() &&
-                             profile_.max_cut_index == stages_.size() &&
-                             get_overflow_benefit(stages_.size()) > 0;
+  cuts.can_overflow_to_storage = cuts.preferred_cut < stages_.size() &&
+                                 profile_.max_cut_index == stages_.size() &&
+                                 get_overflow_benefit(stages_.size()) > 0;
+  return cuts;
 }
 
 }  // namespace nearcut::schedule

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "schedule/job_description.h"
+#include "schedule/link_estimator.h"
 
 namespace nearcut::schedule {
 
@@ -12,32 +13,40 @@ namespace wire {
 class Measurement;
 }
 
+/// The cuts that a task may take.
+struct CutChoice {
+  /// The cut with the fewest link bytes.
+  std::size_t preferred_cut = 0;
+  /// An earlier cut that saves storage nodes enough CPU time for its link bytes.
+  std::optional<std::size_t> compute_overflow_cut;
+  /// True if whole tasks on storage nodes save compute nodes enough CPU time for their link bytes.
+  bool can_overflow_to_storage = false;
+};
+
 /// Estimates the link bytes and CPU time of each cut of one job, from declarations at first and
 /// from recent tasks later, and ranks the cuts. Sizes and times are per byte of task input.
 ///
-/// It needs no link rate: a task takes the cut with the fewest link bytes, unless the nodes of that
-/// cut have no CPU to spare. Demand then decides how many tasks take the overflow cut.
+/// A task takes the cut with the fewest link bytes, unless the nodes of that cut have no CPU to
+/// spare. The link's rate decides whether it may then take another cut, and demand how many do.
 class PlacementModel {
  public:
-  explicit PlacementModel(const JobDescription& job);
+  /// The arguments must outlive the model, which follows the changes of `link`.
+  PlacementModel(const JobDescription& job, const StoredRatios& stored_ratios,
+                 const LinkEstimate& link);
 
   void add_measurement(const wire::Measurement& measurement, bool is_compute_node);
 
-  [[nodiscard]] std::size_t get_preferred_cut() const { return preferred_cut_; }
-  /// Returns an earlier cut whose relief of storage CPUs is worth its link bytes.
-  [[nodiscard]] std::optional<std::size_t> get_compute_overflow_cut() const {
-    return compute_overflow_cut_;
-  }
-  /// Returns true if whole tasks on storage nodes relieve compute CPUs enough for their link bytes.
-  [[nodiscard]] bool can_overflow_to_storage() const { return can_overflow_to_storage_; }
+  /// Returns the preferred cut of an average task.
+  [[nodiscard]] std::size_t get_preferred_cut() const { return cuts_.preferred_cut; }
+  /// Returns the cuts of an average task, unless the stored size of `task` is known.
+  [[nodiscard]] CutChoice choose_task_cuts(TaskId task) const;
+  /// Returns the cuts of a task with `stored_ratio` stored bytes per byte of input.
+  [[nodiscard]] CutChoice choose_cuts(double stored_ratio) const;
   [[nodiscard]] bool combines_on_compute() const;
   /// Returns true if a copy writes more than it reads, so that the gateway is its best host.
   [[nodiscard]] bool is_expanding(std::size_t cut_index) const;
 
   [[nodiscard]] double get_link_bytes(std::size_t cut_index) const;
-  /// Returns the CPU time between two cuts. Reading belongs to the first stage.
-  [[nodiscard]] double get_nanoseconds(std::size_t begin_cut_index, std::size_t end_cut_index,
-                                       bool is_compute_node) const;
 
  private:
   /// A ratio of sums in which recent samples weigh most.
@@ -60,20 +69,28 @@ class PlacementModel {
   };
 
   [[nodiscard]] double get_result_bytes() const;
-  /// Returns the benefit of using `cut_index` instead of the preferred cut, in nanoseconds.
-  [[nodiscard]] double get_overflow_benefit(std::size_t cut_index) const;
-  void rank_cuts();
+  /// Returns the CPU time between two cuts. Reading belongs to the first stage.
+  [[nodiscard]] double get_nanoseconds(std::size_t begin_cut_index, std::size_t end_cut_index,
+                                       bool is_compute_node) const;
+  /// Returns the CPU time that the nodes of `preferred_cut` save if a task takes `cut_index`.
+  [[nodiscard]] double get_saved_nanoseconds(std::size_t preferred_cut,
+                                             std::size_t cut_index) const;
 
   const ChainProfile& profile_;
+  const StoredRatios& stored_ratios_;
+  const LinkEstimate& link_;
+  std::optional<double> mean_stored_ratio_;
+  /// The bytes that tasks have read, per byte that `stored_ratios_` predicted for them.
+  Estimate stored_ratio_correction_;
+  /// False if tasks share combiners, whose side of the link fixes the best cut of all of them.
+  bool has_independent_tasks_ = false;
   /// The partials of all tasks; 0 without a merge stage.
   double partial_bytes_ = 0;
   double task_input_bytes_ = 1;
   double measured_input_bytes_ = 0;
   std::vector<StageEstimates> stages_;
   Estimate result_bytes_;
-  std::size_t preferred_cut_ = 0;
-  std::optional<std::size_t> compute_overflow_cut_;
-  bool can_overflow_to_storage_ = false;
+  CutChoice cuts_;
 };
 
 }  // namespace nearcut::schedule

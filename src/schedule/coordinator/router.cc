@@ -28,11 +28,13 @@ Router::Router(const NodeContext& context, const JobRequest& request, SessionTab
       gateway_(&sessions.get_session(context.options.node_id)),
       job_hash_(compute_crc32c(as_byte_span(request.identity.job_id))) {}
 
-std::optional<Route> Router::find_route(Replicas replicas, const NodePredicate& accepts,
+std::optional<Route> Router::find_route(TaskId task, Replicas replicas,
+                                        const NodePredicate& accepts,
                                         const Session* avoided_source) {
+  const CutChoice cuts = model_.choose_task_cuts(task);
   const std::optional<Route> preferred =
-      find_cut_route(model_.get_preferred_cut(), replicas, accepts, avoided_source);
-  const std::optional<std::size_t> overflow_cut = model_.get_compute_overflow_cut();
+      find_cut_route(cuts.preferred_cut, replicas, accepts, avoided_source);
+  const std::optional<std::size_t> overflow_cut = cuts.compute_overflow_cut;
   const bool has_idle_copy =
       preferred && preferred->source != nullptr && !preferred->node->peer->is_cpu_saturated;
   if (overflow_cut && (!preferred || has_idle_copy) && are_saturated(replicas)) {
@@ -40,7 +42,7 @@ std::optional<Route> Router::find_route(Replicas replicas, const NodePredicate& 
       return overflow;
     }
   }
-  if (!preferred && model_.can_overflow_to_storage() && !replicas.empty() &&
+  if (!preferred && cuts.can_overflow_to_storage && !replicas.empty() &&
       are_saturated(get_copy_hosts(*replicas.front()))) {
     return find_storage_route(replicas, accepts);
   }

@@ -22,7 +22,8 @@ class Router {
 
   /// Returns a route of the preferred cut, or of an overflow cut if CPUs are saturated. Among the
   /// accepted nodes it takes those with the least backlog. `avoided_source` is the last choice.
-  [[nodiscard]] std::optional<Route> find_route(Replicas replicas, const NodePredicate& accepts,
+  [[nodiscard]] std::optional<Route> find_route(TaskId task, Replicas replicas,
+                                                const NodePredicate& accepts,
                                                 const Session* avoided_source = nullptr);
   /// Returns a route whatever the load, if possible without `avoided`. If no replica is usable,
   /// another node reads the input remotely.

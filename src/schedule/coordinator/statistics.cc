@@ -20,7 +20,8 @@ StageRange get_measured_stages(const ChainProfile& profile, const wire::Measurem
 }
 
 void add_to_statistics(const ChainProfile& profile, const wire::Measurement& measurement,
-                       bool is_compute_node, JobStatistics& statistics) {
+                       const std::string& node_id, bool is_compute_node,
+                       JobStatistics& statistics) {
   statistics.read_bytes += measurement.read_bytes();
   statistics.decompressed_bytes += measurement.decompressed_bytes();
   statistics.shared_bytes += measurement.shared_bytes();
@@ -44,6 +45,11 @@ void add_to_statistics(const ChainProfile& profile, const wire::Measurement& mea
   statistics.stages[range.end - 1].output_blocked_nanoseconds += measurement.output_nanoseconds();
   if (!is_root && static_cast<WorkOutput>(measurement.output()) != WorkOutput::cut_stream) {
     ++statistics.task_counts_by_cut[measurement.cut_index()];
+    if (is_compute_node) {
+      JobCopyStatistics& copy = statistics.copies_by_node_id[node_id];
+      ++copy.task_count;
+      copy.cpu_nanoseconds += measurement.cpu_nanoseconds();
+    }
   }
 }
 

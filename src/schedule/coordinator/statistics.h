@@ -17,6 +17,6 @@ struct StageRange {
                                              const wire::Measurement& measurement);
 
 void add_to_statistics(const ChainProfile& profile, const wire::Measurement& measurement,
-                       bool is_compute_node, JobStatistics& statistics);
+                       const std::string& node_id, bool is_compute_node, JobStatistics& statistics);
 
 }  // namespace nearcut::schedule

@@ -128,6 +128,7 @@ void Worker::handle_ping(const std::string& node_id) {
 void Worker::handle_tick() {
   saturated_fraction_ +=
       kSaturationSampleWeight * ((context_.host.is_cpu_saturated() ? 1 : 0) - saturated_fraction_);
+  sample_link();
   runner_.handle_tick();
   if (context_.now - expiry_check_time_ < context_.options.silence_timeout) {
     return;
@@ -175,6 +176,12 @@ wire::NodeLoad Worker::get_load() const {
   load.set_has_concurrent_scans(runner_.has_concurrent_scans());
   load.set_has_free_slot(runner_.has_free_slot());
   load.set_is_cpu_saturated(saturated_fraction_ > kMinSaturatedFraction);
+  if (link_load_) {
+    load.set_link_kilobytes_per_second(
+        static_cast<std::uint32_t>(link_load_->bytes_per_second / 1e3));
+    load.set_link_busy_percent(static_cast<std::uint32_t>(100 * link_load_->busy_fraction));
+    load.set_storage_thread_count(context_.options.cpu_permit_count);
+  }
   return load;
 }
 
@@ -337,6 +344,14 @@ void Worker::send_session_state(const std::string& node_id, CoordinatorId coordi
   envelope.mutable_report()->set_session_id(session_id);
   envelope.mutable_report()->set_session_state(state);
   context_.send_envelope(node_id, std::move(envelope));
+}
+
+void Worker::sample_link() {
+  const Time interval = context_.now - std::exchange(link_sample_time_, context_.now);
+  if (const std::optional<LinkSample> sample = context_.host.sample_link()) {
+    link_load_ = link_load_.value_or(LinkLoad());
+    link_load_->add_sample(*sample, std::max<Time>(interval, context_.options.tick_interval));
+  }
 }
 
 void Worker::send_report(WorkerJob& job) {

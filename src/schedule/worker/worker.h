@@ -60,6 +60,7 @@ class Worker {
   void run_command(const JobPointer& job, const wire::Command& command);
   void send_session_state(const std::string& node_id, CoordinatorId coordinator_id,
                           std::uint64_t session_id, wire::Report::SessionState state);
+  void sample_link();
   void send_report(WorkerJob& job);
 
   NodeContext& context_;
@@ -73,6 +74,9 @@ class Worker {
   std::map<std::string, std::shared_ptr<ResourceUsage>> usage_by_user_;
   /// The recent fraction of ticks at which every CPU permit was taken.
   double saturated_fraction_ = 0;
+  /// Absent on a compute node.
+  std::optional<LinkLoad> link_load_;
+  Time link_sample_time_{};
   Time expiry_check_time_{};
 };
 

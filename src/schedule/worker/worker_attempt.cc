@@ -250,6 +250,8 @@ void WorkerAttempt::report_measurement(const WorkOutcome& outcome) {
   if (!outcome.statistics || command_.action() != wire::StartAttempt::RUN_WORK) {
     return;
   }
+  measurement.set_segment_id(work_.task.segment_id);
+  measurement.set_task_index(work_.task.task_index);
   measurement.set_input(command_.input());
   measurement.set_output(command_.output());
   measurement.set_cut_index(command_.cut_index());

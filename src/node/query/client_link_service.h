@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "node/context.h"
+#include "schedule/client_link_allocator.h"
+
+namespace nearcut {
+
+/// Measures a gateway's HTTP connections and paces them, so that users share congested links
+/// equally. One gateway runs the ClientLinkAllocator of the cluster. Nothing waits for it: while it
+/// does not answer, connections are not paced. Thread-safe.
+class ClientLinkService {
+ public:
+  explicit ClientLinkService(NodeContext& context);
+
+  void start_ticks();
+  void stop_ticks() { timer_.cancel(); }
+
+  /// Returns the bytes per second that the user received from this gateway when the network last
+  /// limited them.
+  [[nodiscard]] std::optional<double> find_measured_rate(const std::string& user_name) const;
+
+ private:
+  void handle_tick();
+  [[nodiscard]] TrafficByUser sample_traffic();
+  void record_measured_rates(const TrafficByUser& users);
+  void apply_limits(const Result<IncomingMessage>& response);
+  [[nodiscard]] Result<RpcResponse> serve_traffic_report(const IncomingMessage& message);
+
+  NodeContext& context_;
+  // Only the loop's thread uses these three.
+  ClientLinkAllocator allocator_;
+  std::chrono::steady_clock::time_point sample_time_;
+  bool has_limits_ = false;
+
+  mutable std::mutex mutex_;
+  std::map<std::string, double> measured_rates_by_user_;
+  Timer timer_;
+};
+
+}  // namespace nearcut
