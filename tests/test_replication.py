@@ -7,7 +7,9 @@ from pathlib import Path
 
 import pytest
 
+import nearcut
 from harness.cluster import start_cluster, wait_until
+from harness.faults import get_node_status
 from harness.reference import assert_bit_identical
 from harness.replicas import (
     count_replicas,
@@ -50,6 +52,23 @@ def test_damaged_replicas_are_read_from_their_twins_and_repaired():
                 lambda node=node, shards=intact_shards: read_shards(node) == shards,
                 "all shards are repaired",
             )
+
+
+def test_replicas_with_the_contents_of_an_older_version_are_bypassed_and_repaired():
+    with start_cluster(2, 1) as cluster:
+        node = cluster.get_nodes("storage")[0]
+        generate_dataset(cluster, seed=1)
+        old_shards = read_shards(node)
+        generate_dataset(cluster, seed=2)
+        expected, intact_shards = cluster.query(QUERY), read_shards(node)
+        # The last two parts of a path are the variable and the position.
+        stale_contents = {shard.parts[-2:]: contents for shard, contents in old_shards.items()}
+        for shard in intact_shards.keys() - old_shards.keys():
+            Path(node["data_dir"], shard).write_bytes(stale_contents[shard.parts[-2:]])
+
+        assert_bit_identical(cluster.query(QUERY), expected)
+
+        wait_until(lambda: read_shards(node) == intact_shards, "all shards are repaired")
 
 
 def test_scrubbing_repairs_shards_and_blobs_that_no_query_reads():
@@ -96,6 +115,29 @@ def test_a_segment_without_readable_replica_is_named_and_recovers_from_one_file(
         assert_bit_identical(cluster.query(QUERY), expected)
 
 
+def test_thousands_of_unreadable_segments_are_named_compactly():
+    with start_cluster(2, 1, settings={"unreadable_timeout_seconds": 1}) as cluster:
+        cluster.run("generate", "sst", "--days", 5, "--resolution", 5, "--segment-shape", "1,2,2")
+        query = {"dataset": "sst", "variables": ["sst"], "box": {"lat": [-90, 60]}}
+        # The gateway loads the dataset's metadata for this query.
+        cluster.query(query | {"box": {"lat": [0, 5], "lon": [0, 5]}})
+        for node in cluster.get_nodes("storage"):
+            cluster.kill_node(node)
+
+        with (
+            nearcut.connect(cluster.config_path) as client,
+            pytest.raises(nearcut.UnreadableSegmentsError) as raised,
+        ):
+            client.query(query).to_xarray()
+
+    expected_ids = [day * 18 * 36 + index for day in range(5) for index in range(15 * 36)]
+    assert raised.value.segment_ids == expected_ids
+    message = str(raised.value)
+    assert "2700 unreadable segments in dataset 'sst' version 1 (ids 0-539, 648-1187," in message
+    assert "all lie within time 2020-01-01" in message
+    assert len(message) < 2500
+
+
 def test_remote_reads_avoid_a_paused_replica():
     with start_cluster(compute_count=1) as cluster:
         generate_dataset(cluster)
@@ -131,21 +173,39 @@ def test_two_replicas_are_restored_after_a_permanent_loss():
     with start_cluster(4, 1, settings=SHORT_INTERVALS) as cluster:
         generate_dataset(cluster)
         expected = cluster.query(QUERY)
-        lost_node, *survivors = nodes = cluster.get_nodes("storage")
+        lost_node, *remaining_nodes = nodes = cluster.get_nodes("storage")
         shards = set(count_replicas(nodes))
-        previous_counts = [len(list_shards(node)) for node in survivors]
+        previous_counts = [len(list_shards(node)) for node in remaining_nodes]
         assert len(shards) == SHARD_COUNT
 
         cluster.kill_node(lost_node)
         shutil.rmtree(lost_node["data_dir"])
 
-        wait_until_stored_twice(survivors, shards)
+        wait_until_stored_twice(remaining_nodes, shards)
         wait_until_replicated(cluster)
         assert get_node_states(cluster)[lost_node["id"]] == "excluded"
-        counts = [len(list_shards(node)) for node in survivors]
+        counts = [len(list_shards(node)) for node in remaining_nodes]
         assert sum(new > old for new, old in zip(counts, previous_counts, strict=True)) >= 2
-        cluster.kill_node(survivors[0])
+        cluster.kill_node(remaining_nodes[0])
         assert_bit_identical(cluster.query(QUERY), expected)
+
+
+def test_queries_run_during_a_throttled_repair():
+    settings = {**SHORT_INTERVALS, "repair_bytes_per_second": 1}
+    with start_cluster(3, 1, settings=settings) as cluster:
+        generate_dataset(cluster)
+        expected = cluster.query(QUERY)
+        lost_node, *remaining_nodes = cluster.get_nodes("storage")
+
+        def list_values(name):
+            return [get_node_status(cluster, node)["storage"][name] for node in remaining_nodes]
+
+        cluster.kill_node(lost_node)
+        wait_until(lambda: all(list_values("is_repairing")), "both nodes repair")
+
+        assert_bit_identical(cluster.query(QUERY), expected)
+        assert all(list_values("is_repairing"))
+        assert get_replication(cluster)["state"] == "degraded"
 
 
 def test_nodes_are_added_and_drained_beside_queries():

@@ -10,7 +10,7 @@
 #include <system_error>
 #include <utility>
 
-#include "base/hash.h"
+#include "base/file_batch.h"
 
 namespace nearcut {
 
@@ -129,19 +129,9 @@ Status create_private_directories(const std::filesystem::path& path) {
 
 Status write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                              mode_t mode) {
-  const std::string temporary_path =
-      fmt::format("{}.{}.tmp", path.string(), generate_random_hex(6));
-  NEARCUT_ASSIGN_OR_RETURN(const File file,
-                           File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
-  Status status = file.write_at(0, as_byte_span(contents)).and_then([&] { return file.sync(); });
-  if (status && ::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    status = make_errno_error("replace", path);
-  }
-  if (!status) {
-    ::unlink(temporary_path.c_str());
-    return status;
-  }
-  return sync_directory(path.parent_path());
+  FileBatch batch;
+  NEARCUT_RETURN_IF_ERROR(batch.add_file(path, contents, mode));
+  return batch.commit_files();
 }
 
 void raise_open_file_limit() {

@@ -1,6 +1,5 @@
 #include "storage/segment_store.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -10,6 +9,7 @@
 #include <optional>
 #include <set>
 
+#include "base/file_batch.h"
 #include "base/hash.h"
 #include "storage/shard_cache.h"
 #include "storage/zarr_metadata.h"
@@ -23,8 +23,6 @@ constexpr std::string_view kShardDirectory = "shards";
 constexpr std::string_view kStagingDirectory = "staging";
 /// A disk with less free space takes new shards only if all disks have less.
 constexpr std::uint64_t kLowSpaceBytes = kGibibyte;
-/// From this batch size on, one syncfs() per disk replaces one fsync() per file.
-constexpr std::size_t kMinSyncfsShardCount = 32;
 
 std::string join_path(const fs::path& disk, std::string_view relative_path) {
   return fmt::format("{}/{}/{}", disk.native(), kShardDirectory, relative_path);
@@ -97,23 +95,13 @@ DiskUsage measure_disk(const fs::path& directory) {
 /// may have created a directory and not synced its parent yet.
 Status sync_variable_directories(const std::set<std::string>& directories) {
   constexpr int kDirectoryDepth = 4;
-  std::set<std::string> synced_directories;
+  std::set<std::string> paths;
   for (std::string directory : directories) {
-    for (int depth = 0; depth < kDirectoryDepth && synced_directories.insert(directory).second;
-         ++depth) {
-      NEARCUT_RETURN_IF_ERROR(sync_directory(directory));
+    for (int depth = 0; depth < kDirectoryDepth && paths.insert(directory).second; ++depth) {
       directory.resize(directory.rfind('/'));
     }
   }
-  return {};
-}
-
-Status sync_file_system(const fs::path& directory) {
-  NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(directory, O_RDONLY | O_DIRECTORY));
-  if (::syncfs(file.get_descriptor()) != 0) {
-    return make_errno_error("sync the file system of", directory);
-  }
-  return {};
+  return sync_paths(paths);
 }
 
 }  // namespace
@@ -161,10 +149,12 @@ Result<StagedShard> SegmentStore::stage_shard(ByteSpan shard_bytes) {
 }
 
 Status SegmentStore::commit_shards(std::span<StagedShard> shards) {
+  std::set<std::string> staged_paths;
   for (StagedShard& shard : shards) {
     NEARCUT_RETURN_IF_ERROR(shard.seal());
+    staged_paths.insert(shard.get_path());
   }
-  NEARCUT_RETURN_IF_ERROR(sync_files(shards));
+  NEARCUT_RETURN_IF_ERROR(sync_paths(staged_paths));
   NEARCUT_RETURN_IF_ERROR(rename_files(shards));
   // An older file on a disk that is probed earlier would hide the new one.
   for (const StagedShard& shard : shards) {
@@ -248,20 +238,17 @@ Status SegmentStore::delete_dataset(const std::string& dataset_uuid) {
   return delete_on_all_disks(dataset_uuid);
 }
 
-Status SegmentStore::write_zarr_metadata(const Dataset& dataset) {
-  for (const TimeExtent& extent : dataset.extents) {
-    const auto write_metadata = [&](std::size_t variable_index, const fs::path& directory) {
-      const fs::path path = directory / "zarr.json";
-      if (variable_index >= dataset.variables.size() || ::access(path.c_str(), F_OK) == 0) {
-        return Status();
-      }
-      return write_file_atomically(path,
-                                   format_shard_array_metadata(dataset, variable_index, extent));
-    };
-    NEARCUT_RETURN_IF_ERROR(visit_variable_directories(options_.directories, dataset.uuid,
-                                                       extent.generation, write_metadata));
-  }
-  return {};
+Status SegmentStore::add_zarr_metadata(const Dataset& dataset, const TimeExtent& extent,
+                                       FileBatch& batch) const {
+  const auto add_metadata = [&](std::size_t variable_index, const fs::path& directory) {
+    const fs::path path = directory / "zarr.json";
+    if (variable_index >= dataset.variables.size() || ::access(path.c_str(), F_OK) == 0) {
+      return Status();
+    }
+    return batch.add_file(path, format_shard_array_metadata(dataset, variable_index, extent));
+  };
+  return visit_variable_directories(options_.directories, dataset.uuid, extent.generation,
+                                    add_metadata);
 }
 
 DiskUsage SegmentStore::get_disk_usage() const {
@@ -301,18 +288,6 @@ std::size_t SegmentStore::choose_disk(const ShardKey& key) const {
 
 std::string SegmentStore::get_shard_path(const ShardKey& key, std::size_t disk_index) const {
   return join_path(options_.directories[disk_index], get_relative_path(key));
-}
-
-Status SegmentStore::sync_files(std::span<const StagedShard> shards) const {
-  std::set<std::size_t> synced_disks;
-  for (const StagedShard& shard : shards) {
-    if (shards.size() < kMinSyncfsShardCount) {
-      NEARCUT_RETURN_IF_ERROR(shard.sync_file());
-    } else if (synced_disks.insert(shard.get_disk_index()).second) {
-      NEARCUT_RETURN_IF_ERROR(sync_file_system(options_.directories[shard.get_disk_index()]));
-    }
-  }
-  return {};
 }
 
 Status SegmentStore::rename_files(std::span<StagedShard> shards) {

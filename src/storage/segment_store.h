@@ -15,6 +15,7 @@
 
 namespace nearcut {
 
+class FileBatch;
 class ShardCache;
 
 struct SegmentStoreOptions {
@@ -82,9 +83,10 @@ class SegmentStore {
                                          const std::string& generation);
   [[nodiscard]] Status delete_dataset(const std::string& dataset_uuid);
 
-  /// Writes `zarr.json` into each directory of shards of `dataset` that has none, which makes it an
-  /// array that Zarr libraries open. nearcut does not read these files.
-  [[nodiscard]] Status write_zarr_metadata(const Dataset& dataset);
+  /// Adds a `zarr.json` to `batch` for each directory of shards of `extent` that has none, which
+  /// makes it an array that Zarr libraries open. nearcut does not read these files.
+  [[nodiscard]] Status add_zarr_metadata(const Dataset& dataset, const TimeExtent& extent,
+                                         FileBatch& batch) const;
 
   /// Returns the bytes read from committed shards since the store was opened.
   [[nodiscard]] std::uint64_t get_read_bytes() const { return read_meter_.get_total_bytes(); }
@@ -99,7 +101,6 @@ class SegmentStore {
   [[nodiscard]] std::size_t get_disk_index(const ShardKey& key, std::size_t probe_index) const;
   [[nodiscard]] std::size_t choose_disk(const ShardKey& key) const;
   [[nodiscard]] std::string get_shard_path(const ShardKey& key, std::size_t disk_index) const;
-  [[nodiscard]] Status sync_files(std::span<const StagedShard> shards) const;
   [[nodiscard]] Status rename_files(std::span<StagedShard> shards);
   [[nodiscard]] Status delete_path(const std::string& path);
   /// `relative_path` is below the shard directory of every disk.

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "base/file_batch.h"
 #include "storage/test_support.h"
 
 namespace nearcut::storage_test {
@@ -103,7 +104,9 @@ TEST_F(SegmentStoreTest, FindsShardsAfterDisksAreAdded) {
 TEST_F(SegmentStoreTest, ListsAndDeletesAcrossDisks) {
   reopen_store(3);
   write_dataset(dataset);
-  get_value(store->write_zarr_metadata(dataset));
+  FileBatch metadata;
+  get_value(store->add_zarr_metadata(dataset, dataset.extents.front(), metadata));
+  get_value(metadata.commit_files());
   for (const char* disk : {"0", "1", "2"}) {
     EXPECT_TRUE(fs::exists(directory / disk / "shards/uuid-1/g0/1/zarr.json"));
   }

@@ -109,10 +109,7 @@ Result<ShardDescriptor> StagedShard::seal() {
   return state_->sealed_descriptor;
 }
 
-Status StagedShard::sync_file() const {
-  NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(state_->path, O_RDONLY));
-  return file.sync();
-}
+const std::string& StagedShard::get_path() const { return state_->path; }
 
 Status StagedShard::rename_file(const std::string& final_path) {
   if (std::rename(state_->path.c_str(), final_path.c_str()) != 0) {

@@ -42,7 +42,7 @@ class StagedShard {
                                                   const std::string& staging_directory,
                                                   std::size_t disk_index);
   [[nodiscard]] std::size_t get_disk_index() const;
-  [[nodiscard]] Status sync_file() const;
+  [[nodiscard]] const std::string& get_path() const;
   [[nodiscard]] Status rename_file(const std::string& final_path);
 
   std::unique_ptr<State> state_;

@@ -6,11 +6,12 @@ set(WRITE_BUFFER_SYMBOL
 set(COMPLETE_REPLICAS_SYMBOL
     _ZN7nearcut17complete_replicasERNS_11DataContextERNS_12SegmentStoreERKNS_13IngestAttemptERNS_10WriteMeterERKSt10stop_token)
 
-add_executable(nearcut_mutant mutations.cc ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
+add_executable(nearcut_mutant mutations.cc sync_hooks.cc ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
 target_link_libraries(nearcut_mutant PRIVATE nearcut_cli)
 set_source_files_properties(mutations.cc PROPERTIES COMPILE_OPTIONS -fno-access-control)
 foreach(name MERGE_PARTIALS_SYMBOL WRITE_BUFFER_SYMBOL COMPLETE_REPLICAS_SYMBOL)
   target_compile_definitions(nearcut_mutant PRIVATE ${name}="${${name}}")
   target_link_options(nearcut_mutant PRIVATE LINKER:--wrap=${${name}})
 endforeach()
+target_link_options(nearcut_mutant PRIVATE LINKER:--wrap=fsync LINKER:--wrap=syncfs)
 add_dependencies(unit_tests nearcut_mutant)

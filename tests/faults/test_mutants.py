@@ -2,9 +2,8 @@
 
 import pytest
 
-from harness.cluster import NEARCUT_BINARY
-
 from .scenario import run_scenario
+from .sync_hooks import MUTANT_BINARY
 
 
 @pytest.mark.parametrize(
@@ -21,7 +20,7 @@ def test_checker_detects_injected_bug(sources, mutation, expected_guarantees):
         "coordinator",
         "kill",
         settings={"unreadable_timeout_seconds": 1},
-        binary=NEARCUT_BINARY.with_name("nearcut_mutant"),
+        binary=MUTANT_BINARY,
         environment={"NEARCUT_MUTATION": mutation},
     )
 

@@ -101,12 +101,21 @@ Result<std::set<NodeId>> BlobService::send_blobs(const PlacementMap& map,
   return unreachable;
 }
 
-Status BlobService::replicate_blob(const std::string& blob_id) {
-  if (store_.read_blob(blob_id)) {
-    return {};
+Status BlobService::replicate_blobs(const std::set<std::string>& blob_ids) {
+  FileBatch batch;
+  Status last_failure;
+  for (const std::string& blob_id : blob_ids) {
+    if (store_.read_blob(blob_id)) {
+      continue;
+    }
+    if (const Result<std::string> bytes = load_blob(blob_id)) {
+      NEARCUT_RETURN_IF_ERROR(store_.stage_blob(*bytes, batch));
+    } else {
+      last_failure = tl::make_unexpected(bytes.error());
+    }
   }
-  NEARCUT_ASSIGN_OR_RETURN(const std::string bytes, load_blob(blob_id));
-  return store_.write_blob(bytes);
+  NEARCUT_RETURN_IF_ERROR(store_.commit_blobs(batch));
+  return last_failure;
 }
 
 Status BlobService::mirror_blobs() {
@@ -116,13 +125,7 @@ Status BlobService::mirror_blobs() {
       store_.delete_unused_blob(blob_id, std::chrono::file_clock::now());
     }
   }
-  Status last_failure;
-  for (const std::string& blob_id : absent_ids) {
-    if (Status status = replicate_blob(blob_id); !status) {
-      last_failure = std::move(status);
-    }
-  }
-  return last_failure;
+  return replicate_blobs(absent_ids);
 }
 
 }  // namespace nearcut

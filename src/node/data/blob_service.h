@@ -28,8 +28,9 @@ class BlobService {
   [[nodiscard]] Result<std::set<NodeId>> send_blobs(const PlacementMap& map,
                                                     const std::vector<std::string_view>& blobs);
 
-  /// Copies the blob to this node unless it is intact here.
-  [[nodiscard]] Status replicate_blob(const std::string& blob_id);
+  /// Copies the blobs that are not intact on this node. If some cannot be read, it copies the
+  /// others and returns the last error.
+  [[nodiscard]] Status replicate_blobs(const std::set<std::string>& blob_ids);
 
   /// Makes the local store a copy of all committed blobs. Gateways keep one, so that planning does
   /// not depend on any pair of storage nodes.

@@ -7,12 +7,23 @@
 namespace nearcut {
 
 Status BlobStore::write_blob(std::string_view bytes) {
+  FileBatch batch;
+  NEARCUT_RETURN_IF_ERROR(stage_blob(bytes, batch));
+  return commit_blobs(batch);
+}
+
+Status BlobStore::stage_blob(std::string_view bytes, FileBatch& batch) {
   const std::string blob_id = compute_sha256(as_byte_span(bytes));
   const std::lock_guard lock(mutex_);
   if (std::error_code error; std::filesystem::create_directory(directory_, error)) {
     NEARCUT_RETURN_IF_ERROR(sync_directory(directory_.parent_path()));
   }
-  return write_file_atomically(directory_ / blob_id, bytes);
+  return batch.add_file(directory_ / blob_id, bytes);
+}
+
+Status BlobStore::commit_blobs(FileBatch& batch) {
+  const std::lock_guard lock(mutex_);
+  return batch.commit_files();
 }
 
 Result<std::string> BlobStore::read_blob(const std::string& blob_id) const {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/file_batch.h"
 #include "base/result.h"
 
 namespace nearcut {
@@ -19,6 +20,11 @@ class BlobStore {
 
   /// Stores `bytes` durably and resets the blob's age.
   [[nodiscard]] Status write_blob(std::string_view bytes);
+
+  /// The two steps of write_blob(), for many blobs that share their syncs.
+  [[nodiscard]] Status stage_blob(std::string_view bytes, FileBatch& batch);
+  /// Afterwards, the blobs of other threads that read_blob() has returned are durable too.
+  [[nodiscard]] Status commit_blobs(FileBatch& batch);
 
   /// Returns ErrorCode::not_found or ErrorCode::data_loss unless the blob is intact.
   [[nodiscard]] Result<std::string> read_blob(const std::string& blob_id) const;

@@ -1,5 +1,6 @@
 #include "node/data/replica_completion.h"
 
+#include "base/file_batch.h"
 #include "catalog/data_transactions.h"
 #include "node/data/data_messages.h"
 #include "storage/shard_writer.h"
@@ -51,12 +52,17 @@ class ReplicaCompletion {
   }
 
   Status write_metadata() {
-    for (const std::string& blob_id : attempt_.record.version().blob_ids()) {
-      if (map_.groups[map_.get_group_index(blob_id)].has_replica(data_.node.self.id)) {
-        NEARCUT_RETURN_IF_ERROR(data_.blobs.replicate_blob(blob_id));
-      }
+    const auto& version_blob_ids = attempt_.record.version().blob_ids();
+    std::set<std::string> blob_ids(version_blob_ids.begin(), version_blob_ids.end());
+    std::erase_if(blob_ids, [this](const std::string& blob_id) {
+      return !map_.groups[map_.get_group_index(blob_id)].has_replica(data_.node.self.id);
+    });
+    NEARCUT_RETURN_IF_ERROR(data_.blobs.replicate_blobs(blob_ids));
+    FileBatch batch;
+    for (const TimeExtent& extent : find_extents(dataset_, attempt_.extent.time)) {
+      NEARCUT_RETURN_IF_ERROR(store_.add_zarr_metadata(dataset_, extent, batch));
     }
-    return store_.write_zarr_metadata(dataset_);
+    return batch.commit_files();
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/file_batch.h"
 #include "base/log.h"
 #include "catalog/placement_transactions.h"
 
@@ -11,6 +12,27 @@ namespace {
 
 constexpr std::chrono::seconds kInterval{1};
 constexpr std::chrono::seconds kMaxRetryDelay{300};
+
+/// Calls `visitor` once for each distinct extent of the readable versions, and stops at its first
+/// error. A version that cannot be loaded is skipped, and its error is returned at the end.
+Status visit_extents(VersionResolver& resolver, const DataSnapshot& snapshot,
+                     const std::function<Status(const Dataset&, const TimeExtent&)>& visitor) {
+  std::set<std::tuple<std::string, std::int64_t, std::int64_t>> visited_extents;
+  Status metadata_status;
+  for (const VersionRecord* version : snapshot.list_versions()) {
+    const auto dataset = resolver.load_version(*version);
+    if (!dataset) {
+      metadata_status = tl::make_unexpected(dataset.error());
+      continue;
+    }
+    for (const TimeExtent& extent : (*dataset)->extents) {
+      if (visited_extents.emplace(extent.generation, extent.time.begin, extent.time.end).second) {
+        NEARCUT_RETURN_IF_ERROR(visitor(**dataset, extent));
+      }
+    }
+  }
+  return metadata_status;
+}
 
 }  // namespace
 
@@ -102,35 +124,48 @@ Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
 Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
                                              MissingCounts& missing_counts,
                                              const std::stop_token& stop_token) {
-  for (const std::string& blob_id : snapshot.list_committed_blob_ids()) {
-    const auto group = missing_counts.find(snapshot.placement->get_group_index(blob_id));
-    if (group != missing_counts.end() && !data_.blobs.replicate_blob(blob_id)) {
-      ++group->second;
-    }
-  }
+  copy_missing_blobs(snapshot, missing_counts);
   ShardCopier copier(data_, store_, snapshot.placement, meter_, stop_token);
-  std::set<std::tuple<std::string, std::int64_t, std::int64_t>> checked_extents;
-  Status metadata_status;
-  for (const VersionRecord* version : snapshot.list_versions()) {
-    const auto dataset = data_.resolver.load_version(*version);
-    if (!dataset) {
-      metadata_status = tl::make_unexpected(dataset.error());
-      continue;
+  const auto copy_extent = [&](const Dataset& dataset, const TimeExtent& extent) -> Status {
+    for (auto& [group_index, missing_count] : missing_counts) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto count,
+                               copier.copy_missing_shards(group_index, dataset, extent));
+      missing_count += count;
     }
-    for (const TimeExtent& extent : (*dataset)->extents) {
-      if (!checked_extents.emplace(extent.generation, extent.time.begin, extent.time.end).second) {
-        continue;
-      }
-      for (auto& [group_index, missing_count] : missing_counts) {
-        NEARCUT_ASSIGN_OR_RETURN(const auto count,
-                                 copier.copy_missing_shards(group_index, **dataset, extent));
-        missing_count += count;
-      }
-    }
-    NEARCUT_RETURN_IF_ERROR(copier.commit_copies());
-    NEARCUT_RETURN_IF_ERROR(store_.write_zarr_metadata(**dataset));
+    return {};
+  };
+  Status copy_status = visit_extents(data_.resolver, snapshot, copy_extent);
+  // Also after an error, so that the next check does not copy the same shards again.
+  NEARCUT_RETURN_IF_ERROR(copier.commit_copies());
+  NEARCUT_RETURN_IF_ERROR(copier.check_running());
+  NEARCUT_RETURN_IF_ERROR(write_zarr_metadata(snapshot));
+  return copy_status;
+}
+
+void ReplicaMaintainer::copy_missing_blobs(const DataSnapshot& snapshot,
+                                           MissingCounts& missing_counts) {
+  const PlacementMap& map = *snapshot.placement;
+  std::set<std::string> blob_ids = snapshot.list_committed_blob_ids();
+  std::erase_if(blob_ids,
+                [&](const auto& id) { return !missing_counts.contains(map.get_group_index(id)); });
+  if (data_.blobs.replicate_blobs(blob_ids)) {
+    return;
   }
-  return metadata_status;
+  for (const std::string& blob_id : blob_ids) {
+    if (!data_.blobs.get_local_store().read_blob(blob_id)) {
+      ++missing_counts[map.get_group_index(blob_id)];
+    }
+  }
+}
+
+Status ReplicaMaintainer::write_zarr_metadata(const DataSnapshot& snapshot) {
+  FileBatch batch;
+  Status status = visit_extents(data_.resolver, snapshot,
+                                [&](const Dataset& dataset, const TimeExtent& extent) {
+                                  return store_.add_zarr_metadata(dataset, extent, batch);
+                                });
+  NEARCUT_RETURN_IF_ERROR(batch.commit_files());
+  return status;
 }
 
 Status ReplicaMaintainer::publish_report() {

@@ -44,6 +44,8 @@ class ReplicaMaintainer {
   [[nodiscard]] Status copy_missing_files(const DataSnapshot& snapshot,
                                           MissingCounts& missing_counts,
                                           const std::stop_token& stop_token);
+  void copy_missing_blobs(const DataSnapshot& snapshot, MissingCounts& missing_counts);
+  [[nodiscard]] Status write_zarr_metadata(const DataSnapshot& snapshot);
   [[nodiscard]] Status publish_report();
 
   DataContext& data_;

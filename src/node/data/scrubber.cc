@@ -62,14 +62,10 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
 Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_index,
                              const std::stop_token& stop_token) {
   const PlacementMap& map = *snapshot.placement;
+  std::set<std::string> blob_ids = snapshot.list_committed_blob_ids();
+  std::erase_if(blob_ids, [&](const auto& id) { return map.get_group_index(id) != group_index; });
   // Lost metadata of one dataset must not keep the others from being scrubbed.
-  Status metadata_status;
-  for (const std::string& blob_id : snapshot.list_committed_blob_ids()) {
-    if (map.get_group_index(blob_id) == group_index) {
-      const Status status = data_.blobs.replicate_blob(blob_id);
-      metadata_status = status ? metadata_status : status;
-    }
-  }
+  Status metadata_status = data_.blobs.replicate_blobs(blob_ids);
   for (const auto& [key, record] : snapshot.datasets) {
     if (!record.has_latest()) {
       continue;
