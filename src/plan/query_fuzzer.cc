@@ -81,7 +81,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace nearcut;
   const std::string_view text(reinterpret_cast<const char*>(data), size);
   fuzz_query(text);
-  fuzz_query(fmt::format(R"({{"dataset": "sst", "filters": [{}]}})", text));
+  fuzz_query(fmt::format(R"({{"dataset": "sst", "variables": ["sst"], "filters": [{}]}})", text));
   fuzz_query(fmt::format(R"({{"dataset": "sst", "box": {}}})", text));
   fuzz_query(fmt::format(R"({{"dataset": "sst", "filters": [{{"name": "mask", "keep": {}}}]}})",
                          format_json(text)));

@@ -65,8 +65,12 @@ void fuzz_response(std::span<const std::uint8_t> edits) {
         compute_crc32c(as_byte_span(frame).subspan(sizeof(ResultFrameHeader)));
     std::memcpy(&frame[offsetof(ResultFrameHeader, checksum)], &checksum, sizeof(checksum));
     if (!decoder.decode_bytes(as_byte_span(frame))) {
-      return;
+      break;
     }
+  }
+  // Mutations of a cursor's text would never find the hash of a partly delivered segment.
+  if (cursor) {
+    fuzz_cursor(format_json(convert_cursor_to_json(*cursor)));
   }
 }
 
