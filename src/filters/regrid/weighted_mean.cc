@@ -53,15 +53,13 @@ void visit_tap_blocks(std::span<const Tap> taps, const Visitor& visitor) {
 }
 
 TargetColumns allocate_target_columns(const AxisMapping& mapping, IndexRange lon, Arena& arena) {
-  TargetColumns columns{.width = lon.size(), .max_span = 1};
+  TargetColumns columns{.width = lon.size(), .blocks_per_cell = 1};
   mapping.visit_targets(lon, [&](std::span<const Tap> taps, std::int64_t) {
-    visit_tap_blocks(taps, [&](std::int64_t block_index, std::int64_t block_begin, const Tap& tap) {
-      const std::int64_t position = block_index * kTapBlockSize + tap.source_index - block_begin;
-      columns.max_span = std::max(columns.max_span, position + 1);
+    visit_tap_blocks(taps, [&](std::int64_t block_index, std::int64_t, const Tap&) {
+      columns.blocks_per_cell = std::max(columns.blocks_per_cell, block_index + 1);
     });
   });
-  columns.blocks_per_cell = divide_rounding_up(columns.max_span, kTapBlockSize);
-  const std::int64_t cell_count = round_up(columns.width, kTapBlockSize);
+  const std::int64_t cell_count = round_up(columns.width, kTargetGroupSize);
   const std::int64_t block_count = cell_count * columns.blocks_per_cell;
   columns.block_offsets = arena.allocate_array<std::int32_t>(block_count);
   columns.block_weights = arena.allocate_array<double>(block_count * kTapBlockSize);
@@ -172,7 +170,7 @@ class WeightedMeanFilter final : public Filter {
   };
 
   std::int64_t get_sum_array_size() const {
-    return get_row_stride(source_region_.lon.size()) + kTapBlockSize;
+    return get_row_stride(source_region_.lon.size()) + kSourceGroupSize;
   }
 
   bool is_row_complete(std::int64_t row, const Buffer& input) const {

@@ -20,19 +20,24 @@ constexpr std::int64_t kLanes = kDoubleLaneCount;
 /// The source rows whose pointers and weights fit in registers.
 constexpr std::size_t kMaxPassRowCount = kLanes > 1 ? 5 : 1;
 
+/// The sum along longitude uses vectors of one tap block, or of one target group.
+using BlockTag = hn::CappedTag<double, kTapBlockSize>;
+using BlockVector = hn::Vec<BlockTag>;
+constexpr BlockTag kBlock;
+constexpr std::int64_t kBlockLanes = hn::MaxLanes(kBlock);
+static_assert(kTapBlockSize == kTargetGroupSize);
+
+template <typename Vector>
 struct Sums {
-  DoubleVector values;
-  DoubleVector weights;
+  Vector values;
+  Vector weights;
 };
 
-HWY_INLINE Sums add_sums(Sums left, Sums right) {
-  return {hn::Add(left.values, right.values), hn::Add(left.weights, right.weights)};
-}
-
 /// Rounds once on every instruction set.
-HWY_INLINE DoubleVector multiply_add(DoubleVector left, DoubleVector right, DoubleVector addend) {
+template <typename Vector>
+HWY_INLINE Vector multiply_add(Vector left, Vector right, Vector addend) {
 #if HWY_TARGET == HWY_SCALAR
-  return hn::Set(kDoubles, std::fma(hn::GetLane(left), hn::GetLane(right), hn::GetLane(addend)));
+  return Vector(std::fma(left.raw, right.raw, addend.raw));
 #else
   return hn::MulAdd(left, right, addend);
 #endif
@@ -94,7 +99,7 @@ class RowPass {
 
   template <bool kIsContinued>
   HWY_INLINE void accumulate_group(std::size_t group, const RowSums& sums) const {
-    Sums totals[kSourceGroupSize / kLanes];
+    Sums<DoubleVector> totals[kSourceGroupSize / kLanes];
 #pragma GCC unroll 8
     for (std::size_t row = 0; row < kRowCount; ++row) {
       const std::uint8_t bits = reinterpret_cast<const std::uint8_t*>(validity_[row])[group];
@@ -107,11 +112,11 @@ class RowPass {
         if constexpr (std::is_floating_point_v<T>) {
           cells = hn::And(valid_lanes, cells);  // A zero weight does not cancel NaN.
         }
-        Sums& total = totals[bit / kLanes];
+        auto& total = totals[bit / kLanes];
         if (row == 0) {
-          total = kIsContinued ? Sums{hn::Load(kDoubles, sums.values + x),
-                                      hn::Load(kDoubles, sums.weights + x)}
-                               : Sums{hn::Zero(kDoubles), hn::Zero(kDoubles)};
+          total = kIsContinued ? Sums<DoubleVector>{hn::Load(kDoubles, sums.values + x),
+                                                    hn::Load(kDoubles, sums.weights + x)}
+                               : Sums<DoubleVector>{hn::Zero(kDoubles), hn::Zero(kDoubles)};
         }
         total = {multiply_add(cells, weights, total.values),
                  kIsContinued || row > 0 ? hn::Add(total.weights, weights) : weights};
@@ -163,79 +168,71 @@ void accumulate_typed_rows(SourceRows source, RowSums sums, bool is_continued) {
 }
 
 /// Adds the lanes of each argument that are `kDistance` apart. The sums of `first` go to the lower
-/// lane of each pair, and those of `second` to the upper one.
-template <std::int64_t kDistance, std::int64_t kMaxSpan, typename Tag = DoubleTag>
-HWY_INLINE DoubleVector add_lane_pairs(hn::Vec<Tag> first, hn::Vec<Tag> second) {
+/// lane of each pair, and those of `second` to the upper one. Narrower vectors are just added.
+template <std::int64_t kDistance, typename Tag = BlockTag>
+HWY_INLINE BlockVector add_lane_pairs(hn::Vec<Tag> first, hn::Vec<Tag> second) {
   // Unqualified, because the scalar instruction set does not declare these functions.
-  if constexpr (2 * kDistance == kLanes) {
-    const DoubleVector lower_halves = ConcatLowerLower(Tag(), second, first);
-    return kDistance >= kMaxSpan ? lower_halves
-                                 : hn::Add(lower_halves, ConcatUpperUpper(Tag(), second, first));
+  if constexpr (kDistance >= kBlockLanes) {
+    return hn::Add(first, second);
   } else if constexpr (kDistance == 2) {
-    return hn::Add(OddEvenBlocks(second, first), SwapAdjacentBlocks(OddEvenBlocks(first, second)));
+    return hn::Add(ConcatUpperLower(Tag(), second, first), ConcatLowerUpper(Tag(), second, first));
   } else {
     return hn::Add(InterleaveLower(Tag(), first, second), InterleaveUpper(Tag(), first, second));
   }
 }
 
-/// Returns the products of one vector of taps of block `block`, from position `position` on, plus
-/// `addend` unless that is null.
-template <bool kIsFinite>
-HWY_INLINE Sums multiply_taps(RowSums sums, const TargetColumns& columns, std::int64_t block,
-                              std::int64_t position, const Sums* addend = nullptr) {
-  const DoubleVector taps =
-      hn::Load(kDoubles, &columns.block_weights[block * kTapBlockSize + position]);
-  const std::int64_t offset = columns.block_offsets[block] + position;
-  const DoubleVector weights = hn::LoadU(kDoubles, sums.weights + offset);
-  DoubleVector values = hn::LoadU(kDoubles, sums.values + offset);
-  if constexpr (!kIsFinite) {
-    // A zero weight does not cancel the infinity of another target cell.
-    values = hn::IfThenElseZero(hn::Gt(taps, hn::Zero(kDoubles)), values);
+/// Returns the sums over the blocks of target cell `cell` of one vector of taps, from `position`
+/// on. `kBlockCount` is columns.blocks_per_cell, or 0 if that is not a constant.
+template <bool kIsFinite, std::size_t kBlockCount>
+HWY_INLINE Sums<BlockVector> sum_blocks(const RowSums& sums, const TargetColumns& columns,
+                                        std::size_t cell, std::size_t position) {
+  const std::size_t block_count = kBlockCount > 0 ? kBlockCount : columns.blocks_per_cell;
+  const std::int32_t* const offsets = &columns.block_offsets[cell * block_count];
+  const double* const weights = &columns.block_weights[cell * block_count * kTapBlockSize];
+  Sums<BlockVector> total{hn::Zero(kBlock), hn::Zero(kBlock)};
+#pragma GCC unroll 3
+  for (std::size_t block = 0; block < block_count; ++block) {
+    const BlockVector taps = hn::Load(kBlock, weights + block * kTapBlockSize + position);
+    const std::size_t offset = offsets[block] + position;
+    BlockVector values = hn::LoadU(kBlock, sums.values + offset);
+    if constexpr (!kIsFinite) {
+      // A zero weight does not cancel the infinity of another target cell.
+      values = hn::IfThenElseZero(hn::Gt(taps, hn::Zero(kBlock)), values);
+    }
+    total = {multiply_add(values, taps, total.values),
+             multiply_add(hn::LoadU(kBlock, sums.weights + offset), taps, total.weights)};
   }
-  if (addend == nullptr) {
-    return {hn::Mul(values, taps), hn::Mul(weights, taps)};
-  }
-  return {multiply_add(values, taps, addend->values), multiply_add(weights, taps, addend->weights)};
+  return total;
 }
 
-/// With the default `kDistance`, returns the sums of the kLanes target cells from `cell` on.
+/// With the default `kDistance`, returns the sums of the kBlockLanes target cells from `cell` on.
 ///
 /// Each instruction set adds in the same order: over the blocks of a cell, then the positions in a
-/// block that are 4 apart, then 2, then 1. Where those are lanes of one vector, the addition also
-/// merges the vectors of two cells. Positions from `kMaxSpan` on hold zeros, which are not added.
-template <bool kIsFinite, std::int64_t kMaxSpan, std::int64_t kDistance = 1>
-HWY_INLINE Sums sum_taps(RowSums sums, const TargetColumns& columns, std::int64_t cell,
-                         std::int64_t position = 0) {
-  if constexpr (kDistance == kTapBlockSize) {
-    const std::int64_t block_count = kMaxSpan <= kTapBlockSize ? 1 : columns.blocks_per_cell;
-    Sums total = multiply_taps<kIsFinite>(sums, columns, cell * block_count, position);
-    for (std::int64_t block = 1; block < block_count; ++block) {
-      total = multiply_taps<kIsFinite>(sums, columns, cell * block_count + block, position, &total);
-    }
-    return total;
-  } else if constexpr (kDistance >= kMaxSpan && kDistance >= kLanes) {
-    return sum_taps<kIsFinite, kMaxSpan, 2 * kDistance>(sums, columns, cell, position);
+/// block that are 1 apart, then 2. Where those are lanes of one vector, the addition also merges
+/// the vectors of two cells.
+template <bool kIsFinite, std::size_t kBlockCount, std::int64_t kDistance = kTapBlockSize / 2>
+HWY_INLINE Sums<BlockVector> sum_taps(const RowSums& sums, const TargetColumns& columns,
+                                      std::size_t cell, std::size_t position = 0) {
+  if constexpr (kDistance == 0) {
+    return sum_blocks<kIsFinite, kBlockCount>(sums, columns, cell, position);
   } else {
-    constexpr bool kMergesCells = kDistance < kLanes;
-    const Sums first = sum_taps<kIsFinite, kMaxSpan, 2 * kDistance>(sums, columns, cell, position);
-    const Sums second = sum_taps<kIsFinite, kMaxSpan, 2 * kDistance>(
+    constexpr bool kMergesCells = kDistance < kBlockLanes;
+    const auto first =
+        sum_taps<kIsFinite, kBlockCount, kDistance / 2>(sums, columns, cell, position);
+    const auto second = sum_taps<kIsFinite, kBlockCount, kDistance / 2>(
         sums, columns, cell + (kMergesCells ? kDistance : 0),
         position + (kMergesCells ? 0 : kDistance));
-    if constexpr (kMergesCells) {
-      return {add_lane_pairs<kDistance, kMaxSpan>(first.values, second.values),
-              add_lane_pairs<kDistance, kMaxSpan>(first.weights, second.weights)};
-    } else {
-      return add_sums(first, second);
-    }
+    return {add_lane_pairs<kDistance>(first.values, second.values),
+            add_lane_pairs<kDistance>(first.weights, second.weights)};
   }
 }
 
 /// Rounds a mean that is within rounding error of an integer, so that the mean of equal packed
 /// values decodes exactly as they do.
-HWY_INLINE DoubleVector round_near_integers(DoubleVector means) {
-  const DoubleVector rounding_addend = hn::Set(kDoubles, 0x1.8p52);
-  const DoubleVector rounded = hn::Sub(hn::Add(means, rounding_addend), rounding_addend);
-  const DoubleVector tolerance = hn::Mul(hn::Abs(means), hn::Set(kDoubles, 0x1p-47));
+HWY_INLINE BlockVector round_near_integers(BlockVector means) {
+  const BlockVector rounding_addend = hn::Set(kBlock, 0x1.8p52);
+  const BlockVector rounded = hn::Sub(hn::Add(means, rounding_addend), rounding_addend);
+  const BlockVector tolerance = hn::Mul(hn::Abs(means), hn::Set(kBlock, 0x1p-47));
   return hn::IfThenElse(hn::Lt(hn::Abs(hn::Sub(means, rounded)), tolerance), rounded, means);
 }
 
@@ -254,30 +251,27 @@ HWY_INLINE std::uint64_t find_occupied_windows(const RowSums& sums,
   return occupied;
 }
 
-template <bool kIsInteger, std::int64_t kMaxSpan>
-void write_means(RowSums sums, const TargetColumns columns, double row_threshold_factor,
+template <bool kIsInteger, std::size_t kBlockCount>
+void write_means(const RowSums sums, const TargetColumns columns, double row_threshold_factor,
                  MutableColumn output) {
   auto* const output_values = static_cast<double*>(output.values);
   std::fill_n(output_values, columns.width, 0);
   std::fill_n(output.validity, get_row_word_count(columns.width), 0);
   const auto write_vector = [&](std::size_t cell) HWY_ATTR {
-    const Sums total = sum_taps<kIsInteger, kMaxSpan>(sums, columns, cell);
-    const DoubleVector means = hn::Div(total.values, total.weights);
-    hn::Store(kIsInteger ? round_near_integers(means) : means, kDoubles, output_values + cell);
-    const DoubleVector min_weights = hn::Mul(hn::Set(kDoubles, row_threshold_factor),
-                                             hn::Load(kDoubles, &columns.threshold_factors[cell]));
-    const DoubleMask is_valid = hn::And(hn::Eq(means, means), hn::Ge(total.weights, min_weights));
-    output.validity[cell / 64] |= convert_mask_to_bits(kDoubles, is_valid) << cell % 64;
+    const auto total = sum_taps<kIsInteger, kBlockCount>(sums, columns, cell);
+    const BlockVector means = hn::Div(total.values, total.weights);
+    hn::Store(kIsInteger ? round_near_integers(means) : means, kBlock, output_values + cell);
+    const BlockVector min_weights = hn::Mul(hn::Set(kBlock, row_threshold_factor),
+                                            hn::Load(kBlock, &columns.threshold_factors[cell]));
+    const auto is_valid = hn::And(hn::Eq(means, means), hn::Ge(total.weights, min_weights));
+    output.validity[cell / 64] |= convert_mask_to_bits(kBlock, is_valid) << cell % 64;
   };
   const std::size_t group_count = columns.group_windows.size();
   for (std::size_t first = 0; first < group_count; first += 64) {
     std::uint64_t groups = find_occupied_windows(
         sums, columns.group_windows.subspan(first, std::min<std::size_t>(64, group_count - first)));
-    if constexpr (kLanes > kTargetGroupSize) {
-      groups = (groups | groups >> 1) & 0x5555555555555555;
-    }
     for (; groups != 0; groups &= groups - 1) {
-      for (std::size_t offset = 0; offset < kTargetGroupSize; offset += kLanes) {
+      for (std::size_t offset = 0; offset < kTargetGroupSize; offset += kBlockLanes) {
         write_vector((first + std::countr_zero(groups)) * kTargetGroupSize + offset);
       }
     }
@@ -285,12 +279,10 @@ void write_means(RowSums sums, const TargetColumns columns, double row_threshold
 }
 
 template <bool kIsInteger>
-auto select_mean_kernel(std::int64_t max_span) {
-  if (max_span <= kTapBlockSize / 2) {
-    return write_means<kIsInteger, kTapBlockSize / 2>;
-  }
-  return max_span <= kTapBlockSize ? write_means<kIsInteger, kTapBlockSize>
-                                   : write_means<kIsInteger, INT64_MAX>;
+auto select_mean_kernel(std::size_t block_count) {
+  constexpr std::array kKernels = {write_means<kIsInteger, 0>, write_means<kIsInteger, 1>,
+                                   write_means<kIsInteger, 2>, write_means<kIsInteger, 3>};
+  return kKernels[block_count < kKernels.size() ? block_count : 0];
 }
 
 }  // namespace
@@ -302,8 +294,9 @@ void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_cont
 
 void compute_row_means(RowSums sums, const TargetColumns& columns, double row_threshold_factor,
                        DataType source_type, MutableColumn output) {
-  const auto kernel = is_floating_point(source_type) ? select_mean_kernel<false>(columns.max_span)
-                                                     : select_mean_kernel<true>(columns.max_span);
+  const auto kernel = is_floating_point(source_type)
+                          ? select_mean_kernel<false>(columns.blocks_per_cell)
+                          : select_mean_kernel<true>(columns.blocks_per_cell);
   kernel(sums, columns, row_threshold_factor, output);
 }
 

@@ -8,15 +8,15 @@
 
 namespace nearcut {
 
-inline constexpr std::int64_t kTapBlockSize = 8;
+inline constexpr std::int64_t kTapBlockSize = 4;
 /// Source columns without a valid cell are skipped in groups of one validity byte.
 inline constexpr std::int64_t kSourceGroupSize = 8;
 /// Target cells without a valid source cell are skipped in groups of this size.
 inline constexpr std::int64_t kTargetGroupSize = 4;
 
 /// For each source column of one target row, the weighted sum of the stored values of the valid
-/// cells, and the sum of their weights. Both arrays are aligned to 64 bytes, and have kTapBlockSize
-/// zeros after get_row_stride(source_width) elements.
+/// cells, and the sum of their weights. Both arrays are aligned to 64 bytes, and have
+/// kSourceGroupSize zeros after get_row_stride(source_width) elements.
 struct RowSums {
   double* values = nullptr;
   double* weights = nullptr;
@@ -51,12 +51,10 @@ struct GroupWindow {
 
 /// The longitude weights of a row of target cells. Each cell has the same number of blocks, and a
 /// block holds the weights of kTapBlockSize consecutive source columns. All arrays are padded with
-/// zeros to a multiple of kTapBlockSize cells.
+/// zeros to a multiple of kTargetGroupSize cells.
 struct TargetColumns {
   std::int64_t width = 0;
   std::int64_t blocks_per_cell = 0;
-  /// No cell has a weight beyond this many positions of its blocks.
-  std::int64_t max_span = 0;
   /// For each block, the offset of its first source column.
   std::span<std::int32_t> block_offsets;
   std::span<double> block_weights;
