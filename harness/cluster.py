@@ -49,6 +49,10 @@ def get_peak_resident_bytes(pid: int) -> int:
     return int(status.split("VmHWM:")[1].split()[0]) * 1024
 
 
+def get_ip_address(node: JsonObject) -> str:
+    return node["transport_address"].split(":")[0]
+
+
 def exceeds_memory_limit(resident_bytes: int, limit_bytes: int) -> bool:
     """A sanitizer build has no limit, because its shadow memory is resident too."""
     return resident_bytes > limit_bytes and "NEARCUT_SANITIZER" not in os.environ
@@ -118,6 +122,13 @@ class Cluster:
             self.run("query", query_path, "-o", output_path, "--stats", statistics_path)
             result = xr.load_dataset(output_path, decode_times=False, decode_timedelta=False)
             return result, json.loads(statistics_path.read_text())
+
+    def wait_until_healthy(self) -> None:
+        def is_healthy() -> bool:
+            output = self.run("cluster", "status", "--json", check=False).stdout
+            return bool(output) and json.loads(output)["is_healthy"]
+
+        wait_until(is_healthy, "all nodes are ready")
 
     def kill_node(self, node: JsonObject) -> None:
         os.kill(node["pid"], signal.SIGKILL)

@@ -11,7 +11,14 @@ import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
-from harness.cluster import NEARCUT_BINARY, Cluster, JsonObject, has_exited, wait_until
+from harness.cluster import (
+    NEARCUT_BINARY,
+    Cluster,
+    JsonObject,
+    get_ip_address,
+    has_exited,
+    wait_until,
+)
 from harness.network import Host, Switch
 
 STORAGE_ADDRESS = "192.0.2.1"
@@ -75,7 +82,7 @@ class DeployedCluster(Cluster):
             f"cd {unit['WorkingDirectory']}; exec >>node.log 2>&1; "
             f"while sleep 0.1; do {unit['ExecStart']} & echo $! >pid; wait; done"
         )
-        host = self.get_host(node["transport_address"].split(":")[0])
+        host = self.get_host(get_ip_address(node))
         # Linux would give each session an equal CPU share, whatever its threads' nice values.
         self._supervisors[node["id"]] = subprocess.Popen(
             [*host.command_prefix, "sh", "-c", script], process_group=0
@@ -89,14 +96,6 @@ class DeployedCluster(Cluster):
             supervisor.wait()
             if pid := {entry["id"]: entry.get("pid") for entry in self.get_nodes()}[node["id"]]:
                 wait_until(lambda: has_exited(pid), f"node {node['id']} has exited")
-
-    def wait_until_healthy(self) -> None:
-        wait_until(
-            lambda: (
-                '"is_healthy": true' in self.run("cluster", "status", "--json", check=False).stdout
-            ),
-            "all nodes are ready",
-        )
 
 
 def format_inventory_nodes(role: str, address: str, node_settings: Sequence[Settings]) -> str:

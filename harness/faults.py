@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from harness.cluster import Cluster, JsonObject
+from harness.cluster import Cluster, JsonObject, get_ip_address
 from harness.gateway import GatewayClient
 from harness.network import Namespace
 
@@ -27,10 +27,6 @@ def enter_network_namespace() -> Iterator[None]:
         yield
 
 
-def get_host(node: JsonObject) -> str:
-    return node["transport_address"].split(":")[0]
-
-
 @contextlib.contextmanager
 def partition_node(
     cluster: Cluster,
@@ -41,14 +37,15 @@ def partition_node(
     """Drops the packets between `node` and `peers`; by default all processes and all clients."""
     if NAMESPACE_PATH.readlink() == INITIAL_NAMESPACE:
         raise RuntimeError("partition_node() must run inside enter_network_namespace()")
-    hosts = ",".join({get_host(peer) for peer in peers or cluster.get_nodes()} - {get_host(node)})
+    address = get_ip_address(node)
+    peer_addresses = ",".join(set(map(get_ip_address, peers or cluster.get_nodes())) - {address})
     script = [
         "add table ip partition",
         "add chain ip partition input { type filter hook input priority 0; }",
     ]
     for direction in directions:
         own_end, peer_end = {"inbound": ("d", "s"), "outbound": ("s", "d")}[direction]
-        matches = [f"ip {own_end}addr {get_host(node)} ip {peer_end}addr {{{hosts}}}"]
+        matches = [f"ip {own_end}addr {address} ip {peer_end}addr {{{peer_addresses}}}"]
         if peers is None:
             url = urlsplit(node["http_url"])
             matches.append(f"ip {own_end}addr {url.hostname} tcp {own_end}port {url.port}")

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import struct
 import tempfile
 import threading
 import urllib.request
@@ -15,9 +14,8 @@ from urllib.error import HTTPError
 import google_crc32c
 
 from harness.cluster import Cluster, JsonObject
+from harness.gateway import FRAME_HEADER, FRAME_TYPES
 
-FRAME_HEADER = struct.Struct("<4xII4x")
-BUFFER_FRAME_TYPE = 3
 HEARTBEAT_SECONDS = 0.05
 
 # "close" ends the response, "stall" goes silent, and "hold" sends only heartbeats from then on.
@@ -28,7 +26,7 @@ Fault = Literal["close", "stall", "hold", "corrupt", "drop", "repeat"]
 def make_heartbeat_frame() -> bytes:
     progress = {"queue_position": 7, "completed_fraction": 0, "read_bytes": 0, "network_bytes": 0}
     payload = json.dumps(progress).encode()
-    return struct.pack("<4sIII", b"NCR1", 2, len(payload), google_crc32c.value(payload)) + payload
+    return FRAME_HEADER.pack(b"NCR1", 2, len(payload), google_crc32c.value(payload)) + payload
 
 
 class StreamProxy(ThreadingHTTPServer):
@@ -81,9 +79,9 @@ class ProxyHandler(BaseHTTPRequestHandler):
     def inject_fault(self, response: BinaryIO, fault: Fault, buffer_count: int) -> bool:
         """Returns whether the response continues."""
         while header := response.read(FRAME_HEADER.size):
-            frame_type, payload_bytes = FRAME_HEADER.unpack(header)
+            _, frame_type, payload_bytes, _ = FRAME_HEADER.unpack(header)
             frame = header + response.read(payload_bytes)
-            buffer_count -= frame_type == BUFFER_FRAME_TYPE
+            buffer_count -= FRAME_TYPES[frame_type] == "buffer"
             if buffer_count < 0:
                 self.server.fault_injected.set()
                 return self.replace_frame(frame, fault)

@@ -31,10 +31,6 @@ def list_user_names(cluster):
     return [user["name"] for user in cluster.run_json("user", "list")["users"]]
 
 
-def wait_until_healthy(cluster):
-    wait_until(lambda: cluster.run_json("cluster", "status")["is_healthy"], "all nodes are ready")
-
-
 def test_up_restarts_only_dead_processes_and_down_stops_all(own_cluster):
     old_config, old_pids = own_cluster.read_config(), get_pids(own_cluster)
     killed_ids = {"storage-1", "compute-0", "metadata-2"}
@@ -46,7 +42,7 @@ def test_up_restarts_only_dead_processes_and_down_stops_all(own_cluster):
     pids = get_pids(own_cluster)
     assert {node_id for node_id in pids if pids[node_id] != old_pids[node_id]} == killed_ids
     assert own_cluster.read_config() | {"nodes": []} == old_config | {"nodes": []}
-    wait_until_healthy(own_cluster)
+    own_cluster.wait_until_healthy()
 
     os.kill(pids["storage-0"], signal.SIGSTOP)
     assert own_cluster.run("cluster", "down", "--dir", own_cluster.directory).stderr == ""
@@ -102,7 +98,7 @@ def test_etcd_member_that_lost_writes_rejoins_as_a_new_member(own_cluster, tmp_p
     with own_cluster.pause_node(member):
         shutil.copytree(member["data_dir"], tmp_path / "old")
     own_cluster.run("user", "add", "alice")
-    wait_until_healthy(own_cluster)
+    own_cluster.wait_until_healthy()
     own_cluster.kill_node(member)
     shutil.rmtree(member["data_dir"])
     if disk_state == "stale":

@@ -49,7 +49,7 @@ def get_read_bytes(cluster: Cluster, nodes: list[JsonObject]) -> int:
     return sum(get_node_status(cluster, node)["storage"]["read_bytes"] for node in storage_nodes)
 
 
-def find_victim(cluster: Cluster, role: str) -> JsonObject | None:
+def find_target_node(cluster: Cluster, role: str) -> JsonObject | None:
     if role == "coordinator":
         return find_busiest_node(cluster, cluster.get_nodes("compute"), "coordinated_jobs")
     combiner = find_busiest_node(cluster, cluster.get_nodes("storage", "compute"), "combine_bytes")
@@ -85,29 +85,29 @@ class Scan:
 
     def measure_fault(self, role: str, fault: str) -> JsonObject:
         cluster, nodes = self.cluster, self.cluster.get_nodes("storage")
-        wait_until(lambda: cluster.run_json("cluster", "status")["is_healthy"], "all nodes serve")
+        cluster.wait_until_healthy()
         wait_until_replicated(cluster)
         final_bytes = get_read_bytes(cluster, nodes) + self.fault_free_bytes
         fault_bytes = final_bytes - (1 - FAULT_FRACTION) * self.fault_free_bytes
         with nearcut.connect(cluster.config_path) as client, ThreadPoolExecutor() as executor:
             future = executor.submit(run_query, client, self.query)
             wait_until(lambda: get_read_bytes(cluster, nodes) >= fault_bytes, "the scan is at 70%")
-            victim = wait_until(lambda: find_victim(cluster, role), f"a node has {role=}")
-            assert victim is not None
-            survivors = [node for node in nodes if node != victim]
+            target_node = wait_until(lambda: find_target_node(cluster, role), f"a node has {role=}")
+            assert target_node is not None
+            remaining_nodes = [node for node in nodes if node != target_node]
             fault_time = time.monotonic()
-            start_bytes = [get_read_bytes(cluster, [node]) for node in survivors]
-            victim_bytes = get_read_bytes(cluster, [victim])
-            remaining_bytes = final_bytes - sum(start_bytes) - victim_bytes
-            with FAULTS[fault](cluster, victim):
+            start_bytes = [get_read_bytes(cluster, [node]) for node in remaining_nodes]
+            target_bytes = get_read_bytes(cluster, [target_node])
+            remaining_bytes = final_bytes - sum(start_bytes) - target_bytes
+            with FAULTS[fault](cluster, target_node):
                 outcome = future.result()
-                end_bytes = [get_read_bytes(cluster, [node]) for node in survivors]
+                end_bytes = [get_read_bytes(cluster, [node]) for node in remaining_nodes]
         if fault == "partition":
-            victim_bytes = get_read_bytes(cluster, [victim])
+            target_bytes = get_read_bytes(cluster, [target_node])
         assert outcome.digest == self.digest, f"the answer differs after {role=}, {fault=}"
-        needed_seconds = remaining_bytes / (len(survivors) * self.disk_rate)
+        needed_seconds = remaining_bytes / (len(remaining_nodes) * self.disk_rate)
         return {
-            "reread_fraction": (sum(end_bytes) + victim_bytes - final_bytes)
+            "reread_fraction": (sum(end_bytes) + target_bytes - final_bytes)
             / self.fault_free_bytes,
             "extra_seconds": outcome.end_time - fault_time - needed_seconds,
             "fault_fraction": 1 - remaining_bytes / self.fault_free_bytes,

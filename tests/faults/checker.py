@@ -41,6 +41,8 @@ def list_buffer_frames(exchanges):
 
 
 def check_delivery(record):
+    if record.statistics is None:
+        yield "completion", f"{record.error!r} after {len(record.exchanges)} requests"
     buffer_ids = [BUFFER_ID.unpack_from(frame) for frame in list_buffer_frames(record.exchanges)]
     if buffer_ids != [(buffer.segment_id, buffer.sequence_number) for buffer in record.buffers]:
         yield "exactly_once", "the application did not get exactly the buffers that were sent"
@@ -85,7 +87,6 @@ def check_against_fault_free_run(record, expected):
 def check_query(record, get_answer):
     yield from check_delivery(record)
     if record.statistics is None:
-        yield "completion", f"{record.error!r} after {len(record.exchanges)} requests"
         return
     version = record.description.dataset["version"]
     if version < record.min_version:
@@ -106,6 +107,16 @@ def check_ingest(record):
             yield "durability", f"shard {shard} was acknowledged with {node_ids=}"
 
 
+def check_registration(record):
+    if record.error:
+        yield "registration_availability", record.error
+    for query in record.queries:
+        yield from check_delivery(query)
+        values = {value for buffer in query.buffers for value in np.unique(buffer.data)}
+        if values != {record.value}:
+            yield "filter_durability", f"version {record.version} gave {values=}"
+
+
 def find_violations(history, get_answer):
     """Returns the messages for each violated guarantee. `get_answer` takes a name and version."""
     violations = collections.defaultdict(list)
@@ -115,6 +126,9 @@ def find_violations(history, get_answer):
     for record in history.ingests:
         for guarantee, message in check_ingest(record):
             violations[guarantee].append(f"ingest of version {record.version}: {message}")
+    for record in history.registrations:
+        for guarantee, message in check_registration(record):
+            violations[guarantee].append(f"filter with value {record.value}: {message}")
     for sample in history.peak_memory_samples:
         for node_id, peak_bytes in sample.items():
             if exceeds_memory_limit(peak_bytes, MEMORY_BUDGET_BYTES):

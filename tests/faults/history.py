@@ -45,9 +45,20 @@ class IngestRecord:
 
 
 @dataclass
+class RegistrationRecord:
+    # The filter's output in every cell, which no other registration shares.
+    value: int
+    version: int | None = None
+    error: str | None = None
+    # Runs of this version that began after its acknowledgement.
+    queries: list = field(default_factory=list)
+
+
+@dataclass
 class History:
     queries: list = field(default_factory=list)
     ingests: list = field(default_factory=list)
+    registrations: list = field(default_factory=list)
     peak_memory_samples: list = field(default_factory=list)
     crashed_node_ids: set = field(default_factory=set)
 
@@ -71,7 +82,7 @@ class RecordingConnection(Connection):
     """Records below the client's own checks, which would hide a bad stream by reconnecting."""
 
     def __init__(self, cluster, gateway_index, exchanges):
-        super().__init__(load_config(cluster.config_path))
+        super().__init__(load_config(cluster.environment["NEARCUT_CONFIG"]))
         self.gateway_index = gateway_index
         self._exchanges = exchanges
 

@@ -23,7 +23,7 @@ requires_partitions = pytest.mark.skipif(
 CUT_INDEX_BY_ROLE = {"copy": 2}
 
 
-def find_victim(cluster, role):
+def find_target_node(cluster, role):
     storage_nodes = cluster.get_nodes("storage")
     gateway, *other_compute_nodes = cluster.get_nodes("compute")
     if role == "etcd_leader":
@@ -48,57 +48,57 @@ def save_stale_disks(cluster):
 
 
 @contextlib.contextmanager
-def kill_victim(workload, victim):
-    workload.cluster.kill_node(victim)
+def inject_kill(workload, target_node):
+    workload.cluster.kill_node(target_node)
     yield
 
 
 @contextlib.contextmanager
-def pause_and_wake_victim(workload, victim):
-    with workload.cluster.pause_node(victim):
+def inject_pause(workload, target_node):
+    with workload.cluster.pause_node(target_node):
         workload.wait_for_progress()
     yield
 
 
 @contextlib.contextmanager
-def restart_victim(workload, victim, disk):
-    workload.cluster.kill_node(victim)
+def inject_restart(workload, target_node, disk):
+    workload.cluster.kill_node(target_node)
     if disk != "current":
-        with workload.record_disk_loss(victim):
-            shutil.rmtree(victim["data_dir"])
+        with workload.record_disk_loss(target_node):
+            shutil.rmtree(target_node["data_dir"])
             if disk == "stale":
-                get_stale_directory(victim).rename(victim["data_dir"])
-    workload.record_processes([victim])
+                get_stale_directory(target_node).rename(target_node["data_dir"])
+    workload.record_processes([target_node])
     workload.cluster.start()
     yield
 
 
-def partition_victim(workload, victim, **options):
-    return partition_node(workload.cluster, victim, **options)
+def inject_partition(workload, target_node, **options):
+    return partition_node(workload.cluster, target_node, **options)
 
 
-def partition_from_half(workload, victim, first_index):
+def inject_partial_partition(workload, target_node, first_index):
     """Half 0 includes gateway 0, which coordinates the scans. Clients reach all nodes."""
     nodes = [
         node
         for role in ("compute", "storage", "metadata")
         for node in workload.cluster.get_nodes(role)
     ]
-    nodes.remove(victim)
-    return partition_victim(workload, victim, peers=nodes[first_index::2])
+    nodes.remove(target_node)
+    return inject_partition(workload, target_node, peers=nodes[first_index::2])
 
 
 FAULTS = {
-    "kill": kill_victim,
-    "pause_and_wake": pause_and_wake_victim,
-    "partition": partition_victim,
-    "partition_inbound": functools.partial(partition_victim, directions=["inbound"]),
-    "partition_outbound": functools.partial(partition_victim, directions=["outbound"]),
-    "partition_from_even_peers": functools.partial(partition_from_half, first_index=0),
-    "partition_from_odd_peers": functools.partial(partition_from_half, first_index=1),
-    "restart_with_current_disk": functools.partial(restart_victim, disk="current"),
-    "restart_with_stale_disk": functools.partial(restart_victim, disk="stale"),
-    "restart_with_empty_disk": functools.partial(restart_victim, disk="empty"),
+    "kill": inject_kill,
+    "pause_and_wake": inject_pause,
+    "partition": inject_partition,
+    "partition_inbound": functools.partial(inject_partition, directions=["inbound"]),
+    "partition_outbound": functools.partial(inject_partition, directions=["outbound"]),
+    "partition_from_even_peers": functools.partial(inject_partial_partition, first_index=0),
+    "partition_from_odd_peers": functools.partial(inject_partial_partition, first_index=1),
+    "restart_with_current_disk": functools.partial(inject_restart, disk="current"),
+    "restart_with_stale_disk": functools.partial(inject_restart, disk="stale"),
+    "restart_with_empty_disk": functools.partial(inject_restart, disk="empty"),
 }
 parametrize_faults = pytest.mark.parametrize(
     "fault",
@@ -109,17 +109,19 @@ parametrize_faults = pytest.mark.parametrize(
 )
 
 
-def read_after_second_failure(workload, victim):
-    """The victim must have caught up, because another node's replicas become unreadable."""
+def read_after_second_failure(workload, target_node):
+    """The target node must have caught up, because another node's replicas become unreadable."""
     cluster = workload.cluster
     cluster.start()
     wait_until_replicated(cluster)
     workload.record_processes()
     cluster.kill_node(
-        next(node for node in cluster.get_nodes("storage") if node["id"] != victim["id"])
+        next(node for node in cluster.get_nodes("storage") if node["id"] != target_node["id"])
     )
     for gateway_index in range(GATEWAY_COUNT):
         workload.read_appended_dataset(gateway_index)
+        for registration in workload.history.registrations[gateway_index::GATEWAY_COUNT]:
+            workload.run_registered_filter(registration, gateway_index)
 
 
 def run_scenario(sources, role, fault, **cluster_options):
@@ -128,14 +130,14 @@ def run_scenario(sources, role, fault, **cluster_options):
         if fault == "restart_with_stale_disk":
             save_stale_disks(workload.cluster)
         with workload.run_clients():
-            victim = workload.run_scans_to_fault_point(
-                lambda: find_victim(workload.cluster, role), CUT_INDEX_BY_ROLE.get(role)
+            target_node = workload.run_scans_to_fault_point(
+                lambda: find_target_node(workload.cluster, role), CUT_INDEX_BY_ROLE.get(role)
             )
-            print(f"{fault=}, victim={victim['id']}, time={datetime.datetime.now()}")
+            print(f"{fault=}, target_node={target_node['id']}, time={datetime.datetime.now()}")
             ingest_count = len(workload.history.ingests)
-            with FAULTS[fault](workload, victim):
+            with FAULTS[fault](workload, target_node):
                 workload.wait_for_scans()
                 workload.wait_for_ingests(ingest_count + 2)
-        workload.record_processes([victim] if fault == "kill" else [])
-        read_after_second_failure(workload, victim)
+        workload.record_processes([target_node] if fault == "kill" else [])
+        read_after_second_failure(workload, target_node)
     return find_violations(workload.history, sources.get_answer)

@@ -33,17 +33,22 @@ def test_queries_survive_a_node_failure_while_etcd_has_no_quorum(sources, fault,
                     cluster.kill_node(member)
                 else:
                     faults.enter_context(cluster.pause_node(member))
-            victim = workload.run_scans_to_fault_point(lambda: cluster.get_nodes(failing_role)[0])
-            cluster.kill_node(victim)
+            target_node = workload.run_scans_to_fault_point(
+                lambda: cluster.get_nodes(failing_role)[0]
+            )
+            cluster.kill_node(target_node)
             workload.wait_for_scans()
             workload.read_appended_dataset(gateway_index=1)
 
             faults.close()
             cluster.start()
-            # Appends may fail without a quorum, but must be safe to repeat.
+            # Writes may fail without a quorum, but must be safe to repeat.
+            registration_count = len(workload.history.registrations) + 1
             ingest_count = len(workload.history.ingests) + 1
             workload.wait_for_ingests(ingest_count + 2)
         del workload.history.ingests[:ingest_count]
+        for registration in workload.history.registrations[:registration_count]:
+            registration.error = None
         workload.record_processes()
     check_workload(workload)
 

@@ -3,20 +3,23 @@
 import collections
 import contextlib
 import itertools
+import json
+import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from harness.cluster import has_exited, start_cluster, wait_until
+from harness.cluster import REPOSITORY_DIRECTORY, has_exited, start_cluster, wait_until
 from harness.faults import enter_network_namespace
 from harness.network import can_create_namespaces
 from harness.reference import compute_reference
+from harness.registered_filters import compile_filter
 from harness.replicas import list_shards
 from harness.source_files import write_random_series, write_source_file
 
 from .checker import MEMORY_BUDGET_BYTES, Answer
-from .history import History, IngestRecord, QueryRecord, run_recorded_query
+from .history import History, IngestRecord, QueryRecord, RegistrationRecord, run_recorded_query
 
 GATEWAY_COUNT = 3
 # The scans together need about 4 s at this rate.
@@ -26,6 +29,9 @@ MAX_SCAN_ROUND_COUNT = 5
 APPENDED_SEGMENT_LENGTH = 4
 APPEND_INTERVAL_SECONDS = 0.3
 READ_INTERVAL_SECONDS = 0.1
+REGISTRATION_INTERVAL_SECONDS = 1
+# The constant in the compiled filter that each registration replaces.
+PLACEHOLDER_VALUE = 1234.56789
 
 REGRID_CHAIN = [
     {"name": "decode"},
@@ -75,6 +81,10 @@ def write_sparse_source(path):
     )
 
 
+def describe_failure(process):
+    return f"exit status {process.returncode}: {process.stderr}"
+
+
 class Sources:
     """The source files, and the expected answer of each query."""
 
@@ -87,6 +97,12 @@ class Sources:
             "sparse": [write_sparse_source(scanned_directory / "sparse.nc")],
             "appended": self.appended_paths[:1],
         }
+        self._filter_code = compile_filter(
+            REPOSITORY_DIRECTORY / "tests/filters/configurable.c",
+            scanned_directory / "constant.so",
+            '-DNAME="constant"',
+            f"-DVALUE={PLACEHOLDER_VALUE}",
+        ).read_bytes()
         self._answers = {}
         with start_cluster() as cluster:
             self.ingest_datasets(cluster)
@@ -105,6 +121,12 @@ class Sources:
         for dataset in SEGMENT_SHAPES:
             self.ingest_dataset(cluster, dataset, dataset)
 
+    def make_filter_code(self, value):
+        """Returns a library whose filter "constant" outputs `value` in every cell."""
+        return self._filter_code.replace(
+            struct.pack("d", PLACEHOLDER_VALUE), struct.pack("d", value)
+        )
+
     def get_answer(self, name, version):
         if (name, version) not in self._answers:
             reference = compute_reference(self.appended_paths[:version], APPENDED_QUERY)
@@ -113,7 +135,7 @@ class Sources:
 
 
 class Workload:
-    """Scans through gateway 0, a loop of appends, and a loop of small queries on those."""
+    """Scans through gateway 0, and loops of appends, small queries and filter registrations."""
 
     def __init__(self, cluster, sources):
         self.cluster = cluster
@@ -131,10 +153,9 @@ class Workload:
 
     @contextlib.contextmanager
     def run_clients(self):
-        self._executor = ThreadPoolExecutor(len(SCANS) + 2)
-        self._futures = [
-            self._executor.submit(loop) for loop in (self._append_repeatedly, self._read_repeatedly)
-        ]
+        loops = (self._append_repeatedly, self._read_repeatedly, self._register_repeatedly)
+        self._executor = ThreadPoolExecutor(len(SCANS) + len(loops))
+        self._futures = [self._executor.submit(loop) for loop in loops]
         try:
             yield
         finally:
@@ -149,21 +170,21 @@ class Workload:
         for record in self.scan_records:
             self._futures.append(self._executor.submit(run_recorded_query, self.cluster, record))
 
-    def run_scans_to_fault_point(self, find_victim, cut_index=None):
-        """Returns the victim when a scan has reached FAULT_FRACTION and all are still running.
+    def run_scans_to_fault_point(self, find_target_node, cut_index=None):
+        """Returns the target node once a scan has reached FAULT_FRACTION and all still run.
 
         If this thread is scheduled too late for that, new scans start. The others are checked too.
         """
         for _ in range(MAX_SCAN_ROUND_COUNT):
             self.start_scans(cut_index)
             self._wait_for_fraction(FAULT_FRACTION / 2)
-            victim = wait_until(
-                lambda: self._has_ended_scan() or find_victim(), "a victim is found"
+            target_node = wait_until(
+                lambda: self._has_ended_scan() or find_target_node(), "a node has the role"
             )
             self.record_peak_memory()
             self._wait_for_fraction(FAULT_FRACTION)
             if not self._has_ended_scan():
-                return victim
+                return target_node
             self.wait_for_scans()
         errors = [record.error for record in self.scan_records]
         raise AssertionError(f"a scan always ended before the fault: {errors=}")
@@ -199,6 +220,15 @@ class Workload:
         record = QueryRecord("appended", APPENDED_QUERY, self.acknowledged_version)
         self.history.queries.append(run_recorded_query(self.cluster, record, gateway_index))
 
+    def run_registered_filter(self, registration, gateway_index):
+        if registration.version is not None:
+            query = APPENDED_QUERY | {
+                "box": {"lat": [-90, -80], "lon": [-180, -170]},
+                "filters": [{"name": "constant", "version": registration.version}],
+            }
+            record = QueryRecord("constant", query)
+            registration.queries.append(run_recorded_query(self.cluster, record, gateway_index))
+
     def record_peak_memory(self):
         self.history.peak_memory_samples.append(self.cluster.get_peak_memory())
 
@@ -229,7 +259,7 @@ class Workload:
         path = self.sources.appended_paths[version - 1]
         process = self.cluster.run("ingest", "appended", path, "--append", check=False)
         if process.returncode != 0:
-            return IngestRecord(version, f"exit status {process.returncode}: {process.stderr}", {})
+            return IngestRecord(version, describe_failure(process), {})
         self.acknowledged_version = version
         holders = self._find_shard_holders()
         new_shards = holders.keys() - self._known_shards
@@ -249,6 +279,20 @@ class Workload:
         while not self._is_stopping.wait(READ_INTERVAL_SECONDS):
             self.read_appended_dataset(next(gateway_indices))
 
+    def _register_filter(self, value):
+        path = self.cluster.directory / "constant.so"
+        path.write_bytes(self.sources.make_filter_code(value))
+        process = self.cluster.run("filter", "register", path, "--json", check=False)
+        if process.returncode != 0:
+            return RegistrationRecord(value, error=describe_failure(process))
+        return RegistrationRecord(value, json.loads(process.stdout)["version"])
+
+    def _register_repeatedly(self):
+        registrations = self.history.registrations
+        while not self._is_stopping.wait(REGISTRATION_INTERVAL_SECONDS):
+            registrations.append(self._register_filter(value=len(registrations) + 1))
+            self.run_registered_filter(registrations[-1], len(registrations) % GATEWAY_COUNT)
+
 
 @contextlib.contextmanager
 def start_workload(sources, settings=None, **cluster_options):
@@ -262,10 +306,19 @@ def start_workload(sources, settings=None, **cluster_options):
         ) as cluster,
     ):
         sources.ingest_datasets(cluster)
+        switch_to_user_token(cluster)
         try:
             yield Workload(cluster, sources)
         finally:
             print_logs(cluster)
+
+
+def switch_to_user_token(cluster):
+    """Unlike the root token, a user's token needs a confirmation from other nodes."""
+    options = ["--roles", "admin", "--max-requests-per-second", 100_000]
+    config_path = cluster.directory / "user.json"
+    cluster.run("user", "add", "workload", *options, "--output", config_path)
+    cluster.environment["NEARCUT_CONFIG"] = str(config_path)
 
 
 def print_logs(cluster):
