@@ -16,7 +16,7 @@ test corrections below.
 | No node exceeds its budget | G3 | `memory_budget`, at 128 MiB. This load is light; overload is in `test_admission.py`. |
 | Queries complete and do not restart | G4 | `completion`, `finished_work` |
 | An acknowledged dataset survives the loss of a node | G5 | `durability`, and reads after a second node is killed |
-| An acknowledged filter survives it too | G5 | Not in these histories |
+| An acknowledged filter survives it too | G5 | `filter_durability`, added later by another model |
 | A later query sees an acknowledged version | storage.md | `visibility`, through all gateways |
 | Ingests work with one node down, and are safe to repeat | storage.md | `ingest_availability` |
 | A returning node catches up; damaged replicas are repaired | storage.md | The restart faults, `test_damaged_replicas...` |
@@ -53,5 +53,5 @@ scan of 37 MB was added. The findings of the benchmark are in `fault-cost.md`.
 
 ## Not covered
 
-Power loss, clock jumps, a slow or hanging disk, more than four storage nodes, and registered filters.
+Power loss, clock jumps, a slow or hanging disk, and more than four storage nodes.
 `finished_work` uses the bytes that nodes report; only the benchmark includes those of the failed node.

@@ -62,4 +62,4 @@ invalid inputs each gave an error that names the cause.
 | `generate` replaced an ingested dataset of that name without a warning. Its shards would be collected a day later. | Fixed, and the reproduction is refused |
 | `ingest` without `--replace` replaced a dataset by files with the same time steps on a smaller grid | Fixed, and the reproduction is refused |
 | A gateway that was paused during a revocation accepted the token just after it continued | Documented, like the gateway that is cut off from etcd |
-| After an excluded node returned, the cluster took up to 65 s to become healthy, with under 100 MB of data | Open. By reading, not measured: repair syncs once per retained version, and there were some tens of them. |
+| After an excluded node returned, the cluster took up to 65 s to become healthy, with under 100 MB of data | Repair synced for each retained version; see `repair-syncs.md` |

@@ -1,0 +1,26 @@
+# The syncs of a repair
+
+In the check of `final-check.md`, a returning node needed up to 65 s for under 100 MB of data, with
+about 90 retained versions. Each version of a daily append has its own tail shards, directories and blob.
+
+The guess from reading was one sync per version. Counting showed 22: the batch of shards was committed
+per version, so it never reached the size at which `syncfs` replaces one `fsync` per file; each directory
+was synced; and each `zarr.json` and blob took two more.
+
+Now all versions share the batches of shards, and blobs and `zarr.json` have one batch each. From 32 paths
+on, files or directories, a batch calls `syncfs` once per file system.
+
+One of two storage nodes restarts with an empty disk. The dataset has 2 variables and 8 tiles. The time is
+that of `nearcut cluster up`, on 8 cores at a load average of 50 to 70, with both builds alternating.
+
+| Versions | Syncs before | Syncs after | Seconds before | Seconds after |
+|---|---|---|---|---|
+| 10 | 214 | 65 | 1.1 | 1.0 |
+| 30 | 664 | 47 | 2.7 | 0.8 |
+| 90 | 2,014 | 19 | 7.4, 8.3, 8.7 | 1.4, 1.2, 1.3 |
+
+The three changes were not measured separately, and the run that took 65 s was not repeated.
+
+Not syncing `zarr.json`, which nearcut never reads, was rejected: after a power loss, an empty file would
+stay, because only absent ones are written. Always calling `syncfs` was rejected because it waits for all
+writes to the file system, which would slow every small append beside a large ingest.
