@@ -3,8 +3,7 @@
 #include <cstdint>
 #include <span>
 
-#include "filters/common/axis_mapping.h"
-#include "filters/common/columns.h"
+#include "filters/regrid/row_averager.h"
 
 namespace nearcut {
 
@@ -30,15 +29,8 @@ struct RowSums {
   return divide_rounding_up(source_width, 64 * kSourceGroupSize) + 1;
 }
 
-struct SourceRows {
-  Column column;
-  /// The source index of the first row of `column`.
-  std::int64_t first_index = 0;
-  std::span<const Tap> taps;
-};
-
-/// Adds `source` to `sums`, which start from zero unless `is_continued`.
-void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_continued);
+/// Adds `source` to `sums`, which start from zero unless the source is continued.
+void accumulate_source_rows(const SourceRows& source, RowSums sums);
 
 /// The source groups that one target group reads.
 struct GroupWindow {
@@ -63,7 +55,7 @@ struct TargetColumns {
 };
 
 /// Sums `sums` along longitude, and writes one row of float64 means of the stored values.
-void compute_row_means(RowSums sums, const TargetColumns& columns, double row_threshold_factor,
-                       DataType source_type, MutableColumn output);
+void compute_row_means(RowSums sums, const TargetColumns& columns, DataType source_type,
+                       const MeanRow& output);
 
 }  // namespace nearcut
