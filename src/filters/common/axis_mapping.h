@@ -33,10 +33,6 @@ class AxisMapping {
             taps_.data() + tap_offsets_[target_index + 1]};
   }
 
-  [[nodiscard]] std::span<Tap> get_mutable_taps(std::int64_t target_index) {
-    return std::span(taps_).subspan(tap_offsets_[target_index], get_taps(target_index).size());
-  }
-
   /// Calls `visitor(taps, shift)` for each of `targets`, which may lie past the ends of the axis.
   /// `shift` is to be added to the source indices.
   template <typename Visitor>

@@ -103,7 +103,7 @@ Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& ar
   RegridWeights weights{std::move(mapping),
                         compute_cell_weights(*schema.grid.lat, method, min_fraction),
                         compute_cell_weights(*schema.grid.lon, method, 1)};
-  return create_weighted_mean_plan(arguments.input_schema, std::move(schema), std::move(weights));
+  return create_weighted_mean_plan(std::move(schema), std::move(weights));
 }
 
 }  // namespace

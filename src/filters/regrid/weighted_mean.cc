@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "filters/common/output_buffer.h"
-#include "filters/regrid/integer_taps.h"
+#include "filters/regrid/weighted_mean_kernels.h"
 
 namespace nearcut {
 namespace {
@@ -38,37 +38,103 @@ std::int64_t count_max_open_rows(const AxisMapping& mapping, IndexRange rows) {
   return max_count;
 }
 
-/// The variables that one kind of RowAverager computes.
-struct VariableGroup {
-  RegridWeights weights;
-  decltype(&create_float_averager) create_averager;
-  std::vector<std::size_t> variable_indices;
-};
+/// Calls `visitor(block_index, block_begin, tap)` for the `taps` of one target cell.
+template <typename Visitor>
+void visit_tap_blocks(std::span<const Tap> taps, const Visitor& visitor) {
+  std::int64_t block_index = -1;
+  std::int64_t block_begin = 0;
+  for (const Tap& tap : taps) {
+    if (block_index < 0 || tap.source_index >= block_begin + kTapBlockSize) {
+      ++block_index;
+      block_begin = tap.source_index;
+    }
+    visitor(block_index, block_begin, tap);
+  }
+}
 
-/// Assigns the rows of each buffer to target rows, and writes those that are complete.
+TargetColumns allocate_target_columns(const AxisMapping& mapping, IndexRange lon, Arena& arena) {
+  TargetColumns columns{.width = lon.size(), .blocks_per_cell = 1};
+  mapping.visit_targets(lon, [&](std::span<const Tap> taps, std::int64_t) {
+    visit_tap_blocks(taps, [&](std::int64_t block_index, std::int64_t, const Tap&) {
+      columns.blocks_per_cell = std::max(columns.blocks_per_cell, block_index + 1);
+    });
+  });
+  const std::int64_t cell_count = round_up(columns.width, kTargetGroupSize);
+  const std::int64_t block_count = cell_count * columns.blocks_per_cell;
+  columns.block_offsets = arena.allocate_array<std::int32_t>(block_count);
+  columns.block_weights = arena.allocate_array<double>(block_count * kTapBlockSize);
+  columns.threshold_factors = arena.allocate_array<double>(cell_count);
+  columns.group_windows = arena.allocate_array<GroupWindow>(cell_count / kTargetGroupSize);
+  return columns;
+}
+
+/// `source_columns` are offsets in the source region.
+GroupWindow make_group_window(IndexRange source_columns) {
+  if (source_columns.empty()) {
+    return {};
+  }
+  const std::int64_t first_group = source_columns.begin / kSourceGroupSize;
+  const std::int64_t byte_offset = first_group / 8;
+  const std::int64_t last_bit = (source_columns.end - 1) / kSourceGroupSize - byte_offset * 8;
+  if (last_bit >= 64) {
+    return {.is_truncated = true};
+  }
+  return {.mask = (UINT64_MAX << first_group % 8) & (UINT64_MAX >> (63 - last_bit)),
+          .byte_offset = static_cast<std::uint32_t>(byte_offset)};
+}
+
+void fill_target_columns(const RegridWeights& weights, IndexRange lon, IndexRange source_lon,
+                         const TargetColumns& columns) {
+  std::ranges::fill(columns.block_offsets, 0);
+  std::ranges::fill(columns.block_weights, 0);
+  std::ranges::fill(columns.threshold_factors, 0);
+  const std::vector<double>& factors = weights.column_threshold_factors;
+  std::int64_t cell = 0;
+  weights.mapping.lon.visit_targets(lon, [&](std::span<const Tap> taps, std::int64_t shift) {
+    visit_tap_blocks(taps, [&](std::int64_t block_index, std::int64_t block_begin, const Tap& tap) {
+      const std::int64_t block = cell * columns.blocks_per_cell + block_index;
+      columns.block_offsets[block] =
+          static_cast<std::int32_t>(block_begin + shift - source_lon.begin);
+      columns.block_weights[block * kTapBlockSize + tap.source_index - block_begin] += tap.weight;
+    });
+    columns.threshold_factors[cell] = factors[wrap_index(lon.begin + cell, std::ssize(factors))];
+    ++cell;
+  });
+  for (std::int64_t group = 0; group < std::ssize(columns.group_windows); ++group) {
+    const std::int64_t first = lon.begin + group * kTargetGroupSize;
+    const IndexRange sources = intersect_ranges(
+        source_lon, weights.mapping.lon.get_source_range(
+                        {first, std::clamp(lon.end, first, first + kTargetGroupSize)}));
+    columns.group_windows[group] =
+        make_group_window({sources.begin - source_lon.begin, sources.end - source_lon.begin});
+  }
+}
+
+/// Sums source rows into target rows as they arrive, and sums along longitude once per target row.
+/// The order of each sum follows from its taps alone, so no result depends on regions or buffers.
 class WeightedMeanFilter final : public Filter {
  public:
-  WeightedMeanFilter(const Schema& output_schema, std::span<const VariableGroup> groups)
-      : groups_(groups), weights_(groups.front().weights), output_buffer_(output_schema) {
-    for (const VariableGroup& group : groups) {
-      averagers_.push_back(group.create_averager(group.weights));
-    }
-  }
+  WeightedMeanFilter(const Schema& output_schema, const RegridWeights& weights)
+      : weights_(weights), output_buffer_(output_schema), sums_(output_schema.variables.size()) {}
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     rows_ = output_region.lat;
     source_region_ = weights_.mapping.get_source_region(output_region);
+    columns_ = allocate_target_columns(weights_.mapping.lon, output_region.lon, arena);
     open_row_count_ = count_max_open_rows(weights_.mapping.lat, rows_);
-    for (std::size_t index = 0; index < groups_.size(); ++index) {
-      averagers_[index]->allocate_scratch(
-          output_region.lon, open_row_count_ * std::ssize(groups_[index].variable_indices), arena);
+    for (SumRing& ring : sums_) {
+      ring = {arena.allocate_array<double>(open_row_count_ * 2 * get_sum_array_size()),
+              arena.allocate_array<std::uint64_t>(open_row_count_ *
+                                                  get_group_word_count(source_region_.lon.size()))};
     }
     output_buffer_.allocate_rows(output_region, arena);
   }
 
   Status init(const Region& output_region) override {
-    for (const auto& averager : averagers_) {
-      averager->init_scratch(output_region.lon);
+    fill_target_columns(weights_, output_region.lon, source_region_.lon, columns_);
+    for (const SumRing& ring : sums_) {
+      std::ranges::fill(ring.arrays, 0);
+      std::ranges::fill(ring.occupied_groups, 0);
     }
     return {};
   }
@@ -78,48 +144,61 @@ class WeightedMeanFilter final : public Filter {
       next_row_ = rows_.begin;
     }
     for (; next_row_ < rows_.end && is_row_complete(next_row_, input); ++next_row_) {
-      add_source_rows(input, next_row_, /*is_complete=*/true);
+      for (std::size_t index = 0; index < sums_.size(); ++index) {
+        compute_row_means(accumulate_row(input, index, next_row_), columns_,
+                          weights_.row_threshold_factors[next_row_], input.columns[index].type,
+                          output_buffer_.get_next_row(index));
+        output_buffer_.copy_packing(index, input.columns[index]);
+      }
       NEARCUT_RETURN_IF_ERROR(output_buffer_.commit_row(input.time_index, next_row_, output));
     }
     const std::int64_t started_end =
         find_started_rows_end(weights_.mapping.lat, {next_row_, rows_.end}, input.lat.end);
     for (std::int64_t row = next_row_; row < started_end; ++row) {
-      add_source_rows(input, row, /*is_complete=*/false);
+      for (std::size_t index = 0; index < sums_.size(); ++index) {
+        accumulate_row(input, index, row);
+      }
     }
     return output_buffer_.flush_rows(input.time_index, next_row_, output);
   }
 
  private:
+  /// The memory of the RowSums of `open_row_count_` target rows of one variable.
+  struct SumRing {
+    std::span<double> arrays;
+    std::span<std::uint64_t> occupied_groups;
+  };
+
+  std::int64_t get_sum_array_size() const {
+    return get_row_stride(source_region_.lon.size()) + kSourceGroupSize;
+  }
+
   bool is_row_complete(std::int64_t row, const Buffer& input) const {
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     return taps.empty() || taps.back().source_index < input.lat.end;
   }
 
-  void add_source_rows(const Buffer& input, std::int64_t row, bool is_complete) {
+  RowSums accumulate_row(const Buffer& input, std::size_t variable_index, std::int64_t row) {
+    const SumRing& ring = sums_[variable_index];
+    const std::int64_t slot = row % open_row_count_;
+    double* values = &ring.arrays[slot * 2 * get_sum_array_size()];
+    const RowSums sums{values, values + get_sum_array_size(),
+                       &ring.occupied_groups[slot * get_group_word_count(input.lon.size())],
+                       input.lon.size()};
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     const auto first = std::ranges::lower_bound(taps, input.lat.begin, {}, &Tap::source_index);
     const auto last = std::ranges::lower_bound(taps, input.lat.end, {}, &Tap::source_index);
-    for (std::size_t group = 0; group < groups_.size(); ++group) {
-      std::int64_t slot_index = row % open_row_count_;
-      for (const std::size_t index : groups_[group].variable_indices) {
-        const MeanRow means{output_buffer_.get_next_row(index),
-                            weights_.row_threshold_factors[row]};
-        averagers_[group]->add_rows(
-            {input.columns[index], input.lat.begin, {first, last}, first != taps.begin()},
-            slot_index, is_complete ? &means : nullptr);
-        output_buffer_.copy_packing(index, input.columns[index]);
-        slot_index += open_row_count_;
-      }
-    }
+    accumulate_source_rows({input.columns[variable_index], input.lat.begin, {first, last}}, sums,
+                           /*is_continued=*/first != taps.begin());
+    return sums;
   }
 
-  std::span<const VariableGroup> groups_;
-  /// Only the longitude weights differ between groups.
   const RegridWeights& weights_;
   OutputBuffer output_buffer_;
   IndexRange rows_;
   Region source_region_;
-  std::vector<std::unique_ptr<RowAverager>> averagers_;
+  TargetColumns columns_;
+  std::vector<SumRing> sums_;
   std::int64_t open_row_count_ = 0;
   /// The first unfinished target row of this time step.
   std::int64_t next_row_ = 0;
@@ -127,18 +206,17 @@ class WeightedMeanFilter final : public Filter {
 
 class WeightedMeanPlan final : public FilterPlan {
  public:
-  WeightedMeanPlan(Schema output_schema, std::vector<VariableGroup> groups,
-                   double output_cells_per_input_cell)
+  WeightedMeanPlan(Schema output_schema, RegridWeights weights, double output_cells_per_input_cell)
       : FilterPlan(std::move(output_schema)),
-        groups_(std::move(groups)),
+        weights_(std::move(weights)),
         output_cells_per_input_cell_(output_cells_per_input_cell) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
-    return {groups_.front().weights.mapping.get_source_region(output_region)};
+    return {weights_.mapping.get_source_region(output_region)};
   }
 
   std::unique_ptr<Filter> create_filter() const override {
-    return std::make_unique<WeightedMeanFilter>(get_output_schema(), groups_);
+    return std::make_unique<WeightedMeanFilter>(get_output_schema(), weights_);
   }
 
   double get_nanoseconds_per_input_cell() const override {
@@ -147,31 +225,9 @@ class WeightedMeanPlan final : public FilterPlan {
   }
 
  private:
-  std::vector<VariableGroup> groups_;
+  RegridWeights weights_;
   double output_cells_per_input_cell_;
 };
-
-/// Returns at least one group.
-std::vector<VariableGroup> group_variables(const Schema& input_schema, RegridWeights weights,
-                                           bool is_target_periodic) {
-  std::optional<RegridWeights> integer_weights =
-      convert_to_integer_taps(weights, is_target_periodic);
-  std::vector<std::size_t> integer_indices;
-  std::vector<std::size_t> float_indices;
-  for (std::size_t index = 0; index < input_schema.variables.size(); ++index) {
-    const bool is_integer =
-        integer_weights && input_schema.variables[index].column_type == DataType::int16;
-    (is_integer ? integer_indices : float_indices).push_back(index);
-  }
-  std::vector<VariableGroup> groups;
-  if (integer_weights && !integer_indices.empty()) {
-    groups.push_back({*std::move(integer_weights), create_integer_averager, integer_indices});
-  }
-  if (groups.empty() || !float_indices.empty()) {
-    groups.push_back({std::move(weights), create_float_averager, float_indices});
-  }
-  return groups;
-}
 
 double count_horizontal_cells(const Schema& schema) {
   return static_cast<double>(schema.lat_boundaries.size() * schema.lon_boundaries.size());
@@ -179,14 +235,11 @@ double count_horizontal_cells(const Schema& schema) {
 
 }  // namespace
 
-std::unique_ptr<FilterPlan> create_weighted_mean_plan(const Schema& input_schema,
-                                                      Schema output_schema, RegridWeights weights) {
+std::unique_ptr<FilterPlan> create_weighted_mean_plan(Schema output_schema, RegridWeights weights) {
   const double source_cell_count = count_horizontal_cells(output_schema);
   weights.mapping.map_schema_boundaries(output_schema);
   const double size_ratio = count_horizontal_cells(output_schema) / source_cell_count;
-  auto groups =
-      group_variables(input_schema, std::move(weights), output_schema.grid.lon->is_periodic);
-  return std::make_unique<WeightedMeanPlan>(std::move(output_schema), std::move(groups),
+  return std::make_unique<WeightedMeanPlan>(std::move(output_schema), std::move(weights),
                                             size_ratio);
 }
 

@@ -1,16 +1,24 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
-#include "filters/regrid/row_averager.h"
+#include "filters/common/axis_mapping.h"
 #include "stream/filter.h"
 
 namespace nearcut {
 
+struct RegridWeights {
+  HorizontalMapping mapping;
+  /// A target cell is missing if its valid source cells have less weight than the product of the
+  /// factors of its row and its column.
+  std::vector<double> row_threshold_factors;
+  std::vector<double> column_threshold_factors;
+};
+
 /// Returns the plan of a filter that computes the weighted mean of the valid source cells of each
 /// target cell. `output_schema` has the target axes, and still has the boundaries of the source.
-[[nodiscard]] std::unique_ptr<FilterPlan> create_weighted_mean_plan(const Schema& input_schema,
-                                                                    Schema output_schema,
+[[nodiscard]] std::unique_ptr<FilterPlan> create_weighted_mean_plan(Schema output_schema,
                                                                     RegridWeights weights);
 
 }  // namespace nearcut

@@ -3,7 +3,8 @@
 #include <cstdint>
 #include <span>
 
-#include "filters/regrid/row_averager.h"
+#include "filters/common/axis_mapping.h"
+#include "filters/common/columns.h"
 
 namespace nearcut {
 
@@ -29,8 +30,15 @@ struct RowSums {
   return divide_rounding_up(source_width, 64 * kSourceGroupSize) + 1;
 }
 
-/// Adds `source` to `sums`, which start from zero unless the source is continued.
-void accumulate_source_rows(const SourceRows& source, RowSums sums);
+struct SourceRows {
+  Column column;
+  /// The source index of the first row of `column`.
+  std::int64_t first_index = 0;
+  std::span<const Tap> taps;
+};
+
+/// Adds `source` to `sums`, which start from zero unless `is_continued`.
+void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_continued);
 
 /// The source groups that one target group reads.
 struct GroupWindow {
@@ -55,7 +63,7 @@ struct TargetColumns {
 };
 
 /// Sums `sums` along longitude, and writes one row of float64 means of the stored values.
-void compute_row_means(RowSums sums, const TargetColumns& columns, DataType source_type,
-                       const MeanRow& output);
+void compute_row_means(RowSums sums, const TargetColumns& columns, double row_threshold_factor,
+                       DataType source_type, MutableColumn output);
 
 }  // namespace nearcut
