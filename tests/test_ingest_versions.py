@@ -1,5 +1,6 @@
 """Appends, replacement, parallel and interrupted ingests, and the memory limit."""
 
+import itertools
 import shutil
 import subprocess
 
@@ -16,6 +17,7 @@ from ingest_support import (
 )
 
 from harness.cluster import NEARCUT_BINARY, exceeds_memory_limit
+from harness.gateway import list_gateway_clients
 from harness.source_files import write_source_file
 
 
@@ -177,3 +179,63 @@ def test_another_region_does_not_replace_a_dataset(cluster, dataset_name, tmp_pa
 
     assert process.returncode != 0 and "grid cells" in process.stderr
     assert list(cluster.query({"dataset": dataset_name})["lat"]) == [1, 2]
+
+
+def test_generate_replaces_only_data_that_the_nodes_generated(cluster, dataset_name, tmp_path):
+    source = make_source().assign_attrs(source="nearcut generate, seed 0")
+    generate = ["generate", dataset_name, "--resolution", 10, "--days"]
+    cluster.run(*generate, 2)
+    cluster.run(*generate, 1)
+    cluster.run("ingest", dataset_name, write_netcdf(source, tmp_path / "a.nc"), "--replace")
+
+    assert "holds ingested data" in cluster.run(*generate, 1, check=False).stderr
+
+
+def test_gateway_refuses_a_replacement_that_discards_data(cluster, dataset_name, tmp_path):
+    sources, paths = write_days(tmp_path, 2)
+    gateway = list_gateway_clients(cluster)[0]
+    cluster.run("ingest", dataset_name, paths[0])
+    metadata = gateway.send_request("GET", f"/v1/datasets/{dataset_name}/metadata").read()
+    cluster.run("ingest", dataset_name, paths[1], "--append")
+    # The protobuf fields `dataset`, with a two-byte length, and `may_discard_data`.
+    request = bytes([0x0A, len(metadata) & 0x7F | 0x80, len(metadata) >> 7]) + metadata
+    may_discard_data = bytes([0x20, 1])
+
+    assert gateway.request_json("POST", "/v1/ingests", request)["error"]["code"] == "already_exists"
+    assert gateway.send_request("POST", "/v1/ingests", request + may_discard_data).status == 200
+    assert_dataset_equals(cluster, dataset_name, *sources)
+
+
+def test_open_replacement_does_not_discard_a_later_append(cluster, dataset_name, tmp_path):
+    sources, paths = write_days(tmp_path, 3)
+    arguments = [*paths[:2], "--segment-shape", "1,7,9"]
+    cluster.run("ingest", dataset_name, *arguments)
+    cluster.run("ingest", dataset_name, *arguments, "--part", "1/2")
+
+    cluster.run("ingest", dataset_name, paths[2], "--append")
+
+    assert_ingest_refused(cluster, dataset_name, [*arguments, "--part", "2/2"], "time steps")
+    assert_dataset_equals(cluster, dataset_name, *sources)
+
+
+def test_append_to_a_long_archive_needs_only_its_last_pages(cluster, dataset_name, tmp_path):
+    """A page has 512 steps. The appends cross step 2048 and compact the segment around it."""
+    edges = [0, 1, 2046, 2047, 2048, 2049, 2101, 2102]
+    sources = [make_source(range(*pair)) for pair in itertools.pairwise(edges)]
+    paths = [write_netcdf(source, tmp_path / f"{index}.nc") for index, source in enumerate(sources)]
+    cluster.run("ingest", dataset_name, *paths[:2], "--segment-shape", "100,13,9")
+
+    for index in (2, 3, 4):
+        cluster.run("ingest", dataset_name, paths[index], "--append")
+    for repeated_index, index in ((4, 5), (0, 6)):
+        output = cluster.run(
+            "ingest", dataset_name, paths[repeated_index], paths[index], "--append"
+        )
+        assert "skipped 1 existing time steps" in output.stderr
+
+    assert_dataset_equals(cluster, dataset_name, *sources)
+    for day in (0, 2101):
+        path = write_netcdf(make_source([day], seed=1), tmp_path / "other.nc")
+        assert_ingest_refused(cluster, dataset_name, [path, "--append"], path.name, "other values")
+    url = f"/v1/datasets/{dataset_name}/metadata?suffix=true"
+    assert len(list_gateway_clients(cluster)[0].send_request("GET", url).read()) < 4096

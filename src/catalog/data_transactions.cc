@@ -47,8 +47,9 @@ void summarize_dataset(const Dataset& dataset, VersionRecord& version) {
   const Grid& grid = dataset.grid;
   std::uint64_t cell_count = 1;
   for (const auto& axis : {grid.time, grid.level, grid.lat, grid.lon}) {
-    version.add_shape(axis->is_dimension ? axis->size() : 0);
-    cell_count *= axis->values.size();
+    const std::int64_t size = axis == grid.time ? get_step_count(dataset) : axis->size();
+    version.add_shape(axis->is_dimension ? size : 0);
+    cell_count *= size;
   }
   for (const DatasetVariable& variable : dataset.variables) {
     version.add_variable_names(variable.name);
@@ -99,7 +100,7 @@ TimeExtent convert_to_extent(const ExtentRecord& record) {
   return {{record.time_begin(), record.time_end()}, record.generation()};
 }
 
-IngestPlan plan_ingest_attempt(Dataset dataset) {
+IngestPlan plan_ingest_attempt(Dataset dataset, const VersionRecord& base) {
   IngestPlan plan;
   *plan.record.mutable_extent() = convert_to_record(dataset.extents.back());
   for (const TimeExtent& tail : compact_extents(dataset)) {
@@ -109,7 +110,11 @@ IngestPlan plan_ingest_attempt(Dataset dataset) {
   summarize_dataset(dataset, version);
   version.set_generation(plan.record.extent().generation());
   plan.blobs = split_dataset_into_blobs(dataset);
-  for (const std::string& blob : plan.blobs) {
+  version.add_blob_ids(compute_sha256(as_byte_span(plan.blobs.front())));
+  for (int index = 1; index <= dataset.omitted_step_count / kTimeStepsPerPage; ++index) {
+    version.add_blob_ids(base.blob_ids(index));
+  }
+  for (const std::string& blob : std::span(plan.blobs).subspan(1)) {
     version.add_blob_ids(compute_sha256(as_byte_span(blob)));
   }
   return plan;

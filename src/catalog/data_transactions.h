@@ -12,7 +12,7 @@ namespace nearcut {
 
 struct IngestPlan {
   IngestRecord record;
-  /// The blobs that `record.version()` names, in the same order.
+  /// The blobs that `record.version()` names, less the pages of omitted steps.
   std::vector<std::string> blobs;
 };
 
@@ -20,7 +20,8 @@ struct IngestPlan {
 
 /// Plans the attempt that writes the last extent of `dataset`. If that extent fills a segment that
 /// earlier extents began, the committed version has one new extent for the whole segment.
-[[nodiscard]] IngestPlan plan_ingest_attempt(Dataset dataset);
+/// `base` is the version that holds the steps that `dataset` omits, if any.
+[[nodiscard]] IngestPlan plan_ingest_attempt(Dataset dataset, const VersionRecord& base = {});
 
 /// Returns the version that attempt `generation` committed, or null.
 [[nodiscard]] const VersionRecord* find_committed_version(const DataSnapshot& snapshot,
@@ -30,6 +31,7 @@ struct IngestPlan {
                                                                std::int64_t base_version);
 
 /// Returns ErrorCode::failed_precondition if the dataset has changed since the attempt began.
+/// Versions are immutable, so otherwise validate_append() or validate_replacement() still holds.
 [[nodiscard]] Status check_ingest_base(const DataSnapshot& snapshot, const IngestRecord& ingest);
 
 /// Publishes the version of attempt `generation`, whose files are durable on the replicas of

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "catalog/dataset.pb.h"
 #include "catalog/dataset_validation.h"
+#include "storage/shard_descriptor.h"
 
 namespace nearcut {
 namespace {
@@ -12,7 +13,8 @@ using StoredAttributes = google::protobuf::RepeatedPtrField<stored::Attribute>;
 using StoredNumbers = google::protobuf::RepeatedField<double>;
 
 constexpr std::uint32_t kFormatVersion = 1;
-constexpr std::int64_t kTimeStepsPerPage = 512;
+/// Keeps time indices far from overflow.
+constexpr std::int64_t kMaxPageTimeBegin = std::int64_t{1} << 40;
 
 std::vector<double> decode_numbers(const StoredNumbers& numbers) {
   return {numbers.begin(), numbers.end()};
@@ -165,46 +167,63 @@ void encode_packing(const Packing& packing, std::size_t variable_index, stored::
   output.set_valid_max(packing.valid_max);
 }
 
-std::map<std::int64_t, stored::TimePage> encode_pages(const Dataset& dataset) {
-  std::map<std::int64_t, stored::TimePage> pages;
-  const auto get_page = [&pages](std::int64_t time_index) -> stored::TimePage& {
-    return pages[time_index / kTimeStepsPerPage];
-  };
-  const Axis& time = *dataset.grid.time;
-  for (std::int64_t begin = 0; begin < time.size(); begin += kTimeStepsPerPage) {
-    encode_cells(time, {begin, begin + kTimeStepsPerPage}, *get_page(begin).mutable_cells());
-  }
+void encode_extent(const TimeExtent& extent, stored::ExtentStart& output) {
+  output.set_time_begin(extent.time.begin);
+  output.set_generation(extent.generation);
+}
+
+std::string encode_page(const Dataset& dataset, IndexRange time) {
+  stored::TimePage page;
+  page.set_time_begin(time.begin);
+  encode_cells(*dataset.grid.time, shift_range(time, -dataset.omitted_step_count),
+               *page.mutable_cells());
+  const IndexRange extended_time{std::max<std::int64_t>(time.begin - 1, 0), time.end};
   for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
-    for (const Packing& packing : dataset.variables[index].packings) {
-      encode_packing(packing, index, *get_page(packing.time_begin).add_packings());
+    for (const Packing& packing : find_packings(dataset.variables[index].packings, extended_time)) {
+      encode_packing(packing, index,
+                     time.contains(packing.time_begin) ? *page.add_packings()
+                                                       : *page.add_preceding_packings());
     }
   }
-  for (const TimeExtent& extent : dataset.extents) {
-    stored::ExtentStart& start = *get_page(extent.time.begin).add_extents();
-    start.set_time_begin(extent.time.begin);
-    start.set_generation(extent.generation);
+  for (const TimeExtent& extent : find_extents(dataset, extended_time)) {
+    encode_extent(extent, time.contains(extent.time.begin) ? *page.add_extents()
+                                                           : *page.mutable_preceding_extent());
   }
-  return pages;
+  return page.SerializeAsString();
+}
+
+Result<stored::TimePage> parse_page(const std::string& blob) {
+  stored::TimePage page;
+  if (!page.ParseFromString(blob) || page.time_begin() < 0 ||
+      page.time_begin() > kMaxPageTimeBegin) {
+    return make_error(ErrorCode::invalid_argument, "malformed time page of {} bytes", blob.size());
+  }
+  return page;
 }
 
 Status append_page(const std::string& blob, Dataset& dataset, Axis& time) {
-  stored::TimePage page;
-  if (!page.ParseFromString(blob)) {
-    return make_error(ErrorCode::invalid_argument, "malformed time page after time_index={}",
-                      time.size());
+  NEARCUT_ASSIGN_OR_RETURN(stored::TimePage page, parse_page(blob));
+  const auto add_extent = [&dataset](const stored::ExtentStart& start) {
+    dataset.extents.push_back({{start.time_begin(), start.time_begin()}, start.generation()});
+  };
+  if (time.values.empty() && page.has_preceding_extent()) {
+    dataset.omitted_step_count = page.time_begin();
+    add_extent(page.preceding_extent());
+  } else {
+    page.clear_preceding_packings();
   }
   append_cells(page.cells(), time);
-  for (const stored::Packing& packing : page.packings()) {
-    if (packing.variable_index() >= dataset.variables.size()) {
-      return make_error(ErrorCode::invalid_argument, "packing of unknown variable_index={}",
-                        packing.variable_index());
+  std::ranges::for_each(page.extents(), add_extent);
+  for (const auto* packings : {&page.preceding_packings(), &page.packings()}) {
+    for (const stored::Packing& packing : *packings) {
+      if (packing.variable_index() >= dataset.variables.size()) {
+        return make_error(ErrorCode::invalid_argument, "packing of unknown variable_index={}",
+                          packing.variable_index());
+      }
+      dataset.variables[packing.variable_index()].packings.push_back(
+          {packing.time_begin(), packing.scale(), packing.offset(),
+           decode_numbers(packing.missing_values()), packing.valid_min(), packing.valid_max()});
     }
-    dataset.variables[packing.variable_index()].packings.push_back(
-        {packing.time_begin(), packing.scale(), packing.offset(),
-         decode_numbers(packing.missing_values()), packing.valid_min(), packing.valid_max()});
-  }
-  for (const stored::ExtentStart& start : page.extents()) {
-    dataset.extents.push_back({{start.time_begin(), start.time_begin()}, start.generation()});
   }
   return {};
 }
@@ -213,8 +232,32 @@ Status append_page(const std::string& blob, Dataset& dataset, Axis& time) {
 
 std::vector<std::string> split_dataset_into_blobs(const Dataset& dataset) {
   std::vector<std::string> blobs{encode_header(dataset)};
-  for (const auto& [index, page] : encode_pages(dataset)) {
-    blobs.push_back(page.SerializeAsString());
+  for (std::int64_t begin = dataset.omitted_step_count; begin < get_step_count(dataset);
+       begin += kTimeStepsPerPage) {
+    blobs.push_back(encode_page(dataset, {begin, begin + kTimeStepsPerPage}));
+  }
+  return blobs;
+}
+
+Result<std::vector<std::string>> load_suffix_blobs(
+    std::int64_t blob_count, std::int64_t time_index,
+    const std::function<Result<std::string>(std::int64_t)>& load_blob) {
+  std::vector<std::string> blobs;
+  NEARCUT_ASSIGN_OR_RETURN(blobs.emplace_back(), load_blob(0));
+  std::int64_t next_index = 1;
+  if (time_index >= kTimeStepsPerPage) {
+    NEARCUT_ASSIGN_OR_RETURN(const Dataset header, decode_header(blobs.front()));
+    const std::int64_t segment_begin = time_index - time_index % header.layout.segment_shape.time;
+    const std::int64_t blob_index = 1 + segment_begin / kTimeStepsPerPage;
+    NEARCUT_ASSIGN_OR_RETURN(std::string blob, load_blob(blob_index));
+    NEARCUT_ASSIGN_OR_RETURN(const stored::TimePage page, parse_page(blob));
+    if (page.has_preceding_extent()) {
+      blobs.push_back(std::move(blob));
+      next_index = blob_index + 1;
+    }
+  }
+  for (; next_index < blob_count; ++next_index) {
+    NEARCUT_ASSIGN_OR_RETURN(blobs.emplace_back(), load_blob(next_index));
   }
   return blobs;
 }
@@ -231,7 +274,7 @@ Result<Dataset> assemble_dataset_from_blobs(const std::string& name, std::int64_
   for (const std::string& blob : std::span(blobs).subspan(1)) {
     NEARCUT_RETURN_IF_ERROR(append_page(blob, dataset, *time));
   }
-  std::int64_t extent_end = time->size();
+  std::int64_t extent_end = dataset.omitted_step_count + time->size();
   for (auto extent = dataset.extents.rbegin(); extent != dataset.extents.rend(); ++extent) {
     extent->time.end = std::exchange(extent_end, extent->time.begin);
   }

@@ -58,6 +58,11 @@ Status validate_grid(const Grid& grid) {
   return {};
 }
 
+/// The first packing and extent are those of step 0, or of the last omitted step.
+bool is_valid_first_index(const Dataset& dataset, std::int64_t time_begin) {
+  return time_begin == 0 || IndexRange{0, dataset.omitted_step_count}.contains(time_begin);
+}
+
 Status validate_variables(const Dataset& dataset) {
   std::set<std::string_view> names;
   for (const DatasetVariable& variable : dataset.variables) {
@@ -66,11 +71,13 @@ Status validate_variables(const Dataset& dataset) {
                         variable.name);
     }
     const std::vector<Packing>& packings = variable.packings;
-    if (packings.empty() || packings.front().time_begin != 0 ||
+    if (packings.empty() || !is_valid_first_index(dataset, packings.front().time_begin) ||
+        packings.back().time_begin >= get_step_count(dataset) ||
         !std::ranges::is_sorted(packings, {}, &Packing::time_begin)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the packings of variable '{}' must be sorted and start at time_begin=0",
-                        variable.name);
+      return make_error(
+          ErrorCode::invalid_argument,
+          "the packings of variable '{}' must be sorted and cover exactly {} time steps",
+          variable.name, get_step_count(dataset));
     }
   }
   if (names.empty()) {
@@ -80,17 +87,17 @@ Status validate_variables(const Dataset& dataset) {
 }
 
 Status validate_extents(const Dataset& dataset) {
-  std::int64_t covered_end = 0;
-  bool is_contiguous = true;
+  std::int64_t covered_end = dataset.extents.empty() ? 0 : dataset.extents.front().time.begin;
+  bool is_contiguous = is_valid_first_index(dataset, covered_end);
   for (const TimeExtent& extent : dataset.extents) {
     NEARCUT_RETURN_IF_ERROR(validate_identifier("generation", extent.generation));
     is_contiguous = is_contiguous && extent.time.begin == covered_end && !extent.time.empty();
     covered_end = extent.time.end;
   }
-  if (!is_contiguous || covered_end != dataset.grid.time->size()) {
+  if (!is_contiguous || covered_end != get_step_count(dataset)) {
     return make_error(ErrorCode::invalid_argument,
                       "the extents do not cover each of the {} time steps once",
-                      dataset.grid.time->size());
+                      get_step_count(dataset));
   }
   return {};
 }
@@ -114,7 +121,42 @@ bool is_same_extent(const TimeExtent& left, const TimeExtent& right) {
 }
 
 bool is_same_variable(const DatasetVariable& left, const DatasetVariable& right) {
-  return left.name == right.name && left.stored_type == right.stored_type;
+  return left.name == right.name && left.stored_type == right.stored_type &&
+         left.is_flag == right.is_flag;
+}
+
+/// Requires that `appended` omits the same steps as `base`.
+bool keeps_packings(const Dataset& base, const Dataset& appended) {
+  const IndexRange time{std::max<std::int64_t>(base.omitted_step_count - 1, 0),
+                        get_step_count(base)};
+  const auto get_fields = [](const Packing& packing) {
+    const auto& [time_begin, scale, offset, missing_values, valid_min, valid_max] = packing;
+    return std::tie(time_begin, scale, offset, missing_values, valid_min, valid_max);
+  };
+  return std::ranges::equal(
+      base.variables, appended.variables, [&](const auto& left, const auto& right) {
+        return std::ranges::equal(left.packings, find_packings(right.packings, time), {},
+                                  get_fields, get_fields);
+      });
+}
+
+/// Names the first kind of contents of `existing` that `replacement` lacks, or returns "".
+std::string_view find_absent_contents(const Dataset& existing, const Dataset& replacement) {
+  const auto has_variable = [&](const DatasetVariable& variable) {
+    return std::ranges::count(replacement.variables, variable.name, &DatasetVariable::name) > 0;
+  };
+  const auto has_all_values = [&](std::shared_ptr<const Axis> Grid::* axis) {
+    return std::ranges::includes((replacement.grid.*axis)->values, (existing.grid.*axis)->values);
+  };
+  if (!std::ranges::all_of(existing.variables, has_variable)) {
+    return "variables";
+  }
+  if (!has_all_values(&Grid::time)) {
+    return "time steps";
+  }
+  return std::ranges::all_of(std::array{&Grid::level, &Grid::lat, &Grid::lon}, has_all_values)
+             ? ""
+             : "grid cells";
 }
 
 }  // namespace
@@ -135,8 +177,10 @@ Status validate_append(const Dataset& base, const Dataset& appended) {
   const Grid& grid = appended.grid;
   const std::vector<double>& base_times = base.grid.time->values;
   const std::span earlier_extents(appended.extents.begin(), appended.extents.end() - 1);
+  const bool omits_same_steps = base.omitted_step_count == appended.omitted_step_count;
   const std::pair<std::string_view, bool> comparisons[] = {
-      {"extents", std::ranges::equal(base.extents, earlier_extents, is_same_extent)},
+      {"extents",
+       omits_same_steps && std::ranges::equal(base.extents, earlier_extents, is_same_extent)},
       {"variables", std::ranges::equal(base.variables, appended.variables, is_same_variable)},
       {"layout", base.layout.segment_shape == appended.layout.segment_shape &&
                      base.layout.chunk_shape == appended.layout.chunk_shape &&
@@ -145,6 +189,7 @@ Status validate_append(const Dataset& base, const Dataset& appended) {
        base.grid.calendar == grid.calendar && base.grid.level->values == grid.level->values &&
            base.grid.lat->values == grid.lat->values && base.grid.lon->values == grid.lon->values},
       {"time steps", std::ranges::mismatch(base_times, grid.time->values).in1 == base_times.end()},
+      {"packings", omits_same_steps && keeps_packings(base, appended)},
   };
   for (const auto& [property, is_equal] : comparisons) {
     if (!is_equal) {
@@ -154,6 +199,25 @@ Status validate_append(const Dataset& base, const Dataset& appended) {
     }
   }
   return {};
+}
+
+Status validate_replacement(const Dataset& existing, DataOrigin existing_origin,
+                            const Dataset& replacement, DataOrigin replacement_origin) {
+  if (replacement_origin == DataOrigin::synthetic) {
+    return existing_origin == DataOrigin::synthetic
+               ? Status()
+               : make_error(ErrorCode::already_exists,
+                            "dataset '{}' holds ingested data; choose another name, or run "
+                            "`nearcut dataset delete` first",
+                            existing.name);
+  }
+  const std::string_view absent_contents = find_absent_contents(existing, replacement);
+  return absent_contents.empty()
+             ? Status()
+             : make_error(ErrorCode::already_exists,
+                          "dataset '{}' already exists and has {} that these files lack; pass "
+                          "--append to add time steps to it, or --replace to discard its contents",
+                          existing.name, absent_contents);
 }
 
 }  // namespace nearcut

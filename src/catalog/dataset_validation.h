@@ -5,7 +5,7 @@
 #include "base/result.h"
 #include "grid/dataset.h"
 
-// These functions return ErrorCode::invalid_argument.
+// These functions return ErrorCode::invalid_argument, unless they state another code.
 
 namespace nearcut {
 
@@ -17,5 +17,13 @@ namespace nearcut {
 /// Checks that the valid dataset `appended` describes the stored shards of `base` as `base` does,
 /// and adds one extent.
 [[nodiscard]] Status validate_append(const Dataset& base, const Dataset& appended);
+
+enum class DataOrigin : std::uint8_t { ingested, synthetic };
+
+/// Returns ErrorCode::already_exists if the replacement would discard data. Synthetic data replace
+/// only synthetic data. Ingested data must have every variable, time step and cell of `existing`.
+[[nodiscard]] Status validate_replacement(const Dataset& existing, DataOrigin existing_origin,
+                                          const Dataset& replacement,
+                                          DataOrigin replacement_origin);
 
 }  // namespace nearcut

@@ -2,32 +2,11 @@
 #include "cli/commands.h"
 #include "cli/progress_line.h"
 #include "cli/segment_shape_option.h"
-#include "client/ingest_session.h"
+#include "client/ingest/ingest_session.h"
 #include "storage/synthetic_dataset.h"
 
 namespace nearcut {
 namespace {
-
-/// Only a dataset that one run of this command wrote may be replaced, since it can be made again.
-Status check_replaceable(const Connection& connection, const Dataset& synthetic) {
-  const Result<Dataset> existing = fetch_dataset(connection, synthetic.name);
-  if (!existing) {
-    return existing.error().code == ErrorCode::not_found ? Status()
-                                                         : tl::make_unexpected(existing.error());
-  }
-  const auto source = existing->attributes.find("source");
-  const auto* text =
-      source == existing->attributes.end() ? nullptr : std::get_if<std::string>(&source->second);
-  const bool has_appended_steps =
-      existing->extents.size() > 1 || existing->extents.front().generation.ends_with("-compacted");
-  if (text != nullptr && text->starts_with("nearcut generate") && !has_appended_steps) {
-    return {};
-  }
-  return make_error(ErrorCode::already_exists,
-                    "dataset '{}' holds ingested data; choose another name, or run `nearcut "
-                    "dataset delete` first",
-                    synthetic.name);
-}
 
 Status generate_dataset(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const auto segment_shape, parse_segment_shape(arguments));
@@ -42,7 +21,6 @@ Status generate_dataset(const Arguments& arguments) {
       static_cast<double>(segment_count * dataset.variables.size() * kReplicaCount);
 
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_RETURN_IF_ERROR(check_replaceable(connection, dataset));
   std::optional<ProgressLine> progress(std::in_place);
   const auto show_progress = [&](std::int64_t written_count) {
     progress->show_fraction(std::min(static_cast<double>(written_count) / replica_count, 1.0),

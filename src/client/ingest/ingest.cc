@@ -2,7 +2,6 @@
 
 #include "base/processors.h"
 #include "catalog/dataset_validation.h"
-#include "catalog/placement_map.h"
 #include "client/ingest/overlap_check.h"
 #include "client/ingest/segment_upload.h"
 #include "formats/series/source_paths.h"
@@ -11,38 +10,12 @@
 namespace nearcut {
 namespace {
 
-/// Keeps a forgotten --append from discarding an archive.
-Status check_replacement(const Dataset& existing, const Dataset& replacement) {
-  const bool has_all_variables =
-      std::ranges::all_of(existing.variables, [&](const DatasetVariable& variable) {
-        return std::ranges::count(replacement.variables, variable.name, &DatasetVariable::name) > 0;
-      });
-  const auto has_all_values = [&](std::shared_ptr<const Axis> Grid::* axis) {
-    return std::ranges::includes((replacement.grid.*axis)->values, (existing.grid.*axis)->values);
-  };
-  std::string_view absent_contents;
-  if (!has_all_variables) {
-    absent_contents = "variables";
-  } else if (!has_all_values(&Grid::time)) {
-    absent_contents = "time steps";
-  } else if (!std::ranges::all_of(std::array{&Grid::level, &Grid::lat, &Grid::lon},
-                                  has_all_values)) {
-    absent_contents = "grid cells";
-  } else {
-    return {};
-  }
-  return make_error(ErrorCode::already_exists,
-                    "dataset '{}' already exists and has {} that these files lack; pass --append "
-                    "to add time steps to it, or --replace to discard its contents",
-                    existing.name, absent_contents);
-}
-
 /// Returns the ids of the segments in one part of the last extent. If possible, parts consist of
 /// whole segment times, so that they read different files.
 IndexRange get_part_segment_ids(const Dataset& dataset, std::int64_t part_index,
                                 std::int64_t part_count) {
   const IndexRange segment_times = get_segment_times(dataset, dataset.extents.back().time);
-  const std::int64_t tile_count = get_segment_id(dataset, {.time = 1});
+  const std::int64_t tile_count = get_tile_count(dataset);
   const std::int64_t unit = segment_times.size() >= part_count ? tile_count : 1;
   const std::int64_t unit_count = segment_times.size() * tile_count / unit;
   const auto get_first_id = [&](std::int64_t index) {
@@ -105,6 +78,7 @@ class SourceIngest {
         const auto session,
         IngestSession::begin(connection_, {.dataset = series_.dataset,
                                            .is_append = is_append_,
+                                           .may_discard_data = options_.mode == IngestMode::replace,
                                            .fingerprint = compute_fingerprint()}));
     NEARCUT_RETURN_IF_ERROR(upload_part(*session));
     NEARCUT_RETURN_IF_ERROR(commit_version(*session));
@@ -112,7 +86,7 @@ class SourceIngest {
   }
 
  private:
-  Status scan_sources(std::optional<Dataset> existing_dataset) {
+  Status scan_sources(std::optional<ExistingDataset> existing_dataset) {
     NEARCUT_ASSIGN_OR_RETURN(const auto paths, find_source_paths(options_.path_arguments));
     const auto report_progress = [&](std::size_t scanned_count) {
       options_.report_progress(
@@ -120,7 +94,7 @@ class SourceIngest {
           fmt::format("checking file {} of {}", scanned_count, paths.size()));
     };
     const std::int64_t stored_step_count =
-        existing_dataset ? existing_dataset->grid.time->size() : 0;
+        existing_dataset ? get_step_count(existing_dataset->suffix) : 0;
     NEARCUT_ASSIGN_OR_RETURN(
         series_, scan_source_series(paths, options_.cf_options, std::move(existing_dataset),
                                     report_progress));
@@ -130,7 +104,7 @@ class SourceIngest {
     plan_.reader_count = std::min<std::size_t>(
         plan_.reader_count, options_.max_reader_count.value_or(plan_.reader_count));
     summary_.file_count = paths.size();
-    summary_.new_step_count = series_.dataset.grid.time->size() - stored_step_count;
+    summary_.new_step_count = get_step_count(series_.dataset) - stored_step_count;
     for (const DatasetVariable& variable : series_.dataset.variables) {
       summary_.variable_names.push_back(variable.name);
     }
@@ -138,11 +112,12 @@ class SourceIngest {
   }
 
   Status prepare_new_version() {
-    std::optional<Dataset> existing;
+    // Reports an unreachable cluster or a missing permission before the scan, which may be long.
+    // A replacement must work even if the metadata of the existing dataset is lost.
     if (options_.mode == IngestMode::create) {
-      Result<Dataset> result = fetch_dataset(connection_, options_.dataset_name);
-      if (result || result.error().code != ErrorCode::not_found) {
-        NEARCUT_ASSIGN_OR_RETURN(existing, std::move(result));
+      const Result<Dataset> existing = fetch_dataset_suffix(connection_, options_.dataset_name);
+      if (!existing && existing.error().code != ErrorCode::not_found) {
+        return tl::make_unexpected(existing.error());
       }
     }
     NEARCUT_RETURN_IF_ERROR(scan_sources(std::nullopt));
@@ -150,11 +125,12 @@ class SourceIngest {
     dataset.name = options_.dataset_name;
     NEARCUT_ASSIGN_OR_RETURN(dataset.layout, choose_segment_layout(dataset.grid, dataset.variables,
                                                                    options_.segment_shape));
-    return existing ? check_replacement(*existing, dataset) : Status();
+    return {};
   }
 
   Status prepare_append() {
-    NEARCUT_ASSIGN_OR_RETURN(Dataset existing, fetch_dataset(connection_, options_.dataset_name));
+    NEARCUT_ASSIGN_OR_RETURN(Dataset existing,
+                             fetch_dataset_suffix(connection_, options_.dataset_name));
     if (!existing.grid.time->is_dimension) {
       return make_error(ErrorCode::invalid_argument, "dataset '{}' has no time axis to append to",
                         existing.name);
@@ -170,14 +146,23 @@ class SourceIngest {
                           shape.time, shape.lat, shape.lon, existing.name);
       }
     }
-    NEARCUT_RETURN_IF_ERROR(scan_sources(std::move(existing)));
+    const auto load_all_steps = [this, version = existing.version] {
+      return fetch_dataset(connection_, options_.dataset_name, version);
+    };
+    NEARCUT_RETURN_IF_ERROR(scan_sources(ExistingDataset{std::move(existing), load_all_steps}));
+    return check_existing_steps();
+  }
+
+  /// Counts the steps that both the sources and the dataset have, and compares their values.
+  Status check_existing_steps() {
     const auto first_step = series_.file_indices.front().begin();
     const auto first_new_step = series_.file_indices.front().end() - summary_.new_step_count;
     for (auto step = first_step; step != first_new_step;) {
       const auto begin = std::find_if(step, first_new_step,
                                       [](std::int32_t index) { return index != kNoSourceFile; });
       step = std::find(begin, first_new_step, kNoSourceFile);
-      const IndexRange overlap{begin - first_step, step - first_step};
+      const IndexRange overlap =
+          shift_range({begin - first_step, step - first_step}, series_.dataset.omitted_step_count);
       summary_.existing_step_count += overlap.size();
       if (!overlap.empty() && options_.mode == IngestMode::append) {
         options_.report_progress(0,

@@ -14,7 +14,7 @@
 namespace nearcut {
 
 enum class IngestMode : std::uint8_t {
-  /// Replaces an existing dataset only if the sources have all its variables and time steps.
+  /// Replaces an existing dataset only if the sources have all its variables, steps and cells.
   create,
   replace,
   /// Steps that the dataset already has must have the same values in the sources.

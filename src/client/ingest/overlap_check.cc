@@ -112,8 +112,8 @@ QueryRequest make_subset_query(const Dataset& dataset, IndexRange time) {
   const Grid& grid = dataset.grid;
   Json query = {{"dataset", dataset.name}, {"version", dataset.version}, {"dtype", "float64"}};
   query["box"]["time"] =
-      Json::array({format_time_value(grid.calendar, grid.time->values[time.begin]),
-                   format_time_value(grid.calendar, grid.time->values[time.end - 1])});
+      Json::array({format_time_value(grid.calendar, get_time_value(dataset, time.begin)),
+                   format_time_value(grid.calendar, get_time_value(dataset, time.end - 1))});
   for (const DatasetVariable& variable : dataset.variables) {
     query["variables"].push_back(variable.name);
   }
@@ -149,10 +149,10 @@ Status check_overlapping_steps(const Connection& connection, const SourceSeries&
         return make_error(
             ErrorCode::invalid_argument,
             "'{}' conflicts with dataset '{}', which already has time step {} with other values of "
-            "'{}'; "
-            "pass --skip-existing to keep those and append only new steps",
-            series.files[series.file_indices[index][time_index]].path, dataset.name,
-            format_time_value(dataset.grid.calendar, dataset.grid.time->values[time_index]),
+            "'{}'; pass --skip-existing to keep those and append only new steps",
+            series.files[series.file_indices[index][time_index - dataset.omitted_step_count]].path,
+            dataset.name,
+            format_time_value(dataset.grid.calendar, get_time_value(dataset, time_index)),
             dataset.variables[index].name);
       }
     }

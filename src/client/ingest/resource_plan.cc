@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "client/ingest_session.h"
+#include "client/ingest/ingest_session.h"
 
 namespace nearcut {
 namespace {

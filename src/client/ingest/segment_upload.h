@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <functional>
 
+#include "client/ingest/ingest_session.h"
 #include "client/ingest/resource_plan.h"
-#include "client/ingest_session.h"
 #include "formats/series/chunk_traversal.h"
 
 namespace nearcut {

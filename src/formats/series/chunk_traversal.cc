@@ -132,6 +132,7 @@ class ChunkTraversal {
   std::vector<std::vector<std::int32_t>> group_files(std::size_t variable_index,
                                                      IndexRange steps) const {
     const auto first_step = series_.file_indices[variable_index].begin();
+    steps = shift_range(steps, -dataset_.omitted_step_count);
     std::vector<std::int32_t> file_indices(first_step + steps.begin, first_step + steps.end);
     std::erase(file_indices, kNoSourceFile);
     std::ranges::sort(file_indices);
@@ -174,7 +175,8 @@ class ChunkTraversal {
     const std::vector<double>& times = dataset_.grid.time->values;
     for (std::int64_t index = 0; index < file.axes.time.axis.size(); ++index) {
       const std::int64_t time_index =
-          std::ranges::lower_bound(times, file.axes.time.axis.values[index]) - times.begin();
+          std::ranges::lower_bound(times, file.axes.time.axis.values[index]) - times.begin() +
+          dataset_.omitted_step_count;
       if (selection_.time.contains(time_index)) {
         indices.time.emplace_back(time_index, file.axes.time.source_indices[index]);
       }

@@ -26,10 +26,13 @@ std::vector<std::string> list_variable_names(const Dataset& dataset) {
 
 class SeriesBuilder {
  public:
-  SeriesBuilder(const CfOptions& options, std::optional<Dataset> existing_dataset)
-      : is_append_(existing_dataset.has_value()),
-        series_{.dataset = std::move(existing_dataset).value_or(Dataset{}), .options = options},
-        packings_(series_.dataset.variables.size()) {
+  SeriesBuilder(const CfOptions& options, std::optional<ExistingDataset> existing_dataset)
+      : is_append_(existing_dataset.has_value()), series_{.options = options} {
+    if (existing_dataset) {
+      series_.dataset = std::move(existing_dataset->suffix);
+      load_all_steps_ = std::move(existing_dataset->load_all_steps);
+      packings_.resize(series_.dataset.variables.size());
+    }
     if (options.variable_names.empty()) {
       series_.options.variable_names = list_variable_names(series_.dataset);
     }
@@ -71,6 +74,10 @@ class SeriesBuilder {
         NEARCUT_RETURN_IF_ERROR(
             file.map_error(std::bind_front(add_source_path, series_.files.front())));
       }
+    }
+    if (series_.dataset.omitted_step_count > 0 &&
+        steps_.begin()->first < series_.dataset.grid.time->values.front()) {
+      NEARCUT_ASSIGN_OR_RETURN(series_.dataset, load_all_steps_());
     }
     NEARCUT_RETURN_IF_ERROR(build_time_axis());
     for (const auto& [warning, path] : warning_paths_) {
@@ -211,7 +218,7 @@ class SeriesBuilder {
           check_step(time_value, step, is_new || time.values[time_index] == time_value));
       if (is_new) {
         append_time_step(time_value, step, last_duration, time);
-        append_packings(step, time_index);
+        append_packings(step, series_.dataset.omitted_step_count + time_index);
       }
       for (std::size_t index = 0; index < packings_.size(); ++index) {
         series_.file_indices[index].resize(time.values.size());
@@ -269,6 +276,7 @@ class SeriesBuilder {
   }
 
   const bool is_append_;
+  std::function<Result<Dataset>()> load_all_steps_;
   /// Until build_time_axis(), its time axis is that of the earliest file or the existing dataset.
   SourceSeries series_;
   /// For each variable, the packing that applies from a file index on.
@@ -283,7 +291,7 @@ class SeriesBuilder {
 
 Result<SourceSeries> scan_source_series(const std::vector<std::filesystem::path>& paths,
                                         const CfOptions& options,
-                                        std::optional<Dataset> existing_dataset,
+                                        std::optional<ExistingDataset> existing_dataset,
                                         const std::function<void(std::size_t)>& report_progress) {
   SeriesBuilder builder(options, std::move(existing_dataset));
   for (std::size_t index = 0; index < paths.size(); ++index) {

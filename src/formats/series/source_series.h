@@ -25,13 +25,21 @@ struct SourceSeries {
   /// Has a name and a layout only if it continues an existing dataset.
   Dataset dataset;
   std::vector<SourceFile> files;
-  /// For each variable and time step, an index into `files`. It is kNoSourceFile for a step that
-  /// only the existing dataset has.
+  /// For each variable and element of `dataset.grid.time`, an index into `files`. It is
+  /// kNoSourceFile for a step that only the existing dataset has.
   std::vector<std::vector<std::int32_t>> file_indices;
   CfOptions options;
   /// The decompressed size of the largest source chunk.
   std::size_t max_chunk_bytes = 0;
   std::vector<std::string> warnings;
+};
+
+/// The dataset that a series continues.
+struct ExistingDataset {
+  /// May omit early steps.
+  Dataset suffix;
+  /// Is called only if a source has a step before those of `suffix`.
+  std::function<Result<Dataset>()> load_all_steps;
 };
 
 /// Reads the metadata of all `paths` and orders their time steps. The earliest file defines the
@@ -42,7 +50,7 @@ struct SourceSeries {
 /// conflicts with the others.
 [[nodiscard]] Result<SourceSeries> scan_source_series(
     const std::vector<std::filesystem::path>& paths, const CfOptions& options,
-    std::optional<Dataset> existing_dataset = std::nullopt,
+    std::optional<ExistingDataset> existing_dataset = std::nullopt,
     const std::function<void(std::size_t scanned_count)>& report_progress = {});
 
 /// Opens a file of the series, aligned to its grid, and checks that it has not changed.

@@ -58,8 +58,10 @@ Status show_dataset(DataContext& data, HttpExchange& exchange) {
 }
 
 Status send_binary_metadata(DataContext& data, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const bool is_suffix, read_flag_parameter(exchange, "suffix"));
   NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
-  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, data.resolver.load_version(version));
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, is_suffix ? data.resolver.load_suffix(version)
+                                                         : data.resolver.load_version(version));
   return exchange.send_response(kBinaryContentType, serialize_dataset(*dataset));
 }
 

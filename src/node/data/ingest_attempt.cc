@@ -12,7 +12,8 @@ Result<IngestAttempt> load_ingest_attempt(DataContext& data, const std::string& 
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto entry, snapshot->find_ingest(generation));
   const IngestRecord& record = entry.second;
-  NEARCUT_ASSIGN_OR_RETURN(auto dataset, data.resolver.load_version(record.version()));
+  NEARCUT_ASSIGN_OR_RETURN(
+      auto dataset, data.resolver.load_version(record.version(), record.extent().time_begin()));
   return IngestAttempt{record, std::move(dataset), convert_to_extent(record.extent()),
                        std::move(snapshot)};
 }

@@ -10,7 +10,7 @@ namespace nearcut {
 /// An open ingest attempt, as a storage node sees it.
 struct IngestAttempt {
   IngestRecord record;
-  /// The version that the commit publishes.
+  /// The version that the commit publishes. It may omit the segments before those of `extent`.
   std::shared_ptr<const Dataset> dataset;
   /// The time steps that the attempt writes, before any compaction.
   TimeExtent extent;

@@ -54,6 +54,13 @@ class ReplicaCompletion {
   Status write_metadata() {
     const auto& version_blob_ids = attempt_.record.version().blob_ids();
     std::set<std::string> blob_ids(version_blob_ids.begin(), version_blob_ids.end());
+    if (attempt_.extent.time.begin > 0) {
+      // Repair maintains the blobs that an append inherits, as it does the shards.
+      for (const std::string& blob_id :
+           attempt_.snapshot->get_dataset(dataset_.name).latest().blob_ids()) {
+        blob_ids.erase(blob_id);
+      }
+    }
     std::erase_if(blob_ids, [this](const std::string& blob_id) {
       return !map_.groups[map_.get_group_index(blob_id)].has_replica(data_.node.self.id);
     });

@@ -78,28 +78,35 @@ Result<VersionRecord> VersionResolver::find_version(const std::string& name,
       record.last_version());
 }
 
-Result<std::shared_ptr<const Dataset>> VersionResolver::load_version(const VersionRecord& record) {
-  if (auto cached = find_cached(record.generation())) {
+Result<std::shared_ptr<const Dataset>> VersionResolver::load_version(const VersionRecord& record,
+                                                                     std::int64_t time_index) {
+  const CacheKey key{record.generation(), time_index};
+  if (auto cached = find_cached(key)) {
     return cached;
   }
-  std::vector<std::string> blobs;
-  std::size_t blob_bytes = 0;
-  for (const std::string& blob_id : record.blob_ids()) {
-    Result<std::string> blob = blobs_.load_blob(blob_id);
-    if (!blob) {
-      return make_error(
-          blob.error().code,
-          "the metadata of dataset '{}', and with it every segment, is unreadable: {}",
-          record.name(), blob.error().message);
-    }
-    blob_bytes += blobs.emplace_back(*std::move(blob)).size();
+  const auto blobs = load_suffix_blobs(record.blob_ids_size(), time_index, [&](std::int64_t index) {
+    return blobs_.load_blob(record.blob_ids(static_cast<int>(index)));
+  });
+  if (!blobs) {
+    return make_error(blobs.error().code,
+                      "the metadata of dataset '{}', and with it every segment, is unreadable: {}",
+                      record.name(), blobs.error().message);
   }
   NEARCUT_ASSIGN_OR_RETURN(Dataset assembled,
-                           assemble_dataset_from_blobs(record.name(), record.version(), blobs));
+                           assemble_dataset_from_blobs(record.name(), record.version(), *blobs));
   auto dataset = std::make_shared<const Dataset>(std::move(assembled));
+  std::size_t blob_bytes = 0;
+  for (const std::string& blob : *blobs) {
+    blob_bytes += blob.size();
+  }
   // Vectors and small allocations take up to three times the encoded size.
-  add_to_cache({record.generation(), 3 * blob_bytes, dataset});
+  add_to_cache({key, 3 * blob_bytes, dataset});
   return dataset;
+}
+
+Result<std::shared_ptr<const Dataset>> VersionResolver::load_suffix(const VersionRecord& record) {
+  const std::int64_t step_count = record.shape(0);
+  return load_version(record, std::max<std::int64_t>(step_count - 1, 0));
 }
 
 void VersionResolver::notify_witnesses(const std::string& name) {
@@ -135,9 +142,9 @@ Result<DatasetRecord> VersionResolver::read_dataset_record(const std::string& na
   return get_order(witnessed) > get_order(cached) ? witnessed : cached;
 }
 
-std::shared_ptr<const Dataset> VersionResolver::find_cached(const std::string& generation) {
+std::shared_ptr<const Dataset> VersionResolver::find_cached(const CacheKey& key) {
   const std::lock_guard lock(mutex_);
-  const auto entry = std::ranges::find(cache_, generation, &CacheEntry::generation);
+  const auto entry = std::ranges::find(cache_, key, &CacheEntry::key);
   if (entry == cache_.end()) {
     return nullptr;
   }
@@ -149,7 +156,7 @@ void VersionResolver::add_to_cache(CacheEntry entry) {
   const std::lock_guard lock(mutex_);
   std::size_t total_bytes = entry.byte_count;
   cache_.remove_if([&](const CacheEntry& older) {
-    if (older.generation == entry.generation) {
+    if (older.key == entry.key) {
       return true;
     }
     total_bytes += older.byte_count;

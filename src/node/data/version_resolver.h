@@ -23,8 +23,13 @@ class VersionResolver {
   [[nodiscard]] Result<VersionRecord> find_version(const std::string& name,
                                                    std::optional<std::int64_t> version);
 
-  /// `record` may belong to an open ingest attempt.
-  [[nodiscard]] Result<std::shared_ptr<const Dataset>> load_version(const VersionRecord& record);
+  /// `record` may belong to an open ingest attempt. The result may omit the segments before that of
+  /// step `time_index`, and costs no more than the steps that it has.
+  [[nodiscard]] Result<std::shared_ptr<const Dataset>> load_version(const VersionRecord& record,
+                                                                    std::int64_t time_index = 0);
+
+  /// Loads the part of a version that an append to it needs.
+  [[nodiscard]] Result<std::shared_ptr<const Dataset>> load_suffix(const VersionRecord& record);
 
   /// Call this between changing the latest version of dataset `name` and acknowledging the change.
   void notify_witnesses(const std::string& name);
@@ -32,15 +37,18 @@ class VersionResolver {
   void stop() { pool_.stop(); }
 
  private:
+  /// The generation of the version, and the `time_index` of load_version().
+  using CacheKey = std::pair<std::string, std::int64_t>;
+
   struct CacheEntry {
-    std::string generation;
+    CacheKey key;
     std::size_t byte_count = 0;
     std::shared_ptr<const Dataset> dataset;
   };
 
   [[nodiscard]] std::vector<NodeId> list_witnesses(const std::string& name) const;
   [[nodiscard]] Result<DatasetRecord> read_dataset_record(const std::string& name);
-  [[nodiscard]] std::shared_ptr<const Dataset> find_cached(const std::string& generation);
+  [[nodiscard]] std::shared_ptr<const Dataset> find_cached(const CacheKey& key);
   void add_to_cache(CacheEntry entry);
 
   NodeContext& node_;

@@ -169,7 +169,10 @@ paths:
       tags: [Ingest]
       summary: Return the metadata that an append extends (src/catalog/dataset.proto)
       x-role: ingest
-      parameters: [*dataset, *version]
+      parameters:
+        - *dataset
+        - *version
+        - {name: suffix, in: query, schema: {type: boolean}, description: Omit early time pages}
       responses: &binary_responses
         "200": {description: The serialized message, content: {application/octet-stream: {}}}
         default: *error
@@ -188,7 +191,9 @@ paths:
       operationId: beginIngest
       tags: [Ingest]
       summary: Begin or join an ingest attempt
-      description: Takes the protobuf message BeginIngestRequest and returns an IngestState.
+      description: >-
+        Takes the protobuf message BeginIngestRequest and returns an IngestState. Refuses a version
+        that would discard data with `already_exists`, unless `may_discard_data` is set.
       x-role: ingest
       requestBody: &binary_body {required: true, content: {application/octet-stream: {}}}
       responses: *binary_responses

@@ -4,17 +4,13 @@
 #include <algorithm>
 #include <numeric>
 
-#include "catalog/data_transactions.h"
-#include "catalog/dataset_codec.h"
-#include "catalog/dataset_validation.h"
 #include "catalog/placement_balancer.h"
 #include "catalog/placement_transactions.h"
-#include "storage/synthetic_dataset.h"
+#include "catalog/test_support.h"
 
 namespace nearcut {
 namespace {
 
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 std::vector<StorageNode> make_nodes(int node_count, int rack_count = 0) {
@@ -48,43 +44,6 @@ int count_new_replicas(const PlacementMap& before, const PlacementMap& after) {
     }
   }
   return count;
-}
-
-Dataset make_daily_dataset(std::int64_t day_count, BlockShape segment_shape = {64, 6, 6}) {
-  Dataset dataset = describe_synthetic_dataset(day_count, 10, 1, segment_shape).value();
-  dataset.name = "sst";
-  dataset.uuid = "uuid";
-  dataset.version = 1;
-  dataset.extents = {{{0, day_count}, "first"}};
-  return dataset;
-}
-
-/// Adds an extent whose first variable has a new packing.
-Dataset append_days(Dataset dataset, std::int64_t day_count, const std::string& generation) {
-  auto time = std::make_shared<Axis>(*dataset.grid.time);
-  const std::int64_t begin = time->size();
-  for (std::vector<double>* values : {&time->values, &time->lower_bounds, &time->upper_bounds}) {
-    for (std::int64_t day = 0; day < day_count && !values->empty(); ++day) {
-      values->push_back(values->back() + kSecondsPerDay);
-    }
-  }
-  dataset.grid.time = time;
-  dataset.variables[0].packings.push_back({begin, 0.01, 273.0 + static_cast<double>(begin), {-1}});
-  dataset.extents.push_back({{begin, begin + day_count}, generation});
-  ++dataset.version;
-  return dataset;
-}
-
-Dataset assemble_planned_version(const IngestPlan& plan) {
-  return assemble_dataset_from_blobs("sst", plan.record.version().version(), plan.blobs).value();
-}
-
-std::vector<std::string> format_extents(const Dataset& dataset) {
-  std::vector<std::string> texts;
-  for (const auto& [time, generation] : dataset.extents) {
-    texts.push_back(fmt::format("{}:{} {}", time.begin, time.end, generation));
-  }
-  return texts;
 }
 
 TEST(PlacementTest, GivesEachNodeTwentyGroupsAndManyPartners) {
@@ -222,121 +181,6 @@ TEST(PlacementTest, IgnoresAReportFromBeforeTheGroupChanged) {
   EXPECT_FALSE(is_replica_complete(map, 4, "node-1", reports));
   EXPECT_FALSE(is_replica_complete(map, 5, "node-0", reports));
   EXPECT_FALSE(is_replica_complete(map, 13, "node-0", reports));
-}
-
-TEST(DatasetCodecTest, RestoresADatasetOfSeveralPages) {
-  Dataset dataset = append_days(make_daily_dataset(700), 600, "second");
-  dataset.attributes = {{"empty", ""}, {"latin1", "\xb0"}, {"numbers", std::vector{1.5, -2.0}}};
-
-  const Dataset parsed = parse_dataset(serialize_dataset(dataset)).value();
-
-  EXPECT_EQ(parsed.version, 2);
-  EXPECT_EQ(parsed.attributes, dataset.attributes);
-  EXPECT_EQ(parsed.grid.time->values, dataset.grid.time->values);
-  EXPECT_EQ(parsed.grid.lat->upper_bounds, dataset.grid.lat->upper_bounds);
-  EXPECT_TRUE(parsed.grid.lon->is_periodic);
-  EXPECT_EQ(parsed.variables[0].get_packing(1299).offset, 973);
-  EXPECT_THAT(format_extents(parsed), ElementsAre("0:700 first", "700:1300 second"));
-  EXPECT_EQ(serialize_dataset(parsed), serialize_dataset(dataset));
-}
-
-TEST(DatasetCodecTest, RejectsEveryTruncation) {
-  const std::string bytes = serialize_dataset(make_daily_dataset(3));
-
-  for (std::size_t size = 0; size < bytes.size(); ++size) {
-    ASSERT_FALSE(parse_dataset(bytes.substr(0, size))) << size;
-  }
-}
-
-TEST(DatasetValidationTest, RejectsNamesThatAreNotPlainText) {
-  for (const char* name : {"", "..", "a/b", "a b", "-a", "a\n"}) {
-    EXPECT_FALSE(validate_dataset_name(name)) << name;
-  }
-  EXPECT_TRUE(validate_dataset_name("OISST_v2.1-daily"));
-}
-
-TEST(DatasetValidationTest, RejectsAnAppendThatChangesTheLayout) {
-  const Dataset base = make_daily_dataset(10);
-  Dataset appended = append_days(base, 1, "second");
-  ASSERT_TRUE(validate_append(base, appended));
-
-  ++appended.layout.run_length;
-
-  EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr("layout"));
-}
-
-TEST(IngestPlanTest, CompactsTailsWhenTheirSegmentIsFull) {
-  const IngestPlan partial = plan_ingest_attempt(append_days(make_daily_dataset(100), 27, "b"));
-  const IngestPlan full =
-      plan_ingest_attempt(append_days(assemble_planned_version(partial), 3, "c"));
-
-  EXPECT_EQ(partial.record.tail_extents_size(), 0);
-  EXPECT_THAT(format_extents(assemble_planned_version(full)),
-              ElementsAre("0:64 first", "64:128 c-compacted", "128:130 c"));
-  ASSERT_EQ(full.record.tail_extents_size(), 2);
-  EXPECT_EQ(convert_to_extent(full.record.tail_extents(0)).time, (IndexRange{64, 100}));
-  EXPECT_EQ(convert_to_extent(full.record.extent()).time, (IndexRange{127, 130}));
-}
-
-TEST(IngestPlanTest, AppendsToThirtyYearsRewriteOnePageAndKeepRecordsSmall) {
-  IngestPlan plan = plan_ingest_attempt(make_daily_dataset(30 * 365));
-
-  for (int day = 0; day < 70; ++day) {
-    IngestPlan next = plan_ingest_attempt(
-        append_days(assemble_planned_version(plan), 1, fmt::format("{:024}", day)));
-
-    const auto is_new = [&](const auto& blob) { return std::ranges::count(plan.blobs, blob) == 0; };
-    ASSERT_EQ(std::ranges::count_if(next.blobs, is_new), 1);
-    ASSERT_LT(next.blobs.back().size(), 32 * kKibibyte);
-    ASSERT_LT(next.record.version().ByteSizeLong(), 2 * kKibibyte);
-    plan = std::move(next);
-  }
-}
-
-class CommitTransactionTest : public ::testing::Test {
- protected:
-  CommitTransactionTest() {
-    snapshot_.placement = std::make_shared<PlacementMap>(balance({}, make_nodes(2)));
-    const Dataset base = make_daily_dataset(10);
-    *dataset_.mutable_latest() = plan_ingest_attempt(base).record.version();
-    dataset_.set_last_version(1);
-    snapshot_.ingests["ingest"] = plan_ingest_attempt(append_days(base, 1, "second")).record;
-    snapshot_.key_revisions = {
-        {get_dataset_key("sst"), 5}, {get_placement_key(), 6}, {"ingest", 7}};
-  }
-
-  DataSnapshot snapshot_;
-  DatasetRecord& dataset_ = snapshot_.datasets[get_dataset_key("sst")];
-};
-
-TEST_F(CommitTransactionTest, ComparesTheDatasetTheMapAndTheIngestRecord) {
-  const Transaction transaction = build_commit_transaction(snapshot_, "second", 1, 0).value();
-
-  std::set<std::int64_t> revisions;
-  for (const Transaction::Condition& condition : transaction.conditions) {
-    revisions.insert(condition.mod_revision);
-  }
-  EXPECT_THAT(revisions, ElementsAre(5, 6, 7));
-  ASSERT_EQ(transaction.puts.size(), 2U);
-  EXPECT_EQ(transaction.puts[0].key, get_retired_version_key(dataset_.latest()));
-  EXPECT_THAT(transaction.deleted_keys, ElementsAre("ingest"));
-}
-
-TEST_F(CommitTransactionTest, WritesNothingForAnotherEpochOrACommittedAttempt) {
-  EXPECT_TRUE(build_commit_transaction(snapshot_, "second", 2, 0).value().puts.empty());
-  EXPECT_TRUE(build_commit_transaction(snapshot_, "first", 1, 0).value().puts.empty());
-}
-
-TEST_F(CommitTransactionTest, RefusesAnAbortedAttempt) {
-  snapshot_.ingests.clear();
-
-  EXPECT_FALSE(build_commit_transaction(snapshot_, "second", 1, 0));
-}
-
-TEST_F(CommitTransactionTest, RefusesAnAppendToADeletedDataset) {
-  dataset_.clear_latest();
-
-  EXPECT_FALSE(build_commit_transaction(snapshot_, "second", 1, 0));
 }
 
 }  // namespace

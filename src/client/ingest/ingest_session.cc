@@ -1,12 +1,12 @@
-#include "client/ingest_session.h"
+#include "client/ingest/ingest_session.h"
 
 #include <thread>
 
 #include "base/hash.h"
 #include "base/thread.h"
 #include "catalog/dataset_codec.h"
+#include "client/ingest/shard_uploader.h"
 #include "client/retry.h"
-#include "client/shard_uploader.h"
 
 namespace nearcut {
 namespace {
@@ -41,6 +41,7 @@ std::string encode_request(const IngestRequest& request) {
   BeginIngestRequest encoded;
   encoded.set_dataset(serialize_dataset(request.dataset));
   encoded.set_fingerprint(compute_sha256(as_byte_span(request.fingerprint)));
+  encoded.set_may_discard_data(request.may_discard_data);
   if (request.synthetic_seed) {
     encoded.set_synthetic_seed(*request.synthetic_seed);
   }
@@ -60,7 +61,7 @@ class HttpIngestSession final : public IngestSession {
       dataset.extents.clear();
     }
     const std::int64_t time_begin = dataset.extents.empty() ? 0 : dataset.extents.back().time.end;
-    dataset.extents.push_back({{time_begin, dataset.grid.time->size()}, "unassigned"});
+    dataset.extents.push_back({{time_begin, get_step_count(dataset)}, "unassigned"});
     const std::string body = encode_request(request_);
     NEARCUT_ASSIGN_OR_RETURN(
         const auto state,
@@ -139,11 +140,22 @@ class HttpIngestSession final : public IngestSession {
   std::jthread renewal_thread_;
 };
 
+Result<Dataset> fetch_metadata(const Connection& connection, const std::string& name,
+                               std::string_view query) {
+  const std::string url =
+      fmt::format("/v1/datasets/{}/metadata?{}", encode_url_component(name), query);
+  return request_bytes(connection, {.url = url}).and_then(parse_dataset);
+}
+
 }  // namespace
 
-Result<Dataset> fetch_dataset(const Connection& connection, const std::string& name) {
-  const std::string path = fmt::format("/v1/datasets/{}/metadata", encode_url_component(name));
-  return request_bytes(connection, {.url = path}).and_then(parse_dataset);
+Result<Dataset> fetch_dataset_suffix(const Connection& connection, const std::string& name) {
+  return fetch_metadata(connection, name, "suffix=true");
+}
+
+Result<Dataset> fetch_dataset(const Connection& connection, const std::string& name,
+                              std::int64_t version) {
+  return fetch_metadata(connection, name, fmt::format("version={}", version));
 }
 
 Result<std::unique_ptr<IngestSession>> IngestSession::begin(const Connection& connection,

@@ -1,10 +1,10 @@
-#include "client/shard_uploader.h"
+#include "client/ingest/shard_uploader.h"
 
 #include <algorithm>
 #include <future>
 
 #include "catalog/upload_format.h"
-#include "client/ingest_session.h"
+#include "client/ingest/ingest_session.h"
 #include "client/retry.h"
 #include "storage/shard_format.h"
 

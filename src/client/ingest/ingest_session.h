@@ -14,23 +14,30 @@
 
 namespace nearcut {
 
-/// Returns the latest version of dataset `name`, or ErrorCode::not_found.
-[[nodiscard]] Result<Dataset> fetch_dataset(const Connection& connection, const std::string& name);
+/// Returns the part of the latest version of dataset `name` that an append needs, or
+/// ErrorCode::not_found. See Dataset::omitted_step_count.
+[[nodiscard]] Result<Dataset> fetch_dataset_suffix(const Connection& connection,
+                                                   const std::string& name);
+
+/// Returns a version with all its time steps.
+[[nodiscard]] Result<Dataset> fetch_dataset(const Connection& connection, const std::string& name,
+                                            std::int64_t version);
 
 struct IngestRequest {
-  /// The whole version to create. For an append, this is the result of fetch_dataset() with the new
-  /// time steps and packings added, and `uuid`, `version` and `extents` unchanged. Otherwise those
-  /// three are ignored, and the new version replaces any dataset of the same name.
+  /// The version to create. For an append, this is a fetched dataset or suffix with the new time
+  /// steps and packings added, and `uuid`, `version` and `extents` unchanged. Otherwise those three
+  /// are ignored, and the new version replaces any dataset of the same name.
   Dataset dataset;
   bool is_append = false;
+  /// Unless it is true, the cluster refuses what validate_replacement() refuses.
+  bool may_discard_data = false;
   /// Identifies the input values, for example by the names, sizes and modification times of the
   /// files. Requests with equal datasets and fingerprints share one attempt: a repeated ingest
   /// continues it, and many hosts can each upload a part.
   std::string fingerprint;
   /// If set, `dataset` is from describe_synthetic_dataset() and the commit generates its shards.
   std::optional<std::uint64_t> synthetic_seed;
-  /// If set, is called during a commit with the number of shard replicas that the nodes wrote in
-  /// it.
+  /// If set, is called during a commit with the number of shard replicas written so far.
   std::function<void(std::int64_t written_count)> on_commit_progress;
 };
 

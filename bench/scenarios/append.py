@@ -1,0 +1,75 @@
+"""One-day appends, in turn, to archives of different lengths.
+
+The grid is tiny, so that the time is that of the metadata and the commit.
+"""
+
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from bench.common import create_argument_parser, log_progress, print_figures
+from bench.scenarios.ingest import get_clock_seconds
+from harness.cluster import Cluster, start_cluster
+from harness.source_files import write_source_file
+
+COORDINATES = np.arange(20.0)
+DAYS_PER_YEAR = 365
+MAX_INITIAL_INGEST_COUNT = 30
+
+
+def ingest_days(cluster: Cluster, name: str, days: np.ndarray) -> np.ndarray:
+    """Stores each day's number as its values. Returns the wall and CPU seconds of the command."""
+    values = np.repeat(days.astype(np.float32), COORDINATES.size**2)
+    with tempfile.TemporaryDirectory(prefix="nearcut-") as directory:
+        path = write_source_file(
+            Path(directory, "days.nc"), {"day": (values, {})}, COORDINATES, COORDINATES, days
+        )
+        start = get_clock_seconds(cluster)
+        cluster.run("ingest", name, path, *(["--append"] if days[0] else []))
+        return get_clock_seconds(cluster) - start
+
+
+def measure_appends(cluster: Cluster, year_counts: list[int], append_count: int) -> list[float]:
+    """Returns the median seconds of an append to each archive."""
+    day_counts = {f"years_{count}": count * DAYS_PER_YEAR for count in year_counts}
+    for name, day_count in day_counts.items():
+        ingest_count = min(day_count // DAYS_PER_YEAR, MAX_INITIAL_INGEST_COUNT)
+        for days in np.array_split(np.arange(day_count), ingest_count):
+            ingest_days(cluster, name, days)
+    seconds = np.array(
+        [
+            [
+                ingest_days(cluster, name, np.array([day + index]))
+                for name, day in day_counts.items()
+            ]
+            for index in range(append_count)
+        ]
+    )
+    for name, day_count in day_counts.items():
+        result = cluster.query({"dataset": name, "box": {"lat": 7, "lon": 7}})
+        np.testing.assert_array_equal(result["day"].squeeze(), np.arange(day_count + append_count))
+    log_progress(f"mean CPU seconds of client and cluster: {seconds[..., 1].mean(axis=0).round(3)}")
+    return list(np.median(seconds[..., 0], axis=0))
+
+
+def main() -> None:
+    parser = create_argument_parser(__doc__)
+    parser.add_argument(
+        "--years", type=int, nargs="+", default=[1, 30, 300], help="archive lengths"
+    )
+    parser.add_argument("--appends", type=int, default=64, help="timed appends to each archive")
+    arguments = parser.parse_args()
+    # With daily appends, each superseded version has expired before the next one.
+    settings = {"version_retention_seconds": 0}
+    with start_cluster(storage_count=4, compute_count=1, settings=settings) as cluster:
+        medians = measure_appends(cluster, arguments.years, arguments.appends)
+    figures = {
+        f"append_ms_{count}_years": 1000 * median
+        for count, median in zip(arguments.years, medians, strict=True)
+    }
+    print_figures(figures | {"append_growth": max(medians) / medians[0]})
+
+
+if __name__ == "__main__":
+    main()
