@@ -262,6 +262,17 @@ def test_conflicting_file_is_refused_by_name(cluster, dataset_name, tmp_path, mo
     assert_ingest_refused(cluster, dataset_name, [path, "--append"], "second.nc", cause)
 
 
+def test_file_that_hangs_hdf5_is_refused_by_name(cluster, dataset_name, tmp_path):
+    """HDF5 1.10 loops forever on a global heap object whose index and size are 0."""
+    path = write_netcdf(make_source(), tmp_path / "corrupt.nc")
+    contents = bytearray(path.read_bytes())
+    object_offset = contents.index(b"GCOL") + 16
+    contents[object_offset : object_offset + 16] = bytes(16)
+    path.write_bytes(contents)
+
+    assert_ingest_refused(cluster, dataset_name, [path], f"'{path}'")
+
+
 def test_files_with_the_same_time_step_are_refused(cluster, dataset_name, tmp_path):
     write_netcdf(make_source([0, 1]), tmp_path / "a.nc")
     write_netcdf(make_source([1, 2]), tmp_path / "b.nc")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "formats/array/library_call_guard.h"
 #include "formats/netcdf_library.h"
 
 namespace nearcut {
@@ -68,9 +69,10 @@ bool add_filters(const std::vector<H5Z_filter_t>& filters, std::uint32_t skipped
 /// The library lock guards the members.
 class Hdf5Variable {
  public:
-  Hdf5Variable(std::shared_ptr<const Hdf5Handle> file, const SourceArray& array,
-               ChunkEncoding encoding, double fill_value)
+  Hdf5Variable(std::shared_ptr<const Hdf5Handle> file, std::filesystem::path path,
+               const SourceArray& array, ChunkEncoding encoding, double fill_value)
       : file_(std::move(file)),
+        path_(std::move(path)),
         name_(array.name),
         shape_(array.shape.begin(), array.shape.end()),
         chunk_shape_(array.chunk_shape.begin(), array.chunk_shape.end()),
@@ -81,6 +83,7 @@ class Hdf5Variable {
     Hdf5Indices origin(position.size());
     std::ranges::transform(position, chunk_shape_, origin.begin(), std::multiplies<hsize_t>());
     auto lock = lock_hdf5_library();
+    std::optional<LibraryCallGuard> guard(std::in_place, path_, encoding_.get_decoded_bytes());
     if (!dataset_) {
       NEARCUT_RETURN_IF_ERROR(open_dataset());
     }
@@ -99,6 +102,7 @@ class Hdf5Variable {
     }
     ChunkEncoding encoding = encoding_;
     add_filters(filters_, skipped_filter_mask, encoding);
+    guard.reset();
     lock.unlock();
     return chunk.decode_stored_bytes(encoding);
   }
@@ -170,6 +174,7 @@ class Hdf5Variable {
   }
 
   const std::shared_ptr<const Hdf5Handle> file_;
+  const std::filesystem::path path_;
   const std::string name_;
   const Hdf5Indices shape_;
   const Hdf5Indices chunk_shape_;
@@ -199,11 +204,12 @@ Result<std::shared_ptr<const Hdf5Handle>> open_hdf5_file(const std::filesystem::
 }
 
 Result<SourceChunkReader> make_hdf5_chunk_reader(std::shared_ptr<const Hdf5Handle> file,
+                                                 const std::filesystem::path& path,
                                                  const SourceArray& array, double fill_value) {
   NEARCUT_ASSIGN_OR_RETURN(ChunkEncoding encoding, make_plain_encoding(array));
-  return std::bind_front(
-      &Hdf5Variable::read_chunk,
-      std::make_shared<Hdf5Variable>(std::move(file), array, std::move(encoding), fill_value));
+  return std::bind_front(&Hdf5Variable::read_chunk,
+                         std::make_shared<Hdf5Variable>(std::move(file), path, array,
+                                                        std::move(encoding), fill_value));
 }
 
 }  // namespace nearcut

@@ -19,6 +19,7 @@ class Hdf5Handle;
 /// calling thread. With filters other than shuffle, deflate, Zstandard and Blosc, HDF5 decodes the
 /// chunk under the lock.
 [[nodiscard]] Result<SourceChunkReader> make_hdf5_chunk_reader(
-    std::shared_ptr<const Hdf5Handle> file, const SourceArray& array, double fill_value);
+    std::shared_ptr<const Hdf5Handle> file, const std::filesystem::path& path,
+    const SourceArray& array, double fill_value);
 
 }  // namespace nearcut

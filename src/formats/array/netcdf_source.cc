@@ -8,6 +8,7 @@
 
 #include "formats/array/classic_layout.h"
 #include "formats/array/hdf5_chunks.h"
+#include "formats/array/library_call_guard.h"
 #include "formats/netcdf_library.h"
 
 namespace nearcut {
@@ -15,6 +16,9 @@ namespace {
 
 /// The size of the chunks in which a contiguous variable is read.
 constexpr std::int64_t kContiguousChunkElementCount = 512 * 1024;
+
+/// Bounds the CPU time for reading the metadata of a large file.
+constexpr std::uint64_t kMaxMetadataBytes = 55 * kMebibyte;
 
 enum class FileFormat : std::uint8_t { unknown, classic, hdf5 };
 
@@ -93,6 +97,8 @@ class MetadataReader {
       return make_error(ErrorCode::invalid_argument, "the file is {}",
                         file.get_size() == 0U ? "empty" : "not in NetCDF-3 or NetCDF-4 format");
     }
+    NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t file_bytes, file.get_size());
+    guard_.emplace(path_, std::min(file_bytes, kMaxMetadataBytes));
     if (format == FileFormat::hdf5) {
       NEARCUT_ASSIGN_OR_RETURN(hdf5_file_, open_hdf5_file(path_));
       return {};
@@ -175,7 +181,7 @@ class MetadataReader {
     return visit_data_type(array.type, [&](auto fill_value) -> Result<SourceChunkReader> {
       NEARCUT_RETURN_IF_ERROR(
           check_status(nc_inq_var_fill(file_id_, variable_id, nullptr, &fill_value)));
-      return make_hdf5_chunk_reader(hdf5_file_, array, static_cast<double>(fill_value));
+      return make_hdf5_chunk_reader(hdf5_file_, path_, array, static_cast<double>(fill_value));
     });
   }
 
@@ -208,6 +214,7 @@ class MetadataReader {
 
   const std::unique_lock<std::recursive_mutex> lock_ = lock_netcdf_library();
   const std::filesystem::path path_;
+  std::optional<LibraryCallGuard> guard_;
   int file_id_ = -1;
   std::shared_ptr<const Hdf5Handle> hdf5_file_;
   std::shared_ptr<const File> classic_file_;
