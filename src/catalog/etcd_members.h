@@ -29,7 +29,7 @@ struct EtcdMember {
 [[nodiscard]] Status remove_etcd_member(EtcdClient& etcd, const std::string& name_or_peer_url);
 
 /// Lets an etcd process with an empty data directory join at `peer_url`. A failed member at this
-/// URL before is removed: having forgotten its votes, it must not keep its identity. Idempotent
+/// URL before is removed: having lost its votes, it must not keep its identity. Idempotent
 /// until the new member starts.
 [[nodiscard]] Status add_etcd_member(EtcdClient& etcd, const std::string& peer_url);
 

@@ -9,9 +9,9 @@
 namespace nearcut {
 namespace {
 
-/// Deals the runs of a dataset to the groups in turn, which balances even a few runs where hashing
-/// would not. The stride between time ranges is coprime to the group count, so the runs of one tile
-/// visit every group. Doubling an even group count does not change the stride.
+/// Assigns the runs of a dataset to groups round-robin, which balances even a few runs where
+/// hashing would not. The stride between time ranges is coprime to the group count, so the runs of
+/// one tile visit every group. Doubling an even group count does not change the stride.
 class RunDistribution {
  public:
   RunDistribution(const Dataset& dataset, std::int64_t group_count)

@@ -49,15 +49,8 @@ std::string describe_memory(const Json& node) {
              : "";
 }
 
-Status run_status(const Arguments& arguments) {
-  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_ASSIGN_OR_RETURN(const Json cluster, connection.request_json("GET", "/v1/cluster"));
-  if (arguments.has_value("--json")) {
-    print_json(cluster);
-    return {};
-  }
-  std::vector<std::vector<std::string>> rows = {
-      {"ID", "ROLE", "STATE", "URL", "MEMORY", "DETAILS"}};
+void print_status(const Json& cluster) {
+  Table rows = {{"ID", "ROLE", "STATE", "URL", "MEMORY", "DETAILS"}};
   for (const Json& node : cluster.at("nodes")) {
     rows.push_back({node.at("id"), node.at("role"), node.at("state"), node.at("http_url"),
                     describe_memory(node),
@@ -65,7 +58,10 @@ Status run_status(const Arguments& arguments) {
   }
   print_table(rows);
   fmt::print("\n{}\n", format_replication_summary(cluster.at("replication")));
-  return {};
+}
+
+Status run_status(const Arguments& arguments) {
+  return request_and_print(arguments, {.url = "/v1/cluster"}, print_status);
 }
 
 Status run_init(const Arguments& arguments) {

@@ -1,27 +1,16 @@
 #include "cli/command.h"
 
 #include <CLI/CLI.hpp>
-#include <charconv>
-#include <cmath>
 #include <cstdio>
 
 #include "base/text.h"
+#include "cli/argument_text.h"
 
 namespace nearcut {
 namespace {
 
 constexpr int kFailureExitStatus = 1;
 constexpr int kUsageExitStatus = 2;
-
-template <typename T>
-std::optional<T> parse_number(std::string_view text) {
-  text = trim_whitespace(text);
-  text.remove_prefix(text.starts_with('+') ? 1 : 0);
-  T value{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  const bool is_valid = error == std::errc() && end == text.end() && std::isfinite(value);
-  return is_valid ? std::optional(value) : std::nullopt;
-}
 
 std::string get_last_name(const Parameter& parameter) {
   return parameter.name.substr(parameter.name.rfind(',') + 1);

@@ -8,8 +8,6 @@
 namespace nearcut {
 namespace {
 
-using Table = std::vector<std::vector<std::string>>;
-
 std::string get_dataset_path(const Arguments& arguments) {
   return "/v1/datasets/" + encode_url_component(arguments.get_text("DATASET"));
 }
@@ -36,7 +34,7 @@ std::string format_shape(const Json& shape) {
   return join_names(sizes);
 }
 
-Table tabulate_datasets(const Json& datasets) {
+void print_datasets(const Json& datasets) {
   Table rows{{"NAME", "VERSION", "SHAPE", "SIZE", "VARIABLES"}};
   for (const Json& dataset : datasets) {
     rows.push_back({format_value(dataset.at("name")), format_value(dataset.at("version")),
@@ -44,10 +42,10 @@ Table tabulate_datasets(const Json& datasets) {
                     format_byte_size(dataset.at("uncompressed_bytes")),
                     format_value(dataset.at("variable_names"))});
   }
-  return rows;
+  print_table(rows);
 }
 
-Table tabulate_dataset(const Json& dataset) {
+void print_dataset(const Json& dataset) {
   Table rows{{"PROPERTY", "VALUE"}};
   for (const char* key : {"name", "version", "uuid", "commit_time", "calendar"}) {
     rows.push_back({key, format_value(dataset.at(key))});
@@ -73,55 +71,44 @@ Table tabulate_dataset(const Json& dataset) {
       rows.push_back({key, format_value(dataset.at(key))});
     }
   }
-  return rows;
+  print_table(rows);
 }
 
-Table tabulate_segment(const Json& segment) {
+void print_segment(const Json& segment) {
   Table rows{{"PROPERTY", "VALUE"}};
   for (const auto& [key, value] : segment.items()) {
     rows.push_back({key, format_value(value)});
   }
-  return rows;
+  print_table(rows);
 }
 
 Status print_resource(const Arguments& arguments, std::string path,
-                      Table (*tabulate)(const Json&)) {
+                      void (*print_text)(const Json&)) {
   if (const auto version = arguments.find_integer("--version")) {
     path += fmt::format("?version={}", *version);
   }
-  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_ASSIGN_OR_RETURN(const Json resource, connection.request_json("GET", path));
-  if (arguments.has_value("--json")) {
-    print_json(resource);
-  } else {
-    print_table(tabulate(resource));
-  }
-  return {};
+  return request_and_print(arguments, {.url = std::move(path)}, print_text);
 }
 
 Status list_datasets(const Arguments& arguments) {
-  return print_resource(arguments, "/v1/datasets", tabulate_datasets);
+  return print_resource(arguments, "/v1/datasets", print_datasets);
 }
 
 Status show_dataset(const Arguments& arguments) {
-  return print_resource(arguments, get_dataset_path(arguments), tabulate_dataset);
+  return print_resource(arguments, get_dataset_path(arguments), print_dataset);
 }
 
 Status locate_segment(const Arguments& arguments) {
   const std::string path = fmt::format("{}/segments/{}", get_dataset_path(arguments),
                                        *arguments.find_integer("SEGMENT_ID"));
-  return print_resource(arguments, path, tabulate_segment);
+  return print_resource(arguments, path, print_segment);
 }
 
 Status delete_dataset(const Arguments& arguments) {
-  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   const std::string query = arguments.has_value("--purge") ? "?purge=true" : "";
-  NEARCUT_ASSIGN_OR_RETURN(const Json response,
-                           connection.request_json("DELETE", get_dataset_path(arguments) + query));
-  if (arguments.has_value("--json")) {
-    print_json(response);
-  }
-  return {};
+  return request_and_print(arguments,
+                           {.method = "DELETE", .url = get_dataset_path(arguments) + query},
+                           [](const Json& /*response*/) {});
 }
 
 Status abort_ingests(const Arguments& arguments) {

@@ -4,12 +4,9 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/query_arguments.h"
-#include "client/connection.h"
 
 namespace nearcut {
 namespace {
-
-using Table = std::vector<std::vector<std::string>>;
 
 Table make_summary_table(const Json& plan) {
   const Json& result = plan.at("result");
@@ -68,21 +65,19 @@ Table make_resource_table(const Json& plan) {
   return rows;
 }
 
-Status explain_query(const Arguments& arguments) {
-  NEARCUT_ASSIGN_OR_RETURN(const std::string query_text, build_query_text(arguments));
-  NEARCUT_ASSIGN_OR_RETURN(const Json query, parse_json(query_text, "the query"));
-  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_ASSIGN_OR_RETURN(const Json plan, connection.request_json("POST", "/v1/explain", query));
-  if (arguments.has_value("--json")) {
-    print_json(plan);
-    return {};
-  }
+void print_plan(const Json& plan) {
   print_table(make_summary_table(plan));
   for (const auto make_table : {make_stage_table, make_memory_table, make_resource_table}) {
     fmt::print("\n");
     print_table(make_table(plan));
   }
-  return {};
+}
+
+Status explain_query(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::string query_text, build_query_text(arguments));
+  return request_and_print(
+      arguments, {.method = "POST", .url = "/v1/explain", .body = as_byte_span(query_text)},
+      print_plan);
 }
 
 }  // namespace

@@ -7,14 +7,11 @@
 #include "cli/output.h"
 #include "cli/query_arguments.h"
 #include "cli/segment_shape_option.h"
-#include "client/connection.h"
 #include "filters/sandbox/registered_filter.h"
 #include "plan/query.h"
 
 namespace nearcut {
 namespace {
-
-using Table = std::vector<std::vector<std::string>>;
 
 constexpr const char* kLocalDatasetName = "local";
 
@@ -68,15 +65,6 @@ void print_filter(const Json& response) {
                         get_text(record, "user")));
   }
   print_table(rows);
-}
-
-Status request_and_print(const Arguments& arguments, const HttpRequest& request,
-                         void (*print_text)(const Json&)) {
-  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_ASSIGN_OR_RETURN(const Json response,
-                           connection.send_to_gateway(request).and_then(parse_json_response));
-  (arguments.has_value("--json") ? print_json : print_text)(response);
-  return {};
 }
 
 Status register_filter(const Arguments& arguments) {

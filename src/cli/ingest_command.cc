@@ -1,7 +1,7 @@
 #include <cstdio>
-#include <sstream>
 
 #include "base/text.h"
+#include "cli/argument_text.h"
 #include "cli/commands.h"
 #include "cli/progress_line.h"
 #include "cli/segment_shape_option.h"
@@ -28,10 +28,7 @@ Result<IngestMode> parse_mode(const Arguments& arguments) {
 Result<CfOptions> parse_cf_options(const Arguments& arguments) {
   CfOptions options;
   for (const std::string& text : arguments.get_texts("--variables")) {
-    std::istringstream names(text);
-    for (std::string name; std::getline(names >> std::ws, name, ',');) {
-      options.variable_names.emplace_back(trim_whitespace(name));
-    }
+    std::ranges::move(split_list(text), std::back_inserter(options.variable_names));
   }
   if (const std::optional<std::string> text = arguments.find_text("--valid-range")) {
     const std::vector<std::string> names = {"stored", "unpacked", "ignore"};
@@ -159,7 +156,7 @@ Command make_ingest_command() {
             .type = ValueType::flag},
            {.name = "--replace",
             .help =
-                "Replace the dataset even if it has time steps or variables that the files lack",
+                "Replace the dataset even if the files lack some of its steps, cells or variables",
             .type = ValueType::flag},
            {.name = "--valid-range",
             .help = "The units of the files' valid ranges; CF specifies stored",

@@ -4,12 +4,9 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "client/connection.h"
 
 namespace nearcut {
 namespace {
-
-using Table = std::vector<std::vector<std::string>>;
 
 std::string format_seconds(const Json& seconds) {
   return fmt::format("{:.2f} s", seconds.get<double>());
@@ -84,29 +81,22 @@ void print_cancellation(const Json& job) {
              state == "cancelled" ? "is" : "has already", state);
 }
 
-Status request_and_print(const Arguments& arguments, std::string_view method, std::string_view path,
-                         void (*print_text)(const Json&)) {
-  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_ASSIGN_OR_RETURN(const Json response, connection.request_json(method, path));
-  (arguments.has_value("--json") ? print_json : print_text)(response);
-  return {};
-}
-
 std::string get_job_path(const Arguments& arguments) {
   return "/v1/jobs/" + encode_url_component(trim_whitespace(arguments.get_text("JOB")));
 }
 
 Status list_jobs(const Arguments& arguments) {
-  return request_and_print(arguments, "GET",
-                           "/v1/jobs?finished=" + arguments.get_text("--finished"), print_jobs);
+  return request_and_print(
+      arguments, {.url = "/v1/jobs?finished=" + arguments.get_text("--finished")}, print_jobs);
 }
 
 Status show_job(const Arguments& arguments) {
-  return request_and_print(arguments, "GET", get_job_path(arguments), print_job);
+  return request_and_print(arguments, {.url = get_job_path(arguments)}, print_job);
 }
 
 Status cancel_job(const Arguments& arguments) {
-  return request_and_print(arguments, "DELETE", get_job_path(arguments), print_cancellation);
+  return request_and_print(arguments, {.method = "DELETE", .url = get_job_path(arguments)},
+                           print_cancellation);
 }
 
 }  // namespace

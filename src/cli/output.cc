@@ -1,8 +1,10 @@
 #include "cli/output.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "client/connection.h"
 
 namespace nearcut {
 
@@ -12,7 +14,7 @@ Parameter make_json_flag() {
 
 void print_json(const Json& value) { fmt::print("{}\n", format_json(value, /*indent=*/2)); }
 
-void print_table(const std::vector<std::vector<std::string>>& rows) {
+void print_table(const Table& rows) {
   constexpr std::size_t kColumnGap = 2;
   std::vector<std::string> lines(rows.size());
   std::size_t column_start = 0;
@@ -31,6 +33,15 @@ void print_table(const std::vector<std::vector<std::string>>& rows) {
   for (const std::string& line : lines) {
     fmt::print("{}\n", line);
   }
+}
+
+Status request_and_print(const Arguments& arguments, const HttpRequest& request,
+                         void (*print_text)(const Json&)) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const Json response,
+                           connection.send_to_gateway(request).and_then(parse_json_response));
+  (arguments.has_value("--json") ? print_json : print_text)(response);
+  return {};
 }
 
 }  // namespace nearcut

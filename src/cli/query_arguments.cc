@@ -1,14 +1,12 @@
 #include "cli/query_arguments.h"
 
 #include <algorithm>
-#include <charconv>
-#include <cmath>
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "base/file.h"
 #include "base/json.h"
 #include "base/text.h"
+#include "cli/argument_text.h"
 
 namespace nearcut {
 namespace {
@@ -18,24 +16,13 @@ using Flag = Arguments::Value;
 /// Returns the query's key for a flag such as "--lat".
 std::string get_key(const Flag& flag) { return flag.name.substr(flag.name.rfind('-') + 1); }
 
-Json split_list(std::string_view text) {
-  Json elements = Json::array();
-  for (const auto element : std::views::split(text, ',')) {
-    elements.push_back(trim_whitespace({element.begin(), element.end()}));
+Result<Json> parse_flag_number(const Flag& flag, std::string_view text,
+                               std::string_view expected_form) {
+  if (const std::optional<double> value = parse_number<double>(text)) {
+    return *value;
   }
-  return elements;
-}
-
-Result<Json> parse_number(const Flag& flag, std::string_view text) {
-  text = trim_whitespace(text);
-  text.remove_prefix(text.starts_with('+') ? 1 : 0);
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end() || !std::isfinite(value)) {
-    return make_error(ErrorCode::invalid_argument, "{}={}: '{}' is not a number", flag.name,
-                      flag.text, text);
-  }
-  return value;
+  return make_error(ErrorCode::invalid_argument, "{}={}: '{}' is not a number; expected {}",
+                    flag.name, flag.text, text, expected_form);
 }
 
 Status set_text(const Flag& flag, Json& query) {
@@ -54,9 +41,12 @@ Status set_list(const Flag& flag, Json& query) {
 }
 
 Status set_number_bounds(const Flag& flag, Json& query) {
+  constexpr std::string_view kForm = "FIRST:LAST or one value, as in -5:5.5";
   const std::size_t colon_index = flag.text.find(':');
-  NEARCUT_ASSIGN_OR_RETURN(Json first, parse_number(flag, flag.text.substr(0, colon_index)));
-  NEARCUT_ASSIGN_OR_RETURN(Json last, parse_number(flag, flag.text.substr(colon_index + 1)));
+  NEARCUT_ASSIGN_OR_RETURN(Json first,
+                           parse_flag_number(flag, flag.text.substr(0, colon_index), kForm));
+  NEARCUT_ASSIGN_OR_RETURN(Json last,
+                           parse_flag_number(flag, flag.text.substr(colon_index + 1), kForm));
   query["box"][get_key(flag)] = {std::move(first), std::move(last)};
   return {};
 }
@@ -87,7 +77,8 @@ Status append_mask(const Flag& flag, Json& query) {
 }
 
 Status append_regrid(const Flag& flag, Json& query) {
-  NEARCUT_ASSIGN_OR_RETURN(const Json resolution, parse_number(flag, flag.text));
+  NEARCUT_ASSIGN_OR_RETURN(const Json resolution,
+                           parse_flag_number(flag, flag.text, "degrees, as in 0.5"));
   query["filters"].push_back(
       {{"name", "regrid"}, {"method", "conservative"}, {"resolution", resolution}});
   return {};

@@ -13,16 +13,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{500};
 
-Status show_replication(const Arguments& arguments) {
-  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_ASSIGN_OR_RETURN(const Json replication,
-                           connection.request_json("GET", "/v1/replication"));
-  if (arguments.has_value("--json")) {
-    print_json(replication);
-    return {};
-  }
-  std::vector<std::vector<std::string>> rows{
-      {"ID", "STATE", "GROUPS", "INCOMPLETE", "OUTGOING", "MISSING FILES"}};
+void print_replication(const Json& replication) {
+  Table rows{{"ID", "STATE", "GROUPS", "INCOMPLETE", "OUTGOING", "MISSING FILES"}};
   for (const Json& node : replication.at("nodes")) {
     rows.push_back({node.at("id"), node.at("state"), format_json(node.at("group_count")),
                     format_json(node.at("incomplete_group_count")),
@@ -31,7 +23,10 @@ Status show_replication(const Arguments& arguments) {
   }
   print_table(rows);
   fmt::print("\n{}\n", format_replication_summary(replication));
-  return {};
+}
+
+Status show_replication(const Arguments& arguments) {
+  return request_and_print(arguments, {.url = "/v1/replication"}, print_replication);
 }
 
 Status wait_until_drained(const Connection& connection, const std::string& node_id) {

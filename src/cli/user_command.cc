@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "base/file.h"
 #include "base/text.h"
 #include "catalog/users.h"
+#include "cli/argument_text.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "client/connection.h"
@@ -42,10 +42,7 @@ Status change_user(std::string_view method, const Json& body, const Arguments& a
 Json collect_settings(const Arguments& arguments) {
   Json settings = Json::object();
   if (const auto roles = arguments.find_text("--roles")) {
-    settings["roles"] = Json::array();
-    for (const auto role : std::views::split(*roles, ',')) {
-      settings["roles"].push_back(std::string(role.begin(), role.end()));
-    }
+    settings["roles"] = split_list(*roles);
   }
   for (const LimitOption& option : kLimitOptions) {
     if (const auto limit = arguments.find_integer(option.name)) {
@@ -79,15 +76,8 @@ Status issue_token(std::string_view method, const Arguments& arguments) {
   return {};
 }
 
-Status list_users(const Arguments& arguments) {
-  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_ASSIGN_OR_RETURN(const Json response, connection.request_json("GET", "/v1/users"));
-  if (arguments.has_value("--json")) {
-    print_json(response);
-    return {};
-  }
-  std::vector<std::vector<std::string>> rows = {
-      {"NAME", "ROLES", "TOKEN", "MAX RUNNING", "MAX QUEUED", "MAX REQUESTS/S"}};
+void print_users(const Json& response) {
+  Table rows = {{"NAME", "ROLES", "TOKEN", "MAX RUNNING", "MAX QUEUED", "MAX REQUESTS/S"}};
   for (const Json& user : response.at("users")) {
     rows.push_back({user.at("name"), join_names(user.at("roles")),
                     user.at("is_revoked") ? "revoked" : "valid"});
@@ -96,7 +86,10 @@ Status list_users(const Arguments& arguments) {
     }
   }
   print_table(rows);
-  return {};
+}
+
+Status list_users(const Arguments& arguments) {
+  return request_and_print(arguments, {.url = "/v1/users"}, print_users);
 }
 
 }  // namespace

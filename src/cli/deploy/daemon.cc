@@ -36,7 +36,7 @@ ProcessStatus read_process_status(pid_t pid) {
   return {fmt::format("{} {} {}", pid, fields[22], kBootId), fields[3], fields[20]};
 }
 
-/// Returns 0 or an errno value. The process shares no descriptor, session or signal state with us.
+/// Returns 0 or an errno value. The process inherits no descriptor, session or signal state.
 int spawn_detached_process(const std::vector<std::string>& arguments,
                            const std::filesystem::path& directory, const File& log, pid_t& pid) {
   std::vector<char*> argument_pointers;

@@ -21,7 +21,7 @@ namespace fs = std::filesystem;
 constexpr const char* kInventoryFile = "local_inventory.toml";
 constexpr std::chrono::seconds kStartTimeout{120};
 constexpr std::chrono::seconds kStopTimeout{15};
-/// A process that was already running and neither answers nor exits in this time is left alone.
+/// A process that was already running and neither answers nor exits in this time is not restarted.
 constexpr std::chrono::seconds kProbeTimeout{5};
 
 struct LocalNode {

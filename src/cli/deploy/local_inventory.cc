@@ -19,15 +19,15 @@ constexpr int kMaxPortAttemptCount = 1000;
 /// Allocators claim a port by listening on it at this address, which no node uses.
 constexpr const char* kPortLockHost = "127.0.0.2";
 
-int pick_random_integer(int minimum, int maximum) {
+int draw_random_integer(int minimum, int maximum) {
   std::random_device device;
   return std::uniform_int_distribution(minimum, maximum)(device);
 }
 
-std::string pick_loopback_host(const Inventory& inventory) {
+std::string choose_loopback_host(const Inventory& inventory) {
   while (true) {
-    std::string host = fmt::format("127.{}.{}.{}", pick_random_integer(1, 254),
-                                   pick_random_integer(1, 254), pick_random_integer(1, 254));
+    std::string host = fmt::format("127.{}.{}.{}", draw_random_integer(1, 254),
+                                   draw_random_integer(1, 254), draw_random_integer(1, 254));
     if (std::ranges::none_of(inventory.nodes, [&](const InventoryNode& node) {
           return node.transport_address.host == host;
         })) {
@@ -60,7 +60,7 @@ Status add_nodes(std::string_view role, std::optional<std::int64_t> requested_co
     }
     InventoryNode node{
         .id = id, .role = std::string(role), .data_directories = {"../../data/" + id}};
-    node.transport_address.host = pick_loopback_host(inventory);
+    node.transport_address.host = choose_loopback_host(inventory);
     if (node.is_metadata()) {
       node.http_address.host = node.transport_address.host;
     }
@@ -85,7 +85,7 @@ std::int64_t choose_thread_count(const Inventory& inventory) {
 Result<std::uint16_t> PortAllocator::allocate_port(const Inventory& inventory) {
   Error last_error;
   for (int attempt = 0; attempt < kMaxPortAttemptCount; ++attempt) {
-    const auto port = static_cast<std::uint16_t>(pick_random_integer(kFirstPort, kLastPort));
+    const auto port = static_cast<std::uint16_t>(draw_random_integer(kFirstPort, kLastPort));
     if (std::ranges::any_of(inventory.nodes, [&](const InventoryNode& node) {
           return node.transport_address.port == port || node.http_address.port == port;
         })) {

@@ -17,8 +17,8 @@ struct LocalClusterOptions {
   NodeSettings settings;
 };
 
-/// Picks free ports below the kernel's ephemeral range. While it lives, no other allocator on the
-/// machine picks the same ones.
+/// Chooses free ports below the kernel's ephemeral range. While it lives, no other allocator on the
+/// machine chooses the same ones.
 class PortAllocator {
  public:
   [[nodiscard]] Result<std::uint16_t> allocate_port(const Inventory& inventory);

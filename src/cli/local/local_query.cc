@@ -2,8 +2,7 @@
 
 #include <bit>
 
-#include "client/query/download.h"
-#include "client/query/partial_output.h"
+#include "client/query/destination.h"
 #include "plan/executor.h"
 
 namespace nearcut {
@@ -92,11 +91,8 @@ Status write_result(const QueryPlan& plan, const LocalDataset& local, OutputForm
 
 Status run_local_query(const QueryPlan& plan, const LocalDataset& local,
                        const std::filesystem::path& output_path) {
-  const std::filesystem::path path =
-      output_path.has_filename() ? output_path : output_path.parent_path();
-  NEARCUT_ASSIGN_OR_RETURN(const OutputFormat format, get_output_format(path));
-  NEARCUT_RETURN_IF_ERROR(check_replaceable(path, format));
-  NEARCUT_ASSIGN_OR_RETURN(const PartialOutput output, PartialOutput::open(path));
+  NEARCUT_ASSIGN_OR_RETURN(const Destination destination, open_destination(output_path));
+  const auto& [path, format, output] = destination;
   if (output.has_request()) {
     return make_error(
         ErrorCode::failed_precondition,

@@ -6,7 +6,6 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
-#include "base/hash.h"
 #include "base/mix_bits.h"
 #include "client/ingest/chunk_workers.h"
 #include "client/query/query_stream.h"
@@ -91,7 +90,7 @@ class DigestConsumer final : public ResultConsumer {
 
   Status accept_buffer(const ResultBufferView& buffer, Block /*frame*/) override {
     Region region = buffer.header.region;
-    region.time = {time_.begin + region.time.begin, time_.begin + region.time.end};
+    region.time = shift_range(region.time, time_.begin);
     const ResultVariable& variable = variables_[buffer.header.variable_index];
     Packing packing;
     if (variable.fill_value) {
@@ -117,7 +116,7 @@ QueryRequest make_subset_query(const Dataset& dataset, IndexRange time) {
   for (const DatasetVariable& variable : dataset.variables) {
     query["variables"].push_back(variable.name);
   }
-  return {.query_text = format_json(query), .job_id = generate_random_hex(8)};
+  return {.query_text = format_json(query), .job_id = generate_job_id()};
 }
 
 }  // namespace

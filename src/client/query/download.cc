@@ -2,33 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/hash.h"
 #include "client/query/background_writer.h"
-#include "client/query/partial_output.h"
+#include "client/query/destination.h"
 #include "client/query/query_stream.h"
 
 namespace nearcut {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::string generate_job_id() { return generate_random_hex(/*byte_count=*/8); }
-
-struct Destination {
-  fs::path path;
-  OutputFormat format;
-  PartialOutput partial_output;
-};
-
-Result<Destination> open_destination(fs::path path) {
-  if (!path.has_filename()) {
-    path = path.parent_path();
-  }
-  NEARCUT_ASSIGN_OR_RETURN(const OutputFormat format, get_output_format(path));
-  NEARCUT_RETURN_IF_ERROR(check_replaceable(path, format));
-  NEARCUT_ASSIGN_OR_RETURN(PartialOutput partial_output, PartialOutput::open(path));
-  return Destination{std::move(path), format, std::move(partial_output)};
-}
 
 class Download final : private ResultConsumer {
  public:
@@ -169,21 +150,6 @@ class Download final : private ResultConsumer {
 };
 
 }  // namespace
-
-Status check_replaceable(const fs::path& path, OutputFormat format) {
-  std::error_code error;
-  if (!fs::exists(path, error)) {
-    return {};
-  }
-  const bool is_zarr = format == OutputFormat::zarr;
-  if (is_zarr ? fs::exists(path / ".zgroup", error) || fs::exists(path / "zarr.json", error) ||
-                    fs::is_empty(path, error)
-              : fs::is_regular_file(path, error)) {
-    return {};
-  }
-  return make_error(ErrorCode::failed_precondition, "the output '{}' exists and is not {}",
-                    path.string(), is_zarr ? "a Zarr store" : "a regular file");
-}
 
 Result<Json> download_query(const Connection& connection, std::string query_text,
                             const DownloadOptions& options) {

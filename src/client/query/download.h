@@ -7,7 +7,6 @@
 
 #include "base/json.h"
 #include "client/connection.h"
-#include "formats/output/result_writer.h"
 
 namespace nearcut {
 
@@ -27,9 +26,6 @@ struct DownloadOptions {
   std::function<void(const DownloadProgress&)> report_progress = [](const DownloadProgress&) {};
   std::function<bool()> is_interrupted = [] { return false; };
 };
-
-/// A file replaces a file, and a Zarr store replaces a Zarr store or an empty directory.
-[[nodiscard]] Status check_replaceable(const std::filesystem::path& path, OutputFormat format);
 
 /// Runs a query, writes its result, and returns its statistics. The output path changes only when
 /// the result is complete and durable. After a crash, or an error that a later attempt may not

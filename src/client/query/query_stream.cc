@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "base/hash.h"
 #include "client/query/reconnect_policy.h"
 
 namespace nearcut {
@@ -132,6 +133,8 @@ void add_to_counter(Json& statistics, const char* key, std::uint64_t amount) {
 }
 
 }  // namespace
+
+std::string generate_job_id() { return generate_random_hex(/*byte_count=*/8); }
 
 Result<Json> stream_query(const Connection& connection, QueryRequest& request,
                           ResultConsumer& consumer, const std::function<bool()>& is_interrupted) {

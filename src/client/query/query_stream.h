@@ -8,6 +8,8 @@
 
 namespace nearcut {
 
+[[nodiscard]] std::string generate_job_id();
+
 /// Runs `request` on a random gateway and passes each result buffer to `consumer` exactly once. If
 /// the gateway fails, continues on the next one. `request.cursor` always includes the buffers that
 /// `consumer` has been given.

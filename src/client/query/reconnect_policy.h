@@ -33,7 +33,7 @@ class ReconnectPolicy {
  public:
   static constexpr std::chrono::milliseconds kMinStallTimeout{1000};
   static constexpr std::chrono::milliseconds kMaxStallTimeout{16'000};
-  /// The client gives up after this time without progress.
+  /// The query fails after this time without progress.
   static constexpr std::chrono::milliseconds kReconnectTimeout{60'000};
   /// Replaces kReconnectTimeout while every connection has been refused.
   static constexpr std::chrono::milliseconds kFirstConnectionTimeout{2000};
@@ -43,7 +43,7 @@ class ReconnectPolicy {
   /// Doubles with each stall, so that gateways that are merely slow are not abandoned repeatedly.
   [[nodiscard]] std::chrono::milliseconds get_stall_timeout() const { return stall_timeout_; }
 
-  /// Returns the delay before the next gateway is tried, or nothing if the client should give up.
+  /// Returns the delay before the next gateway is tried, or nothing if the query should fail.
   [[nodiscard]] std::optional<std::chrono::milliseconds> record_failure(
       const FailedAttempt& attempt);
 

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 using enum FailedAttempt::Cause;
 
-/// Returns the time until the policy gives up if every attempt fails alike, or one hour.
+/// Returns the time until the policy stops retrying if every attempt fails alike, or one hour.
 std::chrono::milliseconds simulate_failures(const FailedAttempt& attempt) {
   ReconnectPolicy policy(/*gateway_count=*/3);
   for (auto elapsed = attempt.duration; elapsed < 1h;) {

@@ -143,12 +143,11 @@ Status read_valid_range(const SourceArray& array, ValidRangeMode mode, Packing& 
   NEARCUT_RETURN_IF_ERROR(
       assign_numbers(array, "valid_range", {&packing.valid_min, &packing.valid_max}));
   if (mode == ValidRangeMode::automatic && is_valid_range_ambiguous(array, packing)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "variable '{}' is packed as {}, but its valid range [{}, {}] is floating "
-                      "point, so its units are "
-                      "ambiguous; pass --valid-range unpacked, stored or ignore",
-                      array.name, get_data_type_name(array.type), packing.valid_min,
-                      packing.valid_max);
+    return make_error(
+        ErrorCode::invalid_argument,
+        "variable '{}' is packed as {}, but its valid range [{}, {}] is floating "
+        "point, so its units are ambiguous; pass --valid-range unpacked, stored or ignore",
+        array.name, get_data_type_name(array.type), packing.valid_min, packing.valid_max);
   }
   if (mode == ValidRangeMode::unpacked && (packing.scale != 1 || packing.offset != 0)) {
     packing = pack_valid_range(packing, array.type);

@@ -18,7 +18,7 @@ namespace nearcut {
 
 inline constexpr std::string_view kResultStreamContentType = "application/vnd.nearcut.result";
 
-/// A gateway sends a frame at least this often. Clients leave one that is silent for a second.
+/// A gateway sends a frame at least this often. Clients reconnect after a second of silence.
 inline constexpr std::chrono::milliseconds kResultHeartbeatInterval{200};
 
 struct QueryRequest {
