@@ -1,9 +1,13 @@
 """Every sample loads without options and reads back as netCDF4-python and zarr-python see it."""
 
+import subprocess
+
 import numpy as np
 import pytest
 import xarray as xr
 from ingest_support import assert_ingest_refused, decode_sources, get_dates, query_subset
+
+from harness.cf_checker import list_cf_findings
 
 AXIS_NAMES = {"latitude": "lat", "longitude": "lon", "zlev": "level", "depth": "level"}
 
@@ -78,6 +82,20 @@ def test_full_size_day_reads_back(cluster, dataset_name, samples_directory):
     actual = query_subset(cluster, dataset_name, source.data_vars, lon=[110, 111])
     assert_result_equals(actual, decode_sources(source.sel(lon=slice(110, 111))))
     assert actual.sea_surface_temperature.count() > 10_000
+
+
+@pytest.mark.parametrize(
+    "sample", ["oisst_2deg_zlev.nc", "atlantic_profiles.nc", "ghrsst_l3s_daily", "a1b_360_day.nc"]
+)
+def test_output_of_a_sample_passes_the_cf_checker_and_opens_in_cdo(
+    cluster, dataset_name, samples_directory, tmp_path, sample
+):
+    cluster.run("ingest", dataset_name, samples_directory / sample)
+
+    cluster.run("query", "--dataset", dataset_name, "-o", tmp_path / "out.nc")
+
+    assert list_cf_findings(tmp_path / "out.nc") == []
+    assert b"lonlat" in subprocess.check_output(["cdo", "-s", "sinfon", tmp_path / "out.nc"])
 
 
 def test_curvilinear_sample_is_refused_with_its_cause(cluster, dataset_name, samples_directory):

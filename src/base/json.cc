@@ -107,8 +107,10 @@ Result<Json> parse_json(std::string_view text, std::string_view description) {
     Json::sax_parse(text, &parser);
     return Result<Json>(tl::in_place, std::move(document));
   } catch (const std::exception& exception) {
+    std::string_view cause = exception.what();
+    cause.remove_prefix(cause.starts_with("[json.exception") ? cause.find(' ') + 1 : 0);
     return make_error(ErrorCode::invalid_argument, "{} is not valid JSON: {:.300}", description,
-                      exception.what());
+                      cause);
   }
 }
 

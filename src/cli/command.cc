@@ -85,7 +85,7 @@ int run_selected_command(const CLI::App& app, const Command& command) {
   if (command.run) {
     const Status status = command.run(collect_arguments(app, command));
     if (!status) {
-      return report_error(status.error().message, kFailureExitStatus);
+      return report_error(escape_control_characters(status.error().message), kFailureExitStatus);
     }
     return std::fflush(stdout) == 0 && std::ferror(stdout) == 0
                ? 0

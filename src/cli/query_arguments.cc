@@ -7,6 +7,8 @@
 #include "base/json.h"
 #include "base/text.h"
 #include "cli/argument_text.h"
+#include "cli/position_file.h"
+#include "grid/date_text.h"
 
 namespace nearcut {
 namespace {
@@ -23,6 +25,22 @@ Result<Json> parse_flag_number(const Flag& flag, std::string_view text,
   }
   return make_error(ErrorCode::invalid_argument, "{}={}: '{}' is not a number; expected {}",
                     flag.name, flag.text, text, expected_form);
+}
+
+/// `description` names the file in errors.
+Result<std::string> read_text_file(const std::string& path, std::string_view description) {
+  NEARCUT_ASSIGN_OR_RETURN(std::string text, read_file(path == "-" ? "/dev/stdin" : path));
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    return make_error(ErrorCode::invalid_argument, "{} is encoded as UTF-16; save it as UTF-8",
+                      description);
+  }
+  return text;
+}
+
+Result<Json> read_json_file(const std::string& path, std::string_view kind) {
+  const std::string description = fmt::format("the {} file '{}'", kind, path);
+  NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, description));
+  return parse_json(text, description);
 }
 
 Status set_text(const Flag& flag, Json& query) {
@@ -66,8 +84,14 @@ std::size_t find_date_separator(const std::string& text) {
 
 Status set_time_bounds(const Flag& flag, Json& query) {
   const std::size_t colon_index = find_date_separator(flag.text);
-  query["box"]["time"] =
-      Json::array({flag.text.substr(0, colon_index), flag.text.substr(colon_index + 1)});
+  const std::array bounds{flag.text.substr(0, colon_index), flag.text.substr(colon_index + 1)};
+  for (const std::string& bound : bounds) {
+    if (const Result<DateText> date = parse_date_text(bound); !date && !bound.empty()) {
+      return make_error(ErrorCode::invalid_argument, "{}: {}; a range is FIRST:LAST", flag.name,
+                        date.error().message);
+    }
+  }
+  query["box"]["time"] = bounds;
   return {};
 }
 
@@ -96,6 +120,25 @@ Status append_time_mean(const Flag& flag, Json& query) {
 Status append_filter(const Flag& flag, Json& query) {
   NEARCUT_ASSIGN_OR_RETURN(Json filter, parse_json(flag.text, flag.name));
   query["filters"].push_back(std::move(filter));
+  return {};
+}
+
+Status append_polygon(const Flag& flag, Json& query) {
+  NEARCUT_ASSIGN_OR_RETURN(Json geometry, read_json_file(flag.text, "GeoJSON"));
+  query["filters"].push_back({{"name", "polygon"}, {"geometry", std::move(geometry)}});
+  return {};
+}
+
+Status append_positions(const Flag& flag, Json& query) {
+  const std::string name = get_key(flag);
+  const std::string description = fmt::format("the {} file '{}'", name, flag.text);
+  NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_text_file(flag.text, description));
+  Result<Json> filter = parse_position_file(text, /*has_time=*/name == "track");
+  if (!filter) {
+    return make_error(filter.error().code, "{}: {}", description, filter.error().message);
+  }
+  (*filter)["name"] = name;
+  query["filters"].push_back(*std::move(filter));
   return {};
 }
 
@@ -137,6 +180,18 @@ std::vector<QueryFlag> list_query_flags() {
        {.name = "--reduce-time",
         .help = "Compute statistics over time, such as mean,count,p90",
         .value_name = "STATISTICS"}},
+      {append_polygon,
+       {.name = "--polygon",
+        .help = "Keep the cells inside the polygons of a GeoJSON file",
+        .value_name = "FILE"}},
+      {append_positions,
+       {.name = "--points",
+        .help = "Sample the positions of a CSV file with the columns lat and lon",
+        .value_name = "FILE"}},
+      {append_positions,
+       {.name = "--track",
+        .help = "Sample the track of a CSV file with the columns time, lat and lon",
+        .value_name = "FILE"}},
       {append_filter,
        {.name = "--filter",
         .help = "Any filter. All filters run in the order of their flags",
@@ -147,14 +202,11 @@ std::vector<QueryFlag> list_query_flags() {
 }
 
 Result<std::string> read_query_file(const std::string& path) {
-  NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_file(path == "-" ? "/dev/stdin" : path));
-  const std::string description = fmt::format("the query file '{}'", path);
-  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
-    return make_error(ErrorCode::invalid_argument, "{} is encoded as UTF-16; save it as UTF-8",
-                      description);
+  Result<Json> query = read_json_file(path, "query");
+  if (!query && query.error().code == ErrorCode::not_found) {
+    query.error().message += "; give a JSON query file, or name a dataset with --dataset";
   }
-  NEARCUT_ASSIGN_OR_RETURN(const Json query, parse_json(text, description));
-  return format_json(query);
+  return query.map([](const Json& document) { return format_json(document); });
 }
 
 }  // namespace

@@ -132,10 +132,13 @@ Result<IndexRange> select_range(const Grid& grid, const Axis& axis,
   }
   const Result<IndexRange> range = find_range(*bounds);
   if (range && range->empty()) {
+    const bool is_position =
+        (*bounds)[0] == (*bounds)[1] && (&axis == grid.lat.get() || &axis == grid.lon.get());
     return make_error(
         ErrorCode::invalid_argument,
-        "empty selection: box {} [{}, {}] contains no cell centre; the dataset's extent is {}",
-        axis.name, (*bounds)[0], (*bounds)[1], describe_extent(grid));
+        "empty selection: box {} [{}, {}] contains no cell centre; the dataset's extent is {}{}",
+        axis.name, (*bounds)[0], (*bounds)[1], describe_extent(grid),
+        is_position ? "; the filter 'point' selects the nearest cell" : "");
   }
   return range;
 }

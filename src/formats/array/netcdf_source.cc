@@ -20,7 +20,7 @@ constexpr std::int64_t kContiguousChunkElementCount = 512 * 1024;
 /// Bounds the CPU time for reading the metadata of a large file.
 constexpr std::uint64_t kMaxMetadataBytes = 55 * kMebibyte;
 
-enum class FileFormat : std::uint8_t { unknown, classic, hdf5 };
+enum class FileFormat : std::uint8_t { unknown, classic, hdf5, compressed };
 
 FileFormat detect_format(const File& file) {
   std::array<std::byte, 4> bytes{};
@@ -30,6 +30,9 @@ FileFormat detect_format(const File& file) {
   const std::string_view signature = as_string_view(bytes);
   if (signature == "CDF\1" || signature == "CDF\2" || signature == "CDF\5") {
     return FileFormat::classic;
+  }
+  if (signature.starts_with("\x1f\x8b") || signature.starts_with("BZh") || signature == "PK\3\4") {
+    return FileFormat::compressed;
   }
   return signature == "\211HDF" ? FileFormat::hdf5 : FileFormat::unknown;
 }
@@ -93,6 +96,10 @@ class MetadataReader {
   Status open_values() {
     NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path_, O_RDONLY | O_NONBLOCK));
     const FileFormat format = detect_format(file);
+    if (format == FileFormat::compressed) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the file is in gzip, bzip2 or zip format; decompress it first");
+    }
     if (format == FileFormat::unknown) {
       return make_error(ErrorCode::invalid_argument, "the file is {}",
                         file.get_size() == 0U ? "empty" : "not in NetCDF-3 or NetCDF-4 format");
@@ -225,7 +232,8 @@ class MetadataReader {
 
 bool has_netcdf_signature(const std::filesystem::path& path) {
   const Result<File> file = File::open(path, O_RDONLY | O_NONBLOCK);
-  return file && detect_format(*file) != FileFormat::unknown;
+  const FileFormat format = file ? detect_format(*file) : FileFormat::unknown;
+  return format == FileFormat::classic || format == FileFormat::hdf5;
 }
 
 Result<ArraySource> open_netcdf_source(const std::filesystem::path& path) {

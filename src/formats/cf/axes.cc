@@ -4,8 +4,10 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/text.h"
 #include "formats/cf/variable_metadata.h"
 #include "grid/axis_factory.h"
+#include "grid/units.h"
 
 namespace nearcut {
 namespace {
@@ -126,6 +128,26 @@ Status check_angle_range(const SourceArray& coordinate, const Axis& axis, double
   return {};
 }
 
+/// CF requires the attribute `positive` of a vertical coordinate, but many archives omit it.
+void infer_vertical_direction(const std::string& dimension_name, Axis& axis) {
+  Attributes& attributes = axis.attributes;
+  if (attributes.contains("positive")) {
+    return;
+  }
+  const auto get_text = [&](const char* name) {
+    return get_attribute<std::string>(attributes, name);
+  };
+  const std::string labels = to_lower_case(
+      fmt::format("{} {} {}", dimension_name, get_text("standard_name"), get_text("long_name")));
+  const auto has_label = [&](const char* word) { return labels.find(word) != std::string::npos; };
+  if (has_label("depth") || find_unit_conversion(get_text("units"), "Pa")) {
+    // Some ocean models state depths as negative numbers.
+    attributes["positive"] = axis.values.front() < 0 ? "up" : "down";
+  } else if (has_label("height") || has_label("altitude")) {
+    attributes["positive"] = "up";
+  }
+}
+
 }  // namespace
 
 Result<CfAxis> read_sorted_axis(const ArraySource& source, const SourceArray& coordinate,
@@ -171,6 +193,7 @@ Result<CfAxis> read_level_axis(const ArraySource& source, const SourceDimension&
   }
   result.axis.name = "level";
   result.axis.attributes.emplace("long_name", dimension.name);
+  infer_vertical_direction(dimension.name, result.axis);
   return result;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/lines.h"
 #include "base/text.h"
 #include "formats/array/netcdf_source.h"
 #include "formats/array/zarr_source.h"
@@ -55,14 +56,9 @@ class PathCollector {
                         "path list '{}' is not UTF-8 text with one path per line",
                         list_path.string());
     }
-    constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-    std::string_view text = contents;
-    text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
     bool has_path = false;
-    while (!text.empty()) {
-      const std::size_t line_bytes = std::min(text.find_first_of("\r\n"), text.size() - 1) + 1;
-      const std::string_view line = trim_whitespace(text.substr(0, line_bytes));
-      text.remove_prefix(line_bytes);
+    for (std::string_view line : split_lines(contents)) {
+      line = trim_whitespace(line);
       if (!line.empty() && !line.starts_with('#')) {
         NEARCUT_RETURN_IF_ERROR(
             add_path(fs::exists(line) ? fs::path(line) : list_directory / line));
@@ -76,8 +72,11 @@ class PathCollector {
 
   Status add_path(const fs::path& path) {
     if (!add_sources(path.has_filename() ? path : path.parent_path())) {
-      return make_error(ErrorCode::invalid_argument,
-                        "directory '{}' contains no NetCDF file and no Zarr store", path.string());
+      return make_error(
+          ErrorCode::invalid_argument, "directory '{}' {}", path.string(),
+          fs::exists(path / ".zarray")
+              ? "is a single Zarr array; name its group, and select it with --variables"
+              : "contains no NetCDF file and no Zarr store");
     }
     return {};
   }

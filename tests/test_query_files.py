@@ -1,0 +1,65 @@
+"""The query flags that read positions and polygons from files."""
+
+import json
+
+import pytest
+import xarray as xr
+
+TRACK = {"time": ["2020-01-02 06:00", "2020-01-20 00:00"], "lat": [-1.5, 12], "lon": [200.25, -30]}
+TRACK_TEXTS = {
+    "plain": "time,lat,lon\n2020-01-02 06:00,-1.5,200.25\n2020-01-20 00:00,12,-30",
+    "erddap": (
+        "longitude,latitude,time\ndegrees_east,degrees_north,UTC\n"
+        "200.25,-1.5,2020-01-02 06:00\n-30,12,2020-01-20 00:00\n"
+    ),
+    "spreadsheet": (
+        "\ufeffCruise 7;;;;\r\nStation;Date;Time (UTC);Latitude [°N];LONG\r\n"
+        '"A; ""1""";2020-01-02;06:00;-1,5; 200,25\r\n;;;;\r\nB;2020-01-20;00:00;+12;-30\r\n'
+    ),
+}
+
+
+@pytest.fixture
+def run_with_file(cluster, tiled_dataset, tmp_path):
+    def run_query(flag, text):
+        (tmp_path / "input.txt").write_text(text, newline="")
+        arguments = ["--dataset", tiled_dataset, flag, tmp_path / "input.txt"]
+        return cluster.run("query", *arguments, "-o", tmp_path / "out.nc", check=False)
+
+    return run_query
+
+
+def read_filters(path):
+    return json.loads(xr.load_dataset(path).attrs["nearcut_query"])["filters"]
+
+
+@pytest.mark.parametrize("form", TRACK_TEXTS)
+@pytest.mark.parametrize(("name", "keys"), [("track", list(TRACK)), ("points", ["lat", "lon"])])
+def test_positions_are_read_from_csv(run_with_file, tmp_path, form, name, keys):
+    assert run_with_file(f"--{name}", TRACK_TEXTS[form]).stderr == ""
+    expected = {"name": name} | {key: TRACK[key] for key in keys}
+    assert read_filters(tmp_path / "out.nc") == [expected]
+
+
+def test_polygon_is_read_from_geojson(run_with_file, tmp_path):
+    geometry = {"type": "Polygon", "coordinates": [[[150, -30], [200, -30], [175, 5]]]}
+    assert run_with_file("--polygon", json.dumps(geometry)).stderr == ""
+    assert read_filters(tmp_path / "out.nc") == [{"name": "polygon", "geometry": geometry}]
+
+
+@pytest.mark.parametrize(
+    ("flag", "text", "cause"),
+    [
+        ("--points", "1,2\n", "no line names the columns"),
+        ("--points", "lat,Longitude (°W)\n1,2\n", "no line names the columns"),
+        ("--points", "lat,lon\n", "no position"),
+        ("--points", "lat,lon,latitude\n1,2,3\n", "two columns for 'lat'"),
+        ("--points", "lat,lon\n1,5,2,5\n", "line 2: it has 4 fields"),
+        ("--points", "lat,lon\n1,2\n\n3\n", "line 4: lon is ''"),
+        ("--track", "time,lat,lon\n01/02/2020,1,2\n", "line 2: date '01/02/2020' is ambiguous"),
+        ("--polygon", "POLYGON ((1 2))", "not valid JSON"),
+    ],
+)
+def test_malformed_file_is_refused_with_its_name_and_cause(run_with_file, flag, text, cause):
+    process = run_with_file(flag, text)
+    assert process.returncode == 1 and "input.txt" in process.stderr and cause in process.stderr
