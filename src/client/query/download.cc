@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/processors.h"
 #include "client/query/background_writer.h"
 #include "client/query/destination.h"
 #include "client/query/query_stream.h"
@@ -69,7 +70,8 @@ class Download final : private ResultConsumer {
       NEARCUT_RETURN_IF_ERROR(begin_request());
     }
     auto writer = open_result_writer(destination_.format, description,
-                                     destination_.partial_output.get_staged_path(), mode_);
+                                     destination_.partial_output.get_staged_path(), mode_,
+                                     count_usable_processors());
     if (!writer) {
       is_staged_output_missing_ = writer.error().code == ErrorCode::not_found;
       return tl::unexpected<Error>(writer.error());

@@ -1,13 +1,24 @@
 #include "formats/output/csv_file.h"
 
-#include <algorithm>
+#include <fcntl.h>
+#include <fmt/compile.h>
+
 #include <cmath>
-#include <iterator>
+#include <cstring>
+#include <deque>
+#include <future>
+
+#include "stream/block_pool.h"
 
 namespace nearcut {
 namespace {
 
-constexpr std::int64_t kRowsPerWrite = 4096;
+/// Batches grow with the thread count, which amortizes starting a thread for each.
+constexpr std::int64_t kBatchFieldCountPerThread = 8 * 1024;
+/// More threads would format faster than one can write.
+constexpr std::int64_t kMaxFormattingThreadCount = 8;
+/// Exceeds the length of any number or time with its separator.
+constexpr std::size_t kMaxFieldBytes = 56;
 
 /// Quotes `text` as RFC 4180 requires. A leading apostrophe stops spreadsheets from evaluating it.
 std::string escape_text(std::string_view text) {
@@ -18,99 +29,136 @@ std::string escape_text(std::string_view text) {
   return field.find_first_of("\",;\t\r\n") == std::string::npos ? field : '"' + field + '"';
 }
 
-/// Appends the shortest text that reads back as `value`, or nothing for NaN.
-void append_number(double value, DataType type, std::string& text) {
+/// Writes the shortest text that reads back as `value`, or nothing for NaN. Returns its end.
+char* format_number(double value, DataType type, char* output) {
   if (std::isnan(value)) {
-    return;
+    return output;
   }
-  if (type == DataType::float32) {
-    fmt::format_to(std::back_inserter(text), "{}", static_cast<float>(value));
-  } else {
-    fmt::format_to(std::back_inserter(text), "{}", value);
-  }
+  return type == DataType::float32
+             ? fmt::format_to(output, FMT_COMPILE("{}"), static_cast<float>(value))
+             : fmt::format_to(output, FMT_COMPILE("{}"), value);
 }
 
-/// Formats a coordinate, whose value usually repeats in consecutive rows.
+/// The fields of one coordinate in consecutive rows. Each distinct one is formatted once.
 class CoordinateColumn {
  public:
-  CoordinateColumn(const ResultCoordinate& coordinate, const ResultDescription& description)
-      : coordinate_(coordinate), calendar_(description.calendar) {
+  CoordinateColumn(const ResultCoordinate& coordinate, const ResultDescription& description,
+                   IndexRange cells) {
     for (std::size_t axis = coordinate.axis_index + 1; axis < kResultAxisCount; ++axis) {
-      cell_stride_ *= description.axes[axis].size();
+      rows_per_field_ *= description.axes[axis].size();
+    }
+    row_index_ = cells.begin % rows_per_field_;
+    const std::int64_t axis_size = std::ssize(coordinate.values);
+    fields_.resize(
+        std::min(axis_size, divide_rounding_up(row_index_ + cells.size(), rows_per_field_)));
+    for (std::int64_t index = cells.begin / rows_per_field_; Field & field : fields_) {
+      const double value = coordinate.values[index++ % axis_size];
+      char* text = field.text.data();
+      field.size =
+          coordinate.variable.name == "time"
+              ? format_time_value(description.calendar, value).copy(text, kMaxFieldBytes - 1)
+              : format_number(value, coordinate.variable.type, text) - text;
     }
   }
 
-  const std::string& get_field(std::int64_t cell_index) {
-    const std::int64_t index = cell_index / cell_stride_ % std::ssize(coordinate_.values);
-    if (index != field_index_) {
-      field_index_ = index;
-      field_.clear();
-      if (coordinate_.variable.name == "time") {
-        field_ = format_time_value(calendar_, coordinate_.values[index]);
-      } else {
-        append_number(coordinate_.values[index], coordinate_.variable.type, field_);
-      }
+  /// Writes the field of the next row, and returns its end. May overwrite kMaxFieldBytes.
+  char* write_next_field(char* output) {
+    const Field& field = fields_[field_index_];
+    if (++row_index_ == rows_per_field_) {
+      row_index_ = 0;
+      field_index_ = field_index_ + 1 == fields_.size() ? 0 : field_index_ + 1;
     }
-    return field_;
+    std::memcpy(output, field.text.data(), kMaxFieldBytes);
+    return output + field.size;
   }
 
  private:
-  const ResultCoordinate& coordinate_;
-  Calendar calendar_;
-  std::int64_t cell_stride_ = 1;
-  std::int64_t field_index_ = -1;
-  std::string field_;
+  struct Field {
+    std::array<char, kMaxFieldBytes> text{};
+    std::size_t size = 0;
+  };
+
+  std::vector<Field> fields_;
+  std::size_t field_index_ = 0;
+  std::int64_t rows_per_field_ = 1;
+  /// Counts the rows of the current field.
+  std::int64_t row_index_ = 0;
 };
 
-Status append_rows(const ResultSpool& spool, std::span<CoordinateColumn> coordinate_columns,
-                   IndexRange cells, std::string& text) {
-  const std::vector<ResultVariable>& variables = spool.get_description().variables;
-  std::vector<std::vector<double>> values(variables.size());
-  for (std::size_t index = 0; index < variables.size(); ++index) {
+bool has_column(const ResultDescription& description, const ResultCoordinate& coordinate) {
+  return !coordinate.is_bounds && description.axes[coordinate.axis_index].is_dimension;
+}
+
+Result<Block> format_rows(const ResultSpool& spool, IndexRange cells) {
+  const ResultDescription& description = spool.get_description();
+  std::vector<CoordinateColumn> columns;
+  for (const ResultCoordinate& coordinate : description.coordinates) {
+    if (has_column(description, coordinate)) {
+      columns.emplace_back(coordinate, description, cells);
+    }
+  }
+  std::vector<std::vector<double>> values(description.variables.size());
+  for (std::size_t index = 0; index < values.size(); ++index) {
     NEARCUT_ASSIGN_OR_RETURN(values[index], spool.read_values(index, cells));
   }
-  for (std::int64_t cell_index = cells.begin; cell_index < cells.end; ++cell_index) {
-    const std::size_t row_offset = text.size();
-    for (CoordinateColumn& column : coordinate_columns) {
-      text += column.get_field(cell_index);
-      text += ',';
+  Block text(cells.size() * (columns.size() + values.size()) * kMaxFieldBytes);
+  char* const begin = reinterpret_cast<char*>(text.data());
+  char* end = begin;
+  for (std::int64_t row = 0; row < cells.size(); ++row) {
+    const char* const row_begin = end;
+    for (CoordinateColumn& column : columns) {
+      end = column.write_next_field(end);
+      *end++ = ',';
     }
-    for (std::size_t index = 0; index < variables.size(); ++index) {
-      append_number(values[index][cell_index - cells.begin], variables[index].type, text);
-      text += ',';
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      end = format_number(values[index][row], description.variables[index].type, end);
+      *end++ = ',';
     }
-    text.pop_back();
     // Readers skip blank lines.
-    text += text.size() == row_offset ? "\"\"\n" : "\n";
+    if (--end == row_begin) {
+      end = std::fill_n(end, 2, '"');
+    }
+    *end++ = '\n';
   }
-  return {};
+  text.truncate(end - begin);
+  return text;
 }
 
 }  // namespace
 
-Status write_csv_file(const ResultSpool& spool, const File& file) {
+Status write_csv_file(const ResultSpool& spool, const File& file, std::int64_t max_thread_count) {
   const ResultDescription& description = spool.get_description();
-  std::string text;
-  std::vector<CoordinateColumn> coordinate_columns;
+  std::vector<std::string> headings;
   for (const ResultCoordinate& coordinate : description.coordinates) {
-    if (!coordinate.is_bounds && description.axes[coordinate.axis_index].is_dimension) {
-      coordinate_columns.emplace_back(coordinate, description);
-      text += escape_text(coordinate.variable.name) + ',';
+    if (has_column(description, coordinate)) {
+      headings.push_back(escape_text(coordinate.variable.name));
     }
   }
   for (const ResultVariable& variable : description.variables) {
-    text += escape_text(variable.name) + ',';
+    headings.push_back(escape_text(variable.name));
   }
-  text.back() = '\n';
+  const std::string header = fmt::format("{}\n", fmt::join(headings, ","));
+  NEARCUT_RETURN_IF_ERROR(file.write_at(0, as_byte_span(header)));
 
-  std::uint64_t offset = 0;
-  const std::int64_t cell_count = description.get_cell_count();
-  for (std::int64_t begin = 0; begin < cell_count; begin += kRowsPerWrite) {
-    const IndexRange cells{begin, std::min(begin + kRowsPerWrite, cell_count)};
-    NEARCUT_RETURN_IF_ERROR(append_rows(spool, coordinate_columns, cells, text));
-    NEARCUT_RETURN_IF_ERROR(file.write_at(offset, as_byte_span(text)));
+  const std::int64_t thread_count = std::min(max_thread_count, kMaxFormattingThreadCount);
+  const std::int64_t rows_per_batch =
+      divide_rounding_up(kBatchFieldCountPerThread * thread_count, std::ssize(headings));
+  std::deque<std::future<Result<Block>>> batches;
+  IndexRange remaining{0, description.get_cell_count()};
+  for (std::uint64_t offset = header.size(); !remaining.empty() || !batches.empty();
+       batches.pop_front()) {
+    for (; !remaining.empty() && std::ssize(batches) < thread_count;
+         remaining.begin += rows_per_batch) {
+      batches.push_back(std::async(
+          thread_count > 1 ? std::launch::async : std::launch::deferred, format_rows,
+          std::cref(spool), intersect_ranges(remaining, {0, remaining.begin + rows_per_batch})));
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const Block text, batches.front().get());
+    NEARCUT_RETURN_IF_ERROR(file.write_at(offset, text.get_bytes()));
+    // The disk writes while later batches are formatted.
+    ::sync_file_range(file.get_descriptor(), static_cast<off_t>(offset),
+                      static_cast<off_t>(text.size()), SYNC_FILE_RANGE_WRITE);
     offset += text.size();
-    text.clear();
   }
   return {};
 }

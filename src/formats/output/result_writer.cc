@@ -46,9 +46,13 @@ Result<OutputFormat> get_output_format(const std::filesystem::path& path) {
 Result<std::unique_ptr<ResultWriter>> open_result_writer(OutputFormat format,
                                                          const ResultDescription& description,
                                                          const std::filesystem::path& path,
-                                                         WriterMode mode) {
+                                                         WriterMode mode,
+                                                         std::int64_t max_thread_count) {
   if (format == OutputFormat::csv) {
-    return open_spooled_writer(description, path, mode, write_csv_file);
+    return open_spooled_writer(description, path, mode,
+                               [=](const ResultSpool& spool, const File& file) {
+                                 return write_csv_file(spool, file, max_thread_count);
+                               });
   }
   if (format == OutputFormat::png) {
     NEARCUT_RETURN_IF_ERROR(check_plot_shape(description));

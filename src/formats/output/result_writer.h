@@ -41,9 +41,9 @@ enum class WriterMode : std::uint8_t {
 
 /// Opens a writer of `path`, which is a directory for Zarr. The writer may leave scratch files next
 /// to it, so `path` belongs in a temporary directory. Returns ErrorCode::invalid_argument if
-/// `format` cannot represent the result.
+/// `format` cannot represent the result. finish() uses up to `max_thread_count` threads.
 [[nodiscard]] Result<std::unique_ptr<ResultWriter>> open_result_writer(
     OutputFormat format, const ResultDescription& description, const std::filesystem::path& path,
-    WriterMode mode);
+    WriterMode mode, std::int64_t max_thread_count = 1);
 
 }  // namespace nearcut

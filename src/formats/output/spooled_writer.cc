@@ -13,7 +13,9 @@ namespace {
 class SpooledWriter final : public ResultWriter {
  public:
   SpooledWriter(ResultSpool spool, std::filesystem::path path, SpoolConverter convert_spool)
-      : spool_(std::move(spool)), path_(std::move(path)), convert_spool_(convert_spool) {}
+      : spool_(std::move(spool)),
+        path_(std::move(path)),
+        convert_spool_(std::move(convert_spool)) {}
 
   Status write_buffer(const ResultBufferView& buffer) override {
     return spool_.write_buffer(buffer);
@@ -87,7 +89,7 @@ Result<std::unique_ptr<ResultWriter>> open_spooled_writer(const ResultDescriptio
                                                           SpoolConverter convert_spool) {
   NEARCUT_ASSIGN_OR_RETURN(ResultSpool spool,
                            ResultSpool::open(description, path.string() + ".spool", mode));
-  return std::make_unique<SpooledWriter>(std::move(spool), path, convert_spool);
+  return std::make_unique<SpooledWriter>(std::move(spool), path, std::move(convert_spool));
 }
 
 }  // namespace nearcut

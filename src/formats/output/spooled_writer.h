@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -34,7 +35,7 @@ class ResultSpool {
 };
 
 /// Writes a complete result to an empty file.
-using SpoolConverter = Status (*)(const ResultSpool& spool, const File& file);
+using SpoolConverter = std::function<Status(const ResultSpool& spool, const File& file)>;
 
 /// Opens a writer of a sequential format: it collects buffers in a spool, and converts that at the
 /// end.

@@ -145,10 +145,14 @@ Result<std::vector<double>> average_rows(const ResultSpool& spool, std::size_t v
         spool.read_values(variable_index, {row * row_length, (row + 1) * row_length}));
     for (std::size_t index = 0; index < sums.size(); ++index) {
       const IndexRange columns = column_ranges[index];
+      double sum = 0;
+      std::int64_t count = 0;
       for (const double value : std::span(values).subspan(columns.begin, columns.size())) {
-        sums[index] += std::isnan(value) ? 0 : value;
-        counts[index] += std::isnan(value) ? 0 : 1;
+        sum += std::isnan(value) ? 0 : value;
+        count += std::isnan(value) ? 0 : 1;
       }
+      sums[index] += sum;
+      counts[index] += static_cast<double>(count);
     }
   }
   std::ranges::transform(sums, counts, sums.begin(), [](double sum, double count) {
