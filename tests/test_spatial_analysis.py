@@ -191,16 +191,34 @@ def test_points_have_the_values_of_the_nearest_cells(source):
     np.testing.assert_array_equal(result.lon, source.values.lon[columns])
 
 
-def test_track_has_the_values_of_the_nearest_steps(random_source):
+@pytest.mark.parametrize("is_packed", [True, False])
+def test_track_has_the_values_of_the_nearest_steps(random_source, is_packed):
     lat, lon, rows, columns = draw_positions(random_source, 5000)
     minutes = np.random.default_rng(4).integers(-1440, 31 * 1440, lat.size) | 1
     values = random_source.values.values[np.clip(minutes // 1440, 0, 29), rows, columns]
     time = np.datetime64("2020-01-01", "ns") + minutes.astype("timedelta64[m]")
+    positions, query = {"time": time, "lat": lat, "lon": lon}, random_source.select()
+    query = query.track(**positions) if is_packed else query.filter("track", **positions)
 
+    assert repr(query).count("base64") == (3 if is_packed else 0)
     random_source.assert_matches(
-        random_source.select().track(time=time, lat=lat, lon=lon),
+        query,
         values=np.where((minutes >= 0) & (minutes < 30 * 1440), values, np.nan),
     )
+
+
+def test_packed_times_are_dates_of_the_calendar_of_the_dataset(cluster, samples_directory):
+    years = ingest_sample(cluster, samples_directory, "a1b_360_day.nc")
+    series = years.values.isel(lat=3, lon=4)
+    time = np.array([f"{year}-06-01" for year in series.time.dt.year.values], "M8[D]").repeat(99)
+    positions = {axis: np.full(time.size, series[axis]) for axis in ("lat", "lon")}
+
+    query = years.select().track(time=time, **positions)
+
+    assert repr(query).count("base64") == 3
+    years.assert_matches(query, values=series.values.repeat(99))
+    with pytest.raises(nearcut.InvalidQueryError, match=r"05-31.* does not exist in calendar"):
+        years.select().track(time=time - 1, **positions).explain()
 
 
 def test_track_uses_the_time_bounds(cluster, samples_directory):
@@ -234,6 +252,15 @@ def test_points_outside_the_box_are_missing_and_read_nothing(random_source):
         (lambda query: query.histogram(5000, (0, 1)), "'bins' is 5000"),
         (lambda query: query.point(lat=120, lon=10), "lat=120, lon=10 is invalid"),
         (lambda query: query.points(lat=[1, 2], lon=[1]), "'lat' has 2 elements and 'lon' has 1"),
+        (
+            lambda query: query.points(lat={"dtype": "int8", "base64": ""}, lon=1),
+            "choices: float64",
+        ),
+        (lambda query: query.points(lat={"dtype": "float64", "base64": "AAAA"}, lon=1), "3 bytes"),
+        (
+            lambda query: query.points(lat={"dtype": "float64", "base64": "A"}, lon=1),
+            "invalid base64",
+        ),
         (lambda query: query.track(time=["1999"], lat=[1], lon=[1]), "steps are from 2020-01-01"),
         (lambda query: query.polygon(shapely.Point(0, 0)), 'type "Point"'),
         (lambda query: query.polygon(shapely.box(0, 100, 10, 120)), r"\[longitude, latitude\]"),

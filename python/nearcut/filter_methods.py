@@ -10,7 +10,7 @@ from typing import Any, Literal, Self, TypedDict, Unpack
 import numpy as np
 from numpy.typing import ArrayLike
 
-from nearcut.query_values import Bounds, convert_bounds, flatten_names
+from nearcut.query_values import Bounds, convert_bounds, flatten_names, pack_positions
 
 GroupBy = Literal["calendar_day", "month", "season", "none"]
 
@@ -253,7 +253,7 @@ class FilterMethods(abc.ABC):
 
     def points(self, *, lat: ArrayLike, lon: ArrayLike, **options: Unpack[Placement]) -> Self:
         """Keeps the cell nearest to each position, along the dimension `point`."""
-        return self.filter("points", lat=lat, lon=lon, **options)
+        return self.filter("points", lat=pack_positions(lat), lon=pack_positions(lon), **options)
 
     def track(
         self,
@@ -266,7 +266,12 @@ class FilterMethods(abc.ABC):
     ) -> Self:
         """Keeps the value nearest to each time and position, along the dimension `point`."""
         return self.filter(
-            "track", time=time, lat=lat, lon=lon, tolerance_hours=tolerance_hours, **options
+            "track",
+            time=pack_positions(time),
+            lat=pack_positions(lat),
+            lon=pack_positions(lon),
+            tolerance_hours=tolerance_hours,
+            **options,
         )
 
     def difference(

@@ -1,5 +1,6 @@
 """Converts Python values to the JSON of a query. The server validates the result."""
 
+import base64
 import json
 from collections.abc import Sequence
 from typing import Any
@@ -18,6 +19,8 @@ OPEN_BOUNDS: dict[str, tuple[Any, Any]] = {
     "level": (-1e30, 1e30),
     "lat": (-90, 90),
 }
+# Shorter arrays stay readable in a query's JSON.
+MIN_PACKED_SIZE = 500
 
 
 def omit_absent_values(**values: Any) -> JsonObject:
@@ -39,6 +42,20 @@ def convert_value(value: Any) -> Any:
         array = np.asarray(value)
         return (array.astype(str) if array.dtype.kind == "M" else array).tolist()
     raise TypeError(f"{value!r} has the unsupported type {type(value).__name__}")
+
+
+def pack_positions(values: Any) -> Any:
+    """Returns a long array of numbers or datetime64 in base64, and anything else unchanged."""
+    try:
+        array = np.asarray(values)
+    except ValueError:
+        return values  # The server names the malformed parameter.
+    if array.ndim != 1 or array.size < MIN_PACKED_SIZE or array.dtype.kind not in "iufM":
+        return values
+    if not np.isfinite(array).all():
+        return values
+    packed = array.astype("<M8[us]" if array.dtype.kind == "M" else "<f8")
+    return {"dtype": packed.dtype.name, "base64": base64.b64encode(packed.tobytes()).decode()}
 
 
 def convert_to_json(value: Any) -> Any:

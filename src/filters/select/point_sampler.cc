@@ -33,17 +33,27 @@ class PointSet {
     const AxisBlocks time(input.time_boundaries);
     const AxisBlocks lat(input.lat_boundaries);
     const AxisBlocks lon(input.lon_boundaries);
-    const auto get_position = [&](std::int32_t point) {
+    // Consecutive points usually share a chunk, so only the first of each such run is sorted.
+    using ChunkPosition = std::array<std::int32_t, 5>;
+    std::vector<std::pair<ChunkPosition, IndexRange>> runs;
+    for (std::int64_t point = 0; point < std::ssize(cells); ++point) {
+      if (!cells[point]) {
+        continue;
+      }
       const auto [step, row, x] = *cells[point];
-      return std::tuple(lat.segments[row], lon.segments[x], time.chunks[step], lat.chunks[row],
-                        lon.chunks[x]);
-    };
-    std::vector<std::int32_t> storage(cells.size());
-    const std::span<std::int32_t> points = sort_by_chunk({0, std::ssize(cells)}, storage);
-    std::ranges::sort(points, {}, get_position);
-    for (std::size_t index = 1; index < points.size(); ++index) {
-      const bool is_new_chunk = get_position(points[index]) != get_position(points[index - 1]);
-      chunk_by_point[points[index]] = chunk_by_point[points[index - 1]] + (is_new_chunk ? 1 : 0);
+      const ChunkPosition position{lat.segments[row], lon.segments[x], time.chunks[step],
+                                   lat.chunks[row], lon.chunks[x]};
+      if (runs.empty() || runs.back().first != position) {
+        runs.emplace_back(position, IndexRange{point, point});
+      }
+      runs.back().second.end = point + 1;
+    }
+    std::ranges::sort(runs, {}, &std::pair<ChunkPosition, IndexRange>::first);
+    std::int32_t chunk = 0;
+    for (std::size_t index = 0; index < runs.size(); ++index) {
+      const auto& [position, points] = runs[index];
+      chunk += index > 0 && position != runs[index - 1].first ? 1 : 0;
+      std::fill_n(chunk_by_point.begin() + points.begin, points.size(), chunk);
     }
   }
 
@@ -55,8 +65,10 @@ class PointSet {
         storage[count++] = point;
       }
     }
-    std::ranges::sort(storage.first(count), {},
-                      [&](std::int32_t point) { return chunk_by_point[point]; });
+    const auto get_chunk = [&](std::int32_t point) { return chunk_by_point[point]; };
+    if (!std::ranges::is_sorted(storage.first(count), {}, get_chunk)) {
+      std::ranges::sort(storage.first(count), {}, get_chunk);
+    }
     return storage.first(count);
   }
 

@@ -8,6 +8,7 @@
 #include "filters/registry.h"
 #include "filters/regrid/axis_weights.h"
 #include "filters/select/point_sampler.h"
+#include "filters/select/position_arrays.h"
 #include "filters/time/time_axis.h"
 
 namespace nearcut {
@@ -107,8 +108,8 @@ Result<std::unique_ptr<FilterPlan>> create_point_plan(const FilterArguments& arg
 }
 
 Result<std::unique_ptr<FilterPlan>> create_points_plan(const FilterArguments& arguments) {
-  const auto lat = arguments.parameters.get_required<std::vector<double>>("lat");
-  const auto lon = arguments.parameters.get_required<std::vector<double>>("lon");
+  const auto lat = read_coordinate_array(arguments.parameters, "lat");
+  const auto lon = read_coordinate_array(arguments.parameters, "lon");
   NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
   const Grid& grid = arguments.input_schema.grid;
   NEARCUT_ASSIGN_OR_RETURN(const auto cells, find_nearest_cells(grid, "points", lat, lon));
@@ -140,16 +141,12 @@ std::optional<std::int64_t> find_nearest_step(const Axis& time, double time_valu
   return get_cost(step) <= std::pair(true, tolerance) ? std::optional(step) : std::nullopt;
 }
 
-/// Sets the time step of each of `cells`, or clears the cell. Returns the time values of `dates`.
-Result<std::vector<double>> match_dates(const Grid& grid, const std::vector<std::string>& dates,
-                                        double tolerance,
-                                        std::span<std::optional<PointCell>> cells) {
-  std::vector<double> time_values;
-  for (std::optional<PointCell>& cell : cells) {
-    NEARCUT_ASSIGN_OR_RETURN(const TimePeriod period,
-                             parse_time_period(grid.calendar, dates[time_values.size()]));
-    time_values.push_back(period.inclusive_min);
-    if (const auto step = find_nearest_step(*grid.time, period.inclusive_min, tolerance);
+/// Sets the time step of each of `cells`, or clears the cell.
+Status match_times(const Grid& grid, std::span<const double> time_values, double tolerance,
+                   std::span<std::optional<PointCell>> cells) {
+  for (std::size_t point = 0; point < cells.size(); ++point) {
+    std::optional<PointCell>& cell = cells[point];
+    if (const auto step = find_nearest_step(*grid.time, time_values[point], tolerance);
         step && cell) {
       cell->time_index = static_cast<std::int32_t>(*step);
     } else {
@@ -160,30 +157,31 @@ Result<std::vector<double>> match_dates(const Grid& grid, const std::vector<std:
     return make_error(ErrorCode::invalid_argument,
                       "empty selection: no position of filter 'track' is near a time step; the "
                       "first time is '{}', and the steps are from {} to {}",
-                      dates.front(), format_time_value(grid.calendar, grid.time->values.front()),
+                      format_time_value(grid.calendar, time_values.front()),
+                      format_time_value(grid.calendar, grid.time->values.front()),
                       format_time_value(grid.calendar, grid.time->values.back()));
   }
-  return time_values;
+  return {};
 }
 
 Result<std::unique_ptr<FilterPlan>> create_track_plan(const FilterArguments& arguments) {
   JsonObjectReader& parameters = arguments.parameters;
-  const auto dates = parameters.get_required<std::vector<std::string>>("time");
-  const auto lat = parameters.get_required<std::vector<double>>("lat");
-  const auto lon = parameters.get_required<std::vector<double>>("lon");
+  const Grid& grid = arguments.input_schema.grid;
+  const auto time_values = read_time_array(parameters, "time", grid.calendar);
+  const auto lat = read_coordinate_array(parameters, "lat");
+  const auto lon = read_coordinate_array(parameters, "lon");
   const auto tolerance_hours = parameters.get_in_range<double>("tolerance_hours", 0, 1e9);
-  if (dates.size() != lat.size()) {
+  if (time_values.size() != lat.size()) {
     parameters.record_error(
         fmt::format("'time' has {} elements and 'lat' has {}; expected the same number",
-                    dates.size(), lat.size()));
+                    time_values.size(), lat.size()));
   }
   NEARCUT_RETURN_IF_ERROR(parameters.check_members());
-  const Grid& grid = arguments.input_schema.grid;
   NEARCUT_RETURN_IF_ERROR(check_time_axis(grid, "filter 'track'"));
   NEARCUT_ASSIGN_OR_RETURN(auto cells, find_nearest_cells(grid, "track", lat, lon));
   const double tolerance =
       tolerance_hours ? *tolerance_hours * 3600 : get_default_time_tolerance(*grid.time);
-  NEARCUT_ASSIGN_OR_RETURN(const auto time_values, match_dates(grid, dates, tolerance, cells));
+  NEARCUT_RETURN_IF_ERROR(match_times(grid, time_values, tolerance, cells));
   Axis axis = make_point_axis(grid, cells, lat, lon);
   axis.auxiliary_coordinates.insert(
       axis.auxiliary_coordinates.begin(),
