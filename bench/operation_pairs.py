@@ -6,7 +6,7 @@ so that the figure measures the operation and not the delivery of gigabytes to o
 
 import dataclasses
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Literal
 
 import dask.array
 import numpy as np
@@ -16,6 +16,7 @@ import xarray as xr
 from nearcut import Query
 
 OTHER_DATASET = "other"
+DEPTHS = [0.0, 10.0, 50.0, 100.0]
 TRIANGLE = shapely.Polygon([(-80.13, -60.17), (90.11, -45.19), (10.07, 70.03)])
 POSITION_GENERATOR = np.random.default_rng(0)
 BUOY_LAT, BUOY_LON = POSITION_GENERATOR.uniform([[-60], [-178]], [[60], [178]], (2, 100))
@@ -30,8 +31,9 @@ class OperationPair:
     build_query: Callable[[Query], Query]
     # The argument has `sst`, `quality_level`, and the second dataset's `sst` as `other`.
     build_peer: Callable[[xr.Dataset], Any]
-    # The peer then reads a copy whose chunks span all time steps, which spares it the rechunking.
-    needs_whole_series: bool = False
+    # With "series", the peer reads a copy whose chunks span all time steps, which spares it the
+    # rechunking. With "levels", both sides read a copy in which consecutive days are depths.
+    input_form: Literal["maps", "series", "levels"] = "maps"
 
 
 def compute_area_mean(values: xr.DataArray, axes: tuple[str, ...] = ("lat", "lon")) -> xr.DataArray:
@@ -102,6 +104,11 @@ OPERATION_PAIRS = {
         lambda query: query.stride(time=5, lat=4, lon=4),
         lambda data: data.sst.thin(time=5, lat=4, lon=4),
     ),
+    "levels": OperationPair(
+        lambda query: query.levels(DEPTHS[::2]).reduce_time(),
+        lambda data: data.sst.sel(depth=DEPTHS[::2]).mean("time"),
+        input_form="levels",
+    ),
     "point": OperationPair(
         lambda query: query.point(lat=1, lon=-140),
         lambda data: data.sst.sel(lat=1, lon=-140, method="nearest"),
@@ -153,7 +160,7 @@ OPERATION_PAIRS = {
     "daily_climatology": OperationPair(
         lambda query: query.reduce_time(group_by="calendar_day").zonal_mean(),
         lambda data: data.sst.groupby(get_calendar_days(data)).mean().mean("lon"),
-        needs_whole_series=True,
+        input_form="series",
     ),
     "weights_and_coverage": OperationPair(
         lambda query: query.reduce_time(resample="month", min_valid_fraction=0.2).reduce_time(
@@ -165,7 +172,7 @@ OPERATION_PAIRS = {
     "percentile": OperationPair(
         lambda query: query.reduce_time("p90"),
         lambda data: data.sst.quantile(0.9, "time"),
-        needs_whole_series=True,
+        input_form="series",
     ),
     "rolling_mean": OperationPair(
         lambda query: query.rolling_mean(7, min_count=1).reduce_time("max"),
@@ -174,14 +181,14 @@ OPERATION_PAIRS = {
     "anomaly": OperationPair(
         lambda query: query.anomaly(baseline=(2020, 2022)).reduce_time("std"),
         lambda data: compute_monthly_anomaly(data.sst).std("time"),
-        needs_whole_series=True,
+        input_form="series",
     ),
     "marine_heatwave": OperationPair(
         lambda query: query.marine_heatwave(
             window_days=1, smoothing_days=1, max_gap_days=0
         ).reduce_time("sum"),
         count_heatwave_days,
-        needs_whole_series=True,
+        input_form="series",
     ),
     "area_mean": OperationPair(Query.reduce_space, lambda data: compute_area_mean(data.sst)),
     "zonal_mean": OperationPair(Query.zonal_mean, lambda data: data.sst.mean("lon")),

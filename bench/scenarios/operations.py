@@ -19,12 +19,13 @@ import zarr.codecs
 import nearcut
 from bench.common import (
     CORE_COUNT,
+    FIRST_DATE,
     create_argument_parser,
     generate_dataset,
     log_progress,
     print_figures,
 )
-from bench.operation_pairs import OPERATION_PAIRS, OTHER_DATASET, TARGET_GRID
+from bench.operation_pairs import DEPTHS, OPERATION_PAIRS, OTHER_DATASET, TARGET_GRID
 from bench.scenarios.ingest import PACKINGS, measure_ingest
 from bench.scenarios.registered_filters import measure_registered_filters
 from harness.cluster import Cluster, JsonObject, start_cluster
@@ -51,11 +52,13 @@ def time_runs(compute: Callable[[], Any]) -> tuple[float, Any]:
     return statistics.median(seconds), result
 
 
-def download_packed(client: nearcut.Client, dataset: str, variable: str) -> xr.DataArray:
+def download_packed(
+    client: nearcut.Client, dataset: str, variable: str, day_count: int = DAY_COUNT
+) -> xr.DataArray:
     packing = dict(PACKINGS[variable])
     dtype = packing.pop("dtype")
     months = []
-    for month in np.arange("2020-01", "2024-01", dtype="datetime64[M]"):
+    for month in np.unique((np.datetime64(FIRST_DATE) + np.arange(day_count)).astype("M8[M]")):
         values = client.dataset(dataset).select(variable, time=str(month)).to_xarray()[variable]
         stored = (values - packing.get("add_offset", 0)) / packing.get("scale_factor", 1)
         months.append(stored.round().fillna(packing["_FillValue"]).astype(dtype))
@@ -64,7 +67,9 @@ def download_packed(client: nearcut.Client, dataset: str, variable: str) -> xr.D
 
 def write_peer_store(packed: xr.Dataset, path: Path, axis: str) -> xr.Dataset:
     """Divides `axis` into chunks of about 100 MB when decoded, and at least one per core."""
-    chunk_count = max(CORE_COUNT, packed.sst.size // PEER_CHUNK_CELL_COUNT)
+    chunk_count = max(
+        CORE_COUNT, packed.sst.size // packed.sizes.get("depth", 1) // PEER_CHUNK_CELL_COUNT
+    )
     encoding = {"compressors": [zarr.codecs.BloscCodec(cname="lz4", shuffle="shuffle")]}
     packed.chunk({axis: -(-packed.sizes[axis] // chunk_count)}).to_zarr(
         path, encoding=dict.fromkeys(packed, encoding), consolidated=False
@@ -72,8 +77,23 @@ def write_peer_store(packed: xr.Dataset, path: Path, axis: str) -> xr.Dataset:
     return xr.open_zarr(path, consolidated=False)
 
 
+def store_as_levels(cluster: Cluster, dataset: str, packed: xr.DataArray, path: Path) -> xr.Dataset:
+    """Turns consecutive days into depths, for the peer and as the dataset `<dataset>_levels`."""
+    step_count = packed.time.size // len(DEPTHS)
+    values = packed.values[: step_count * len(DEPTHS)].reshape(step_count, -1, *packed.shape[1:])
+    levels = xr.Dataset(
+        {"sst": (("time", "depth", "lat", "lon"), values, packed.attrs)},
+        {**packed[:step_count].coords, "depth": ("depth", DEPTHS, {"positive": "down"})},
+    )
+    peer_data = write_peer_store(levels.chunk(depth=1), path, "time")
+    cluster.run("ingest", f"{dataset}_levels", path)
+    return peer_data
+
+
 def build_query(client: nearcut.Client, name: str, dataset: str = "sst") -> nearcut.Query:
-    return OPERATION_PAIRS[name].build_query(client.dataset(dataset).select("sst"))
+    pair = OPERATION_PAIRS[name]
+    suffix = "_levels" if pair.input_form == "levels" else ""
+    return pair.build_query(client.dataset(dataset + suffix).select("sst"))
 
 
 def compare_operation(client: nearcut.Client, name: str, peer_data: xr.Dataset) -> JsonObject:
@@ -99,16 +119,17 @@ def compare_operations(
     )
     packed["other"] = download_packed(client, OTHER_DATASET, "sst")
     with tempfile.TemporaryDirectory(prefix="nearcut-") as directory:
-        maps = write_peer_store(packed, Path(directory, "maps"), "time")
-        series = write_peer_store(packed[["sst"]], Path(directory, "series"), "lat")
+        peer_inputs = {
+            "maps": write_peer_store(packed, Path(directory, "maps"), "time"),
+            "series": write_peer_store(packed[["sst"]], Path(directory, "series"), "lat"),
+            "levels": store_as_levels(cluster, "sst", packed.sst, Path(directory, "levels.zarr")),
+        }
         del packed
         figures = {
-            name: compare_operation(
-                client, name, series if OPERATION_PAIRS[name].needs_whole_series else maps
-            )
+            name: compare_operation(client, name, peer_inputs[OPERATION_PAIRS[name].input_form])
             for name in names
         }
-    for dataset in ("sst", OTHER_DATASET):
+    for dataset in ("sst", "sst_levels", OTHER_DATASET):
         cluster.run("dataset", "delete", dataset)
     return figures
 
@@ -119,6 +140,10 @@ def measure_growth(
     """A growth of 1 means that the time is proportional to the input."""
     for dataset, (day_count, resolution) in GROWTH_INPUTS.items():
         generate_dataset(cluster, day_count, seed, resolution, name=dataset)
+        if "levels" in names:
+            with tempfile.TemporaryDirectory(prefix="nearcut-") as directory:
+                packed = download_packed(client, dataset, "sst", day_count)
+                store_as_levels(cluster, dataset, packed, Path(directory, "levels.zarr"))
     sizes = np.array(
         [day_count / resolution**2 for day_count, resolution in GROWTH_INPUTS.values()]
     )

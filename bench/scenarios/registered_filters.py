@@ -1,9 +1,10 @@
 """The rate of whole queries with a registered filter, over that with the same filter built in."""
 
-import statistics
+import contextlib
 import time
 
 import numpy as np
+import psutil
 
 import nearcut
 from bench.common import create_argument_parser, generate_dataset, log_progress, print_figures
@@ -14,24 +15,47 @@ from harness.registered_filters import register_filter
 DATASET = "registered_filter_input"
 DAY_COUNT = 1461
 RESOLUTION = 0.3
-RUN_COUNT = 5
+RUN_COUNT = 11
 
 
-def compare_queries(built_in: nearcut.Query, registered: nearcut.Query, output: str) -> JsonObject:
+def get_inclusive_cpu_seconds(cluster: Cluster) -> float:
+    """Returns the CPU time of the nodes and their filter processes."""
+    cpu_seconds = cluster.get_cpu_seconds()
+    node_process_ids = {node["pid"] for node in cluster.get_nodes()}
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.ppid() in node_process_ids:
+                cpu_seconds += sum(process.cpu_times()[:2])
+    return cpu_seconds
+
+
+def compare_queries(
+    cluster: Cluster, built_in: nearcut.Query, registered: nearcut.Query, output: str
+) -> JsonObject:
     """Runs the queries alternately, and compares their variable `output`."""
-    seconds: dict[str, list[float]] = {"built_in_seconds": [], "registered_seconds": []}
-    for _ in range(RUN_COUNT):
+    seconds, cpu_seconds = np.zeros((2, 2, RUN_COUNT))
+    for run_index in range(RUN_COUNT):
         results = []
-        for query, times in zip((built_in, registered), seconds.values(), strict=True):
-            start_time = time.perf_counter()
+        for index, query in enumerate((built_in, registered)):
+            start_cpu_seconds, start_time = get_inclusive_cpu_seconds(cluster), time.perf_counter()
             results.append(query.to_xarray(progress=False)[output].values)
-            times.append(time.perf_counter() - start_time)
+            seconds[index, run_index] = time.perf_counter() - start_time
+            cpu_seconds[index, run_index] = get_inclusive_cpu_seconds(cluster) - start_cpu_seconds
         expected, actual = results
         assert np.isfinite(expected).any(), f"{output} has no valid value"
         assert_values_match(actual, expected, get_magnitude(expected), output)
-    medians = {key: statistics.median(times) for key, times in seconds.items()}
-    log_progress(f"{output}: {medians}")
-    return medians | {"rate_ratio": medians["built_in_seconds"] / medians["registered_seconds"]}
+    built_in_seconds, registered_seconds = np.median(seconds, axis=1)
+    built_in_cpu_seconds, registered_cpu_seconds = np.median(cpu_seconds, axis=1)
+    log_progress(
+        f"{output}: {built_in_seconds:.3f} s built in, {registered_seconds:.3f} s registered"
+    )
+    return {
+        "built_in_seconds": built_in_seconds,
+        "registered_seconds": registered_seconds,
+        "built_in_cpu_seconds": built_in_cpu_seconds,
+        "registered_cpu_seconds": registered_cpu_seconds,
+        "rate_ratio": built_in_seconds / registered_seconds,
+    }
 
 
 def measure_registered_filters(
@@ -44,11 +68,13 @@ def measure_registered_filters(
         sst = client.dataset(DATASET).select("sst").astype("float64")
         figures = {
             "gradient": compare_queries(
+                cluster,
                 sst.filter("gradient").filter("reduce_time", statistics="mean"),
                 sst.filter("registered_gradient").filter("reduce_time", statistics="mean"),
                 "sst_gradient_mean",
             ),
             "time_mean": compare_queries(
+                cluster,
                 sst.filter("reduce_time", statistics="mean"),
                 sst.filter("registered_time_mean"),
                 "sst_mean",

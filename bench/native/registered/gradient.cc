@@ -18,10 +18,22 @@ std::int64_t find_neighbour(const double* coordinates, std::int64_t index, int d
   return std::isnan(coordinates[index + direction]) ? index : index + direction;
 }
 
-double compute_inverse_span(const double* coordinates, std::int64_t index) {
-  const double degrees = coordinates[find_neighbour(coordinates, index, 1)] -
-                         coordinates[find_neighbour(coordinates, index, -1)];
+double invert_distance(double degrees) {
   return 1 / (kKilometresPerDegree * (degrees < 0 ? degrees + 360 : degrees));
+}
+
+double compute_inverse_span(const double* coordinates, std::int64_t index) {
+  return invert_distance(coordinates[find_neighbour(coordinates, index, 1)] -
+                         coordinates[find_neighbour(coordinates, index, -1)]);
+}
+
+NEARCUT_VECTORIZED void compute_inverse_widths(const Block& block, double* __restrict output) {
+  for (std::int64_t x = 0; x < block.column_count; ++x) {
+    output[x] = invert_distance(block.longitudes[x + 1] - block.longitudes[x - 1]);
+  }
+  for (const std::int64_t x : {std::int64_t{0}, block.column_count - 1}) {
+    output[x] = compute_inverse_span(block.longitudes, x);
+  }
 }
 
 NEARCUT_VECTORIZED void compute_row(const Block& block, std::int64_t row,
@@ -53,9 +65,7 @@ struct Gradient : nearcut::plugin::FilterDefaults {
 
   static void process(const Block& block) {
     std::vector<double> inverse_spans(block.column_count);
-    for (std::int64_t x = 0; x < block.column_count; ++x) {
-      inverse_spans[x] = compute_inverse_span(block.longitudes, x);
-    }
+    compute_inverse_widths(block, inverse_spans.data());
     for (std::int64_t row = 0; row < block.row_count; ++row) {
       compute_row(block, row, inverse_spans.data(), block.get_output_row(0, row));
     }
