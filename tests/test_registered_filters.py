@@ -19,13 +19,15 @@ from harness.cluster import (
     start_cluster,
     wait_until,
 )
-from harness.gateway import add_user
+from harness.gateway import add_user, list_gateway_clients
 from harness.reference import assert_bit_identical
 from harness.registered_filters import EXAMPLE_SOURCES, compile_filter, register_filter
+from harness.source_files import write_source_file
 
 LAT, LON = np.arange(-29.5, 30, 0.5), np.arange(0.25, 360, 0.5)
 SEGMENT_SHAPE = "2,100,500"
 INFINITE_LOOP = "for (volatile int is_running = 1; is_running;) {}"
+BLOCKING_READ = f"char byte; read(0, &byte, 1); {INFINITE_LOOP}"
 
 
 def build_library(directory, name, **macros):
@@ -97,6 +99,32 @@ def test_halo_is_missing_outside_the_box(cluster, source):
     expected = source.values.sel(lon=slice(10, 300)).shift(lat=9, lon=-9)
 
     source.assert_matches(source.select(lon=(10, 300)).filter("shifted"), copy=expected)
+
+
+def test_each_step_of_a_batch_has_its_own_packing_and_time(cluster, client, dataset_name, tmp_path):
+    stored = np.arange(12, dtype=np.int16).reshape(1, 3, 4)
+    for day in range(70):
+        variables = {"sst": (stored, {"scale_factor": day + 1.0, "add_offset": -day / 2})}
+        write_source_file(tmp_path / f"{day}.nc", variables, range(3), range(4), [day])
+    cluster.run("ingest", dataset_name, tmp_path, "--segment-shape", "70,3,4")
+    value = "block->inputs[0][cell] + block->time + block->latitudes[row] / 8"
+    register_variant(cluster, "dated", VALUE=value)
+    query = client.dataset(dataset_name).select("sst").astype("float64")
+    sst = query.to_xarray().sst
+
+    expected = sst + sst.time.astype("M8[s]").astype(np.int64) + sst.lat / 8
+    np.testing.assert_array_equal(query.filter("dated").to_xarray().sst_copy, expected)
+
+
+def test_halo_spans_the_batches_of_a_large_time_step(cluster, client, dataset_name):
+    cluster.run("generate", dataset_name, "--days", 2, "--resolution", 0.3)
+    north, south = (f"block->inputs[0][cell {sign} 3 * block->input_stride]" for sign in "+-")
+    register_variant(cluster, "banded", ON_LOAD="filter.halo = 3", VALUE=f"{north} - {south}")
+    query = client.dataset(dataset_name).select("sst").astype("float64")
+    sst = query.to_xarray().sst
+
+    expected = sst.shift(lat=-3) - sst.shift(lat=3)
+    np.testing.assert_array_equal(query.filter("banded").to_xarray().sst_copy, expected)
 
 
 def test_inputs_are_in_the_order_of_variables_and_infinity_is_missing(cluster, source):
@@ -254,12 +282,84 @@ def test_filter_has_its_declared_memory_and_inherits_nothing(cluster, source):
     wait_until(lambda: not list_filter_processes(cluster), "idle filter processes have ended")
 
 
+@pytest.mark.parametrize("function", ["process", "merge"])
+def test_cancellation_ends_a_blocked_filter(cluster, source, function):
+    """Without cancellation, the process would stay until its timeout of 30 s."""
+    name = f"blocked_{function}"
+    functions = "filter.process = filter.merge = filter.finalize = copy_block"
+    on_load = f"filter.state_count = 1; {functions}; filter.{function} = run_statements"
+    # The size of this allocation identifies a process that has reached the blocking call.
+    on_block = f"void* volatile data = malloc(12 << 20); {BLOCKING_READ}"
+    register_variant(
+        cluster, name, ON_LOAD=f"filter.memory_bytes = 12 << 20; {on_load}", ON_BLOCK=on_block
+    )
+    gateway = list_gateway_clients(cluster)[0]
+
+    def has_blocked_process():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return any(
+                child.memory_info().vms > 17 * 2**20 for child in list_filter_processes(cluster)
+            )
+
+    with contextlib.closing(gateway.start_query(make_query(name, source.dataset), name)):
+        wait_until(has_blocked_process, "a filter process is blocked")
+        assert gateway.request_json("DELETE", f"/v1/jobs/{name}")["state"] == "cancelled"
+
+        wait_until(lambda: not list_filter_processes(cluster), "it has ended", timeout_seconds=10)
+
+
+def test_reservation_covers_the_whole_address_space_of_a_process(cluster, client, source):
+    statements = "while (mmap(0, 4096, 0, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED) {}"
+    register_variant(
+        cluster,
+        "exhaustive",
+        ON_LOAD="filter.memory_bytes = 4 << 20",
+        ON_BLOCK=statements + BLOCKING_READ,
+    )
+    query = source.select(time="2020-01-01", lat=0, lon=0.25)
+    work_bytes, filtered_work_bytes = (
+        chain.explain()["memory"][0]["required_bytes"]
+        for chain in (query, query.filter("exhaustive"))
+    )
+    gateway = list_gateway_clients(cluster)[0]
+
+    def list_reached_limits():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return [
+                limit
+                for child in list_filter_processes(cluster)
+                if 0
+                <= (limit := child.rlimit(psutil.RLIMIT_AS)[1]) - child.memory_info().vms
+                < 4096
+            ]
+
+    with contextlib.closing(
+        gateway.start_query(query.filter("exhaustive").to_dict(), "exhaustive")
+    ):
+        limits = wait_until(list_reached_limits, "a process has mapped all that it may")
+        gateway.request_json("DELETE", "/v1/jobs/exhaustive")
+
+    assert max(limits) <= filtered_work_bytes - work_bytes
+
+
+def test_smallest_nodes_register_a_filter():
+    with start_cluster(storage_count=2, compute_count=1, memory="64MiB") as cluster:
+        assert register_filter(cluster, EXAMPLE_SOURCES["fronts"])["version"] == 1
+
+
+def test_small_nodes_run_and_merge_a_filter():
+    with start_cluster(storage_count=2, compute_count=1, memory="80MiB") as cluster:
+        cluster.run("generate", "sst", "--days", 9, "--resolution", 10, "--segment-shape", "1,9,36")
+
+        register_filter(cluster, EXAMPLE_SOURCES["warm_spell"])
+
+        assert cluster.query(make_query("warm_spell", threshold=0)).sst_spell.max() == 9
+
+
 def test_filter_processes_end_with_their_node():
     with start_cluster(storage_count=2, compute_count=1) as cluster:
         cluster.run("generate", "sst", "--days", 1, "--resolution", 10)
-        register_variant(
-            cluster, "endless", ON_BLOCK=f"char byte; read(0, &byte, 1); {INFINITE_LOOP}"
-        )
+        register_variant(cluster, "endless", ON_BLOCK=BLOCKING_READ)
         (query_path := cluster.directory / "query.json").write_text(
             json.dumps(make_query("endless"))
         )

@@ -11,7 +11,6 @@ namespace {
 /// Includes the format version of the records.
 constexpr std::string_view kFiltersPrefix = "catalog/filters/v1/";
 constexpr std::chrono::milliseconds kMaxIdleTime{1000};
-constexpr std::chrono::seconds kMemoryTimeout{10};
 
 std::string get_filter_prefix(std::string_view name) {
   return fmt::format("{}{}/", kFiltersPrefix, name);
@@ -52,7 +51,7 @@ Status check_owner(const CatalogCache::Entry& first_version, const User& user) {
 FilterService::FilterService(NodeContext& context, DataService& data)
     : context_(context),
       data_(data),
-      pool_(std::make_shared<sandbox::ProcessPool>(context.memory.read)) {
+      pool_(std::make_shared<sandbox::ProcessPool>(context.memory.filter)) {
   if (context.config.role == NodeRole::compute) {
     HttpServer& server = context.http_server;
     server.add_route("POST", "/v1/filters", Role::register_filters,
@@ -148,11 +147,10 @@ Result<Json> FilterService::commit_version(const Json& manifest, const User& use
 
 Status FilterService::register_filter(HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const std::string code, exchange.read_text(kMaxFilterCodeBytes));
-  NEARCUT_ASSIGN_OR_RETURN(
-      const Reservation reservation,
-      context_.memory.read.reserve_bytes(get_inspection_memory_bytes(code.size()), kMemoryTimeout));
   const std::string label =
       escape_control_characters(exchange.find_query_parameter("file").value_or("upload"));
+  NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
+                           pool_->reserve_memory(label, get_inspection_memory_bytes(code.size())));
   NEARCUT_ASSIGN_OR_RETURN(const Json manifest, inspect_filter_code(label, code));
   NEARCUT_RETURN_IF_ERROR(data_.store_blob(code));
   NEARCUT_ASSIGN_OR_RETURN(const Json record, commit_version(manifest, exchange.get_user()));

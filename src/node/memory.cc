@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "base/thread.h"
+#include "filters/sandbox/process.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {
@@ -15,9 +16,11 @@ namespace {
 
 /// The resident code and libraries of a busy node.
 constexpr std::size_t kFixedOverheadBytes = 32 * kMebibyte;
+/// Lets the smallest node register a filter and merge its partials.
+constexpr std::size_t kMinFilterBytes = 2 * kMebibyte;
 constexpr std::size_t kThreadStackBytes = kMebibyte;
 
-/// Percentages of the memory that remains after the overhead.
+/// Percentages of the memory that remains after the overhead and the pool `filter`.
 struct PoolShares {
   std::size_t block_cache, work, combine, delivery, read, ingest, request;
 };
@@ -30,10 +33,10 @@ constexpr PoolShares kStorageShares{.block_cache = 7,
                                     .ingest = 13,
                                     .request = 1};
 constexpr PoolShares kComputeShares{.block_cache = 7,
-                                    .work = 33,
-                                    .combine = 23,
-                                    .delivery = 26,
-                                    .read = 4,
+                                    .work = 35,
+                                    .combine = 24,
+                                    .delivery = 27,
+                                    .read = 0,
                                     .ingest = 2,
                                     .request = 5};
 
@@ -49,9 +52,11 @@ std::uint64_t read_process_memory_field(std::string_view name) {
 
 MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes) {
   const std::size_t connection_bytes = std::min(memory_bytes / 8, kGibibyte);
-  const std::size_t percent = (memory_bytes - kFixedOverheadBytes - connection_bytes) / 100;
+  const std::size_t pool_bytes = memory_bytes - kFixedOverheadBytes - connection_bytes;
+  const std::size_t filter_bytes = std::max(pool_bytes / 25, kMinFilterBytes);
+  const std::size_t percent = (pool_bytes - filter_bytes) / 100;
   const PoolShares& shares = role == NodeRole::storage ? kStorageShares : kComputeShares;
-  return {.overhead_bytes = memory_bytes - 100 * percent,
+  return {.overhead_bytes = memory_bytes - filter_bytes - 100 * percent,
           .block_cache_bytes = shares.block_cache * percent,
           .work_bytes = shares.work * percent,
           .combine_bytes = shares.combine * percent,
@@ -59,6 +64,7 @@ MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes) {
           .read_bytes = shares.read * percent,
           .ingest_bytes = shares.ingest * percent,
           .request_bytes = shares.request * percent,
+          .filter_bytes = filter_bytes,
           .max_http_connection_count = connection_bytes / (64 * kKibibyte),
           .max_send_queue_bytes = kMaxMessageHeaderBytes + connection_bytes / 8};
 }
@@ -69,11 +75,13 @@ NodeMemory::NodeMemory(const MemoryLayout& layout)
       delivery("delivery", layout.delivery_bytes),
       read("read", layout.read_bytes),
       ingest("ingest", layout.ingest_bytes),
-      request("request", layout.request_bytes) {}
+      request("request", layout.request_bytes),
+      // The node maps the same libraries as a filter host, so its overhead covers one image.
+      filter("filter", layout.filter_bytes + sandbox::kHostImageBytes) {}
 
 std::vector<std::pair<std::string, const MemoryBudget*>> NodeMemory::list_pools() const {
-  return {{"work", &work}, {"combine", &combine}, {"delivery", &delivery},
-          {"read", &read}, {"ingest", &ingest},   {"request", &request}};
+  return {{"work", &work},     {"combine", &combine}, {"delivery", &delivery}, {"read", &read},
+          {"ingest", &ingest}, {"request", &request}, {"filter", &filter}};
 }
 
 void configure_allocators(const MemoryLayout& layout) {

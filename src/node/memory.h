@@ -27,6 +27,7 @@ struct MemoryLayout {
   std::size_t read_bytes = 0;
   std::size_t ingest_bytes = 0;
   std::size_t request_bytes = 0;
+  std::size_t filter_bytes = 0;
 
   /// The limits that keep connections within `overhead_bytes`.
   std::size_t max_http_connection_count = 0;
@@ -52,6 +53,8 @@ struct NodeMemory {
   MemoryBudget ingest;
   /// The bodies that HttpExchange::read_text() and read_json() return.
   MemoryBudget request;
+  /// The processes of registered filters that are idle, merge partials or inspect a new library.
+  MemoryBudget filter;
 
   [[nodiscard]] std::vector<std::pair<std::string, const MemoryBudget*>> list_pools() const;
 };

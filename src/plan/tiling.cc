@@ -182,6 +182,15 @@ WorkSize measure_input(const QueryPlan& plan, TaskId task, double task_count) {
                            task_count * cell_count * get_filter_nanoseconds_per_source_cell(plan)};
 }
 
+/// Returns the memory of a task that no tiling changes.
+std::size_t get_external_memory_bytes(const QueryPlan& plan) {
+  std::size_t byte_count = 0;
+  for (const Stage& stage : plan.stages) {
+    byte_count += stage.plan->get_external_memory_bytes();
+  }
+  return byte_count;
+}
+
 WorkSize measure_largest_work(const QueryPlan& plan) {
   Work work{.task = {find_largest_tile(plan.result_tiling), 0}};
   const Region result_region = plan.result_tiling.get_tile(work.task.segment_id);
@@ -307,7 +316,9 @@ bool merges_several_periods(const QueryPlan& plan) {
 }
 
 bool exceeds_memory_target(const QueryPlan& plan, const WorkSize& size) {
-  return size.get_fraction_of_limit() > 1 || size.memory_bytes > kTargetWorkBytes ||
+  return size.get_fraction_of_limit() > 1 ||
+         size.memory_bytes >
+             kTargetWorkBytes + static_cast<double>(get_external_memory_bytes(plan)) ||
          (merges_several_periods(plan) && size.partial_bytes > kTargetPeriodPartialBytes);
 }
 

@@ -10,12 +10,6 @@ namespace {
 
 constexpr const char* kDifferenceMetadata = "temperature: difference";
 
-template <typename T>
-const T* find_attribute(const StreamVariable& variable, std::string_view name) {
-  const auto entry = variable.attributes.find(name);
-  return entry == variable.attributes.end() ? nullptr : std::get_if<T>(&entry->second);
-}
-
 bool has_cell_method(const StreamVariable& variable, const std::string& method) {
   return get_text_attribute(variable, "cell_methods").find(": " + method) != std::string::npos;
 }
@@ -28,14 +22,7 @@ bool is_difference_variable(const StreamVariable& variable) {
 }  // namespace
 
 std::string get_text_attribute(const StreamVariable& variable, std::string_view name) {
-  const auto* text = find_attribute<std::string>(variable, name);
-  return text == nullptr ? std::string() : *text;
-}
-
-std::span<const double> get_numeric_attribute(const StreamVariable& variable,
-                                              std::string_view name) {
-  const auto* values = find_attribute<std::vector<double>>(variable, name);
-  return values == nullptr ? std::span<const double>() : *values;
+  return get_attribute<std::string>(variable.attributes, name);
 }
 
 Result<std::vector<std::size_t>> select_variables(const Schema& schema,

@@ -18,10 +18,8 @@ namespace nearcut {
   return !is_floating_point(variable.output_type);
 }
 
-/// These return an empty value if the attribute is absent or has the other type.
+/// Returns an empty string if the attribute is absent or numeric.
 [[nodiscard]] std::string get_text_attribute(const StreamVariable& variable, std::string_view name);
-[[nodiscard]] std::span<const double> get_numeric_attribute(const StreamVariable& variable,
-                                                            std::string_view name);
 
 /// Returns the indices of the variables `names`, ascending and distinct. Without names, returns the
 /// floating-point outputs, or all outputs if none is floating-point.

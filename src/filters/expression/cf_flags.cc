@@ -27,7 +27,7 @@ Result<std::optional<std::int64_t>> read_flag_number(const StreamVariable& varia
   if (!variable.attributes.contains(attribute_name)) {
     return std::nullopt;
   }
-  const std::span<const double> numbers = get_numeric_attribute(variable, attribute_name);
+  const auto numbers = get_attribute<std::vector<double>>(variable.attributes, attribute_name);
   if (index >= numbers.size() || !(numbers[index] >= -0x1p63 && numbers[index] < 0x1p63)) {
     return make_error(ErrorCode::invalid_argument,
                       "attribute {} of variable '{}' has no integer for word {} of flag_meanings",

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -23,8 +24,8 @@ namespace nearcut::sandbox {
 namespace {
 
 constexpr std::string_view kHostName = "nearcut-filter-host";
-/// The private pages, page tables and socket buffers of a host without a filter.
-constexpr std::size_t kHostBytes = kMebibyte;
+/// The page tables, socket buffers and other kernel objects of a process.
+constexpr std::size_t kKernelBytes = 256 * kKibibyte;
 /// Address space for the loader, the manifest and the allocator's padding.
 constexpr std::size_t kLoaderBytes = 256 * kKibibyte;
 constexpr std::chrono::seconds kCpuLimitPerBlock{2};
@@ -93,7 +94,8 @@ std::chrono::nanoseconds get_inclusive_cpu_time() { return get_thread_cpu_time()
 
 std::size_t ProcessOptions::get_total_bytes(std::size_t value_count) const {
   // The code is in a memory file, and also in the node's heap or the host's private pages.
-  return kHostBytes + kLoaderBytes + 2 * code_bytes + memory_bytes + value_count * sizeof(double);
+  return kHostImageBytes + kKernelBytes + kLoaderBytes + 2 * code_bytes + memory_bytes +
+         value_count * sizeof(double);
 }
 
 Result<std::unique_ptr<Process>> Process::start(const ProcessOptions& options,
@@ -150,6 +152,8 @@ Status Process::spawn_host(const ProcessOptions& options, std::string_view code,
                              return execute_host(host_socket.value, shared_memory.value,
                                                  code_file.value);
                            }));
+  // The host works for the calling thread, not for the one that started it.
+  setpriority(PRIO_PROCESS, process_id_, getpriority(PRIO_PROCESS, 0));
   if (clock_getcpuclockid(process_id_, &cpu_clock_) != 0) {
     return report_failure("cannot measure its CPU time");
   }

@@ -14,6 +14,9 @@
 
 namespace nearcut::sandbox {
 
+/// The address space of a host without a filter. Nearly all of it is libc, libm and libstdc++.
+inline constexpr std::size_t kHostImageBytes = 6 * kMebibyte;
+
 struct ProcessOptions {
   /// Names the filter in errors.
   std::string filter_name;

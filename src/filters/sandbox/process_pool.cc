@@ -5,22 +5,41 @@
 #include "base/blocking_scope.h"
 
 namespace nearcut::sandbox {
+namespace {
+
+constexpr std::chrono::seconds kMemoryTimeout{30};
+constexpr std::chrono::milliseconds kMemoryPollInterval{20};
+
+Result<std::string> load_code(const Program& program) {
+  const BlockingScope blocking;
+  return program.load_code();
+}
+
+}  // namespace
 
 Result<PooledProcess> ProcessPool::acquire_process(const std::shared_ptr<const Program>& program,
                                                    std::size_t value_count, bool is_reserved) {
   PooledProcess pooled = take_idle_process(*program, value_count);
+  std::string code;
+  if (!pooled.process) {
+    NEARCUT_ASSIGN_OR_RETURN(code, load_code(*program));
+    // Other tasks have run while this one waited for its code and for the CPU.
+    pooled = take_idle_process(*program, value_count);
+  }
   if (pooled.process) {
     if (is_reserved) {
       pooled.reservation.shrink_to(pooled.process->get_values().subspan(value_count).size_bytes());
     }
     return pooled;
   }
-  const BlockingScope blocking;
   pooled.program = program;
   if (!is_reserved) {
-    NEARCUT_ASSIGN_OR_RETURN(pooled.reservation, reserve_memory(*program, value_count));
+    NEARCUT_ASSIGN_OR_RETURN(pooled.reservation,
+                             reserve_memory(program->options.filter_name,
+                                            program->options.get_total_bytes(value_count)));
   }
-  NEARCUT_ASSIGN_OR_RETURN(const std::string code, program->load_code());
+  // The start uses the caller's CPU permit. Releasing it would let every queued task start a
+  // process.
   NEARCUT_ASSIGN_OR_RETURN(pooled.process, Process::start(program->options, code, value_count));
   return pooled;
 }
@@ -33,9 +52,6 @@ void ProcessPool::release_process(PooledProcess pooled) {
   const std::size_t byte_count =
       pooled.program->options.get_total_bytes(pooled.process->get_values().size());
   const std::scoped_lock lock(mutex_);
-  if (budget_.get_available_bytes() < budget_.get_limit_bytes() / 3 + byte_count) {
-    return;
-  }
   if (auto reservation = budget_.reserve_bytes(byte_count)) {
     pooled.reservation = *std::move(reservation);
     pooled.release_time = std::chrono::steady_clock::now();
@@ -65,16 +81,24 @@ PooledProcess ProcessPool::take_idle_process(const Program& program, std::size_t
   return pooled;
 }
 
-Result<Reservation> ProcessPool::reserve_memory(const Program& program, std::size_t value_count) {
-  constexpr std::chrono::seconds kMemoryTimeout{30};
-  const std::size_t byte_count = program.options.get_total_bytes(value_count);
-  if (budget_.get_available_bytes() < byte_count) {
-    end_idle_processes({});
+Result<Reservation> ProcessPool::reserve_memory(std::string_view filter_name,
+                                                std::size_t byte_count) {
+  const BlockingScope blocking;
+  for (std::int64_t poll_count = 1; !blocking.is_cancelled(); ++poll_count) {
+    if (budget_.get_available_bytes() < byte_count) {
+      end_idle_processes({});
+    }
+    Result<Reservation> reservation = budget_.reserve_bytes(byte_count, kMemoryPollInterval);
+    if (reservation) {
+      return reservation;
+    }
+    if (byte_count > budget_.get_limit_bytes() ||
+        poll_count == kMemoryTimeout / kMemoryPollInterval) {
+      return make_error(ErrorCode::filter_failed, "filter '{}' cannot start: {}", filter_name,
+                        reservation.error().message);
+    }
   }
-  return budget_.reserve_bytes(byte_count, kMemoryTimeout).map_error([&](const Error& error) {
-    return Error{ErrorCode::filter_failed, fmt::format("filter '{}' cannot start: {}",
-                                                       program.options.filter_name, error.message)};
-  });
+  return make_error(ErrorCode::cancelled, "filter '{}' was cancelled", filter_name);
 }
 
 }  // namespace nearcut::sandbox

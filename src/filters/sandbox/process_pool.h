@@ -30,7 +30,7 @@ struct PooledProcess {
 /// Keeps processes between the tasks of a query. Thread-safe.
 class ProcessPool {
  public:
-  /// Idle processes use `budget`, but only while a third of it stays available.
+  /// `budget` covers the processes that no task has reserved, idle ones included.
   explicit ProcessPool(MemoryBudget& budget) : budget_(budget) {}
 
   /// Returns a process that shares at least `value_count` values. `is_reserved` states that the
@@ -41,11 +41,14 @@ class ProcessPool {
   /// Keeps or ends the process, if there is one.
   void release_process(PooledProcess pooled);
 
+  /// Reserves the memory of a process, ending idle ones if necessary. May block.
+  [[nodiscard]] Result<Reservation> reserve_memory(std::string_view filter_name,
+                                                   std::size_t byte_count);
+
   void end_idle_processes(std::chrono::milliseconds min_idle_time);
 
  private:
   PooledProcess take_idle_process(const Program& program, std::size_t value_count);
-  Result<Reservation> reserve_memory(const Program& program, std::size_t value_count);
 
   MemoryBudget& budget_;
   std::mutex mutex_;

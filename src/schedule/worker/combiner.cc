@@ -37,6 +37,7 @@ void Combiner::close_segment(WorkerJob& job, std::int64_t segment_id) {
   for (auto& [work_id, merge] : merges_) {
     if (merge.job.get() == &job && merge.parent.segment_id == segment_id) {
       resize_reservation(job, merge.reserved_bytes, 2 * node.mapped().slot_bytes);
+      context_.host.cancel_work(work_id);
     }
   }
   std::erase_if(waiting_segments_, [&](const WaitingSegment& waiting) {
