@@ -217,13 +217,13 @@ def test_an_expired_ingest_and_a_purged_dataset_are_collected(tmp_path):
 def test_an_ingest_writes_around_a_node_that_dies_and_the_node_returns(tmp_path):
     paths = write_series(tmp_path, file_count=2, steps_per_file=4)
     with start_cluster(compute_count=1, settings=SHORT_INTERVALS) as cluster:
-        failed_node, *survivors = nodes = cluster.get_nodes("storage")
+        failed_node, *remaining_nodes = nodes = cluster.get_nodes("storage")
         cluster.run("ingest", "sst", *paths, *SEGMENT_SHAPE, "--part", "1/2")
         cluster.kill_node(failed_node)
 
         cluster.run("ingest", "sst", *paths, *SEGMENT_SHAPE, "--part", "2/2")
 
-        replica_counts = count_replicas(survivors)
+        replica_counts = count_replicas(remaining_nodes)
         assert list(replica_counts.values()) == [2] * (2 * SHARDS_PER_SEGMENT_TIME)
         assert_dataset_holds(cluster, paths)
         cluster.start()
@@ -231,7 +231,7 @@ def test_an_ingest_writes_around_a_node_that_dies_and_the_node_returns(tmp_path)
         wait_until_replicated(cluster)
         wait_until_stored_twice(nodes, set(replica_counts))
         assert list_shards(failed_node)
-        cluster.kill_node(survivors[0])
+        cluster.kill_node(remaining_nodes[0])
         assert_dataset_holds(cluster, paths)
 
 

@@ -59,13 +59,14 @@ def test_queries_during_ingest_and_repair(tmp_path):
         cluster.run("query", "--dataset=sst", "--time=2020-01-01:2020-02-09", "-o", source_path)
         client = nearcut.connect(cluster.config_path)
         expected_digest = run_query(client, query).digest
-        failed_node, *survivors = cluster.get_nodes("storage")
+        failed_node, *remaining_nodes = cluster.get_nodes("storage")
         cluster.kill_node(failed_node)
 
         def ingest_until_repaired():
             cluster.run("ingest", "copy", source_path, "--segment-shape=40,600,600")
             wait_until(
-                lambda: set(count_replicas(survivors).values()) == {2}, "all shards are repaired"
+                lambda: set(count_replicas(remaining_nodes).values()) == {2},
+                "all shards are repaired",
             )
 
         def run_queries():

@@ -38,7 +38,7 @@ def damage_all_shards(node):
     damage_shards([Path(node["data_dir"], shard) for shard in sorted(list_shards(node))])
 
 
-def test_damaged_replicas_are_read_from_their_twins_and_repaired():
+def test_damaged_replicas_are_bypassed_and_repaired():
     with start_cluster(compute_count=1) as cluster:
         generate_dataset(cluster)
         expected = cluster.query(QUERY)
@@ -110,7 +110,7 @@ def test_a_segment_without_readable_replica_is_named_and_recovers_from_one_file(
         assert not (tmp_path / "a.nc").exists()
         wait_until(lambda: get_replication(cluster)["state"] == "degraded", "the loss is reported")
         paths[0].write_bytes(contents)
-        wait_until(lambda: paths[1].read_bytes() == contents, "the twin is repaired")
+        wait_until(lambda: paths[1].read_bytes() == contents, "the other replica is repaired")
         wait_until_replicated(cluster)
         assert_bit_identical(cluster.query(QUERY), expected)
 

@@ -71,13 +71,13 @@ def test_sync_count_of_a_repair_is_independent_of_the_version_count(sources):
         cluster.run("ingest", "appended", sources.appended_paths[0], *ONE_TILE_OPTIONS)
         for path in sources.appended_paths[1:version_count]:
             cluster.run("ingest", "appended", path, "--append")
-        node, twin = HookedNode(cluster), cluster.get_nodes("storage")[1]
+        node, other_node = HookedNode(cluster), cluster.get_nodes("storage")[1]
         directory = Path(node.get_node()["data_dir"])
         metadata_paths = {*directory.rglob("zarr.json"), *directory.glob("blobs/*")}
         # Uploads that were compacted at once belong to no version, and have no zarr.json.
         expected_shards = {
             shard: contents
-            for shard, contents in read_shards(twin).items()
+            for shard, contents in read_shards(other_node).items()
             if directory / shard.with_name("zarr.json") in metadata_paths
         }
         cluster.kill_node(node.get_node())
