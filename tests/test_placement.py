@@ -7,8 +7,11 @@ from bench.chains import place_filters, remove_time_reduction
 from bench.common import make_main_job
 from bench.load import run_query
 from bench.scenarios.placement import CHANGING_DAY_COUNT, ingest_changing_dataset
-from harness.deployment import STORAGE_ADDRESS, start_networked_cluster
+from bench.users import connect_user
+from harness.cluster import wait_until
+from harness.deployment import CLIENT_ADDRESS, STORAGE_ADDRESS, start_networked_cluster
 from harness.network import can_create_namespaces
+from nearcut.config import load_config
 
 
 @pytest.fixture(scope="module")
@@ -60,4 +63,39 @@ def test_placement_follows_ratio_that_changes_during_query(cluster):
 
     automatic, on_storage, on_compute = run_placements(cluster, remove_time_reduction(query))
 
-    assert automatic < min(on_storage, on_compute)
+    assert automatic < 0.75 * min(on_storage, on_compute)
+
+
+def test_explanation_uses_measured_link_rates(cluster):
+    client = connect_user(load_config(cluster.config_path), gateway_index=0)
+    query = make_main_job(range(50)) | {"filters": [], "dtype": "float32"}
+    link_bound_query = place_filters(make_main_job(range(10), resolution=2), cut_index=0)
+    client_bound_query = query | {"box": make_main_job(range(1))["box"]}
+
+    def measure_link(address, name, loading_query):
+        """Returns the explanation once it has the link's rate of 5 MB/s."""
+
+        def load_and_explain():
+            run_query(client, loading_query)
+            explanation = client.query(query).explain()
+            (link,) = [entry for entry in explanation["resources"] if entry["name"] == name]
+            return 2.5e6 < (link["measured_bytes_per_second"] or 0) < 7.5e6 and explanation
+
+        cluster.get_host(address).limit_link(40e6)
+        try:
+            return wait_until(load_and_explain, f"the rate of {name} is measured")
+        finally:
+            cluster.get_host(address).limit_link(1e9)
+
+    assert measure_link(STORAGE_ADDRESS, "link", link_bound_query)["bottleneck"] == "link"
+    explanation = measure_link(CLIENT_ADDRESS, "client_link", client_bound_query)
+    assert explanation["bottleneck"] == "client_link"
+
+
+def test_statistics_list_tasks_of_each_copy(cluster):
+    query = place_filters(make_main_job(range(10)), cut_index=2, copies=1)
+
+    statistics = run_query(nearcut.connect(cluster.config_path), query).statistics
+
+    assert sum(copy["task_count"] for copy in statistics["copies"]) == statistics["task_counts_by_cut"][2] > 0
+    assert all(copy["cpu_seconds"] > 0 for copy in statistics["copies"])

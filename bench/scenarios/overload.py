@@ -109,12 +109,14 @@ def main() -> None:
         reference.verify_digests(get_answers(accepted))
 
     statistics = [outcome.statistics for outcome in accepted]
+    decision_seconds = sorted(submission.decision_seconds for submission in submissions)
     print_figures(
         {
             "completed_count": len(accepted),
             "refused_count": QUERY_COUNT - len(accepted),
             "reconnected_count": sum(entry["reconnect_count"] > 0 for entry in statistics),
-            "max_decision_seconds": max(submission.decision_seconds for submission in submissions),
+            "max_decision_seconds": decision_seconds[-1],
+            "median_decision_seconds": decision_seconds[QUERY_COUNT // 2],
             "min_selected_bytes": min(entry["selected_bytes"] for entry in statistics),
         }
         | figures

@@ -51,7 +51,7 @@ class AdmissionController {
   /// Ends a query in any state.
   void remove_query(Ticket ticket, Time now);
 
-  /// Returns the requests to pass to each user's QuotaLedger. Call it after every other input, and
+  /// Returns the requests to pass to each user's QuotaTable. Call it after every other input, and
   /// a few times per second.
   [[nodiscard]] std::vector<QuotaRequest> take_quota_requests(Time now);
   /// Must be called exactly once for each request.
@@ -60,6 +60,9 @@ class AdmissionController {
   [[nodiscard]] const AdmissionStatus& get_status(Ticket ticket) const {
     return queries_.at(ticket).status;
   }
+  /// Returns the running queries of the query's user on other gateways. Requires a running query.
+  [[nodiscard]] std::int64_t get_remote_running_count(Ticket ticket) const {
+ return users_.at(queries_.at(ticket).request.user_name).last_grant.remote_running_count; }
   [[nodiscard]] AdmissionCapacity get_capacity() const { return capacity_; }
   [[nodiscard]] std::int64_t get_running_count() const { return running_count_; }
   [[nodiscard]] std::int64_t get_waiting_count() const;

@@ -4,7 +4,7 @@
 
 namespace nearcut {
 
-QuotaGrant QuotaLedger::grant_quota(const std::string& gateway_id, const QuotaRequest& request,
+QuotaGrant QuotaTable::grant_quota(const std::string& gateway_id, const QuotaRequest& request,
                                     std::chrono::steady_clock::time_point now) {
   auto& leases = leases_[request.user_name];
   std::erase_if(leases, [&](const auto& entry) {

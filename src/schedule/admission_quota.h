@@ -41,7 +41,7 @@ struct QuotaGrant {
 
 /// Divides users' limits between gateways. The state is soft: requests rebuild it within
 /// kQuotaRefreshInterval. Performs no I/O; not thread-safe.
-class QuotaLedger {
+class QuotaTable {
  public:
   /// Replaces the quota that `gateway_id` holds for the user.
   [[nodiscard]] QuotaGrant grant_quota(const std::string& gateway_id, const QuotaRequest& request,

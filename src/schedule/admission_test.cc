@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 using ::testing::HasSubstr;
 using enum AdmissionState;
 
-/// Three gateways whose quota requests reach one ledger.
+/// Three gateways whose quota requests reach one table.
 class AdmissionTest : public ::testing::Test {
  protected:
   struct Handle {
@@ -34,7 +34,7 @@ class AdmissionTest : public ::testing::Test {
          requests = gateway.take_quota_requests(now_)) {
       for (const QuotaRequest& request : requests) {
         gateway.apply_grant(request.user_name,
-                            ledger_.grant_quota(std::to_string(gateway_index), request, now_),
+                            quota_table_.grant_quota(std::to_string(gateway_index), request, now_),
                             now_);
       }
     }
@@ -56,7 +56,7 @@ class AdmissionTest : public ::testing::Test {
   }
 
   std::array<AdmissionController, 3> gateways_;
-  QuotaLedger ledger_;
+  QuotaTable quota_table_;
   AdmissionController::Time now_;
 };
 
@@ -176,7 +176,7 @@ TEST_F(AdmissionTest, KeepsLimitsAndFinishesEveryQueryWithDelayedGrants) {
     }
     for (const QuotaRequest& request : gateway.take_quota_requests(now_)) {
       grants[index].emplace_back(request.user_name,
-                                 ledger_.grant_quota(std::to_string(index), request, now_));
+                                 quota_table_.grant_quota(std::to_string(index), request, now_));
     }
 
     std::map<std::string, QueryCounts> counts;

@@ -64,7 +64,7 @@ void LinkEstimator::handle_tick(Time now) {
   }
   if (thread_count > 0) {
     estimate_ = {saturation_time_ ? std::optional(bytes_per_second_) : std::nullopt,
-                 compute_byte_cost(thread_count, now)};
+                 compute_byte_cost(thread_count, now), saturation_time_ == now};
   }
 }
 

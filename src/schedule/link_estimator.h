@@ -24,6 +24,7 @@ struct LinkEstimate {
   /// The CPU time that placement must save to put one more byte on the link. The initial value
   /// corresponds to 1 Gb/s for four storage threads.
   double byte_cost_nanoseconds = 16;
+  bool is_saturated = false;
 };
 
 namespace schedule {

@@ -205,6 +205,12 @@ void Scheduler::handle_result_frame_released(CoordinatorId coordinator_id) {
   }
 }
 
+void Scheduler::set_remote_job_count(CoordinatorId coordinator_id, std::int64_t job_count) {
+  if (Coordinator* coordinator = implementation_->find_coordinator(coordinator_id)) {
+    coordinator->get_context().results.set_remote_job_count(job_count);
+  }
+}
+
 void Scheduler::handle_message(const std::string& node_id, std::string_view message,
                                Block payload) {
   wire::Envelope envelope;

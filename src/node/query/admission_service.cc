@@ -46,6 +46,11 @@ AdmissionStatus AdmissionService::Ticket::get_status() const {
   return service_.controller_.get_status(number_);
 }
 
+std::int64_t AdmissionService::Ticket::get_remote_running_count() const {
+  const std::scoped_lock lock(service_.mutex_);
+  return service_.controller_.get_remote_running_count(number_);
+}
+
 bool AdmissionService::Ticket::should_move() const {
   const std::scoped_lock lock(service_.mutex_);
   const Observer& observer = service_.observers_.at(number_);
@@ -102,7 +107,7 @@ QueryCounts AdmissionService::get_user_limits(const User& user) const {
   return {running, running + get_limit(user.limits.max_queued_queries, config.user_queued_queries)};
 }
 
-NodeId AdmissionService::find_ledger_node(const QuotaRequest& request) const {
+NodeId AdmissionService::find_quota_node(const QuotaRequest& request) const {
   return is_small_ || request.limits == kUnlimitedQueries
              ? context_.self.id
              : find_responsible_gateway(context_.membership, request.user_name, context_.self.id);
@@ -112,7 +117,7 @@ Result<RpcResponse> AdmissionService::serve_quota_request(const IncomingMessage&
   NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<query_wire::QuotaRequest>(message));
   const std::scoped_lock lock(mutex_);
   const QuotaGrant grant =
-      ledger_.grant_quota(message.sender,
+      quota_table_.grant_quota(message.sender,
                           {request.user_name(), decode_counts(request.limits()),
                            decode_counts(request.current()), decode_counts(request.requested())},
                           Clock::now());
@@ -166,7 +171,7 @@ void AdmissionService::mark_queries_to_move(std::int64_t query_count) {
 void AdmissionService::advance_controller() {
   for (bool has_changed = true; std::exchange(has_changed, false);) {
     for (const QuotaRequest& request : controller_.take_quota_requests(Clock::now())) {
-      if (const NodeId node_id = find_ledger_node(request); node_id == context_.self.id) {
+      if (const NodeId node_id = find_quota_node(request); node_id == context_.self.id) {
         grant_locally(request);
         has_changed = true;
       } else {
@@ -184,7 +189,7 @@ void AdmissionService::advance_controller() {
 
 void AdmissionService::grant_locally(const QuotaRequest& request) {
   const Clock::time_point now = Clock::now();
-  controller_.apply_grant(request.user_name, ledger_.grant_quota(context_.self.id, request, now),
+  controller_.apply_grant(request.user_name, quota_table_.grant_quota(context_.self.id, request, now),
                           now);
 }
 

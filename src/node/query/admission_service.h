@@ -15,7 +15,7 @@ struct AdmissionLoad {
   std::int64_t queued_count = 0;
 };
 
-/// Runs a gateway's AdmissionController for one size class. The ledger of a user's large queries is
+/// Runs a gateway's AdmissionController for one size class. The quota table of a user's large queries is
 /// on the gateway that the user's name hashes to; that of small queries is local. Thread-safe.
 class AdmissionService {
  public:
@@ -30,6 +30,7 @@ class AdmissionService {
     ~Ticket();
 
     [[nodiscard]] AdmissionStatus get_status() const;
+    [[nodiscard]] std::int64_t get_remote_running_count() const;
     /// Returns true if the query waits for a slot while another gateway has a free one.
     [[nodiscard]] bool should_move() const;
 
@@ -53,7 +54,7 @@ class AdmissionService {
   };
 
   [[nodiscard]] QueryCounts get_user_limits(const User& user) const;
-  [[nodiscard]] NodeId find_ledger_node(const QuotaRequest& request) const;
+  [[nodiscard]] NodeId find_quota_node(const QuotaRequest& request) const;
   [[nodiscard]] Result<RpcResponse> serve_quota_request(const IncomingMessage& message);
   void update_capacity();
   /// If queries wait for a slot, asks one other gateway whether it has room for them.
@@ -69,7 +70,7 @@ class AdmissionService {
   const bool is_small_;
   mutable std::mutex mutex_;
   AdmissionController controller_;
-  QuotaLedger ledger_;
+  QuotaTable quota_table_;
   std::map<AdmissionController::Ticket, Observer> observers_;
   std::size_t polled_index_;
   Timer timer_;

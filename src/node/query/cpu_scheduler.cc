@@ -11,8 +11,8 @@ using std::chrono::nanoseconds;
 
 /// The most CPU time that an account saves up while it is blocked.
 constexpr milliseconds kMaxSavedTime{50};
-/// The debt, per permit, at which small queries lose their precedence.
-constexpr milliseconds kMaxSmallQueryDebt{500};
+/// The excess time, per permit, at which small queries lose their precedence.
+constexpr milliseconds kMaxSmallQueryExcessTime{500};
 
 }  // namespace
 
@@ -61,7 +61,7 @@ CpuScheduler::Account& CpuScheduler::get_class_account(const CpuPermit& permit) 
 bool CpuScheduler::has_precedence(const CpuPermit* left, const CpuPermit* right) const {
   if (left->owner_.is_small != right->owner_.is_small) {
     const bool prefers_small =
-        small_query_debt_ < kMaxSmallQueryDebt * static_cast<std::int64_t>(permit_count_);
+        small_query_excess_time_ < kMaxSmallQueryExcessTime * static_cast<std::int64_t>(permit_count_);
     return left->owner_.is_small == prefers_small;
   }
   return std::tie(left->user_->used_time, left->query_->used_time, left->sequence_number_) <
@@ -82,9 +82,9 @@ void CpuScheduler::charge_holder(CpuPermit& permit) {
   permit.query_->used_time += elapsed;
   const auto is_large = [](const CpuPermit* other) { return !other->owner_.is_small; };
   if (is_large(&permit)) {
-    small_query_debt_ = std::max(nanoseconds{}, small_query_debt_ - elapsed);
+    small_query_excess_time_ = std::max(nanoseconds{}, small_query_excess_time_ - elapsed);
   } else if (std::ranges::any_of(waiters_, is_large)) {
-    small_query_debt_ += elapsed;
+    small_query_excess_time_ += elapsed;
   }
 }
 
@@ -127,20 +127,20 @@ void CpuScheduler::grant_free_permits() {
 }
 
 void CpuScheduler::preempt_for(CpuPermit& permit) {
-  CpuPermit* victim = nullptr;
+  CpuPermit* preempted = nullptr;
   for (CpuPermit* holder : holders_) {
-    if (!holder->should_yield_ && (victim == nullptr || has_precedence(victim, holder))) {
-      victim = holder;
+    if (!holder->should_yield_ && (preempted == nullptr || has_precedence(preempted, holder))) {
+      preempted = holder;
     }
   }
-  if (victim == nullptr || !has_precedence(&permit, victim) ||
-      (victim->query_ == permit.query_ && permit.sequence_number_ != 0)) {
+  if (preempted == nullptr || !has_precedence(&permit, preempted) ||
+      (preempted->query_ == permit.query_ && permit.sequence_number_ != 0)) {
     return;
   }
-  victim->should_yield_ = true;
-  // On a saturated host the victim can take a scheduling period of the operating system to reach
+  preempted->should_yield_ = true;
+  // On a saturated host the preempted thread can take a scheduling period of the operating system to reach
   // its next yield, so a small query starts before that.
-  if (permit.owner_.is_small && !victim->owner_.is_small) {
+  if (permit.owner_.is_small && !preempted->owner_.is_small) {
     grant_permit(permit);
   }
 }

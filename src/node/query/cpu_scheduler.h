@@ -73,7 +73,7 @@ class CpuScheduler {
   Account small_queries_;
   Account large_queries_;
   /// The CPU time that small queries took from waiting large ones and have not yet returned.
-  std::chrono::nanoseconds small_query_debt_{};
+  std::chrono::nanoseconds small_query_excess_time_{};
   std::uint64_t next_sequence_number_ = 1;
   std::vector<CpuPermit*> holders_;
   std::vector<CpuPermit*> waiters_;

@@ -7,6 +7,7 @@
 #include "base/thread.h"
 #include "node/context.h"
 #include "node/data/data_service.h"
+#include "node/query/dataset_lookup.h"
 #include "node/query/plan_cache.h"
 #include "node/query/planning_memory.h"
 
@@ -48,7 +49,7 @@ class PlanService {
   using Specification = query_wire::PlanSpecification;
 
   [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
-                                             const PinnedVersions& pinned_versions);
+                                             const PinnedVersions& pinned_versions, DatasetLookup::Time arrival_time);
   [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
                                                    const NodeId& coordinator_node_id);
   [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> derive_plan(
@@ -67,6 +68,7 @@ class PlanService {
 
   NodeContext& context_;
   DataService& data_;
+  DatasetLookup datasets_{data_};
   const FilterResolver resolve_filter_;
   PlanCache cache_;
   PlanningMemory planning_memory_;

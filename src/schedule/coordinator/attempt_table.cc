@@ -62,6 +62,7 @@ AttemptId AttemptTable::start_attempt(Attempt attempt, const PartialDestination&
     attempt.source_command = make_source_command(attempt, command);
     command.set_source_node_id(route.source->node_id);
   }
+  command.set_extra_slot_charge(route.extra_slot_charge);
   command.set_action(get_action(attempt.kind));
   command.set_input(static_cast<unsigned>(get_input(attempt)));
   command.set_output(

@@ -17,6 +17,9 @@ struct Route {
   /// The node that sends to `node` once that has reserved its memory, or nullptr.
   Session* source = nullptr;
   std::size_t cut_index = 0;
+  /// The slots that the user is charged on `node` beyond the one that the attempt takes. They stand
+  /// for the user's work on other gateways.
+  float extra_slot_charge = 0;
 };
 
 /// Where a partial goes. Without a combiner, a task writes result frames.

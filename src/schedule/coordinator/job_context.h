@@ -15,7 +15,7 @@ struct JobContext {
         results(node, request, sessions, result_pool),
         attempts(node, sessions, results),
         model(description, request.stored_ratios, node.link.get_estimate()),
-        router(node, request, sessions, model) {}
+        router(node, request, sessions, model, results) {}
 
   /// Returns nothing if the client's cursor holds the whole result segment.
   [[nodiscard]] std::optional<std::int64_t> find_first_missing_frame(

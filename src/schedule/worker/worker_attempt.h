@@ -46,7 +46,7 @@ class WorkerAttempt {
   /// Returns the slots that its user is charged while the work runs. Reading is about half of the
   /// work, so with this weight a byte costs the same in a shared scan of any size.
   [[nodiscard]] double get_slot_charge() const {
-    return 2 / static_cast<double>(member_count_ + 1);
+    return 2 / static_cast<double>(member_count_ + 1) + extra_slot_charge_;
   }
   /// Returns the memory that the attempt needs to start.
   [[nodiscard]] std::size_t get_required_bytes() const { return required_bytes_; }
@@ -102,6 +102,7 @@ class WorkerAttempt {
   std::shared_ptr<WorkerJob> job_;
   WorkId work_id_;
   wire::StartAttempt command_;
+  const double extra_slot_charge_ = command_.extra_slot_charge();
   Work work_;
   std::size_t required_bytes_;
   std::optional<std::uint64_t> scan_key_;

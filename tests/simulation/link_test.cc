@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include "simulation/world.h"
+
+namespace nearcut::simulation {
+namespace {
+
+constexpr std::uint64_t kSeed = 1;
+constexpr Time kDeadline = 3600s;
+
+/// Returns the fraction of tasks that overflow from one-core storage nodes while earlier jobs of the
+/// same gateway load the link.
+double measure_overflow_fraction(double link_bytes_per_second, double regrid_nanoseconds) {
+  World world({.compute_node_count = 1, .storage_thread_count = 1,
+               .shared_link_bytes_per_second = link_bytes_per_second}, kSeed);
+  JobShape job{.segment_count = 200, .tasks_per_segment = 4, .task_input_bytes = 8'000'000};
+  JobShape earlier_job = job;
+  earlier_job.segment_count = static_cast<std::int64_t>(link_bytes_per_second / 5e6);
+  earlier_job.cut_index = 0;
+  world.add_client(earlier_job);
+  job.stages[2].nanoseconds = regrid_nanoseconds;
+  const Client& client = world.add_client(job, {.start_time = 3s});
+
+  world.run_clients(kDeadline);
+
+  EXPECT_EQ(world.get_violation(), std::nullopt);
+  return 1 - static_cast<double>(client.get_outcome()->statistics.task_counts_by_cut.back()) / 800;
+}
+
+TEST(LinkTest, CheapChainOverflowsOnlyAcrossFastLink) {
+  EXPECT_GT(measure_overflow_fraction(1.25e9, /*regrid_nanoseconds=*/2), 0.5);
+  EXPECT_EQ(measure_overflow_fraction(1.25e8, /*regrid_nanoseconds=*/2), 0);
+}
+
+TEST(LinkTest, ExpensiveChainStaysBehindVerySlowLink) {
+  EXPECT_GT(measure_overflow_fraction(1.25e8, /*regrid_nanoseconds=*/10), 0.3);
+  EXPECT_LT(measure_overflow_fraction(1.25e7, /*regrid_nanoseconds=*/10), 0.03);
+}
+
+TEST(LinkTest, UserWithJobsOnAllGatewaysGetsOneShareOfSaturatedLink) {
+  // Compressed chunks cross the link with the cut index 0, and result frames with 1.
+  for (const std::size_t cut_index : {0, 1}) {
+    World world({.shared_link_bytes_per_second = 1.25e8}, kSeed);
+    JobShape job{.segment_count = cut_index == 0 ? 1200 : 200,
+                 .task_input_bytes = 2'000'000,
+                 .stages = {{0.29, 0.8}},
+                 .partial_bytes = 0,
+                 .result_frame_count = 4,
+                 .result_frame_bytes = 1'000'000,
+                 .cut_index = cut_index};
+    for (int index = 0; index < 12; ++index) {
+      job.user = fmt::format("user-{}", std::min(index, 6));
+      world.add_client(job);
+    }
+
+    world.run_clients(kDeadline);
+
+    ASSERT_EQ(world.get_violation(), std::nullopt);
+    // With a seventh of the link, one job of twelve takes 7/12 of the total time.
+    EXPECT_NEAR(to_seconds(world.clients.front()->get_elapsed_time()) / to_seconds(world.events.get_time()),
+                7.0 / 12, 0.05) << cut_index;
+  }
+}
+
+}  // namespace
+}  // namespace nearcut::simulation
