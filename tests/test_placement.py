@@ -97,5 +97,9 @@ def test_statistics_list_tasks_of_each_copy(cluster):
 
     statistics = run_query(nearcut.connect(cluster.config_path), query).statistics
 
-    assert sum(copy["task_count"] for copy in statistics["copies"]) == statistics["task_counts_by_cut"][2] > 0
+    assert (
+        sum(copy["task_count"] for copy in statistics["copies"])
+        == statistics["task_counts_by_cut"][2]
+        > 0
+    )
     assert all(copy["cpu_seconds"] > 0 for copy in statistics["copies"])

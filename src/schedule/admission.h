@@ -62,7 +62,8 @@ class AdmissionController {
   }
   /// Returns the running queries of the query's user on other gateways. Requires a running query.
   [[nodiscard]] std::int64_t get_remote_running_count(Ticket ticket) const {
- return users_.at(queries_.at(ticket).request.user_name).last_grant.remote_running_count; }
+    return users_.at(queries_.at(ticket).request.user_name).last_grant.remote_running_count;
+  }
   [[nodiscard]] AdmissionCapacity get_capacity() const { return capacity_; }
   [[nodiscard]] std::int64_t get_running_count() const { return running_count_; }
   [[nodiscard]] std::int64_t get_waiting_count() const;

@@ -5,7 +5,7 @@
 namespace nearcut {
 
 QuotaGrant QuotaTable::grant_quota(const std::string& gateway_id, const QuotaRequest& request,
-                                    std::chrono::steady_clock::time_point now) {
+                                   std::chrono::steady_clock::time_point now) {
   auto& leases = leases_[request.user_name];
   std::erase_if(leases, [&](const auto& entry) {
     return entry.first == gateway_id || entry.second.expiry_time <= now;

@@ -137,9 +137,10 @@ void Client::report_remote_jobs() const {
     return other->connection_ && other->connection_->gateway != connection_->gateway &&
            !shape.is_small && shape.user == job_->get_shape().user;
   });
-  connection_->gateway->post_input([job_count, id = connection_->coordinator_id](Scheduler& scheduler) {
-    scheduler.set_remote_job_count(id, job_count);
-  });
+  connection_->gateway->post_input(
+      [job_count, id = connection_->coordinator_id](Scheduler& scheduler) {
+        scheduler.set_remote_job_count(id, job_count);
+      });
 }
 
 void Client::check_heartbeat() {

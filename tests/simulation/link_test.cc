@@ -8,11 +8,13 @@ namespace {
 constexpr std::uint64_t kSeed = 1;
 constexpr Time kDeadline = 3600s;
 
-/// Returns the fraction of tasks that overflow from one-core storage nodes while earlier jobs of the
-/// same gateway load the link.
+/// Returns the fraction of tasks that overflow from one-core storage nodes while earlier jobs of
+/// the same gateway load the link.
 double measure_overflow_fraction(double link_bytes_per_second, double regrid_nanoseconds) {
-  World world({.compute_node_count = 1, .storage_thread_count = 1,
-               .shared_link_bytes_per_second = link_bytes_per_second}, kSeed);
+  World world({.compute_node_count = 1,
+               .storage_thread_count = 1,
+               .shared_link_bytes_per_second = link_bytes_per_second},
+              kSeed);
   JobShape job{.segment_count = 200, .tasks_per_segment = 4, .task_input_bytes = 8'000'000};
   JobShape earlier_job = job;
   earlier_job.segment_count = static_cast<std::int64_t>(link_bytes_per_second / 5e6);
@@ -57,8 +59,10 @@ TEST(LinkTest, UserWithJobsOnAllGatewaysGetsOneShareOfSaturatedLink) {
 
     ASSERT_EQ(world.get_violation(), std::nullopt);
     // With a seventh of the link, one job of twelve takes 7/12 of the total time.
-    EXPECT_NEAR(to_seconds(world.clients.front()->get_elapsed_time()) / to_seconds(world.events.get_time()),
-                7.0 / 12, 0.05) << cut_index;
+    EXPECT_NEAR(
+        to_seconds(world.clients.front()->get_elapsed_time()) / to_seconds(world.events.get_time()),
+        7.0 / 12, 0.05)
+        << cut_index;
   }
 }
 

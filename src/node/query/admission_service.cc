@@ -116,11 +116,11 @@ NodeId AdmissionService::find_quota_node(const QuotaRequest& request) const {
 Result<RpcResponse> AdmissionService::serve_quota_request(const IncomingMessage& message) {
   NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<query_wire::QuotaRequest>(message));
   const std::scoped_lock lock(mutex_);
-  const QuotaGrant grant =
-      quota_table_.grant_quota(message.sender,
-                          {request.user_name(), decode_counts(request.limits()),
-                           decode_counts(request.current()), decode_counts(request.requested())},
-                          Clock::now());
+  const QuotaGrant grant = quota_table_.grant_quota(
+      message.sender,
+      {request.user_name(), decode_counts(request.limits()), decode_counts(request.current()),
+       decode_counts(request.requested())},
+      Clock::now());
   query_wire::QuotaGrant response;
   encode_counts(grant.quota, *response.mutable_quota());
   response.set_remote_running_count(grant.remote_running_count);
@@ -189,8 +189,8 @@ void AdmissionService::advance_controller() {
 
 void AdmissionService::grant_locally(const QuotaRequest& request) {
   const Clock::time_point now = Clock::now();
-  controller_.apply_grant(request.user_name, quota_table_.grant_quota(context_.self.id, request, now),
-                          now);
+  controller_.apply_grant(request.user_name,
+                          quota_table_.grant_quota(context_.self.id, request, now), now);
 }
 
 void AdmissionService::send_quota_request(const NodeId& node_id, const QuotaRequest& request) {

@@ -15,8 +15,9 @@ struct AdmissionLoad {
   std::int64_t queued_count = 0;
 };
 
-/// Runs a gateway's AdmissionController for one size class. The quota table of a user's large queries is
-/// on the gateway that the user's name hashes to; that of small queries is local. Thread-safe.
+/// Runs a gateway's AdmissionController for one size class. The quota table of a user's large
+/// queries is on the gateway that the user's name hashes to; that of small queries is local.
+/// Thread-safe.
 class AdmissionService {
  public:
   /// Holds a query's queue position or slot until it is destroyed.

@@ -60,8 +60,8 @@ CpuScheduler::Account& CpuScheduler::get_class_account(const CpuPermit& permit) 
 
 bool CpuScheduler::has_precedence(const CpuPermit* left, const CpuPermit* right) const {
   if (left->owner_.is_small != right->owner_.is_small) {
-    const bool prefers_small =
-        small_query_excess_time_ < kMaxSmallQueryExcessTime * static_cast<std::int64_t>(permit_count_);
+    const bool prefers_small = small_query_excess_time_ <
+                               kMaxSmallQueryExcessTime * static_cast<std::int64_t>(permit_count_);
     return left->owner_.is_small == prefers_small;
   }
   return std::tie(left->user_->used_time, left->query_->used_time, left->sequence_number_) <
@@ -138,8 +138,8 @@ void CpuScheduler::preempt_for(CpuPermit& permit) {
     return;
   }
   preempted->should_yield_ = true;
-  // On a saturated host the preempted thread can take a scheduling period of the operating system to reach
-  // its next yield, so a small query starts before that.
+  // On a saturated host the preempted thread can take a scheduling period of the operating system
+  // to reach its next yield, so a small query starts before that.
   if (permit.owner_.is_small && !preempted->owner_.is_small) {
     grant_permit(permit);
   }

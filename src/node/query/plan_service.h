@@ -49,7 +49,8 @@ class PlanService {
   using Specification = query_wire::PlanSpecification;
 
   [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
-                                             const PinnedVersions& pinned_versions, DatasetLookup::Time arrival_time);
+                                             const PinnedVersions& pinned_versions,
+                                             DatasetLookup::Time arrival_time);
   [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
                                                    const NodeId& coordinator_node_id);
   [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> derive_plan(

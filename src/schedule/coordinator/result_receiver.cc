@@ -19,14 +19,18 @@ constexpr double kUserWindowBytes = 3 * kMaxFrameBytes;
 
 ResultReceiver::ResultReceiver(NodeContext& context, const JobRequest& request,
                                SessionTable& sessions, ResultPool& pool)
-    : context_(context), request_(request), sessions_(sessions), pool_(pool), user_(pool.jobs_by_user[request.identity.user]) {
+    : context_(context),
+      request_(request),
+      sessions_(sessions),
+      pool_(pool),
+      user_(pool.jobs_by_user[request.identity.user]) {
   ++user_.local_count;
 }
 
 ResultReceiver::~ResultReceiver() {
   while (!streams_.empty()) {
- close_stream(streams_.begin()->first);
- }
+    close_stream(streams_.begin()->first);
+  }
   release_bytes(reserved_bytes_);
   if (--user_.local_count == 0) {
     pool_.jobs_by_user.erase(request_.identity.user);
@@ -115,7 +119,8 @@ std::optional<double> ResultReceiver::find_link_share() const {
       pool_.jobs_by_user.size() < 2) {
     return std::nullopt;
   }
-  return static_cast<double>(user_.local_count) / static_cast<double>(user_.local_count + user_.remote_count);
+  return static_cast<double>(user_.local_count) /
+         static_cast<double>(user_.local_count + user_.remote_count);
 }
 
 void ResultReceiver::count_in_flight_bytes(std::int64_t change) {
@@ -138,8 +143,7 @@ bool ResultReceiver::can_grant(std::size_t byte_count) const {
       request_.identity.is_small
           ? available_bytes / kSmallShareDivisor
           : (limit_bytes - std::min(limit_bytes, claimed_bytes)) / kLargeShareDivisor;
-  const std::size_t share_bytes =
-      std::min(kMaxUserBytes, user_bytes) / user_.local_count;
+  const std::size_t share_bytes = std::min(kMaxUserBytes, user_bytes) / user_.local_count;
   const std::size_t requested_bytes = reserved_bytes_ - std::min(reserved_bytes_, initial_bytes_);
   return byte_count <= available_bytes &&
          requested_bytes + byte_count <= kMaxFrameBytes + share_bytes;

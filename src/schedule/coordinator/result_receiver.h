@@ -50,8 +50,8 @@ class ResultReceiver {
   void grant_credit();
 
   void set_remote_job_count(std::size_t job_count) { user_.remote_count = job_count; }
-  /// Returns the part of the user's share of the link to storage nodes that belongs to this gateway,
-  /// or nothing unless users compete for that link.
+  /// Returns the part of the user's share of the link to storage nodes that belongs to this
+  /// gateway, or nothing unless users compete for that link.
   [[nodiscard]] std::optional<double> find_link_share() const;
 
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }

@@ -25,7 +25,7 @@ Router::Router(const NodeContext& context, const JobRequest& request, SessionTab
       profile_(request.description->get_chain_profile()),
       sessions_(sessions),
       model_(model),
- results_(results),
+      results_(results),
       gateway_(&sessions.get_session(context.options.node_id)),
       job_hash_(compute_crc32c(as_byte_span(request.identity.job_id))) {}
 
@@ -162,7 +162,8 @@ std::optional<Route> Router::find_cut_route(std::size_t cut_index, Replicas repl
     const Replicas hosts = uses_gateway_only ? Replicas(&gateway_, 1) : get_copy_hosts(*source);
     if (Session* host = select_least_loaded(hosts, accepts)) {
       const double share = uses_gateway_only ? results_.find_link_share().value_or(1) : 1;
-      return Route{host, cut_index == 0 ? nullptr : source, cut_index, static_cast<float>(1 / share - 1)};
+      return Route{host, cut_index == 0 ? nullptr : source, cut_index,
+                   static_cast<float>(1 / share - 1)};
     }
   }
   return std::nullopt;

@@ -11,6 +11,8 @@ using Phase = WorkerAttempt::Phase;
 
 /// A job starts no further result work on a node while this much of its output lacks credit.
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
+/// Further partials would be those of short tasks, which the next checkpoint soon covers.
+constexpr std::size_t kRetainedPartialsPerSlot = 4;
 constexpr double kDiskWaitSampleWeight = 0.1;
 
 // journal/shared-scans.md explains these values.
@@ -83,7 +85,9 @@ void AttemptRunner::release_attempt(WorkerJob& job, AttemptId attempt_id,
   if (attempt == nullptr) {
     return;
   }
-  if (Block partial = attempt->take_partial(); !partial.empty()) {
+  if (Block partial = attempt->take_partial();
+      !partial.empty() && checkpoints.count_own_partials(job) <
+                              kRetainedPartialsPerSlot * context_.options.work_slot_count) {
     const std::size_t byte_count = get_credit_bytes(*job.description, partial);
     if (checkpoints.save_partial(job, attempt->get_subtree(), std::move(partial), byte_count)) {
       encode_subtree(attempt->get_subtree(), *job.add_event().mutable_saved_partial());

@@ -1,5 +1,7 @@
 #include "schedule/worker/checkpoint_store.h"
 
+#include <algorithm>
+
 namespace nearcut::schedule {
 
 void CheckpointStore::start_attempt(WorkerJob& job, AttemptId attempt_id, const Subtree& subtree) {
@@ -41,6 +43,7 @@ bool CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree,
   if (!entry) {
     return false;
   }
+  entry->is_own = true;
   insert_entry(job, *std::move(entry), std::move(partial));
   return true;
 }
@@ -79,6 +82,14 @@ void CheckpointStore::report_partials(WorkerJob& job) const {
 bool CheckpointStore::has_partials(const WorkerJob& job) const {
   const auto entries = jobs_.find(job.identity->job_id);
   return entries != jobs_.end() && !entries->second.saved.empty();
+}
+
+std::size_t CheckpointStore::count_own_partials(const WorkerJob& job) const {
+  const auto entries = jobs_.find(job.identity->job_id);
+  return entries == jobs_.end()
+             ? 0
+             : std::ranges::count_if(entries->second.saved,
+                                     [](const auto& entry) { return entry.second.is_own; });
 }
 
 std::optional<CheckpointStore::Entry> CheckpointStore::reserve_entry(const Subtree& subtree,

@@ -30,6 +30,8 @@ class CheckpointStore {
   void report_partials(WorkerJob& job) const;
 
   [[nodiscard]] bool has_partials(const WorkerJob& job) const;
+  /// Returns how many of the job's partials came from save_partial().
+  [[nodiscard]] std::size_t count_own_partials(const WorkerJob& job) const;
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
 
  private:
@@ -37,6 +39,7 @@ class CheckpointStore {
     Subtree subtree;
     std::size_t reserved_bytes = 0;
     Block partial;
+    bool is_own = false;
   };
 
   struct JobEntries {
