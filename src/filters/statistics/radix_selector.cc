@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kExtremesPass = 0;
 /// Bins of keys would be wasted on the exponents near zero if the samples have both signs.
 constexpr std::size_t kLinearPass = 1;
+/// Counting the samples of a row in batches loads each histogram into the cache once per batch.
+constexpr std::int64_t kMaxPendingCount = 32;
 constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63;
 
 /// Both zeros have the key of +0.
@@ -102,8 +104,12 @@ void RadixSelector::allocate_cells(std::int64_t row_count, std::int64_t width, A
   for (std::span<double>* array : {&minima_, &maxima_, &bin_scales_, &bin_offsets_}) {
     *array = arena.allocate_array<double>(row_count * get_row_stride(width));
   }
+  pending_counts_ = arena.allocate_array<std::int64_t>(row_count);
+  pending_bins_ =
+      arena.allocate_array<std::uint8_t>(row_count * kMaxPendingCount * get_row_stride(width));
+  pending_validity_ =
+      arena.allocate_array<std::uint64_t>(row_count * kMaxPendingCount * get_row_word_count(width));
   row_values_ = arena.allocate_array<double>(get_row_stride(width));
-  row_bins_ = arena.allocate_array<std::int32_t>(get_row_stride(width));
   row_selection_ = arena.allocate_array<std::uint64_t>(get_row_word_count(width));
 }
 
@@ -114,30 +120,51 @@ void RadixSelector::reset_cells() {
   std::ranges::fill(maxima_, -kInfinity);
   std::ranges::fill(bin_scales_, 0);
   std::ranges::fill(bin_offsets_, 0);
+  std::ranges::fill(pending_counts_, 0);
 }
 
 void RadixSelector::add_rows(IndexRange rows, const Column& column) {
   const std::int64_t stride = get_row_stride(width_);
-  const auto visit_selection = [selection = row_selection_](const auto& visitor) {
-    for (std::size_t word = 0; word < selection.size(); ++word) {
-      visit_set_bits(selection[word],
-                     [&](int bit) { visitor(word * kCellsPerValidityWord + bit); });
-    }
-  };
   for (std::int64_t row = rows.begin; row < rows.end; ++row) {
     unpack_column_with_fill(slice_column(column, (row - rows.begin) * stride), kNan, row_values_);
-    Cell* const cells = &cells_[row * width_];
     const std::int64_t first = row * stride;
     if (pass_index_ == kExtremesPass) {
       extend_cell_ranges(row_values_, &minima_[first], &maxima_[first]);
     } else if (pass_index_ == kLinearPass) {
-      compute_linear_bins(row_values_, &bin_scales_[first], &bin_offsets_[first], row_bins_.data(),
-                          row_selection_.data());
-      visit_selection([&](std::size_t x) { ++cells[x].histogram[row_bins_[x]]; });
+      add_pending_bins(row);
     } else {
       select_in_cell_ranges(row_values_, &minima_[first], &maxima_[first], row_selection_.data());
-      visit_selection(
-          [&](std::size_t x) { cells[x].add_candidate(convert_to_key(row_values_[x])); });
+      for (std::int64_t word = 0; word < std::ssize(row_selection_); ++word) {
+        visit_set_bits(row_selection_[word], [&](int bit) {
+          const std::int64_t x = word * kCellsPerValidityWord + bit;
+          cells_[row * width_ + x].add_candidate(convert_to_key(row_values_[x]));
+        });
+      }
+    }
+  }
+}
+
+void RadixSelector::add_pending_bins(std::int64_t row) {
+  const std::int64_t stride = get_row_stride(width_);
+  const std::int64_t first_cell = (row * kMaxPendingCount + pending_counts_[row]) * stride;
+  compute_linear_bins(row_values_, &bin_scales_[row * stride], &bin_offsets_[row * stride],
+                      &pending_bins_[first_cell],
+                      &pending_validity_[first_cell / kCellsPerValidityWord]);
+  if (++pending_counts_[row] == kMaxPendingCount) {
+    count_pending_bins(row);
+  }
+}
+
+void RadixSelector::count_pending_bins(std::int64_t row) {
+  const std::int64_t stride = get_row_stride(width_);
+  const std::int64_t sample_count = std::exchange(pending_counts_[row], 0);
+  for (std::int64_t x = 0; x < width_; x += kCellsPerValidityWord) {
+    Cell* const cells = &cells_[row * width_ + x];
+    for (std::int64_t sample = 0; sample < sample_count; ++sample) {
+      const std::int64_t first_cell = (row * kMaxPendingCount + sample) * stride + x;
+      const std::uint8_t* const bins = &pending_bins_[first_cell];
+      visit_set_bits(pending_validity_[first_cell / kCellsPerValidityWord],
+                     [&](int bit) { ++cells[bit].histogram[bins[bit]]; });
     }
   }
 }
@@ -196,6 +223,9 @@ std::optional<ValueRange> RadixSelector::narrow_range(Cell& cell, std::size_t in
 }
 
 void RadixSelector::finish_pass() {
+  for (std::int64_t row = 0; row < std::ssize(pending_counts_); ++row) {
+    count_pending_bins(row);
+  }
   for (std::size_t cell_index = 0; cell_index < cells_.size(); ++cell_index) {
     Cell& cell = cells_[cell_index];
     const std::size_t index = cell_index / width_ * get_row_stride(width_) + cell_index % width_;

@@ -70,6 +70,8 @@ class RadixSelector {
   };
   static_assert(sizeof(Cell) == kBytesPerCell);
 
+  void add_pending_bins(std::int64_t row);
+  void count_pending_bins(std::int64_t row);
   /// `index` locates the cell in the padded arrays.
   void prepare_linear_bins(Cell& cell, std::size_t index);
   /// Returns the values that the next pass must add to the cell, or nullopt if it is complete.
@@ -85,9 +87,12 @@ class RadixSelector {
   std::span<double> maxima_;
   std::span<double> bin_scales_;
   std::span<double> bin_offsets_;
+  /// For each row, the linear bins and validity bitmaps of the samples that its histograms lack.
+  std::span<std::int64_t> pending_counts_;
+  std::span<std::uint8_t> pending_bins_;
+  std::span<std::uint64_t> pending_validity_;
   /// Scratch memory for one row.
   std::span<double> row_values_;
-  std::span<std::int32_t> row_bins_;
   std::span<std::uint64_t> row_selection_;
 };
 

@@ -18,8 +18,9 @@ void extend_cell_ranges(std::span<const double> values, double* minima, double* 
 }
 
 void compute_linear_bins(std::span<const double> values, const double* scales,
-                         const double* offsets, std::int32_t* bins, std::uint64_t* selection) {
-  const hn::Rebind<std::int32_t, DoubleTag> bin_tag;
+                         const double* offsets, std::uint8_t* bins, std::uint64_t* selection) {
+  const hn::Rebind<std::int32_t, DoubleTag> integer_tag;
+  const hn::Rebind<std::uint8_t, DoubleTag> bin_tag;
   for (std::size_t first = 0; first < values.size(); first += kCellsPerValidityWord) {
     *selection++ = compute_bitmap_word(kDoubles, [&](std::int64_t cell) HWY_ATTR {
       const std::size_t x = first + cell;
@@ -28,7 +29,7 @@ void compute_linear_bins(std::span<const double> values, const double* scales,
                                              hn::Load(kDoubles, offsets + x));
       const DoubleVector clamped = select_smaller(hn::Set(kDoubles, kRadixBinCount - 1),
                                                   select_larger(hn::Zero(kDoubles), positions));
-      hn::Store(hn::DemoteTo(bin_tag, clamped), bin_tag, bins + x);
+      hn::Store(hn::DemoteTo(bin_tag, hn::DemoteTo(integer_tag, clamped)), bin_tag, bins + x);
       return hn::Eq(samples, samples);
     });
   }
@@ -56,7 +57,7 @@ void extend_cell_ranges(std::span<const double> values, double* minima, double* 
 }
 
 void compute_linear_bins(std::span<const double> values, const double* scales,
-                         const double* offsets, std::int32_t* bins, std::uint64_t* selection) {
+                         const double* offsets, std::uint8_t* bins, std::uint64_t* selection) {
   NEARCUT_DISPATCH(compute_linear_bins)(values, scales, offsets, bins, selection);
 }
 

@@ -17,7 +17,7 @@ void extend_cell_ranges(std::span<const double> values, double* minima, double* 
 /// Writes floor(value * scale + offset), clamped to the bins. NaN gives 0. Selects the values that
 /// are not NaN.
 void compute_linear_bins(std::span<const double> values, const double* scales,
-                         const double* offsets, std::int32_t* bins, std::uint64_t* selection);
+                         const double* offsets, std::uint8_t* bins, std::uint64_t* selection);
 
 /// The bounds are inclusive.
 void select_in_cell_ranges(std::span<const double> values, const double* minima,

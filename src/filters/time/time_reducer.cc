@@ -77,7 +77,7 @@ class TimeReducerPlan final : public FilterPlan {
 
   double get_nanoseconds_per_input_cell() const override {
     // In the order of PercentileMethod, for one pass.
-    constexpr std::array kNanosecondsPerVariable = {0.08, 4.0, 1.0};
+    constexpr std::array kNanosecondsPerVariable = {0.08, 4.0, 2.0};
     return kNanosecondsPerVariable[static_cast<std::size_t>(percentile_method)] *
            static_cast<double>(get_output_schema().variables.size());
   }
