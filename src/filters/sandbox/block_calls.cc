@@ -8,37 +8,43 @@
 namespace nearcut::sandbox {
 namespace {
 
-const char* call_with_block(nearcut_function function, const BlockLayout& layout,
-                            ControlBlock& control, nearcut_block block = {}) {
-  std::array<const double*, kMaxPlaneCount> inputs{};
-  std::array<double*, kMaxPlaneCount> outputs{};
-  for (std::int64_t index = 0; index < std::ssize(inputs); ++index) {
-    inputs[index] = control.get_values() + layout.inputs.get_offset(index);
-    outputs[index] = control.get_values() + layout.outputs.get_offset(index);
+/// A nearcut_block and its arrays of pointers.
+struct BlockArguments : nearcut_block {
+  BlockArguments(const BlockLayout& layout, ControlBlock& control)
+      : nearcut_block{.row_count = layout.row_count,
+                      .column_count = layout.column_count,
+                      .input_stride = layout.inputs.row_stride,
+                      .output_stride = layout.outputs.row_stride,
+                      .parameters = control.parameters.data()} {
+    for (std::int64_t index = 0; index < std::ssize(input_planes); ++index) {
+      input_planes[index] = control.get_values() + layout.inputs.get_offset(index);
+      output_planes[index] = control.get_values() + layout.outputs.get_offset(index);
+    }
+    inputs = input_planes.data();
+    outputs = output_planes.data();
   }
-  block.row_count = layout.row_count;
-  block.column_count = layout.column_count;
-  block.inputs = inputs.data();
-  block.input_stride = layout.inputs.row_stride;
-  block.outputs = outputs.data();
-  block.output_stride = layout.outputs.row_stride;
-  block.parameters = control.parameters.data();
-  return function(&block);
-}
+  BlockArguments(const BlockArguments&) = delete;
+  BlockArguments& operator=(const BlockArguments&) = delete;
+
+  std::array<const double*, kMaxPlaneCount> input_planes;
+  std::array<double*, kMaxPlaneCount> output_planes;
+};
 
 /// Decodes `rows` of one time step of the batch, and their halo.
 void decode_inputs(std::int64_t step, IndexRange rows, ControlBlock& control) {
   const BatchLayout& batch = control.batch;
   for (std::int64_t index = 0; index < batch.input_count; ++index) {
     const auto [scale, offset] = control.steps[step].packings[index];
-    for (std::int64_t row = 0; row < rows.size() + 2 * batch.halo; ++row) {
+    // Without a halo, the decoded rows have no margins between them.
+    const std::int64_t rows_per_call = batch.halo == 0 ? rows.size() : 1;
+    for (std::int64_t row = 0; row < rows.size() + 2 * batch.halo; row += rows_per_call) {
       const MutableColumn packed =
           batch.get_packed_row(control.get_values(), index, step, rows.begin + row);
       unpack_column_with_fill(
           {batch.packed_inputs[index].type, scale, offset, packed.values, packed.validity},
           std::numeric_limits<double>::quiet_NaN(),
           std::span(control.get_values() + batch.decoded_inputs.get_offset(index, row),
-                    batch.packed_row_stride));
+                    rows_per_call * batch.packed_row_stride));
     }
   }
 }
@@ -49,16 +55,19 @@ const char* process_batch(nearcut_function process, ControlBlock& control) {
   for (std::int64_t row = 0; row < control.block.row_count; row += batch.rows_per_block) {
     BlockLayout layout = control.block;
     layout.row_count = std::min(batch.rows_per_block, layout.row_count - row);
+    layout.outputs = layout.outputs.shift_origin(row);
+    BlockArguments block(layout, control);
+    block.latitudes = control.get_values() + batch.latitude_offset + row;
+    block.longitudes = control.get_values() + batch.longitude_offset;
+    block.level = batch.level;
     for (std::int64_t step = 0; step < batch.step_count; ++step) {
       decode_inputs(step, {row, row + layout.row_count}, control);
-      layout.outputs = control.block.outputs.shift_origin(step * batch.output_rows_per_step + row);
-      if (const char* message =
-              call_with_block(process, layout, control,
-                              {.latitudes = control.get_values() + batch.latitude_offset + row,
-                               .longitudes = control.get_values() + batch.longitude_offset,
-                               .time = control.steps[step].time,
-                               .level = batch.level})) {
+      block.time = control.steps[step].time;
+      if (const char* message = process(&block)) {
         return message;
+      }
+      for (double*& plane : block.output_planes) {
+        plane += batch.output_rows_per_step * layout.outputs.row_stride;
       }
       std::atomic_ref(control.completed_block_count)
           .store(control.completed_block_count + 1, std::memory_order_relaxed);
@@ -75,8 +84,8 @@ const char* call_filter_function(const nearcut_filter& filter, Request request,
   if (request == Request::process) {
     return process_batch(filter.process, control);
   }
-  return call_with_block(request == Request::merge ? filter.merge : filter.finalize, control.block,
-                         control);
+  const BlockArguments block(control.block, control);
+  return (request == Request::merge ? filter.merge : filter.finalize)(&block);
 }
 
 }  // namespace nearcut::sandbox

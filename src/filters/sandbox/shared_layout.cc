@@ -8,7 +8,7 @@ namespace {
 /// The packed inputs and the outputs of one request.
 constexpr std::int64_t kBatchBytes = kMebibyte;
 /// The planes of one block, which should stay in a core's L1 cache.
-constexpr std::int64_t kBlockValueCount = 3072;
+constexpr std::int64_t kBlockValueCount = 4096;
 /// Bounds the share of halo rows, which are decoded for two blocks.
 constexpr std::int64_t kBlockRowsPerHaloCell = 16;
 constexpr std::int64_t kValueBytes = sizeof(double);
