@@ -12,6 +12,7 @@ import xarray as xr
 
 import nearcut
 from harness.cluster import REPOSITORY_DIRECTORY
+from harness.gateway import add_user
 from nearcut.xarray_backend import NearcutBackend
 
 
@@ -123,6 +124,12 @@ def test_representations_escape_text_and_hide_the_token(cluster, client, dataset
         {"time": [39, 0, 0, 1, 20], "lon": [179, 3, 4, 9]},
         {"lat": slice(5, 5)},
         {"lat": xr.Variable("point", [50, 2, 45]), "lon": xr.Variable("point", [7, 100, 8])},
+        {
+            "time": xr.Variable("point", [-1, 3, 3]),
+            "lat": 40,
+            "lon": xr.Variable("point", [7, -9, 7]),
+        },
+        {"lat": xr.Variable(("y", "x"), [[1, 80], [40, 41]]), "lon": xr.Variable("x", [170, 5])},
     ],
 )
 def test_backend_indexes_like_an_array_in_memory(client, dataset, indexers):
@@ -139,6 +146,35 @@ def test_backend_reads_only_the_selected_cells(client, dataset):
 
     (job,) = [job for job in client.list_jobs() if job["job_id"] not in earlier_job_ids]
     assert job["selected_bytes"] == values.size * np.dtype(np.int16).itemsize
+
+
+def test_backend_reads_scattered_points_within_the_request_rate_limit(cluster, dataset):
+    token = add_user(cluster, "point-reader", "--max-requests-per-second", 2)[0].token
+    points = {"time": [1, 20, 39], "lat": [40, 55, 30], "lon": [10, 170, 80]}
+    indexers = {name: xr.Variable("point", indices) for name, indices in points.items()}
+
+    with nearcut.connect(cluster.config_path, token=token) as user_client:
+        actual = open_lazily(user_client, dataset.name).sst.isel(indexers).load()
+
+    xr.testing.assert_equal(actual, dataset.select("sst").to_xarray().sst.isel(indexers))
+    jobs = [job for job in cluster.run_json("job", "list")["jobs"] if job["user"] == "point-reader"]
+    # Opening reads one cell of each variable.
+    assert sorted(job["selected_bytes"] for job in jobs) == [2, 2, 2, 3]
+
+
+def test_backend_accepts_the_decoding_options_of_xarray(client, dataset):
+    encoded = open_lazily(client, dataset.name, decode_cf=False)
+
+    assert (encoded.time.dtype, encoded.quality_level.dtype) == (np.float64, np.int8)
+
+
+def test_dataframe_has_one_row_per_cell(dataset):
+    query = dataset.select("sst", lat=(0, 4), lon=(-170, -164))
+
+    assert query.to_dataframe().index.names == ["time", "lat", "lon"]
+    series = query.reduce_space()
+    np.testing.assert_array_equal(series.to_dataframe().sst_mean, series.to_xarray().sst_mean)
+    assert len(series.reduce_time().to_dataframe()) == 1
 
 
 def test_backend_works_with_dask_after_pickling(client, dataset):

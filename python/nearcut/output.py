@@ -5,7 +5,8 @@ import collections
 import contextlib
 import os
 import tempfile
-from collections.abc import Callable, Iterable
+import threading
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import ClassVar
@@ -17,6 +18,9 @@ from nearcut.frames import ResultBuffer
 from nearcut.stream import ResultStream
 
 MAX_PENDING_BUFFER_COUNT = 24
+SYNC_INTERVAL_SECONDS = 0.03
+# Concurrent calls of fsync share the commits of the file system's journal.
+SYNC_THREAD_COUNT = 16
 
 
 class OutputWriter(abc.ABC):
@@ -54,8 +58,36 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def sync_tree(path: Path) -> None:
+    if paths := list(path.rglob("*")):
+        with ThreadPoolExecutor(SYNC_THREAD_COUNT) as executor:
+            groups = [paths[index::SYNC_THREAD_COUNT] for index in range(SYNC_THREAD_COUNT)]
+            list(executor.map(lambda group: list(map(sync_path, group)), groups))
+    sync_path(path)
+
+
+@contextlib.contextmanager
+def sync_periodically(path: Path) -> Iterator[None]:
+    """Overlaps the disk's writes with the transfer."""
+    is_finished = threading.Event()
+
+    def sync_until_finished() -> None:
+        while not is_finished.wait(SYNC_INTERVAL_SECONDS):
+            sync_path(path)
+
+    with ThreadPoolExecutor(max_workers=1) as executor:
+        syncs = executor.submit(sync_until_finished)
+        try:
+            yield
+        finally:
+            is_finished.set()
+        syncs.result()
+
+
 def check_replaceable(path: Path, is_directory: bool) -> None:
     """A file replaces a file, and a Zarr store replaces a Zarr store or an empty directory."""
+    if not path.parent.is_dir():
+        raise FileNotFoundError(f"the output's directory '{path.parent}' does not exist")
     if not path.exists():
         return
     if not is_directory and not path.is_file():
@@ -75,8 +107,7 @@ def check_variable_names(description: ResultDescription) -> None:
 
 
 def commit_output(staged_path: Path, path: Path) -> None:
-    for entry in (*staged_path.rglob("*"), staged_path):
-        sync_path(entry)
+    sync_tree(staged_path)
     replaced_path = staged_path.with_name("replaced")
     try:
         if path.is_dir():
@@ -95,7 +126,10 @@ def write_output(stream: ResultStream, path: PathLike, writer_type: type[OutputW
         staged_path = Path(directory, "staged")
         description = stream.read_description()
         check_variable_names(description)
-        with contextlib.closing(writer_type(description, staged_path)) as writer:
+        with (
+            contextlib.closing(writer_type(description, staged_path)) as writer,
+            contextlib.nullcontext() if writer.is_directory else sync_periodically(staged_path),
+        ):
             write_buffers_in_background(stream, writer.write_buffer)
         check_replaceable(path, writer_type.is_directory)
         commit_output(staged_path, path)

@@ -12,6 +12,7 @@ from numpy.typing import DTypeLike
 from nearcut.config import PathLike
 from nearcut.connection import Connection
 from nearcut.cursor import parse_cursor
+from nearcut.description import BOUNDS_DIMENSION
 from nearcut.display import Explanation, render_section
 from nearcut.errors import JsonObject
 from nearcut.filter_methods import FilterMethods
@@ -22,6 +23,7 @@ from nearcut.stream import ProgressCallback, QueryRun, ResultStream
 
 # The libraries of the output formats take up to a second to import, so each is imported on use.
 if TYPE_CHECKING:
+    import pandas as pd
     import xarray as xr
 
 
@@ -73,6 +75,13 @@ class Query(FilterMethods):
 
         with self._open_stream(progress) as stream:
             return load_result(stream, **decode_options)
+
+    def to_dataframe(self, progress: ProgressOption = None) -> "pd.DataFrame":
+        """Returns the result in memory with one row per cell, without the cell bounds."""
+        result = self.to_xarray(progress).drop_dims(BOUNDS_DIMENSION, errors="ignore")
+        if not result.sizes:
+            result = result.expand_dims("index")
+        return result.to_dataframe(dim_order=next(iter(result.values())).dims)
 
     def to_netcdf(self, path: PathLike, progress: ProgressOption = None) -> JsonObject:
         """Streams the result to a NetCDF-4 file, and returns the query's statistics."""

@@ -1,0 +1,101 @@
+"""Reads one version of a dataset by index."""
+
+import math
+import time
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar
+
+import numpy as np
+
+from nearcut.client import Client, Dataset
+from nearcut.description import BOUNDS_DIMENSION, ResultDescription, ResultVariable
+from nearcut.errors import JsonObject, NearcutError, NotFoundError, ResourceExhaustedError
+from nearcut.query import Query
+from nearcut.reconnect import RECONNECT_TIMEOUT_SECONDS
+from nearcut.stream import ResultStream
+
+T = TypeVar("T")
+
+
+def retry_while_refused(send_request: Callable[[], T]) -> T:
+    """One access can need more requests than the user's rate limit or queue admits at once."""
+    deadline = time.monotonic() + RECONNECT_TIMEOUT_SECONDS
+    while True:
+        try:
+            return send_request()
+        except ResourceExhaustedError as error:
+            delay_seconds = error.retry_after_seconds
+            if delay_seconds is None or time.monotonic() + delay_seconds > deadline:
+                raise
+            time.sleep(delay_seconds)
+
+
+def start_stream(query: Query) -> ResultStream:
+    """Returns once the query is accepted."""
+
+    def submit_query() -> ResultStream:
+        stream = query.stream()
+        stream.read_description()
+        return stream
+
+    return retry_while_refused(submit_query)
+
+
+class DatasetReader:
+    def __init__(self, client: Client, name: str, version: int | None) -> None:
+        self.metadata = retry_while_refused(
+            lambda: client.dataset(name, version).describe(coordinates=True)
+        )
+        self._dataset: Dataset = client.dataset(self.metadata["name"], self.metadata["version"])
+
+    def describe_first_cell(self) -> ResultDescription:
+        """Returns the types and attributes that the variables have in results."""
+        box = {name: self._get_label(name, 0) for name in self.metadata["axes"]}
+        with start_stream(self._dataset.select(*self.metadata["variables"], **box)) as stream:
+            list(stream)
+            return stream.read_description()
+
+    def get_coordinate_values(self, coordinate: ResultVariable) -> np.ndarray:
+        axis = self.metadata["axes"][coordinate.dimensions[0]]
+        if BOUNDS_DIMENSION in coordinate.dimensions:
+            return np.column_stack([axis["lower_bounds"], axis["upper_bounds"]])
+        return np.array(axis["values"], coordinate.dtype)
+
+    def get_block_sizes(self, key: str) -> dict[str, int]:
+        """Returns the "segment_shape" or "chunk_shape" by axis name."""
+        return dict(zip(("time", "lat", "lon"), self.metadata[key], strict=True), level=1)
+
+    def read_cells(self, variable: ResultVariable, cells: Iterable[range]) -> np.ndarray:
+        axes = dict(zip(variable.dimensions, cells, strict=True))
+        box = {name: [self._get_label(name, axes[name][end]) for end in (0, -1)] for name in axes}
+        query = self._dataset.select(variable.name, **box)
+        if steps := {name: indices.step for name, indices in axes.items() if indices.step > 1}:
+            query = query.filter("stride", **steps)
+        values = np.empty([len(indices) for indices in axes.values()], variable.dtype)
+        with start_stream(query) as stream:
+            self._check_description(stream.read_description(), values.shape, box)
+            for buffer in stream:
+                values[buffer.index] = buffer.data
+        return values
+
+    def _check_description(
+        self, description: ResultDescription, shape: tuple[int, ...], box: JsonObject
+    ) -> None:
+        if description.dataset["uuid"] != self.metadata["uuid"]:
+            raise NotFoundError(f"dataset '{self._dataset.name}' was replaced after it was opened")
+        if description.shape != shape:
+            raise NearcutError(
+                f"{box=} selects shape={description.shape}; expected {shape}. "
+                "Time steps within the same second cannot be indexed separately."
+            )
+
+    def _get_label(self, axis_name: str, index: int) -> Any:
+        # Every xarray.open_dataset call imports this module, so it defers its slower imports.
+        import cftime
+
+        value = self.metadata["axes"][axis_name]["values"][index]
+        if axis_name != "time":
+            return value
+        return cftime.num2date(
+            math.floor(value), "seconds since 1970-01-01", self.metadata["calendar"]
+        )
