@@ -11,7 +11,7 @@ import xarray as xr
 from selenium.webdriver import ActionChains
 
 from harness.browser import start_browser
-from harness.cluster import NEARCUT_BINARY, start_cluster
+from harness.cluster import NEARCUT_BINARY, start_cluster, wait_until
 from harness.gateway import add_user, list_gateway_clients
 from harness.source_files import write_source_file
 
@@ -147,6 +147,56 @@ def test_one_cell_gives_a_series_and_several_steps_give_a_slider(
     browser.save_screenshot("series")
 
 
+def test_query_survives_a_reload_and_its_result_is_saved(
+    browser, cluster, gateway, tiled_dataset, tmp_path, monkeypatch
+):
+    behavior = {"behavior": "allow", "downloadPath": str(tmp_path)}
+    browser.driver.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
+    browser.open_page(gateway, f"datasets/{tiled_dataset}")
+    fill_fields(browser, South=-5, North=5)
+    add_filter(browser, "mask", keep="quality_level >= 4")
+    add_filter(browser, "reduce_space", statistics="max")
+    expected_code = browser.get_texts("pre")[0]
+
+    browser.driver.refresh()
+    run_query(browser)
+    browser.wait_for_text("Save as NetCDF", RESULT)
+    browser.find_elements(f"{RESULT} button")[0].click()
+
+    assert browser.get_texts("pre")[0] == expected_code
+    path = tmp_path / f"{tiled_dataset}.nc"
+    wait_until(lambda: path.exists() and path.stat().st_size > 0, "the file is saved")
+    xr.testing.assert_equal(xr.load_dataset(path), run_python_text(browser, cluster, monkeypatch))
+    browser.save_screenshot("saved")
+
+
+@pytest.mark.parametrize(
+    ("calendar", "day_count", "expected_labels"),
+    [
+        ("standard", 1500, ["1971", "1972", "1973", "1974"]),
+        ("360_day", 300, ["1970-03", "1970-05", "1970-07", "1970-09", "1970-11"]),
+    ],
+)
+def test_time_ticks_are_the_starts_of_months_or_years(
+    browser, gateway, calendar, day_count, expected_labels
+):
+    variable = {"attributes": {"calendar": calendar}}
+    scale = {"variable": variable, "min": 1, "max": day_count * 86400, "length": 760}
+    browser.driver.get(gateway.url)
+
+    ticks = browser.driver.execute_script(
+        "return import('/console/plot/ticks.js')"
+        ".then(m => m.listTicks({...arguments[0], getPosition: Number}, 110))",
+        scale,
+    )
+
+    assert [tick["label"] for tick in ticks] == expected_labels
+    dates = cftime.num2date(
+        [tick["position"] for tick in ticks], "seconds since 1970-01-01", calendar
+    )
+    assert {date.day for date in dates} == {1}
+
+
 def test_invalid_input_is_explained_and_cannot_run(browser, gateway, tiled_dataset):
     browser.open_page(gateway, f"datasets/{tiled_dataset}")
     fill_fields(browser, South="1,5")
@@ -170,7 +220,7 @@ def test_builder_offers_every_builtin_filter_with_valid_parameters(browser, gate
     names = explain_filter({"name": "absent"}).split("built-in filters: ")[1].split(";")[0]
     assert {"decode", *catalog} == set(names.split(", "))
     for name, parameters in catalog.items():
-        valid_keys = explain_filter({"name": name, "absent": 1}).split("valid keys: ")[1]
+        valid_keys = explain_filter({"name": name, "absent": 1}).split("valid keys: ")[1].split(";")[0]
         assert set(parameters) <= set(valid_keys.split(", ")), name
 
 

@@ -8,6 +8,7 @@ export function getToken() {
 
 /** An empty `token` signs the user out, and `reason` then appears on the sign-in page. */
 export function setToken(token, reason) {
+  sessionStorage.clear();
   sessionStorage.setItem(TOKEN_KEY, token);
   dispatchEvent(new CustomEvent("tokenchange", { detail: reason }));
 }

@@ -14,7 +14,8 @@ const MONTH_LENGTHS = {
 const FIRST_GREGORIAN_DAY = Date.UTC(1582, 9, 15) / 1000 / SECONDS_PER_DAY;
 const JULIAN_EPOCH_OFFSET_DAYS = 13;
 
-function convertToDate(dayIndex, calendar) {
+/** Returns the year, month and day of the day that is `dayIndex` days after 1970-01-01. */
+export function convertToDate(dayIndex, calendar) {
   if (calendar === "standard" && dayIndex < FIRST_GREGORIAN_DAY) {
     return convertToDate(dayIndex - JULIAN_EPOCH_OFFSET_DAYS, "julian");
   }

@@ -1,5 +1,7 @@
 // Formats numbers for display.
 
+import { formatDateTime } from "./calendar.js";
+
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
 
 export function formatNumber(value, digitCount = 6) {
@@ -7,6 +9,10 @@ export function formatNumber(value, digitCount = 6) {
     return "missing";
   }
   return String(Number.isInteger(value) ? value : Number(value.toPrecision(digitCount)));
+}
+
+export function formatCoordinate({ attributes }, value) {
+  return attributes.calendar ? formatDateTime(value, attributes.calendar) : formatNumber(value);
 }
 
 export function formatCount(count) {

@@ -9,6 +9,7 @@ import {
   createSelect,
 } from "../components.js";
 import { createElement } from "../dom.js";
+import { readFormState, restoreFormState } from "./draft.js";
 import {
   BUILTIN_FILTERS,
   COMMON_PARAMETERS,
@@ -52,11 +53,11 @@ function createFilterForm(filterName, buttons) {
     const { parameters, ...values } = omitUndefinedValues(fields.map(readEntry));
     return { name: filterName, ...parameters, ...values };
   };
-  return { element, readFilter };
+  return { element, readFilter, readDraft: () => [filterName, readFormState(element)] };
 }
 
-/** Returns the form's `element`, and `readFilters`, which throws for a malformed field. */
-export function createChainBuilder(onChange) {
+/** Returns the `element`, `readDraft`, and `readFilters`, which throws for a malformed field. */
+export function createChainBuilder(draft, onChange) {
   const forms = [];
   const list = createElement("div", { class: "stack", oninput: onChange });
   const showForms = () => {
@@ -72,26 +73,36 @@ export function createChainBuilder(onChange) {
     forms.splice(forms.indexOf(form), 1);
     showForms();
   };
-  const addForm = ({ target }) => {
+  const addForm = (filterName, state = []) => {
     const createIcon = (symbol, title, onclick) =>
       createButton(symbol, onclick, { class: "icon", title, "aria-label": title });
-    const form = createFilterForm(target.value, [
+    const form = createFilterForm(filterName, [
       createIcon("↑", "Move up", () => moveForm(form, -1)),
       createIcon("↓", "Move down", () => moveForm(form, 1)),
       createIcon("✕", "Remove", () => removeForm(form)),
     ]);
-    target.value = PROMPT;
+    restoreFormState(form.element, state);
     forms.push(form);
-    showForms();
+    list.append(form.element);
   };
+  const addSelectedForm = ({ target }) => {
+    addForm(target.value);
+    target.value = PROMPT;
+    onChange();
+  };
+  draft.forEach(([filterName, state]) => addForm(filterName, state));
   const choices = [PROMPT, ...Object.keys(BUILTIN_FILTERS), "registered filter"];
-  const selector = createSelect(choices, { "aria-label": "Add a filter", onchange: addForm });
+  const selector = createSelect(choices, {
+    "aria-label": "Add a filter",
+    onchange: addSelectedForm,
+  });
   return {
     element: createCard(
       ["Filters", selector],
       createNote("They run in order, after decoding."),
       list,
     ),
+    readDraft: () => forms.map((form) => form.readDraft()),
     readFilters: () => forms.map((form) => form.readFilter()),
   };
 }

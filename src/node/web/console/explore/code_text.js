@@ -65,9 +65,11 @@ nearcut query query.json -o result.nc`;
 
 /** Returns JSON with one line for each member and each filter. */
 export function formatQueryDocument(query) {
+  const formatFilter = (filter) =>
+    formatLiteral(filter?.name ? { name: filter.name, ...filter } : filter);
   const formatMember = ([key, value]) =>
     key === "filters" && Array.isArray(value) && value.length > 0
-      ? `"filters": [\n    ${value.map((filter) => formatLiteral(filter)).join(",\n    ")}\n  ]`
+      ? `"filters": [\n    ${value.map(formatFilter).join(",\n    ")}\n  ]`
       : `${formatLiteral(key)}: ${formatLiteral(value)}`;
   return `{\n  ${Object.entries(query).map(formatMember).join(",\n  ")}\n}`;
 }

@@ -12,6 +12,7 @@ import { createElement } from "../dom.js";
 import { formatBytes, formatDuration } from "../format.js";
 import { runQuery } from "../result_stream.js";
 import { createRenderer } from "../tasks.js";
+import { createDownloadControls } from "./download.js";
 import { createResultView } from "./result_view.js";
 
 function generateJobId() {
@@ -51,7 +52,11 @@ export function createRunPanel(pageSignal) {
       bar.value = progress.completed_fraction;
       state.textContent = position > 0 ? `is queued at position ${position}` : "is running";
     });
-    return [...createResultView(result), createSummary(result.statistics)];
+    return [
+      ...createResultView(result),
+      createSummary(result.statistics),
+      ...createDownloadControls(query, result.dataset.version, signal),
+    ];
   };
   const startQuery = async (query) => {
     element.hidden = false;

@@ -12,6 +12,7 @@ import {
 import { createElement } from "../dom.js";
 import { createChainBuilder } from "../explore/chain_builder.js";
 import { createCodePanel } from "../explore/code_panel.js";
+import { loadDraft, readFormState, restoreFormState, saveDraft } from "../explore/draft.js";
 import { createEstimate, findRefusalReason } from "../explore/estimate.js";
 import { createPreview } from "../explore/preview.js";
 import { createRunPanel } from "../explore/run_panel.js";
@@ -36,7 +37,9 @@ function createQueryEditor(dataset, pageSignal) {
   const isFlag = (name) => dataset.variables[name].is_flag;
   const names = Object.keys(dataset.variables).sort((left, right) => isFlag(left) - isFlag(right));
   const selection = createSelectionForm(dataset, names, updateQuery);
-  const chain = createChainBuilder(updateQuery);
+  const draft = loadDraft(dataset);
+  restoreFormState(selection.element, draft.selection);
+  const chain = createChainBuilder(draft.filters, updateQuery);
   const preview = createPreview(dataset, names, selection.setBounds, pageSignal);
   const runPanel = createRunPanel(pageSignal);
   const codePanel = createCodePanel();
@@ -64,6 +67,7 @@ function createQueryEditor(dataset, pageSignal) {
       runButton.disabled = signal.aborted || Boolean(findRefusalReason(explanation));
       return createEstimate(explanation);
     });
+    saveDraft(dataset, { selection: readFormState(selection.element), filters: chain.readDraft() });
   }
 
   updateQuery();

@@ -22,8 +22,8 @@ const POLL_INTERVAL_MILLISECONDS = 1000;
 const FINAL_STATES = ["completed", "failed", "refused", "cancelled"];
 const STAGE_COLUMNS = {
   Filter: (stage) => stage.name,
-  "Runs on storage": (stage) => formatCount(stage.storage_work_count),
-  "Runs on compute": (stage) => formatCount(stage.compute_work_count),
+  "Tasks on storage": (stage) => formatCount(stage.storage_work_count),
+  "Tasks on compute": (stage) => formatCount(stage.compute_work_count),
   Input: (stage) => formatBytes(stage.input_bytes),
   "Estimated input": (stage) => formatBytes(stage.estimated_input_bytes),
   Busy: (stage) => formatDuration(stage.busy_seconds),
@@ -32,11 +32,11 @@ const STAGE_COLUMNS = {
 };
 
 function describeStage({ name, placement, input_bytes, storage_work_count, compute_work_count }) {
-  const runCount = storage_work_count + compute_work_count;
+  const taskCount = storage_work_count + compute_work_count;
   const detail =
     placement === "both"
-      ? `${Math.round((100 * storage_work_count) / runCount)}% storage`
-      : `${formatCount(runCount)} ${runCount === 1 ? "run" : "runs"}`;
+      ? `${Math.round((100 * storage_work_count) / taskCount)}% storage`
+      : `${formatCount(taskCount)} ${taskCount === 1 ? "task" : "tasks"}`;
   return { name, detail, placement: placement ?? "both", inputBytes: input_bytes };
 }
 

@@ -1,17 +1,13 @@
-// The scales, ticks and pointer coordinates that maps and series share.
+// The scales, axes and pointer coordinates that maps and series share.
 
-import { SECONDS_PER_DAY, formatDate, formatDateTime } from "../calendar.js";
 import { createElement, createSvgElement } from "../dom.js";
-import { formatNameWithUnits, formatNumber } from "../format.js";
+import { formatCoordinate, formatNameWithUnits } from "../format.js";
+import { listTicks } from "./ticks.js";
 
 const FIGURE_WIDTH = 960;
 const TOP_MARGIN = 10;
 const BOTTOM_MARGIN = 44;
 export const MAX_PLOT_WIDTH = 760;
-
-export function formatCoordinate({ attributes }, value) {
-  return attributes.calendar ? formatDateTime(value, attributes.calendar) : formatNumber(value);
-}
 
 /** Returns the range of the finite `values`, widened if it would be empty. */
 export function getValueRange(values) {
@@ -48,27 +44,6 @@ export function createScale(variable, [min, max], start, end) {
   };
 }
 
-function chooseTickStep(minStep, variable) {
-  const isAngle = ["lat", "lon"].includes(variable.name) && minStep > 10;
-  const timeUnit = minStep > SECONDS_PER_DAY / 2 ? SECONDS_PER_DAY : 3600;
-  const unit = variable.attributes.calendar ? timeUnit : 1;
-  const base = unit * 10 ** Math.floor(Math.log10(minStep / unit));
-  const factors = isAngle || unit === 3600 ? [1, 3, 6, 12] : [1, 2, 5, 10];
-  return base * (factors.find((factor) => base * factor >= minStep) ?? factors.at(-1));
-}
-
-export function listTicks({ variable, min, max, length, getPosition }, minSpacing) {
-  const step = chooseTickStep((max - min) / Math.max(length / minSpacing, 2), variable);
-  const { calendar } = variable.attributes;
-  const firstIndex = Math.ceil(min / step);
-  return Array.from({ length: Math.floor(max / step) - firstIndex + 1 }, (_, index) => {
-    const value = (firstIndex + index) * step;
-    const isDate = calendar && step >= SECONDS_PER_DAY;
-    const label = isDate ? formatDate(value, calendar) : formatCoordinate(variable, value);
-    return { position: getPosition(value), label };
-  });
-}
-
 export function createVerticalTitle(variable, x, y) {
   const transform = `translate(${x} ${y}) rotate(-90)`;
   return createSvgElement("text", { transform }, formatNameWithUnits(variable));
@@ -78,7 +53,7 @@ function createAxes(xScale, yScale) {
   const [width, height] = [xScale.length, yScale.length];
   const xTitle = formatNameWithUnits(xScale.variable);
   return [
-    ...listTicks(xScale, xTitle === "time" ? 120 : 60).flatMap(({ position, label }) => [
+    ...listTicks(xScale, xTitle === "time" ? 110 : 60).flatMap(({ position, label }) => [
       createSvgElement("path", { class: "grid-line", d: `M${position} 0v${height + 4}` }),
       createSvgElement("text", { x: position, y: height + 14 }, label),
     ]),

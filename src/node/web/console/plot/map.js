@@ -9,8 +9,8 @@ import {
   describeElements,
   findNearestIndex,
   getValueRange,
-  listTicks,
 } from "./frame.js";
+import { listTicks } from "./ticks.js";
 
 const MAX_HEIGHT = 380;
 const MIN_SIDE = 150;
