@@ -40,6 +40,12 @@ Description: subset and reduce gridded archives next to their disks
 EOF
   install -D -m 644 /dev/stdin package/usr/lib/sysusers.d/nearcut.conf \
     <<<'u nearcut - "nearcut cluster node" /var/lib/nearcut'
+  install /dev/stdin package/DEBIAN/postinst <<'EOF'
+#!/bin/sh -e
+if command -v systemd-sysusers >/dev/null; then
+  systemd-sysusers nearcut.conf
+fi
+EOF
   dpkg-deb --root-owner-group -Zgzip --build package "$output_directory"
 }
 
@@ -72,3 +78,4 @@ build_archive() {
 build_debian_package
 build_archive
 python -m pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$output_directory" "$repository/python"
+chmod 644 "$output_directory"/*.whl

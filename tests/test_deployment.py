@@ -3,11 +3,12 @@
 import contextlib
 import shlex
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.cluster import REPOSITORY_DIRECTORY, Cluster
+from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, Cluster
 from harness.deployment import DeployedCluster
 from harness.network import can_create_namespaces
 
@@ -92,6 +93,36 @@ def test_etcd_member_is_replaced_after_losing_its_disk(deployment, inventory_tex
     deployment.kill_node(other_member)
     deployment.run("user", "add", "alice")
     deployment.start_unit(other_member)
+
+
+def test_user_configuration_works_in_another_directory(deployment, tmp_path, monkeypatch):
+    (tmp_path / "issued").mkdir()
+    deployment.run("user", "add", "bob", "-o", tmp_path / "issued/bob.json")
+
+    config_path = (tmp_path / "issued").rename(tmp_path / "received") / "bob.json"
+
+    assert str(deployment.directory) not in config_path.read_text()
+    monkeypatch.setitem(deployment.environment, "NEARCUT_CONFIG", str(config_path))
+    assert deployment.query(QUERY).sst_count.max() == 16
+
+
+def test_systemd_accepts_the_units_and_paths_are_quoted(tmp_path, inventory_text):
+    data_directory = "/srv/ada's 100% $disk"
+    inventory_path = tmp_path / "inventory.toml"
+    inventory_path.write_text(
+        f'nearcut_path = "{NEARCUT_BINARY}"\n' + inventory_text.replace("/srv/data", data_directory)
+    )
+    Cluster(tmp_path, [], {}).run("cluster", "init", inventory_path, "--dir", tmp_path)
+    units = list(tmp_path.glob("nodes/*/*.service"))
+
+    result = subprocess.run(
+        ["systemd-analyze", "verify", *units], capture_output=True, text=True, check=True
+    )
+
+    # An invalid setting is only a warning, which names its unit.
+    assert len(units) == 8 and "nearcut" not in result.stderr, result.stderr
+    script = (tmp_path / "nodes/compute-0/install.sh").read_text()
+    assert data_directory in shlex.split(script, comments=True)
 
 
 @pytest.mark.parametrize(

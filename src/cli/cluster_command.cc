@@ -71,8 +71,10 @@ Status run_init(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const ClusterFiles files,
                            ClusterFiles::open(arguments.get_text("--dir")));
   NEARCUT_RETURN_IF_ERROR(files.write_deployment(inventory));
-  fmt::print(stderr, "Wrote the files of {} nodes. Copy each {}/nodes/ID to {}/ID on its host.\n",
-             inventory.nodes.size(), arguments.get_text("--dir"), inventory.config_directory);
+  fmt::print(stderr,
+             "Wrote the files of {} nodes. Copy each {}/nodes/ID to its host, and run "
+             "`sudo sh ID/install.sh` there.\n",
+             inventory.nodes.size(), arguments.get_text("--dir"));
   return {};
 }
 

@@ -54,6 +54,19 @@ Json collect_settings(const Arguments& arguments) {
   return settings;
 }
 
+/// Also writes the authority's certificate beside `path`, since the user cannot read the
+/// operator's copy.
+Status write_user_config(const ClientConfig& config, const std::filesystem::path& path) {
+  Json document = convert_to_json(config);
+  if (!config.ca_file.empty()) {
+    const std::string ca_name = path.stem().string() + "-ca.pem";
+    NEARCUT_ASSIGN_OR_RETURN(const std::string certificate, read_file(config.ca_file));
+    NEARCUT_RETURN_IF_ERROR(write_file_atomically(path.parent_path() / ca_name, certificate));
+    document["ca_file"] = ca_name;
+  }
+  return write_file_atomically(path, format_json(document, /*indent=*/2) + "\n", kOwnerOnlyMode);
+}
+
 /// Only the hash of the new token reaches the cluster.
 Status issue_token(std::string_view method, const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
@@ -69,8 +82,7 @@ Status issue_token(std::string_view method, const Arguments& arguments) {
   settings["token_sha256"] = hash_token(config.token);
   NEARCUT_RETURN_IF_ERROR(send_user_request(connection, method, arguments, settings));
   if (output_path) {
-    return write_file_atomically(*output_path, format_json(convert_to_json(config), 2) + "\n",
-                                 kOwnerOnlyMode);
+    return write_user_config(config, *output_path);
   }
   print_json(convert_to_json(config));
   return {};
@@ -98,7 +110,9 @@ Command make_user_command() {
   const Parameter name{.name = "NAME", .help = "The user's name", .is_required = true};
   const Parameter output{
       .name = "-o,--output",
-      .help = "Write the user's NEARCUT_CONFIG file here, not to standard output",
+      .help =
+          "Write the user's NEARCUT_CONFIG file here, not to standard output, and with TLS "
+          "the cluster's CA certificate beside it",
       .value_name = "FILE"};
   std::vector<Parameter> settings = {
       name,

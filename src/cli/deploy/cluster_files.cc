@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "catalog/users.h"
+#include "cli/deploy/systemd_unit.h"
 #include "node/config.h"
 
 namespace nearcut {
@@ -24,28 +25,6 @@ constexpr const char* kCertificateFile = "node.pem";
 constexpr const char* kKeyFile = "node.key";
 constexpr std::size_t kSecretBytes = 32;
 constexpr std::chrono::nanoseconds kWatchProgressInterval = std::chrono::seconds(2);
-
-constexpr std::string_view kUnitTemplate = R"([Unit]
-Description=nearcut {role} node {id}
-Wants=network-online.target
-After=network-online.target
-StartLimitIntervalSec=0
-{mounts}
-[Service]
-User={user}
-WorkingDirectory={directory}
-ExecStart={command}
-Restart=always
-RestartSec=1
-LimitNOFILE=65536
-StateDirectory=nearcut
-UMask=0077
-NoNewPrivileges=yes
-ProtectSystem=full
-
-[Install]
-WantedBy=multi-user.target
-)";
 
 /// Skips fsync, which would dominate the start of a local cluster: the file can be derived again.
 Status write_derived_file(const fs::path& path, std::string_view contents) {
@@ -139,23 +118,6 @@ std::string format_etcd_config(const Inventory& inventory, const InventoryNode& 
   return format_json(config, /*indent=*/2) + "\n";
 }
 
-std::string format_unit(const Inventory& inventory, const InventoryNode& node,
-                        const fs::path& config_name) {
-  const fs::path directory = fs::path(inventory.config_directory) / node.id;
-  const std::string program = node.is_metadata() ? inventory.etcd_path + " --config-file"
-                                                 : inventory.nearcut_path + " node --config";
-  std::string mounts;
-  for (const std::string& data_directory : node.data_directories) {
-    mounts += fmt::format("RequiresMountsFor={}\n",
-                          format_json((directory / data_directory).lexically_normal().string()));
-  }
-  return fmt::format(
-      fmt::runtime(kUnitTemplate), fmt::arg("role", node.role), fmt::arg("id", node.id),
-      fmt::arg("mounts", mounts), fmt::arg("user", inventory.service_user),
-      fmt::arg("directory", directory.string()),
-      fmt::arg("command", fmt::format("{} {}", program, (directory / config_name).string())));
-}
-
 std::string format_prometheus_config(const Inventory& inventory) {
   Json targets = Json::array();
   for (const InventoryNode& node : inventory.nodes) {
@@ -212,9 +174,12 @@ Status ClusterFiles::write_deployment(const Inventory& inventory) const {
   Json nodes = Json::array();
   for (const InventoryNode& node : inventory.nodes) {
     NEARCUT_RETURN_IF_ERROR(write_node_files(inventory, node));
-    NEARCUT_RETURN_IF_ERROR(write_derived_file(
-        get_node_directory(directory_, node) / fmt::format("nearcut-{}.service", node.id),
-        format_unit(inventory, node, get_config_path(node).filename())));
+    const fs::path directory = get_node_directory(directory_, node);
+    NEARCUT_RETURN_IF_ERROR(
+        write_derived_file(directory / get_unit_name(node),
+                           format_unit(inventory, node, get_config_path(node).filename())));
+    NEARCUT_RETURN_IF_ERROR(
+        write_derived_file(directory / "install.sh", format_install_script(inventory, node)));
     nodes.push_back(describe_node(inventory, node));
   }
   NEARCUT_RETURN_IF_ERROR(
