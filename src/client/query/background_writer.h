@@ -20,6 +20,10 @@ class BackgroundWriter {
   /// Queues `buffer`, which points into `frame`. Blocks while the queue is full.
   [[nodiscard]] Status write_buffer(const ResultBufferView& buffer, Block frame);
 
+  [[nodiscard]] std::uint64_t get_file_offset(const ResultBufferView& buffer) const {
+    return writer_->get_file_offset(buffer);
+  }
+
   /// Returns true if no checkpoint covers some buffer, and none is running or has just ended.
   [[nodiscard]] bool is_checkpoint_due();
 

@@ -87,6 +87,10 @@ class Download final : private ResultConsumer {
     return {};
   }
 
+  [[nodiscard]] std::uint64_t get_file_offset(const ResultBufferView& buffer) const override {
+    return writer_->get_file_offset(buffer);
+  }
+
   Status accept_buffer(const ResultBufferView& buffer, Block frame) override {
     NEARCUT_RETURN_IF_ERROR(writer_->write_buffer(buffer, std::move(frame)));
     finish_frame();

@@ -79,6 +79,10 @@ class QueryAttempt final : private ResultConsumer {
     return record_consumer_status(consumer_.accept_progress(progress));
   }
 
+  [[nodiscard]] std::uint64_t get_file_offset(const ResultBufferView& buffer) const override {
+    return consumer_.get_file_offset(buffer);
+  }
+
   Status accept_buffer(const ResultBufferView& buffer, Block frame) override {
     outcome_.has_delivered_buffers = true;
     return record_consumer_status(consumer_.accept_buffer(buffer, std::move(frame)));

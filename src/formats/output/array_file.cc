@@ -7,17 +7,16 @@
 
 #include <cstring>
 
+#include "formats/result/direct_write.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {
 namespace {
 
 // journal/output-layout.md has the measurements behind these values.
-constexpr std::size_t kPageBytes = 4 * kKibibyte;
 /// Reading and rewriting a gap of this size costs less than another system call.
 constexpr std::size_t kMaxGapBytes = 4 * kKibibyte;
 constexpr std::size_t kMaxGroupBytes = 2 * kMebibyte;
-constexpr std::size_t kMinDirectWriteBytes = 128 * kKibibyte;
 constexpr std::size_t kMinDirectResultBytes = 128 * kMebibyte;
 
 /// On these local file systems, preallocation is instant and direct writes have low latency.
@@ -80,10 +79,18 @@ Status ArrayFile::write_extent_group(std::uint64_t base_offset,
     gap_bytes -= extent.bytes.size();
   }
 
-  // A direct write needs an address that is congruent to the offset modulo the page size.
-  const Block block(group_bytes + kPageBytes);
-  const MutableByteSpan group = block.get_bytes().subspan(
-      (offset - reinterpret_cast<std::uintptr_t>(block.data())) % kPageBytes, group_bytes);
+  const bool is_direct = direct_file_ && gap_bytes == 0 && group_bytes >= kMinDirectWriteBytes;
+  const auto write_bytes = [&](ByteSpan bytes) {
+    return is_direct ? write_directly(offset, bytes) : file_.write_at(offset, bytes);
+  };
+  if (const ByteSpan bytes = extents.front().bytes;
+      extents.size() == 1 && (!is_direct || get_direct_write_shift(bytes.data(), offset) == 0)) {
+    return write_bytes(bytes);
+  }
+
+  const Block block(group_bytes + kDirectWriteAlignment);
+  const MutableByteSpan group =
+      block.get_bytes().subspan(get_direct_write_shift(block.data(), offset), group_bytes);
   if (gap_bytes > 0) {
     NEARCUT_RETURN_IF_ERROR(file_.read_at(offset, group));
   }
@@ -91,15 +98,13 @@ Status ArrayFile::write_extent_group(std::uint64_t base_offset,
     std::memcpy(&group[extent.offset - extents.front().offset], extent.bytes.data(),
                 extent.bytes.size());
   }
-  return direct_file_ && gap_bytes == 0 && group_bytes >= kMinDirectWriteBytes
-             ? write_directly(offset, group)
-             : file_.write_at(offset, group);
+  return write_bytes(group);
 }
 
 /// The partial pages at both ends go through the page cache.
 Status ArrayFile::write_directly(std::uint64_t offset, ByteSpan bytes) const {
-  const std::size_t begin = round_up(offset, kPageBytes) - offset;
-  const std::size_t end = bytes.size() - (offset + bytes.size()) % kPageBytes;
+  const std::size_t begin = round_up(offset, kDirectWriteAlignment) - offset;
+  const std::size_t end = bytes.size() - (offset + bytes.size()) % kDirectWriteAlignment;
   NEARCUT_RETURN_IF_ERROR(
       direct_file_->write_at(offset + begin, bytes.subspan(begin, end - begin)));
   NEARCUT_RETURN_IF_ERROR(file_.write_at(offset, bytes.first(begin)));

@@ -19,18 +19,29 @@ class NetcdfWriter final : public ResultWriter {
   }
 
   Status write_buffer(const ResultBufferView& buffer) override {
-    const OutputChunks& chunks = chunks_[buffer.header.variable_index];
-    const std::uint64_t offset = offsets_[buffer.header.variable_index];
+    const std::size_t variable_index = buffer.header.variable_index;
     return visit_output_chunks(
-        chunks, buffer, [&](const ResultIndices& position, std::span<const FileExtent> extents) {
-          return file_.write_extents(
-              offset + chunks.get_chunk_index(position) * chunks.get_chunk_bytes(), extents);
+        chunks_[variable_index], buffer,
+        [&](const ResultIndices& position, std::span<const FileExtent> extents) {
+          return file_.write_extents(get_chunk_offset(variable_index, position), extents);
         });
+  }
+
+  [[nodiscard]] std::uint64_t get_file_offset(const ResultBufferView& buffer) const override {
+    const OutputChunks& chunks = chunks_[buffer.header.variable_index];
+    const auto [position, offset] = chunks.locate_first_cell(buffer.header.region);
+    return get_chunk_offset(buffer.header.variable_index, position) + offset;
   }
 
   Status sync() override { return file_.get_file().sync(); }
 
  private:
+  [[nodiscard]] std::uint64_t get_chunk_offset(std::size_t variable_index,
+                                               const ResultIndices& position) const {
+    const OutputChunks& chunks = chunks_[variable_index];
+    return offsets_[variable_index] + chunks.get_chunk_index(position) * chunks.get_chunk_bytes();
+  }
+
   ArrayFile file_;
   /// One element per data variable.
   std::vector<std::uint64_t> offsets_;

@@ -68,6 +68,18 @@ std::int64_t OutputChunks::get_chunk_index(const ResultIndices& position) const 
   return index;
 }
 
+std::pair<ResultIndices, std::uint64_t> OutputChunks::locate_first_cell(
+    const Region& region) const {
+  ResultIndices position = {region.time.begin, region.level_index, region.lat.begin,
+                            region.lon.begin};
+  std::uint64_t cell_index = 0;
+  for (std::size_t axis = 0; axis < kResultAxisCount; ++axis) {
+    cell_index = cell_index * chunk_shape[axis] + position[axis] % chunk_shape[axis];
+    position[axis] /= chunk_shape[axis];
+  }
+  return {position, cell_index * element_bytes};
+}
+
 OutputChunks get_output_chunks(const ResultDescription& description, std::size_t variable_index) {
   OutputChunks chunks{.element_bytes =
                           get_element_bytes(description.variables[variable_index].type)};

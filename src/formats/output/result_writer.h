@@ -23,6 +23,12 @@ class ResultWriter {
   /// Requires check_result_buffer() to accept `buffer`. One thread at a time may call it.
   [[nodiscard]] virtual Status write_buffer(const ResultBufferView& buffer) = 0;
 
+  /// See ResultConsumer::get_file_offset(). Any result is correct, but a wrong one costs a copy.
+  /// Thread-safe.
+  [[nodiscard]] virtual std::uint64_t get_file_offset(const ResultBufferView& /*buffer*/) const {
+    return 0;
+  }
+
   /// Completes the output, after every buffer has been written.
   [[nodiscard]] virtual Status finish() { return {}; }
 

@@ -83,6 +83,20 @@ TEST_F(ResultWriterTest, NetcdfLibraryReadsResultLargeEnoughForDirectWrites) {
   check_netcdf_round_trip({{0, 9, 18}, 0, {0, 301, 700}, {0, 333, 1133, 1401}});
 }
 
+TEST_F(ResultWriterTest, NetcdfWriterPredictsTheOffsetOfEachBuffer) {
+  const ResultDescription description = describe_test_result({.level_count = 2});
+  write_result(OutputFormat::netcdf, description);
+  const std::string contents = read_file(path_).value();
+  const auto writer =
+      open_result_writer(OutputFormat::netcdf, description, path_, WriterMode::resume).value();
+
+  for (const std::string& frame : make_test_frames(description)) {
+    const ResultBufferView buffer = parse_result_buffer(as_byte_span(frame)).value();
+    EXPECT_EQ(contents.substr(writer->get_file_offset(buffer), sizeof(float)),
+              as_string_view(buffer.values.first(sizeof(float))));
+  }
+}
+
 TEST_F(ResultWriterTest, WritesCsvRowsInOrderWithNamesAsText) {
   ResultDescription description = describe_test_result({{0, 1, 2}, 0, {0, 1}, {0, 1, 2}});
   description.variables[0].name = "=SUM(A1,\"x\")";

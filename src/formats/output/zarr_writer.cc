@@ -71,6 +71,12 @@ class ZarrWriter final : public ResultWriter {
         });
   }
 
+  [[nodiscard]] std::uint64_t get_file_offset(const ResultBufferView& buffer) const override {
+    return get_output_chunks(description_, buffer.header.variable_index)
+        .locate_first_cell(buffer.header.region)
+        .second;
+  }
+
   Status sync() override {
     std::set<std::string> keys;
     {

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <random>
 
+#include "formats/result/direct_write.h"
 #include "formats/result/stream_decoder.h"
 #include "formats/result/stream_encoder.h"
 #include "formats/result/test_result.h"
@@ -24,14 +25,21 @@ struct RecordingConsumer : ResultConsumer {
     queue_position = progress.queue_position;
     return {};
   }
-  Status accept_buffer(const ResultBufferView& /*buffer*/, Block frame) override {
-    frames.emplace_back(as_string_view(frame.get_bytes()));
+  std::uint64_t get_file_offset(const ResultBufferView& buffer) const override {
+    return 1001 * buffer.header.sequence_number;
+  }
+  Status accept_buffer(const ResultBufferView& buffer, Block /*frame*/) override {
+    frames.emplace_back(as_string_view(std::as_bytes(std::span(&buffer.header, 1))));
+    frames.back() += as_string_view(buffer.values);
+    direct_write_shifts.push_back(
+        get_direct_write_shift(buffer.values.data(), get_file_offset(buffer)));
     return {};
   }
 
   ResultDescription description;
   std::int64_t queue_position = 0;
   std::vector<std::string> frames;
+  std::vector<std::size_t> direct_write_shifts;
 };
 
 class ResultStreamTest : public testing::Test {
@@ -72,7 +80,7 @@ class ResultStreamTest : public testing::Test {
     consumer_ = {};
   }
 
-  const ResultDescription description_ = describe_test_result({});
+  ResultDescription description_ = describe_test_result({});
   const std::vector<std::string> frames_ = make_test_frames(description_);
   std::vector<std::string> sent_frames_;
   std::optional<Cursor> cursor_;
@@ -92,6 +100,24 @@ TEST_F(ResultStreamTest, DecodesResponseByteByByte) {
   EXPECT_EQ(consumer_.queue_position, 4);
   EXPECT_EQ(serialize_description(consumer_.description), serialize_description(description_));
   EXPECT_EQ(cursor_->pinned_versions.at("dataset/sst"), 3);
+}
+
+TEST_F(ResultStreamTest, AlignsLargeBuffersWithTheirFileOffsets) {
+  description_ = describe_test_result({{0, 2}, 0, {0, 200}, {0, 200}});
+  const std::vector<std::string> frames = make_test_frames(description_);
+  ASSERT_TRUE(encode_response(frames));
+  const std::string response = get_response();
+  for (const std::size_t piece_bytes : {std::size_t{7}, response.size()}) {
+    reset_client();
+    ResultStreamDecoder decoder(cursor_, consumer_);
+    for (std::size_t offset = 0; offset < response.size(); offset += piece_bytes) {
+      ASSERT_TRUE(decoder.decode_bytes(
+          as_byte_span(std::string_view(response).substr(offset, piece_bytes))));
+    }
+
+    EXPECT_TRUE(consumer_.frames == frames);
+    EXPECT_THAT(consumer_.direct_write_shifts, testing::Each(0));
+  }
 }
 
 TEST_F(ResultStreamTest, DeliversEachBufferOnceAfterTruncation) {

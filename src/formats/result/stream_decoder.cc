@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "formats/result/direct_write.h"
 #include "formats/result/stream_encoder.h"
 
 namespace nearcut {
@@ -19,19 +20,29 @@ Status ResultStreamDecoder::decode_bytes(ByteSpan bytes) {
     if (manifest_ || failure_) {
       return make_error(ErrorCode::data_loss, "the result stream continues after its last frame");
     }
-    const MutableByteSpan destination =
-        is_reading_payload_ ? payload_.get_bytes() : std::as_writable_bytes(std::span(&header_, 1));
+    const MutableByteSpan destination = get_destination();
     const std::size_t byte_count = std::min(bytes.size(), destination.size() - filled_bytes_);
     std::memcpy(destination.data() + filled_bytes_, bytes.data(), byte_count);
     bytes = bytes.subspan(byte_count);
     filled_bytes_ += byte_count;
-    if (filled_bytes_ == destination.size()) {
-      NEARCUT_RETURN_IF_ERROR(is_reading_payload_ ? finish_frame() : begin_frame());
-      is_reading_payload_ = !is_reading_payload_;
+    if (filled_bytes_ < destination.size()) {
+      break;
+    }
+    if (phase_ == Phase::buffer_header) {
+      align_payload();
+    } else {
       filled_bytes_ = 0;
+      NEARCUT_RETURN_IF_ERROR(phase_ == Phase::payload ? finish_frame() : begin_frame());
     }
   }
   return {};
+}
+
+MutableByteSpan ResultStreamDecoder::get_destination() {
+  if (phase_ == Phase::frame_header) {
+    return std::as_writable_bytes(std::span(&header_, 1));
+  }
+  return phase_ == Phase::buffer_header ? payload_.first(sizeof(ResultBufferHeader)) : payload_;
 }
 
 Status ResultStreamDecoder::begin_frame() {
@@ -46,26 +57,42 @@ Status ResultStreamDecoder::begin_frame() {
     return make_error(ErrorCode::data_loss, "result frame has payload_bytes={}; expected 1 to {}",
                       header_.payload_bytes, limit_bytes);
   }
-  payload_ = Block(header_.payload_bytes);
+  const bool needs_alignment = header_.type == ResultFrameType::buffer && description_ &&
+                               header_.payload_bytes >= kMinDirectWriteBytes;
+  memory_ = Block(header_.payload_bytes + (needs_alignment ? kDirectWriteAlignment : 0));
+  payload_ = memory_.get_bytes().first(header_.payload_bytes);
+  phase_ = needs_alignment ? Phase::buffer_header : Phase::payload;
   return {};
 }
 
+void ResultStreamDecoder::align_payload() {
+  phase_ = Phase::payload;
+  // finish_frame() reports an invalid header.
+  const Result<ResultBufferView> buffer = parse_result_buffer(payload_);
+  if (buffer && check_result_buffer(*buffer, *description_)) {
+    const std::size_t shift =
+        get_direct_write_shift(buffer->values.data(), consumer_.get_file_offset(*buffer));
+    payload_ = memory_.get_bytes().subspan(shift, payload_.size());
+    std::memcpy(payload_.data(), &buffer->header, sizeof(buffer->header));
+  }
+}
+
 Status ResultStreamDecoder::finish_frame() {
-  Block payload = std::move(payload_);
-  if (const std::uint32_t checksum = compute_crc32c(payload.get_bytes());
-      checksum != header_.checksum) {
+  phase_ = Phase::frame_header;
+  Block memory = std::move(memory_);
+  if (const std::uint32_t checksum = compute_crc32c(payload_); checksum != header_.checksum) {
     return make_error(ErrorCode::data_loss, "result frame has checksum={:08x}; expected {:08x}",
                       checksum, header_.checksum);
   }
-  const std::string_view text = as_string_view(payload.get_bytes());
+  const std::string_view text = as_string_view(payload_);
   switch (header_.type) {
     case ResultFrameType::description:
-      return decode_description(payload.get_bytes());
+      return decode_description(payload_);
     case ResultFrameType::progress:
       return parse_progress(text).and_then(
           [&](const QueryProgress& progress) { return consumer_.accept_progress(progress); });
     case ResultFrameType::buffer:
-      return decode_buffer(std::move(payload));
+      return decode_buffer(std::move(memory));
     case ResultFrameType::manifest:
       return decode_manifest(text);
     case ResultFrameType::failure: {
@@ -90,16 +117,16 @@ Status ResultStreamDecoder::decode_description(ByteSpan payload) {
   return consumer_.accept_description(*description_);
 }
 
-Status ResultStreamDecoder::decode_buffer(Block payload) {
+Status ResultStreamDecoder::decode_buffer(Block memory) {
   if (!description_) {
     return make_error(ErrorCode::data_loss, "a result buffer precedes the description");
   }
-  NEARCUT_ASSIGN_OR_RETURN(const ResultBufferView buffer, parse_result_buffer(payload.get_bytes()));
+  NEARCUT_ASSIGN_OR_RETURN(const ResultBufferView buffer, parse_result_buffer(payload_));
   NEARCUT_RETURN_IF_ERROR(check_result_buffer(buffer, *description_));
   NEARCUT_RETURN_IF_ERROR(
       cursor_->add_buffer(buffer.header, header_.checksum, buffer.values.size()));
   ++buffer_count_;
-  return consumer_.accept_buffer(buffer, std::move(payload));
+  return consumer_.accept_buffer(buffer, std::move(memory));
 }
 
 Status ResultStreamDecoder::decode_manifest(std::string_view payload) {

@@ -19,6 +19,11 @@ class ResultConsumer {
   /// Is called once per response, before its buffers.
   [[nodiscard]] virtual Status accept_description(const ResultDescription& description) = 0;
   [[nodiscard]] virtual Status accept_progress(const QueryProgress& progress) = 0;
+  /// Returns the offset in a file to which the first value of `buffer` is to be written. The values
+  /// have not arrived yet; they get an address that permits a direct write to that offset.
+  [[nodiscard]] virtual std::uint64_t get_file_offset(const ResultBufferView& /*buffer*/) const {
+    return 0;
+  }
   /// `buffer` points into `frame`. The cursor already includes it.
   [[nodiscard]] virtual Status accept_buffer(const ResultBufferView& buffer, Block frame) = 0;
 };
@@ -39,17 +44,25 @@ class ResultStreamDecoder {
   [[nodiscard]] const std::optional<QueryFailure>& get_failure() const { return failure_; }
 
  private:
+  enum class Phase : std::uint8_t { frame_header, buffer_header, payload };
+
+  /// Returns the part of the current frame that is filled next, from the start of its header or
+  /// payload.
+  [[nodiscard]] MutableByteSpan get_destination();
   [[nodiscard]] Status begin_frame();
+  void align_payload();
   [[nodiscard]] Status finish_frame();
   [[nodiscard]] Status decode_description(ByteSpan payload);
-  [[nodiscard]] Status decode_buffer(Block payload);
+  [[nodiscard]] Status decode_buffer(Block memory);
   [[nodiscard]] Status decode_manifest(std::string_view payload);
 
   std::optional<Cursor>& cursor_;
   ResultConsumer& consumer_;
   ResultFrameHeader header_;
-  Block payload_;
-  bool is_reading_payload_ = false;
+  Block memory_;
+  /// Lies in `memory_`.
+  MutableByteSpan payload_;
+  Phase phase_ = Phase::frame_header;
   /// The received part of the header or of the payload.
   std::size_t filled_bytes_ = 0;
   std::int64_t buffer_count_ = 0;
