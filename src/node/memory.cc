@@ -32,6 +32,16 @@ constexpr PoolShares kStorageShares{.block_cache = 7,
                                     .read = 10,
                                     .ingest = 13,
                                     .request = 1};
+/// Beyond this size, ingest and remote reads need little more. The combine pool limits how many
+/// tasks are queued, and thus how many share a scan (journal/shared-scans.md).
+constexpr std::size_t kBasePoolBytes = 192 * kMebibyte;
+constexpr PoolShares kExtraStorageShares{.block_cache = 7,
+                                         .work = 36,
+                                         .combine = 45,
+                                         .delivery = 5,
+                                         .read = 3,
+                                         .ingest = 3,
+                                         .request = 1};
 constexpr PoolShares kComputeShares{.block_cache = 7,
                                     .work = 35,
                                     .combine = 24,
@@ -55,15 +65,20 @@ MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes) {
   const std::size_t pool_bytes = memory_bytes - kFixedOverheadBytes - connection_bytes;
   const std::size_t filter_bytes = std::max(pool_bytes / 25, kMinFilterBytes);
   const std::size_t percent = (pool_bytes - filter_bytes) / 100;
-  const PoolShares& shares = role == NodeRole::storage ? kStorageShares : kComputeShares;
+  const std::size_t base_percent = std::min(percent, kBasePoolBytes / 100);
+  const auto get_bytes = [&](std::size_t PoolShares::* pool) {
+    return role == NodeRole::storage ? kStorageShares.*pool * base_percent +
+                                           kExtraStorageShares.*pool * (percent - base_percent)
+                                     : kComputeShares.*pool * percent;
+  };
   return {.overhead_bytes = memory_bytes - filter_bytes - 100 * percent,
-          .block_cache_bytes = shares.block_cache * percent,
-          .work_bytes = shares.work * percent,
-          .combine_bytes = shares.combine * percent,
-          .delivery_bytes = shares.delivery * percent,
-          .read_bytes = shares.read * percent,
-          .ingest_bytes = shares.ingest * percent,
-          .request_bytes = shares.request * percent,
+          .block_cache_bytes = get_bytes(&PoolShares::block_cache),
+          .work_bytes = get_bytes(&PoolShares::work),
+          .combine_bytes = get_bytes(&PoolShares::combine),
+          .delivery_bytes = get_bytes(&PoolShares::delivery),
+          .read_bytes = get_bytes(&PoolShares::read),
+          .ingest_bytes = get_bytes(&PoolShares::ingest),
+          .request_bytes = get_bytes(&PoolShares::request),
           .filter_bytes = filter_bytes,
           .max_http_connection_count = connection_bytes / (64 * kKibibyte),
           .max_send_queue_bytes = kMaxMessageHeaderBytes + connection_bytes / 8};

@@ -53,6 +53,19 @@ std::int64_t get_source_buffer_cells(std::span<const Pipeline> pipelines) {
   return cell_count;
 }
 
+/// Returns the cells of the first source's dataset that the node of `work` is expected to store.
+Region get_local_region(const QueryPlan& plan, const Work& work) {
+  if (!work.is_on_replica) {
+    return {};
+  }
+  const Dataset& dataset = *plan.sources.front().scan.dataset;
+  const SegmentPosition position = plan.describe_task(work.task).primary_segment;
+  const std::int64_t run_step_count = dataset.layout.run_length * dataset.layout.segment_shape.time;
+  Region run = get_segment_region(dataset, position);
+  run.time = shift_range({0, run_step_count}, run.time.begin / run_step_count * run_step_count);
+  return run;
+}
+
 std::size_t get_input_memory_bytes(const QueryPlan& plan, const Work& work,
                                    std::span<const Pipeline> pipelines) {
   if (work.input == WorkInput::root_partial) {
@@ -67,11 +80,14 @@ std::size_t get_input_memory_bytes(const QueryPlan& plan, const Work& work,
   std::size_t memory_bytes =
       BufferStorage::get_memory_bytes(*plan.stages.front().input_schema, cell_count);
   for (const Source& source : plan.sources) {
+    const Region local_region =
+        &source == plan.sources.data() ? get_local_region(plan, work) : Region();
     std::size_t reader_bytes = 0;
     for (const Pipeline& pipeline : pipelines) {
       pipeline.visit_source_regions([&](const Region& region) {
         reader_bytes = std::max(
-            reader_bytes, get_reader_memory_bytes(source.scan, to_dataset_region(source, region)));
+            reader_bytes,
+            get_reader_memory_bytes(source.scan, to_dataset_region(source, region), local_region));
       });
     }
     memory_bytes += reader_bytes;
@@ -182,7 +198,8 @@ class WorkRunner {
   std::unique_ptr<BufferSource> create_source() {
     const std::int64_t cell_count = get_source_buffer_cells(pipelines_);
     if (work_.input == WorkInput::segments) {
-      return std::make_unique<SegmentSource>(plan_, cell_count, environment_);
+      return std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_), cell_count,
+                                             environment_);
     }
     return std::make_unique<CutStreamReader>(*plan_.stages[work_.cut_stream_index].input_schema,
                                              cell_count,

@@ -37,6 +37,8 @@ struct Work {
   WorkOutput output = WorkOutput::result;
   /// The stream that is cut, in [1, QueryPlan::get_task_stage_count()), if either end is a cut.
   std::size_t cut_stream_index = 0;
+  /// True if the node is expected to store the task's primary segment. Affects only memory use.
+  bool is_on_replica = false;
 };
 
 /// Connects running work to its node. Every method may block; an error ends the work.

@@ -12,12 +12,17 @@ namespace nearcut {
 class SegmentSource : public BufferSource {
  public:
   /// `buffer_cell_count` is the largest get_max_buffer_cells() of the regions.
-  SegmentSource(const QueryPlan& plan, std::int64_t buffer_cell_count,
+  /// `local_region` is passed to RegionReader::set_local_region() of the first source.
+  SegmentSource(const QueryPlan& plan, const Region& local_region, std::int64_t buffer_cell_count,
                 WorkEnvironment& environment);
 
   Status stream_region(const Region& region, BufferSink& sink) override;
 
  private:
+  [[nodiscard]] Status open_readers(const Region& region);
+  [[nodiscard]] Status read_buffer(std::int64_t time_index, IndexRange lat);
+
+  Region local_region_;
   const std::vector<Source>& sources_;
   WorkEnvironment& environment_;
   BufferStorage storage_;

@@ -53,8 +53,9 @@ std::size_t get_segment_memory_bytes(const ScanRequest& scan, std::size_t segmen
 
 }  // namespace
 
-ReadLayout compute_read_layout(const ScanRequest& scan, const Region& region) {
-  ReadLayout layout{.region = region};
+ReadLayout compute_read_layout(const ScanRequest& scan, const Region& region,
+                               const Region& local_region) {
+  ReadLayout layout{.region = region, .local_region = local_region};
   if (region.empty() || scan.variable_indices.empty()) {
     return layout;
   }
@@ -103,14 +104,18 @@ std::size_t get_max_reply_bytes(const ScanRequest& scan, const ReadLayout& layou
   const std::size_t element_bytes = get_max_element_bytes(scan);
   const std::size_t variable_count = scan.variable_indices.size();
 
+  const std::size_t min_bytes = get_read_reply_bytes(1, get_cell_count(item_cells) * element_bytes);
+  if (contains_region(layout.local_region, {region.time, region.level_index, lat, span.lon})) {
+    return min_bytes;
+  }
+
   // The tiles share the size of one full reply: half equally, so that a thin halo gets many time
   // steps per request, and half by area.
   const std::size_t half_bytes = kMaxReadReplyBytes / 2;
   const std::size_t share_bytes =
       half_bytes / layout.get_tile_count() +
       half_bytes * cells.lat * cells.lon / (region.lat.size() * region.lon.size());
-  return std::clamp(share_bytes,
-                    get_read_reply_bytes(1, get_cell_count(item_cells) * element_bytes),
+  return std::clamp(share_bytes, min_bytes,
                     get_read_reply_bytes(max_chunk_count * variable_count,
                                          get_cell_count(cells) * variable_count * element_bytes));
 }

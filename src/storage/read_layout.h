@@ -28,6 +28,8 @@ struct ReadLayout {
   static constexpr std::size_t kTileOverheadBytes = 128;
 
   Region region;
+  /// See RegionReader::set_local_region().
+  Region local_region;
   std::vector<TileSpan> spans;
   /// The segment and chunk indices of `region.lat`.
   IndexRange tile_rows;
@@ -45,7 +47,8 @@ struct ReadLayout {
   [[nodiscard]] std::size_t get_tile_count() const { return tile_rows.size() * spans.size(); }
 };
 
-[[nodiscard]] ReadLayout compute_read_layout(const ScanRequest& scan, const Region& region);
+[[nodiscard]] ReadLayout compute_read_layout(const ScanRequest& scan, const Region& region,
+                                             const Region& local_region);
 
 /// Returns the storage of one decompressed chunk of a dataset variable, with its padding.
 [[nodiscard]] std::size_t get_slot_bytes(const Dataset& dataset, std::size_t variable_index);

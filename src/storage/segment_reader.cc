@@ -97,9 +97,11 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     }
   }
 
+  void set_local_region(const Region& region) override { layout_.local_region = region; }
+
   Status open_region(const Region& region) override {
     NEARCUT_RETURN_IF_ERROR(validate_region(region));
-    layout_ = compute_read_layout(scan_, region);
+    layout_ = compute_read_layout(scan_, region, layout_.local_region);
     cursors_ = std::vector<RemoteCursor>();
     evict_segments(layout_.max_open_segment_count);
     // Slots of the same size are kept with their contents, so that consecutive small regions within
@@ -108,6 +110,13 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
       allocate_slots();
     }
     return {};
+  }
+
+  void prepare_rows(std::int64_t time_index, std::int64_t lat_index, Block& row_memory) override {
+    if (member_ != nullptr) {
+      member_->advance_position(get_scan_position(time_index, lat_index),
+                                layout_.slot_storage_bytes, &row_memory);
+    }
   }
 
   Status read_rows(std::int64_t time_index, IndexRange lat,
@@ -123,11 +132,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
       const IndexRange rows{row, std::min(lat.end, round_up(row + 1, chunk_height))};
       const std::int64_t row_offset = (row - lat.begin) * get_row_stride(layout_.region.lon.size());
       if (member_ != nullptr) {
-        // Where a chunk serves several time steps, readers hold all rows of chunks at once.
-        const std::int64_t chunk_depth = dataset_.layout.chunk_shape.time;
-        member_->advance_position(
-            {time_index / chunk_depth, chunk_depth > 1 ? 0 : row / chunk_height},
-            layout_.slot_storage_bytes, rows.size() * layout_.row_bytes);
+        member_->advance_position(get_scan_position(time_index, row), layout_.slot_storage_bytes);
+        member_->add_selected_bytes(rows.size() * layout_.row_bytes);
       }
       for (const TileSpan& span : layout_.spans) {
         for (std::size_t shard_index = 0; shard_index < scan_.variable_indices.size();
@@ -142,6 +148,13 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   }
 
  private:
+  [[nodiscard]] ScanPosition get_scan_position(std::int64_t time_index,
+                                               std::int64_t lat_index) const {
+    // Where a chunk serves several time steps, readers hold all rows of chunks at once.
+    const BlockShape& shape = dataset_.layout.chunk_shape;
+    return {time_index / shape.time, shape.time > 1 ? 0 : lat_index / shape.lat};
+  }
+
   [[nodiscard]] const ChunkValues* find_chunk(const Dataset& dataset, std::size_t variable_index,
                                               const Region& cells) const override {
     const auto match = std::ranges::find(scan_.variable_indices, variable_index);
@@ -398,8 +411,9 @@ std::unique_ptr<RegionReader> create_segment_reader(ScanRequest scan,
   return std::make_unique<SegmentReader>(std::move(scan), std::move(replicas), statistics, member);
 }
 
-std::size_t get_reader_memory_bytes(const ScanRequest& scan, const Region& region) {
-  return compute_reader_memory_bytes(scan, compute_read_layout(scan, region));
+std::size_t get_reader_memory_bytes(const ScanRequest& scan, const Region& region,
+                                    const Region& local_region) {
+  return compute_reader_memory_bytes(scan, compute_read_layout(scan, region, local_region));
 }
 
 }  // namespace nearcut

@@ -40,6 +40,8 @@ class ReplicaAccess {
 
 /// Returns the most memory that a reader holds for `region`, remote replies included, wherever the
 /// segments are. A reader used for several regions holds at most the maximum over them.
-[[nodiscard]] std::size_t get_reader_memory_bytes(const ScanRequest& scan, const Region& region);
+/// `local_region` is that of RegionReader::set_local_region().
+[[nodiscard]] std::size_t get_reader_memory_bytes(const ScanRequest& scan, const Region& region,
+                                                  const Region& local_region = {});
 
 }  // namespace nearcut

@@ -74,13 +74,14 @@ class SegmentReaderTest : public testing::Test {
     statistics = {};
     declared_bytes = 0;
     reader = create_segment_reader(scan, replicas, &statistics);
+    reader->set_local_region(local_region);
   }
 
   /// Returns the dense cells of each scanned variable, and checks the reader's memory.
   Result<std::vector<std::string>> read_region(const Region& region,
                                                std::int64_t band_height = 16) {
     NEARCUT_RETURN_IF_ERROR(reader->open_region(region));
-    declared_bytes = std::max(declared_bytes, get_reader_memory_bytes(scan, region));
+    declared_bytes = std::max(declared_bytes, get_reader_memory_bytes(scan, region, local_region));
     std::vector<std::string> cells(scan.variable_indices.size());
     for (std::int64_t time = region.time.begin; time < region.time.end; ++time) {
       for (std::int64_t row = region.lat.begin; row < region.lat.end; row += band_height) {
@@ -125,6 +126,7 @@ class SegmentReaderTest : public testing::Test {
   const ShardKey tile_key{"uuid-1", "g0"};
   std::shared_ptr<TestReplicas> replicas;
   ScanRequest scan;
+  Region local_region;
   ReadStatistics statistics;
   std::size_t declared_bytes = 0;
   std::unique_ptr<RegionReader> reader;
@@ -183,6 +185,15 @@ TEST_F(SegmentReaderTest, ContinuesRemotelyAfterACorruptChunk) {
   overwrite_bytes(path, std::filesystem::file_size(path) / 2, "corrupt");
   expect_pattern(tile);
   EXPECT_THAT(replicas->bad_local_keys, ElementsAre(tile_key));
+}
+
+TEST_F(SegmentReaderTest, ReadsAMissingLocalRegionWithinItsSmallerMemory) {
+  local_region = tile;
+  load_tiled_dataset();
+  std::filesystem::remove(replicas->local.get_path(tile_key));
+  expect_pattern(tile);
+  EXPECT_GT(statistics.network_bytes, 0U);
+  EXPECT_LT(declared_bytes, get_reader_memory_bytes(scan, tile) / 2);
 }
 
 TEST_F(SegmentReaderTest, RejectsValidChunksOfAnotherShardInAnOpenFile) {

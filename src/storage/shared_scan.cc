@@ -69,6 +69,14 @@ double SharedScan::get_reference_nanoseconds_per_byte() const {
          (loaded_bytes_ == 0 ? 0 : get_nanoseconds_per_byte(load_time_, loaded_bytes_));
 }
 
+Block SharedScan::take_unused_block(std::size_t byte_count) {
+  const auto match =
+      std::ranges::find(unused_blocks_.rbegin(), unused_blocks_.rend(), byte_count, &Block::size);
+  Block block = std::move(*match);
+  unused_blocks_.erase(std::next(match).base());
+  return block;
+}
+
 ScanMember::ScanMember(SharedScan& scan, ScanWork work)
     : scan_(&scan), work_(std::move(work)), fiber_([this] {
         exchange_thread_observer(this);
@@ -82,23 +90,28 @@ std::chrono::nanoseconds ScanMember::get_cpu_time() const {
 
 void ScanMember::remove_holder(ChunkHolder& holder) {
   if (std::uncaught_exceptions() == 0) {
-    advance_position({position_.time, position_.lat + 1}, /*chunk_bytes=*/0, /*selected_bytes=*/0);
+    advance_position({position_.time, position_.lat + 1}, /*chunk_bytes=*/0);
   }
   std::erase(holders_, &holder);
 }
 
 void ScanMember::advance_position(ScanPosition position, std::uint64_t chunk_bytes,
-                                  std::uint64_t selected_bytes) {
-  if (!has_left() && position != position_ && scan_->members_.size() > 1) {
-    position_ = position;
-    chunk_bytes_ += chunk_bytes;
-    if (is_too_slow()) {
-      const BlockingScope leaving;
-    } else {
-      suspend_work();
-    }
+                                  Block* unused_memory) {
+  if (has_left() || position == position_ || scan_->members_.size() == 1) {
+    return;
   }
-  selected_bytes_ += selected_bytes;
+  position_ = position;
+  chunk_bytes_ += chunk_bytes;
+  if (is_too_slow()) {
+    const BlockingScope leaving;
+  } else if (unused_memory == nullptr) {
+    suspend_work();
+  } else {
+    const std::size_t byte_count = unused_memory->size();
+    scan_->unused_blocks_.push_back(std::move(*unused_memory));
+    suspend_work();
+    *unused_memory = scan_->take_unused_block(byte_count);
+  }
 }
 
 void ScanMember::record_load(std::chrono::nanoseconds cpu_time, std::uint64_t chunk_bytes) {

@@ -13,6 +13,7 @@
 #include "base/fiber.h"
 #include "grid/dataset.h"
 #include "storage/codec/chunk_values.h"
+#include "stream/block_pool.h"
 
 namespace nearcut {
 
@@ -83,10 +84,14 @@ class SharedScan {
   [[nodiscard]] static CpuClock make_cpu_clock();
   /// Returns the time per byte that the fastest member would need alone.
   [[nodiscard]] double get_reference_nanoseconds_per_byte() const;
+  /// Requires that `unused_blocks_` has a block of `byte_count` bytes.
+  [[nodiscard]] Block take_unused_block(std::size_t byte_count);
 
   const Options options_;
   BlockingObserver& observer_;
   std::vector<std::shared_ptr<ScanMember>> members_;
+  /// The unused memory of suspended members, most recently used last.
+  std::vector<Block> unused_blocks_;
   /// The cost of the chunks that all members have read and decompressed.
   std::chrono::nanoseconds load_time_{};
   std::uint64_t loaded_bytes_ = 0;
@@ -106,9 +111,13 @@ class ScanMember final : private BlockingObserver {
   void remove_holder(ChunkHolder& holder);
 
   /// Lets the members at lower positions run first. `chunk_bytes` is the uncompressed size of the
-  /// chunks that the caller needs at `position`, of which it now delivers `selected_bytes`.
+  /// chunks that the caller needs at `position`. Meanwhile they may use `unused_memory`, which is
+  /// then replaced by the most recently used block of its size.
   void advance_position(ScanPosition position, std::uint64_t chunk_bytes,
-                        std::uint64_t selected_bytes);
+                        Block* unused_memory = nullptr);
+
+  /// Counts the input of this member's filters.
+  void add_selected_bytes(std::uint64_t byte_count) { selected_bytes_ += byte_count; }
 
   /// Notes that this member spent `cpu_time` to read and decompress `chunk_bytes` for all members.
   void record_load(std::chrono::nanoseconds cpu_time, std::uint64_t chunk_bytes);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <latch>
+#include <set>
 #include <thread>
 
 #include "storage/segment_reader.h"
@@ -44,6 +45,7 @@ class SharedScanTest : public testing::Test {
     std::vector<ValueConstraint> constraints;
     ReadStatistics statistics;
     std::string cells;
+    std::set<const std::byte*> row_addresses;
     CheckedObserver observer;
     std::atomic<bool> is_cancelled = false;
     std::latch completed{1};
@@ -78,13 +80,15 @@ class SharedScanTest : public testing::Test {
     const auto reader = create_segment_reader({dataset, {0}, reading.constraints}, replicas,
                                               &reading.statistics, &member);
     ASSERT_TRUE(reader->open_region(region));
-    std::vector<std::byte> row(2 * get_row_stride(region.lon.size()));
+    Block row(2 * get_row_stride(region.lon.size()));
     for (std::int64_t time = region.time.begin; time < region.time.end; ++time) {
       for (std::int64_t lat = region.lat.begin; lat < region.lat.end && !reading.is_cancelled;
            ++lat) {
         reading.run_hook(member, time);
+        reader->prepare_rows(time, lat, row);
+        reading.row_addresses.insert(row.data());
         ASSERT_TRUE(reader->read_rows(time, {lat, lat + 1}, std::array{row.data()}));
-        reading.cells += as_string_view(row).substr(0, 2 * region.lon.size());
+        reading.cells += as_string_view(row.get_bytes()).substr(0, 2 * region.lon.size());
       }
     }
     reading.has_left = member.has_left();
@@ -127,6 +131,18 @@ TEST_F(SharedScanTest, DecompressesEachChunkOnce) {
   EXPECT_EQ(first.statistics.shared_bytes, 0);
   EXPECT_EQ(second.statistics.read_bytes, 0);
   EXPECT_GT(second.statistics.shared_bytes, 0);
+  expect_pattern(second);
+}
+
+TEST_F(SharedScanTest, PassesRowMemoryBetweenMembers) {
+  load_dataset();
+  const Reading& first = add_reading(tile);
+  const Reading& second = add_reading(tile);
+
+  run_scan();
+
+  EXPECT_THAT(second.row_addresses, testing::IsSupersetOf(first.row_addresses));
+  expect_pattern(first);
   expect_pattern(second);
 }
 

@@ -135,7 +135,8 @@ Block::~Block() {
 
 Block copy_to_block(ByteSpan bytes) {
   Block block(bytes.size());
-  std::ranges::copy(bytes, block.data());
+  // GCC 12 compiles std::ranges::copy() into a loop over single bytes.
+  std::copy_n(bytes.data(), bytes.size(), block.data());
   return block;
 }
 

@@ -8,14 +8,22 @@ MutableColumn allocate_column(DataType type, std::int64_t cell_count, Arena& are
 }
 
 BufferStorage::BufferStorage(const Schema& schema, std::int64_t cell_count)
-    : memory_(get_memory_bytes(schema, cell_count)) {
-  Arena arena(memory_.get_bytes());
+    : values(schema.variables.size()),
+      validity(schema.variables.size()),
+      cell_count_(cell_count),
+      memory_(get_memory_bytes(schema, cell_count)) {
   for (const StreamVariable& variable : schema.variables) {
-    const MutableColumn memory = allocate_column(variable.column_type, cell_count, arena);
-    values.push_back(static_cast<std::byte*>(memory.values));
-    validity.push_back(memory.validity);
-    columns.push_back(
-        {.type = variable.column_type, .values = memory.values, .validity = memory.validity});
+    columns.push_back({.type = variable.column_type});
+  }
+  bind_columns();
+}
+
+void BufferStorage::bind_columns() {
+  Arena arena(memory_.get_bytes());
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const MutableColumn memory = allocate_column(columns[index].type, cell_count_, arena);
+    columns[index].values = values[index] = static_cast<std::byte*>(memory.values);
+    columns[index].validity = validity[index] = memory.validity;
   }
 }
 

@@ -28,12 +28,22 @@ class BufferStorage {
 
   [[nodiscard]] static std::size_t get_memory_bytes(const Schema& schema, std::int64_t cell_count);
 
+  /// Calls `exchange(Block&)`, which may replace the memory by another block of the same size.
+  template <typename Exchange>
+  void exchange_memory(const Exchange& exchange) {
+    exchange(memory_);
+    bind_columns();
+  }
+
   /// One element per variable. `columns` refer to `values` and `validity`.
   std::vector<Column> columns;
   std::vector<std::byte*> values;
   std::vector<std::uint64_t*> validity;
 
  private:
+  void bind_columns();
+
+  std::int64_t cell_count_;
   Block memory_;
 };
 

@@ -264,7 +264,7 @@ Status Pipeline::finalize_partial(Block partial, BufferSink& sink) const {
                       "filter '{}' received a partial of {} bytes; expected {}", stages.back().name,
                       partial.size(), state.size());
   }
-  std::ranges::copy(partial.get_bytes(), state.begin());
+  std::copy_n(partial.data(), partial.size(), state.data());
   partial = Block();
   return driver.finalize_stage(last_index);
 }

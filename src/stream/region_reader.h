@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "grid/dataset.h"
+#include "stream/block_pool.h"
 #include "stream/schema.h"
 
 namespace nearcut {
@@ -27,9 +28,18 @@ class RegionReader {
  public:
   virtual ~RegionReader() = default;
 
+  /// States that this node is expected to store `region`, so that the reader needs little memory
+  /// for remote reads of it. Precedes open_region().
+  virtual void set_local_region(const Region& /*region*/) {}
+
   /// Starts a scan of `region`, in dataset indices. The region may cross segments, and `lon` is
   /// taken modulo the axis size on any grid.
   [[nodiscard]] virtual Status open_region(const Region& region) = 0;
+
+  /// May precede a read_rows() that starts at this row and writes to `row_memory`. The reader may
+  /// replace that block by one of the same size that is in the processor's cache.
+  virtual void prepare_rows(std::int64_t /*time_index*/, std::int64_t /*lat_index*/,
+                            Block& /*row_memory*/) {}
 
   /// Copies rows `lat` of one time step into `destinations`, one per variable, with rows
   /// get_row_stride(region.lon.size()) elements apart. May overwrite the row padding. Calls cover

@@ -16,10 +16,15 @@ constexpr std::size_t kRetainedPartialsPerSlot = 4;
 constexpr double kDiskWaitSampleWeight = 0.1;
 
 // journal/shared-scans.md explains these values.
-constexpr std::size_t kMaxScanMemberCount = 24;
-/// A user joins another's scan only up to this multiple of that user's usage, plus an allowance.
-constexpr double kMaxMemberUsageRatio = 1.1;
-constexpr double kMemberUsageAllowance = 0.02;
+constexpr std::size_t kMaxScanMemberCount = 32;
+constexpr double kMaxSimilarUsageRatio = 1.1;
+constexpr double kSimilarUsageAllowance = 0.02;
+
+/// Bounds the average slot count of a user or job that a shared scan serves out of turn, when the
+/// one with `usage` is next.
+double get_max_similar_usage(const ResourceUsage& usage, Time now) {
+  return kMaxSimilarUsageRatio * usage.slots.get_average_count(now) + kSimilarUsageAllowance;
+}
 
 bool is_backlogged(const WorkerJob& job, const Work& work) {
   return job.backlog_bytes >= kMaxBacklogBytes && work.output == WorkOutput::result;
@@ -228,11 +233,9 @@ bool AttemptRunner::adopt_orphan(WorkerJob& job, const wire::StartAttempt& comma
   return true;
 }
 
-void AttemptRunner::enqueue_attempt(const WorkerAttempt& attempt) {
+void AttemptRunner::enqueue_attempt(WorkerAttempt& attempt) {
   ++queued_count_;
-  if (const auto key = attempt.get_scan_key()) {
-    queued_ids_by_scan_key_.emplace(*key, attempt.get_work_id());
-  }
+  scan_queue_.add_attempt(attempt, context_.now);
   if (attempt.is_transfer()) {
     queued_transfer_ids_.push_back(attempt.get_work_id());
     return;
@@ -253,9 +256,7 @@ void AttemptRunner::enqueue_attempt(const WorkerAttempt& attempt) {
 
 void AttemptRunner::dequeue_attempt(const WorkerAttempt& attempt) {
   --queued_count_;
-  if (const auto key = attempt.get_scan_key()) {
-    queued_ids_by_scan_key_.erase({*key, attempt.get_work_id()});
-  }
+  scan_queue_.remove_attempt(attempt);
   WorkerJob& job = attempt.get_job();
   std::deque<WorkId>& queue = attempt.is_transfer() ? queued_transfer_ids_ : job.queued_work_ids;
   queue.erase(std::ranges::find(queue, attempt.get_work_id()));
@@ -293,32 +294,42 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
       best_priority = priority;
     }
   }
-  return selected == nullptr ? nullptr : &attempts_.at(selected->queued_work_ids.front());
+  return selected == nullptr ? nullptr
+                             : &select_scan_leader(attempts_.at(selected->queued_work_ids.front()));
+}
+
+WorkerAttempt& AttemptRunner::select_scan_leader(WorkerAttempt& next) const {
+  if (!next.get_scan_key() || !has_concurrent_scans()) {
+    return next;
+  }
+  const WorkerJob& next_job = next.get_job();
+  const double max_usage = get_max_similar_usage(next_job.usage, context_.now);
+  const auto is_eligible = [&](const WorkerAttempt& attempt) {
+    const WorkerJob& job = attempt.get_job();
+    return job.user_usage == next_job.user_usage && !is_backlogged(job, attempt.get_work()) &&
+           job.usage.slots.get_average_count(context_.now) <= max_usage;
+  };
+  WorkerAttempt* leader = scan_queue_.find_longest_waiting(context_.now, std::cref(is_eligible));
+  return leader != nullptr ? *leader : next;
 }
 
 std::vector<WorkerAttempt*> AttemptRunner::select_scan_members(WorkerAttempt& first) {
   std::vector<WorkerAttempt*> members = {&first};
-  const std::optional<std::uint64_t> key = first.get_scan_key();
-  if (!key) {
+  if (!first.get_scan_key()) {
     return members;
   }
-  const auto get_usage = [&](const WorkerAttempt& attempt) {
-    return attempt.get_job().user_usage->slots.get_average_count(context_.now);
-  };
-  const double max_usage = kMaxMemberUsageRatio * get_usage(first) + kMemberUsageAllowance;
+  const double max_usage = get_max_similar_usage(*first.get_job().user_usage, context_.now);
   std::size_t available_bytes =
       pool_.get_available_bytes(/*is_small=*/false) - first.get_required_bytes();
-  for (auto entry = queued_ids_by_scan_key_.lower_bound({*key, 0});
-       entry != queued_ids_by_scan_key_.end() && entry->first == *key &&
-       members.size() < kMaxScanMemberCount;
-       ++entry) {
-    WorkerAttempt& candidate = attempts_.at(entry->second);
+  for (WorkerAttempt* entry : scan_queue_.get_group(first)) {
+    WorkerAttempt& candidate = *entry;
     // Tasks of one job need different chunks.
     const bool is_new_job = std::ranges::none_of(members, [&](const WorkerAttempt* member) {
       return &member->get_job() == &candidate.get_job();
     });
-    if (!is_new_job || is_backlogged(candidate.get_job(), candidate.get_work()) ||
-        get_usage(candidate) > max_usage) {
+    if (!is_new_job || members.size() == kMaxScanMemberCount ||
+        is_backlogged(candidate.get_job(), candidate.get_work()) ||
+        candidate.get_job().user_usage->slots.get_average_count(context_.now) > max_usage) {
       continue;
     }
     if (candidate.get_required_bytes() <= available_bytes) {

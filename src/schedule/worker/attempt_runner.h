@@ -10,6 +10,7 @@
 
 #include "schedule/memory_pool.h"
 #include "schedule/worker/checkpoint_store.h"
+#include "schedule/worker/scan_queue.h"
 #include "schedule/worker/worker_attempt.h"
 #include "schedule/worker/worker_job.h"
 
@@ -61,9 +62,12 @@ class AttemptRunner {
   [[nodiscard]] std::size_t get_slot_count(bool is_small) const;
   [[nodiscard]] WorkerAttempt* find_attached(const WorkerJob& job, AttemptId attempt_id);
   [[nodiscard]] bool adopt_orphan(WorkerJob& job, const wire::StartAttempt& command);
-  void enqueue_attempt(const WorkerAttempt& attempt);
+  void enqueue_attempt(WorkerAttempt& attempt);
   void dequeue_attempt(const WorkerAttempt& attempt);
   [[nodiscard]] WorkerAttempt* select_queued_attempt();
+  /// Returns `next`, or an attempt of the same user with about the same priority whose scan has
+  /// waited longer.
+  [[nodiscard]] WorkerAttempt& select_scan_leader(WorkerAttempt& next) const;
   /// Returns `first` and the queued attempts that are to share its scan, for all of which there is
   /// memory. Returns none if memory is short and the processors are busy, so that waiting is free.
   [[nodiscard]] std::vector<WorkerAttempt*> select_scan_members(WorkerAttempt& first);
@@ -89,7 +93,7 @@ class AttemptRunner {
   std::vector<WorkerJob*> waiting_jobs_;
   /// Queued copies of partials, which need memory but no slot.
   std::deque<WorkId> queued_transfer_ids_;
-  std::set<std::pair<std::uint64_t, WorkId>> queued_ids_by_scan_key_;
+  ScanQueue scan_queue_;
   /// The attempts that have a scan key.
   std::map<const WorkerJob*, int> scan_counts_by_job_;
   /// The attempts that use each slot, by WorkerAttempt::get_scan_id().

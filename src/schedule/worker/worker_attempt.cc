@@ -13,6 +13,8 @@ WorkerAttempt::WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> jo
   if (is_probe() && job_->description->get_partial_memory_bytes(work_.task.segment_id) == 0) {
     work_.output = WorkOutput::result;
   }
+  work_.is_on_replica =
+      work_.input == WorkInput::segments && command.cut_index() > 0 && !is_probe();
   required_bytes_ = compute_required_bytes();
   const ChainProfile& profile = job_->description->get_chain_profile();
   if (profile.can_share_scans && !job_->is_small() &&
