@@ -7,6 +7,3 @@ target_link_libraries(storage_benchmark PRIVATE nearcut_storage)
 
 add_executable(catalog_benchmark EXCLUDE_FROM_ALL catalog.cc)
 target_link_libraries(catalog_benchmark PRIVATE nearcut_node)
-
-add_executable(cold_read_benchmark EXCLUDE_FROM_ALL cold_read.cc)
-target_link_libraries(cold_read_benchmark PRIVATE nearcut_storage)

@@ -17,9 +17,7 @@ Result<std::shared_ptr<const ShardFile>> open_expected_shard(SegmentStore& store
 }  // namespace
 
 LocalSegment::LocalSegment(const SegmentScan& scan)
-    : scan_(&scan),
-      grid_(scan.shards.front().region, scan.shards.front().chunk_shape),
-      read_aheads_(scan.shards.size()) {}
+    : scan_(&scan), grid_(scan.shards.front().region, scan.shards.front().chunk_shape) {}
 
 Result<LocalSegment> LocalSegment::open(SegmentStore& store, const SegmentScan& scan,
                                         const BadShardHandler& report_bad_shard) {
@@ -50,7 +48,7 @@ Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
   const ShardDescriptor& shard = scan_->shards[row.shard_index];
   const std::int64_t first_index = grid_.get_index(row.first);
   const std::int64_t end_index = first_index + row.chunk_count;
-  ByteSpan buffered;
+  MutableByteSpan buffered;
   for (std::int64_t index = first_index; index < end_index; ++index) {
     const ChunkEntry& chunk = get_chunk(row.shard_index, index);
     if (buffered.empty() && is_skipped(row.shard_index, index)) {
@@ -63,11 +61,10 @@ Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
       continue;
     }
     if (buffered.empty()) {
-      const std::size_t byte_count =
-          get_contiguous_bytes(row.shard_index, {index, end_index}, buffer.size());
-      statistics.read_bytes += byte_count;
-      NEARCUT_ASSIGN_OR_RETURN(buffered,
-                               read_bytes(row.shard_index, chunk.offset, buffer.first(byte_count)));
+      buffered =
+          buffer.first(get_contiguous_bytes(row.shard_index, {index, end_index}, buffer.size()));
+      statistics.read_bytes += buffered.size();
+      NEARCUT_RETURN_IF_ERROR(files_[row.shard_index]->read_at(chunk.offset, buffered));
     }
     NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame,
                              verify_chunk(chunk, buffered.first(chunk.stored_bytes)));
@@ -75,53 +72,6 @@ Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
     buffered = buffered.subspan(chunk.stored_bytes);
   }
   return {};
-}
-
-void LocalSegment::start_read_ahead(const Region& region, const ReadAheadOptions& options) {
-  if (options.method == ReadAheadOptions::Method::kernel) {
-    return;
-  }
-  for (std::size_t index = 0; index < files_.size(); ++index) {
-    read_aheads_[index] =
-        ReadAhead::create(*files_[index], list_ranges(index, region, options.max_range_bytes),
-                          options)
-            .value_or(nullptr);
-  }
-}
-
-std::vector<FileRange> LocalSegment::list_ranges(std::size_t shard_index, const Region& region,
-                                                 std::size_t max_bytes) const {
-  // Reading a gap of this size costs less than another request.
-  constexpr std::uint64_t kMaxGapBytes = 32 * kKibibyte;
-  const ChunkGrid selection(region, scan_->shards.front().chunk_shape);
-  std::vector<FileRange> ranges;
-  for (std::int64_t index = 0; index < selection.get_chunk_count(); ++index) {
-    const std::int64_t chunk_index = grid_.get_index(selection.get_position(index));
-    const ChunkEntry& chunk = get_chunk(shard_index, chunk_index);
-    if (chunk.stored_bytes > max_bytes || is_skipped(shard_index, chunk_index)) {
-      continue;
-    }
-    const FileRange range{chunk.offset, chunk.offset + chunk.stored_bytes};
-    if (!ranges.empty() && range.begin - ranges.back().end <= kMaxGapBytes &&
-        range.end - ranges.back().begin <= max_bytes) {
-      ranges.back().end = range.end;
-    } else {
-      ranges.push_back(range);
-    }
-  }
-  return ranges;
-}
-
-Result<ByteSpan> LocalSegment::read_bytes(std::size_t shard_index, std::uint64_t offset,
-                                          MutableByteSpan buffer) const {
-  if (ReadAhead* read_ahead = read_aheads_[shard_index].get()) {
-    if (auto bytes = read_ahead->read_range({offset, offset + buffer.size()});
-        !bytes || !bytes->empty()) {
-      return bytes;
-    }
-  }
-  NEARCUT_RETURN_IF_ERROR(files_[shard_index]->read_at(offset, buffer));
-  return buffer;
 }
 
 bool LocalSegment::is_excluded(std::int64_t chunk_index) const {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "storage/chunk_grid.h"
-#include "storage/read_ahead.h"
 #include "storage/read_service.h"
 #include "storage/read_statistics.h"
 #include "storage/segment_scan.h"
@@ -33,9 +32,6 @@ class LocalSegment {
   [[nodiscard]] static Result<LocalSegment> open(SegmentStore& store, const SegmentScan& scan,
                                                  const BadShardHandler& report_bad_shard);
 
-  /// Announces that the chunks of `region` will be read in order.
-  void start_read_ahead(const Region& region, const ReadAheadOptions& options);
-
   /// Returns the size of the EncodedChunk that read_chunks() delivers for the first chunk of `row`.
   [[nodiscard]] std::size_t get_encoded_bytes(const ChunkRow& row) const;
 
@@ -58,17 +54,9 @@ class LocalSegment {
   [[nodiscard]] std::size_t get_contiguous_bytes(std::size_t shard_index, IndexRange chunks,
                                                  std::size_t max_bytes) const;
 
-  [[nodiscard]] std::vector<FileRange> list_ranges(std::size_t shard_index, const Region& region,
-                                                   std::size_t max_bytes) const;
-  /// Returns as many bytes as `buffer` holds, in that buffer or elsewhere.
-  [[nodiscard]] Result<ByteSpan> read_bytes(std::size_t shard_index, std::uint64_t offset,
-                                            MutableByteSpan buffer) const;
-
   const SegmentScan* scan_;
   ChunkGrid grid_;
   std::vector<std::shared_ptr<const ShardFile>> files_;
-  /// One element per shard, which may be null.
-  std::vector<std::unique_ptr<ReadAhead>> read_aheads_;
 };
 
 }  // namespace nearcut

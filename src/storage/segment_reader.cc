@@ -307,13 +307,6 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
               *store, segment.scan,
               std::bind_front(&ReplicaAccess::report_bad_shard, replicas_.get()))) {
         segment.local = *std::move(local);
-        if (const ReadAheadOptions* options = replicas_->get_read_ahead_options()) {
-          Region region = intersect_regions(segment.scan.shards.front().region, layout_.region);
-          region.lon = std::ranges::find_if(layout_.spans, [&](const TileSpan& span) {
-                         return span.lon.contains(cells.lon.begin);
-                       })->lon;
-          segment.local->start_read_ahead(region, *options);
-        }
       }
     }
     return segment;

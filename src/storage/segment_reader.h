@@ -11,7 +11,6 @@
 
 namespace nearcut {
 
-struct ReadAheadOptions;
 class ScanMember;
 class SegmentStore;
 
@@ -22,9 +21,6 @@ class ReplicaAccess {
 
   /// Returns this node's store if it should hold the segment, or else nullptr.
   [[nodiscard]] virtual SegmentStore* find_local_store(const SegmentPosition& position) = 0;
-
-  /// Returns nullptr to leave read-ahead to the kernel.
-  [[nodiscard]] virtual const ReadAheadOptions* get_read_ahead_options() const { return nullptr; }
 
   /// Reports a local shard that is missing, stale or corrupt. The reader continues remotely.
   virtual void report_bad_shard(const ShardDescriptor& expected, const Error& error) = 0;

@@ -23,7 +23,6 @@ class ShardFile {
 
   [[nodiscard]] const ShardMetadata& get_metadata() const { return metadata_; }
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
-  [[nodiscard]] int get_descriptor() const { return file_.get_descriptor(); }
 
   /// Reads raw bytes, under the store's rate limit.
   [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination) const;
