@@ -1,5 +1,7 @@
 """Storage formats, files that store one grid differently, and files that must be refused."""
 
+import struct
+
 import netCDF4
 import numcodecs
 import numpy as np
@@ -262,12 +264,35 @@ def test_conflicting_file_is_refused_by_name(cluster, dataset_name, tmp_path, mo
     assert_ingest_refused(cluster, dataset_name, [path, "--append"], "second.nc", cause)
 
 
-def test_file_that_hangs_hdf5_is_refused_by_name(cluster, dataset_name, tmp_path):
-    """HDF5 1.10 loops forever on a global heap object whose index and size are 0."""
+def test_variables_may_be_in_the_only_group_of_a_file(cluster, dataset_name, tmp_path):
+    source = make_source([0, 1])
+    path = write_netcdf(
+        source, tmp_path / "a.nc", group="L3/Grid", encoding={"sst": {"zlib": True}}
+    )
+    cluster.run("ingest", dataset_name, path)
+    assert_dataset_equals(cluster, dataset_name, source)
+
+
+@pytest.mark.parametrize(
+    ("contents", "cause"),
+    [(b"\x1f\x8b\x08\0", "gzip"), (b"<html>", "failed download"), (b"GRIB", "GRIB format")],
+)
+def test_file_of_another_format_is_refused_with_that_format(
+    cluster, dataset_name, tmp_path, contents, cause
+):
+    (tmp_path / "a.nc").write_bytes(contents)
+    assert_ingest_refused(cluster, dataset_name, [tmp_path], "a.nc", cause)
+
+
+@pytest.mark.parametrize("object_header", [bytes(16), struct.pack("<QQ", 1, 2**29)])
+def test_file_that_hangs_or_crashes_hdf5_is_refused_by_name(
+    cluster, dataset_name, tmp_path, object_header
+):
+    """HDF5 1.10 loops on a global heap object of index and size 0, and crashes on a huge one."""
     path = write_netcdf(make_source(), tmp_path / "corrupt.nc")
     contents = bytearray(path.read_bytes())
     object_offset = contents.index(b"GCOL") + 16
-    contents[object_offset : object_offset + 16] = bytes(16)
+    contents[object_offset : object_offset + 16] = object_header
     path.write_bytes(contents)
 
     assert_ingest_refused(cluster, dataset_name, [path], f"'{path}'")

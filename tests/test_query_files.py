@@ -57,6 +57,7 @@ def test_polygon_is_read_from_geojson(run_with_file, tmp_path):
         ("--points", "lat,lon\n1,5,2,5\n", "line 2: it has 4 fields"),
         ("--points", "lat,lon\n1,2\n\n3\n", "line 4: lon is ''"),
         ("--track", "time,lat,lon\n01/02/2020,1,2\n", "line 2: date '01/02/2020' is ambiguous"),
+        ("--points", 'lat,lon,note\n1,2,"see\n3,4"\n', "line 2: a quoted field"),
         ("--polygon", "POLYGON ((1 2))", "not valid JSON"),
     ],
 )

@@ -1,17 +1,18 @@
-"""One-day appends, in turn, to archives of different lengths.
+"""One-day appends, in turn, to archives of different lengths, and the bytes that appends write.
 
-The grid is tiny, so that the time is that of the metadata and the commit.
+The timed grid is tiny, so that the time is that of the metadata and the commit.
 """
 
 import tempfile
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from bench.common import create_argument_parser, log_progress, print_figures
 from bench.scenarios.ingest import get_clock_seconds
 from harness.cluster import Cluster, start_cluster
-from harness.source_files import write_source_file
+from harness.source_files import write_random_series, write_source_file
 
 COORDINATES = np.arange(20.0)
 DAYS_PER_YEAR = 365
@@ -53,6 +54,31 @@ def measure_appends(cluster: Cluster, year_counts: list[int], append_count: int)
     return list(np.median(seconds[..., 0], axis=0))
 
 
+def measure_write_amplification(cluster: Cluster, seed: int) -> float:
+    """Appends the days of one segment. Returns the disk writes of the storage nodes over the size
+    of the shards that remain."""
+    nodes = cluster.get_nodes("storage")
+
+    def get_written_bytes() -> int:
+        return sum(psutil.Process(node["pid"]).io_counters().write_bytes for node in nodes)
+
+    start_bytes = get_written_bytes()
+    with tempfile.TemporaryDirectory(prefix="nearcut-") as directory:
+        lat, lon = np.arange(-89.75, 90, 0.5), np.arange(0, 360, 0.5)
+        paths = write_random_series(
+            Path(directory), seed, lat, lon, file_count=64, steps_per_file=1
+        )
+        cluster.run("ingest", "daily", paths[0])
+        for path in paths[1:]:
+            cluster.run("ingest", "daily", path, "--append")
+    written_bytes = get_written_bytes() - start_bytes
+    dataset = cluster.run_json("dataset", "show", "daily")
+    (extent,) = dataset["extents"]
+    pattern = f"shards/{dataset['uuid']}/{extent['generation']}/*/c.*"
+    shards = [path for node in nodes for path in Path(node["data_dir"]).glob(pattern)]
+    return written_bytes / sum(path.stat().st_size for path in shards)
+
+
 def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.add_argument(
@@ -64,11 +90,14 @@ def main() -> None:
     settings = {"version_retention_seconds": 0}
     with start_cluster(storage_count=4, compute_count=1, settings=settings) as cluster:
         medians = measure_appends(cluster, arguments.years, arguments.appends)
+        amplification = measure_write_amplification(cluster, arguments.seed)
     figures = {
         f"append_ms_{count}_years": 1000 * median
         for count, median in zip(arguments.years, medians, strict=True)
     }
-    print_figures(figures | {"append_growth": max(medians) / medians[0]})
+    print_figures(
+        figures | {"append_growth": max(medians) / medians[0], "write_amplification": amplification}
+    )
 
 
 if __name__ == "__main__":

@@ -55,6 +55,9 @@ class PositionParser {
     if (!has_header()) {
       return read_header(line);
     }
+    if (std::ranges::count(line, '"') % 2 != 0) {
+      return make_error(ErrorCode::invalid_argument, "a quoted field must end on its line");
+    }
     Fields fields = split_fields(line, delimiter_);
     while (!fields.empty() && fields.back().empty()) {
       fields.pop_back();

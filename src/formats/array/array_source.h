@@ -49,7 +49,7 @@ struct SourceArray {
   Result<SourceChunkReader> chunk_reader;
 };
 
-/// The root group of a NetCDF file or a Zarr store.
+/// One group of a NetCDF file or a Zarr store.
 struct ArraySource {
   SourceAttributes attributes;
   std::vector<SourceArray> arrays;

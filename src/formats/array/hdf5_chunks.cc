@@ -69,9 +69,9 @@ bool add_filters(const std::vector<H5Z_filter_t>& filters, std::uint32_t skipped
 /// The library lock guards the members.
 class Hdf5Variable {
  public:
-  Hdf5Variable(std::shared_ptr<const Hdf5Handle> file, std::filesystem::path path,
+  Hdf5Variable(std::shared_ptr<const Hdf5Handle> group, std::filesystem::path path,
                const SourceArray& array, ChunkEncoding encoding, double fill_value)
-      : file_(std::move(file)),
+      : group_(std::move(group)),
         path_(std::move(path)),
         name_(array.name),
         shape_(array.shape.begin(), array.shape.end()),
@@ -123,9 +123,9 @@ class Hdf5Variable {
   Status open_dataset() {
     // NetCDF-4 renames a variable that has the name of a dimension without being its coordinate.
     const std::string alias = "_nc4_non_coord_" + name_;
-    const bool has_alias = H5Lexists(file_->get_id(), alias.c_str(), H5P_DEFAULT) > 0;
+    const bool has_alias = H5Lexists(group_->get_id(), alias.c_str(), H5P_DEFAULT) > 0;
     auto dataset = std::make_unique<Hdf5Handle>(
-        H5Dopen2(file_->get_id(), (has_alias ? alias : name_).c_str(), H5P_DEFAULT));
+        H5Dopen2(group_->get_id(), (has_alias ? alias : name_).c_str(), H5P_DEFAULT));
     const Hdf5Handle space(H5Dget_space(dataset->get_id()));
     const Hdf5Handle type(H5Dget_type(dataset->get_id()));
     const Hdf5Handle properties(H5Dget_create_plist(dataset->get_id()));
@@ -173,7 +173,7 @@ class Hdf5Variable {
     return {};
   }
 
-  const std::shared_ptr<const Hdf5Handle> file_;
+  const std::shared_ptr<const Hdf5Handle> group_;
   const std::filesystem::path path_;
   const std::string name_;
   const Hdf5Indices shape_;
@@ -203,12 +203,17 @@ Result<std::shared_ptr<const Hdf5Handle>> open_hdf5_file(const std::filesystem::
   return file;
 }
 
-Result<SourceChunkReader> make_hdf5_chunk_reader(std::shared_ptr<const Hdf5Handle> file,
+std::shared_ptr<const Hdf5Handle> open_hdf5_group(const Hdf5Handle& parent, const char* name) {
+  const auto lock = lock_hdf5_library();
+  return std::make_shared<const Hdf5Handle>(H5Gopen2(parent.get_id(), name, H5P_DEFAULT));
+}
+
+Result<SourceChunkReader> make_hdf5_chunk_reader(std::shared_ptr<const Hdf5Handle> group,
                                                  const std::filesystem::path& path,
                                                  const SourceArray& array, double fill_value) {
   NEARCUT_ASSIGN_OR_RETURN(ChunkEncoding encoding, make_plain_encoding(array));
   return std::bind_front(&Hdf5Variable::read_chunk,
-                         std::make_shared<Hdf5Variable>(std::move(file), path, array,
+                         std::make_shared<Hdf5Variable>(std::move(group), path, array,
                                                         std::move(encoding), fill_value));
 }
 

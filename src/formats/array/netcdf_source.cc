@@ -20,21 +20,37 @@ constexpr std::int64_t kContiguousChunkElementCount = 512 * 1024;
 /// Bounds the CPU time for reading the metadata of a large file.
 constexpr std::uint64_t kMaxMetadataBytes = 55 * kMebibyte;
 
-enum class FileFormat : std::uint8_t { unknown, classic, hdf5, compressed };
+enum class FileFormat : std::uint8_t { other, classic, hdf5 };
 
-FileFormat detect_format(const File& file) {
-  std::array<std::byte, 4> bytes{};
-  if (!file.read_at(0, bytes)) {
-    return FileFormat::unknown;
+struct FileSignature {
+  std::string_view prefix;
+  FileFormat format = FileFormat::other;
+  /// Completes the message "the file is ..." for FileFormat::other.
+  std::string_view description;
+};
+
+constexpr auto kFileSignatures = std::to_array<FileSignature>({
+    {"CDF\1", FileFormat::classic},
+    {"CDF\2", FileFormat::classic},
+    {"CDF\5", FileFormat::classic},
+    {"\211HDF", FileFormat::hdf5},
+    {.prefix = "\37\213", .description = "in gzip format; decompress it first"},
+    {.prefix = "BZh", .description = "in bzip2 format; decompress it first"},
+    {.prefix = "PK\3\4", .description = "a zip archive; extract it first"},
+    {.prefix = "\16\3\23\1", .description = "in HDF4 format; convert it to NetCDF first"},
+    {.prefix = "GRIB", .description = "in GRIB format; convert it to NetCDF first"},
+    {.prefix = "<", .description = "HTML or XML text, such as the error page of a failed download"},
+});
+
+FileSignature read_signature(const File& file) {
+  if (std::array<std::byte, 4> bytes{}; file.read_at(0, bytes)) {
+    for (const FileSignature& signature : kFileSignatures) {
+      if (as_string_view(bytes).starts_with(signature.prefix)) {
+        return signature;
+      }
+    }
   }
-  const std::string_view signature = as_string_view(bytes);
-  if (signature == "CDF\1" || signature == "CDF\2" || signature == "CDF\5") {
-    return FileFormat::classic;
-  }
-  if (signature.starts_with("\x1f\x8b") || signature.starts_with("BZh") || signature == "PK\3\4") {
-    return FileFormat::compressed;
-  }
-  return signature == "\211HDF" ? FileFormat::hdf5 : FileFormat::unknown;
+  return {.description = file.get_size() == 0U ? "empty" : "not in NetCDF-3 or NetCDF-4 format"};
 }
 
 struct NetcdfType {
@@ -76,10 +92,10 @@ class MetadataReader {
     NEARCUT_RETURN_IF_ERROR(open_values());
     // libnetcdf would take some relative paths for URLs.
     NEARCUT_RETURN_IF_ERROR(check_status(nc_open(("." / path_).c_str(), NC_NOWRITE, &file_id_)));
+    group_id_ = file_id_;
     ArraySource source;
     NEARCUT_ASSIGN_OR_RETURN(source.attributes, read_attributes(NC_GLOBAL));
-    int variable_count = 0;
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_nvars(file_id_, &variable_count)));
+    NEARCUT_ASSIGN_OR_RETURN(const int variable_count, enter_data_group());
     for (int variable_id = 0; variable_id < variable_count; ++variable_id) {
       NEARCUT_ASSIGN_OR_RETURN(source.arrays.emplace_back(), read_variable(variable_id));
     }
@@ -90,24 +106,23 @@ class MetadataReader {
   using Name = std::array<char, NC_MAX_NAME + 1>;
 
   Status check_status(int status) const {
+    if (status == NC_EHDFERR) {
+      return make_error(ErrorCode::data_loss,
+                        "HDF5 cannot read the metadata: the file is truncated or corrupt");
+    }
     return check_netcdf_status(status, "read the metadata of", path_.filename());
   }
 
   Status open_values() {
     NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path_, O_RDONLY | O_NONBLOCK));
-    const FileFormat format = detect_format(file);
-    if (format == FileFormat::compressed) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the file is in gzip, bzip2 or zip format; decompress it first");
-    }
-    if (format == FileFormat::unknown) {
-      return make_error(ErrorCode::invalid_argument, "the file is {}",
-                        file.get_size() == 0U ? "empty" : "not in NetCDF-3 or NetCDF-4 format");
+    const FileSignature signature = read_signature(file);
+    if (signature.format == FileFormat::other) {
+      return make_error(ErrorCode::invalid_argument, "the file is {}", signature.description);
     }
     NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t file_bytes, file.get_size());
     guard_.emplace(path_, std::min(file_bytes, kMaxMetadataBytes));
-    if (format == FileFormat::hdf5) {
-      NEARCUT_ASSIGN_OR_RETURN(hdf5_file_, open_hdf5_file(path_));
+    if (signature.format == FileFormat::hdf5) {
+      NEARCUT_ASSIGN_OR_RETURN(hdf5_group_, open_hdf5_file(path_));
       return {};
     }
     NEARCUT_ASSIGN_OR_RETURN(classic_layouts_, read_classic_layout(file));
@@ -115,21 +130,37 @@ class MetadataReader {
     return {};
   }
 
+  /// Descends while the group holds nothing but one subgroup. Returns the count of its variables.
+  Result<int> enter_data_group() {
+    int variable_count = 0;
+    int subgroup_count = 0;
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_nvars(group_id_, &variable_count)));
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grps(group_id_, &subgroup_count, nullptr)));
+    if (variable_count > 0 || subgroup_count != 1) {
+      return variable_count;
+    }
+    Name name{};
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grps(group_id_, nullptr, &group_id_)));
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grpname(group_id_, name.data())));
+    hdf5_group_ = open_hdf5_group(*hdf5_group_, name.data());
+    return enter_data_group();
+  }
+
   /// An attribute of a user-defined type stays empty.
   Result<SourceAttribute> read_attribute(int variable_id, const char* name) const {
     nc_type type = NC_NAT;
     std::size_t length = 0;
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_att(file_id_, variable_id, name, &type, &length)));
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_att(group_id_, variable_id, name, &type, &length)));
     SourceAttribute attribute{.is_floating_point = type == NC_FLOAT || type == NC_DOUBLE};
     if (type == NC_CHAR) {
       std::string characters(length, '\0');
       NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_get_att_text(file_id_, variable_id, name, characters.data())));
+          check_status(nc_get_att_text(group_id_, variable_id, name, characters.data())));
       attribute.text = characters.substr(0, characters.find('\0'));
     } else if (type == NC_STRING) {
       std::vector<char*> strings(length);
       NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_get_att_string(file_id_, variable_id, name, strings.data())));
+          check_status(nc_get_att_string(group_id_, variable_id, name, strings.data())));
       for (const char* string : strings) {
         attribute.text.append(attribute.text.empty() ? "" : " ")
             .append(string == nullptr ? "" : string);
@@ -138,19 +169,20 @@ class MetadataReader {
     } else if (type <= NC_MAX_ATOMIC_TYPE) {
       attribute.numbers.resize(length);
       NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_get_att_double(file_id_, variable_id, name, attribute.numbers.data())));
+          check_status(nc_get_att_double(group_id_, variable_id, name, attribute.numbers.data())));
     }
     return attribute;
   }
 
   Result<SourceAttributes> read_attributes(int variable_id) const {
     int attribute_count = 0;
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_varnatts(file_id_, variable_id, &attribute_count)));
+    NEARCUT_RETURN_IF_ERROR(
+        check_status(nc_inq_varnatts(group_id_, variable_id, &attribute_count)));
     SourceAttributes attributes;
     for (int index = 0; index < attribute_count; ++index) {
       Name name{};
       NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_inq_attname(file_id_, variable_id, index, name.data())));
+          check_status(nc_inq_attname(group_id_, variable_id, index, name.data())));
       NEARCUT_ASSIGN_OR_RETURN(attributes[name.data()], read_attribute(variable_id, name.data()));
     }
     return attributes;
@@ -159,18 +191,19 @@ class MetadataReader {
   Status read_shape(int variable_id, int rank, SourceArray& array) const {
     std::vector<int> dimension_ids(rank);
     NEARCUT_RETURN_IF_ERROR(
-        check_status(nc_inq_vardimid(file_id_, variable_id, dimension_ids.data())));
+        check_status(nc_inq_vardimid(group_id_, variable_id, dimension_ids.data())));
     for (const int dimension_id : dimension_ids) {
       Name name{};
       std::size_t size = 0;
-      NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_dim(file_id_, dimension_id, name.data(), &size)));
+      NEARCUT_RETURN_IF_ERROR(
+          check_status(nc_inq_dim(group_id_, dimension_id, name.data(), &size)));
       array.dimensions.emplace_back(name.data());
       array.shape.push_back(static_cast<std::int64_t>(std::min<std::size_t>(size, INT64_MAX)));
     }
     int storage = NC_CONTIGUOUS;
     std::vector<std::size_t> chunk_sizes(rank);
     NEARCUT_RETURN_IF_ERROR(
-        check_status(nc_inq_var_chunking(file_id_, variable_id, &storage, chunk_sizes.data())));
+        check_status(nc_inq_var_chunking(group_id_, variable_id, &storage, chunk_sizes.data())));
     array.chunk_shape = storage == NC_CHUNKED ? ArrayIndices(chunk_sizes.begin(), chunk_sizes.end())
                                               : choose_contiguous_chunk_shape(array.shape);
     return {};
@@ -187,8 +220,8 @@ class MetadataReader {
     // Reading into the type of the array applies _Unsigned to the fill value.
     return visit_data_type(array.type, [&](auto fill_value) -> Result<SourceChunkReader> {
       NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_inq_var_fill(file_id_, variable_id, nullptr, &fill_value)));
-      return make_hdf5_chunk_reader(hdf5_file_, path_, array, static_cast<double>(fill_value));
+          check_status(nc_inq_var_fill(group_id_, variable_id, nullptr, &fill_value)));
+      return make_hdf5_chunk_reader(hdf5_group_, path_, array, static_cast<double>(fill_value));
     });
   }
 
@@ -197,13 +230,13 @@ class MetadataReader {
     nc_type type_id = NC_NAT;
     int rank = 0;
     NEARCUT_RETURN_IF_ERROR(check_status(
-        nc_inq_var(file_id_, variable_id, name.data(), &type_id, &rank, nullptr, nullptr)));
+        nc_inq_var(group_id_, variable_id, name.data(), &type_id, &rank, nullptr, nullptr)));
     SourceArray array{.name = name.data()};
     NEARCUT_RETURN_IF_ERROR(read_shape(variable_id, rank, array));
     NEARCUT_ASSIGN_OR_RETURN(array.attributes, read_attributes(variable_id));
     const auto* type = std::ranges::find(kNetcdfTypes, type_id, &NetcdfType::id);
     if (type == kNetcdfTypes.end()) {
-      NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_type(file_id_, type_id, name.data(), nullptr)));
+      NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_type(group_id_, type_id, name.data(), nullptr)));
       array.chunk_reader =
           make_error(ErrorCode::invalid_argument, "variable '{}' has the unsupported type '{}'",
                      array.name, name.data());
@@ -223,7 +256,8 @@ class MetadataReader {
   const std::filesystem::path path_;
   std::optional<LibraryCallGuard> guard_;
   int file_id_ = -1;
-  std::shared_ptr<const Hdf5Handle> hdf5_file_;
+  int group_id_ = -1;
+  std::shared_ptr<const Hdf5Handle> hdf5_group_;
   std::shared_ptr<const File> classic_file_;
   std::vector<ClassicVariableLayout> classic_layouts_;
 };
@@ -232,8 +266,7 @@ class MetadataReader {
 
 bool has_netcdf_signature(const std::filesystem::path& path) {
   const Result<File> file = File::open(path, O_RDONLY | O_NONBLOCK);
-  const FileFormat format = file ? detect_format(*file) : FileFormat::unknown;
-  return format == FileFormat::classic || format == FileFormat::hdf5;
+  return file && read_signature(*file).format != FileFormat::other;
 }
 
 Result<ArraySource> open_netcdf_source(const std::filesystem::path& path) {
