@@ -1,6 +1,7 @@
 """The queries of 40 users share one 1 Gb/s client link, which is the bottleneck.
 
 First each user runs one query at a time. Then some users run several, spread over the gateways.
+Last, that load runs with the link between storage and compute nodes as the bottleneck instead.
 """
 
 import itertools
@@ -29,7 +30,7 @@ from bench.users import (
 )
 from bench.verification import compute_digest
 from harness.cluster import JsonObject
-from harness.deployment import CLIENT_ADDRESS, start_networked_cluster
+from harness.deployment import CLIENT_ADDRESS, STORAGE_ADDRESS, start_networked_cluster
 from harness.network import Host
 from nearcut.config import ClientConfig
 
@@ -37,6 +38,7 @@ USER_COUNT = 40
 # The concurrent queries of each user.
 QUERY_COUNTS_BY_PHASE = {"even": [1] * USER_COUNT, "uneven": [12, 6, 3] + [1] * (USER_COUNT - 3)}
 LINK_BITS_PER_SECOND = 1e9
+STORAGE_LINK_BITS_PER_SECOND = 4e8
 DAY_COUNT = 64
 # One day of the result has 1 MB.
 QUERY_DAY_COUNTS = (2, 3, 4, 6, 8, 12, 16, 24, 32, 64)
@@ -139,6 +141,13 @@ def main() -> None:
                 pool, client_host, users, query_counts, random.Random(seed)
             )
             answers += [answer for download in downloads for answer in download.answers]
+        log_progress("Running the uneven load behind a slow storage link")
+        storage_host = cluster.get_host(STORAGE_ADDRESS)
+        storage_host.limit_link(STORAGE_LINK_BITS_PER_SECOND)
+        downloads, storage_figures = run_phase(
+            pool, client_host, users, QUERY_COUNTS_BY_PHASE["uneven"], random.Random(seed)
+        )
+        answers += [answer for download in downloads for answer in download.answers]
         peak_memory = cluster.get_peak_memory()
         reference.verify_digests(answers)
 
@@ -149,6 +158,10 @@ def main() -> None:
         }
         | {"peak_memory_over_budget": max(peak_memory.values()) / (MEMORY_MEBIBYTES * 2**20)}
         | phases
+        | {
+            f"storage_link_{key}": storage_figures[key]
+            for key in ("fairness_index", "first_user_over_mean_share", "min_over_mean_share")
+        }
     )
 
 

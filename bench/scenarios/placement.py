@@ -141,6 +141,7 @@ def measure_chain(runner: BatchRunner, queries: list[JsonObject]) -> JsonObject:
 def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--chains", nargs="+", choices=CHAIN_NAMES, default=CHAIN_NAMES)
+    parser.add_argument("--link-gigabits", type=float, default=1, help="link rate in Gb/s")
     arguments = parser.parse_args()
     chains = {}
     with (
@@ -152,7 +153,7 @@ def main() -> None:
         runner = BatchRunner(
             add_users(cluster, QUERY_COUNT), pool, cluster.get_host(STORAGE_ADDRESS)
         )
-        runner.storage_host.limit_link(1e9)
+        runner.storage_host.limit_link(arguments.link_gigabits * 1e9)
         for name in arguments.chains:
             log_progress(f"Running the {name} chain")
             generator = random.Random(arguments.seed)

@@ -34,7 +34,8 @@ def compute_copy_rates(outcome: Outcome) -> list[float]:
     """Returns the tasks per second that each copy would finish if it did nothing else.
 
     The rates come from the measured query itself, since a machine's speed varies between runs. Idle
-    time, merges and duplicated tasks all count against the result, which cannot be below 1.
+    time, merges and duplicated tasks all count against the result. `cpu_seconds` includes
+    the sleeps that slow a copy down.
     """
     return [copy["task_count"] / copy["cpu_seconds"] for copy in outcome.statistics["copies"]]
 

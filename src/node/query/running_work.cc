@@ -38,7 +38,7 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
     throttle_cpu(/*min_cpu_time=*/{});
     return {};
   });
-  const auto cpu_time = get_cpu_time() / resources_.cpu_fraction;
+  const auto cpu_time = get_cpu_time() + throttled_time_;
   WorkOutcome outcome{.statistics = status.map([&] { return std::move(statistics); }),
                       .cpu_nanoseconds = static_cast<std::uint64_t>(cpu_time.count())};
   for (std::int64_t index = 0; index < std::ssize(plan.sources); ++index) {

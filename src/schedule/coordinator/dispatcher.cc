@@ -17,6 +17,8 @@ constexpr std::int64_t kMinWaitingTaskCount = 64;
 /// Short tasks need a longer queue to cover a round trip to the coordinator.
 constexpr std::size_t kMaxQueuedCount = 16;
 constexpr std::uint64_t kMinQueuedBytes = 4 * kMebibyte;
+/// Per running task. A longer queue on a slow node would make the merge trees wait for it.
+constexpr double kShortQueueNanoseconds = 15e6;
 /// Queued tasks of this duration cover any round trip, and a partitioned node would run further
 /// ones redundantly.
 constexpr double kLongQueueNanoseconds = 1e9;
@@ -44,12 +46,15 @@ constexpr std::size_t kMaxEagerRebalanceCount = 256;
 
 bool has_demand(const Session& node) {
   const std::size_t running_count = node.attempt_count - node.queued_count;
-  const bool is_long_queue =
-      node.nanoseconds_per_byte * static_cast<double>(node.queued_input_bytes) >
-      kLongQueueNanoseconds;
+  const double queued_nanoseconds =
+      node.nanoseconds_per_byte * static_cast<double>(node.queued_input_bytes);
+  const bool is_long_queue = queued_nanoseconds > kLongQueueNanoseconds;
+  const bool is_short_queue =
+      node.queued_input_bytes < kMinQueuedBytes &&
+      queued_nanoseconds < kShortQueueNanoseconds * static_cast<double>(running_count + 1);
   const std::size_t target_count = (is_long_queue ? 1 : 2) + running_count / 4;
   return node.queued_count < kMaxQueuedCount &&
-         (node.queued_count < target_count || node.queued_input_bytes < kMinQueuedBytes);
+         (node.queued_count < target_count || is_short_queue);
 }
 
 bool is_idle(const Session& node) { return node.queued_count == 0 && node.peer->has_free_slot; }

@@ -20,7 +20,7 @@ constexpr double kMinTrustedLinkBytes = 0.03;
 constexpr double kMinOverflowLinkBytes = 0.3;
 /// The part of a task's CPU time that moving the task does not save.
 constexpr double kFixedTaskNanoseconds = 1e6;
-/// The part of a job's measured CPU time that cold caches or an interruption may explain.
+/// The part of a job's undeclared CPU time that cold caches or an interruption may explain.
 constexpr double kNoiseNanoseconds = 25e6;
 
 }  // namespace
@@ -126,30 +126,29 @@ double PlacementModel::get_link_bytes(std::size_t cut_index) const {
              : std::min(partial_bytes_, get_result_bytes());
 }
 
-double PlacementModel::get_nanoseconds(std::size_t begin_cut_index, std::size_t end_cut_index,
-                                       bool is_compute_node) const {
-  double nanoseconds = 0;
-  for (std::size_t index = begin_cut_index; index < end_cut_index; ++index) {
-    const double declared =
-        (profile_.stage_nanoseconds[index] + (index == 0 ? profile_.read_nanoseconds : 0)) /
-        profile_.input_bytes;
-    const auto& [cut_bytes, storage, compute] = stages_[index];
-    nanoseconds += is_compute_node ? compute.get_value_or(storage.get_value_or(declared))
-                                   : storage.get_value_or(compute.get_value_or(declared));
-  }
-  return nanoseconds;
-}
-
 double PlacementModel::get_result_bytes() const {
   return result_bytes_.get_value_or(profile_.result_bytes / profile_.input_bytes);
 }
 
 double PlacementModel::get_saved_nanoseconds(std::size_t preferred_cut,
                                              std::size_t cut_index) const {
-  return get_nanoseconds(std::min(cut_index, preferred_cut), std::max(cut_index, preferred_cut),
-                         /*is_compute_node=*/cut_index > preferred_cut) -
-         kFixedTaskNanoseconds / task_input_bytes_ -
-         kNoiseNanoseconds / std::max(measured_input_bytes_, task_input_bytes_);
+  const bool is_compute_node = cut_index > preferred_cut;
+  double declared_sum = 0;
+  double measured_sum = 0;
+  for (std::size_t index = std::min(cut_index, preferred_cut);
+       index < std::max(cut_index, preferred_cut); ++index) {
+    const double declared =
+        (profile_.stage_nanoseconds[index] + (index == 0 ? profile_.read_nanoseconds : 0)) /
+        profile_.input_bytes;
+    const auto& [cut_bytes, storage, compute] = stages_[index];
+    declared_sum += declared;
+    measured_sum += is_compute_node ? compute.get_value_or(storage.get_value_or(declared))
+                                    : storage.get_value_or(compute.get_value_or(declared));
+  }
+  const double noise =
+      std::clamp(measured_sum - declared_sum, 0.0,
+                 kNoiseNanoseconds / std::max(measured_input_bytes_, task_input_bytes_));
+  return measured_sum - noise - kFixedTaskNanoseconds / task_input_bytes_;
 }
 
 CutChoice PlacementModel::choose_task_cuts(TaskId task) const {

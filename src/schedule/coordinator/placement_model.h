@@ -69,9 +69,6 @@ class PlacementModel {
   };
 
   [[nodiscard]] double get_result_bytes() const;
-  /// Returns the CPU time between two cuts. Reading belongs to the first stage.
-  [[nodiscard]] double get_nanoseconds(std::size_t begin_cut_index, std::size_t end_cut_index,
-                                       bool is_compute_node) const;
   /// Returns the CPU time that the nodes of `preferred_cut` save if a task takes `cut_index`.
   [[nodiscard]] double get_saved_nanoseconds(std::size_t preferred_cut,
                                              std::size_t cut_index) const;

@@ -14,6 +14,7 @@ constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
 /// Further partials would be those of short tasks, which the next checkpoint soon covers.
 constexpr std::size_t kRetainedPartialsPerSlot = 4;
 constexpr double kDiskWaitSampleWeight = 0.1;
+constexpr double kMinDiskBoundFraction = 0.25;
 
 // journal/shared-scans.md explains these values.
 constexpr std::size_t kMaxScanMemberCount = 32;
@@ -283,11 +284,19 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
                             job->coordinator_node_id != context_.options.node_id &&
                             context_.now - std::max(job->contact_time, job->ping_time) >
                                 2 * context_.options.silence_timeout;
-    if (lacks_slot || is_cut_off || is_backlogged(*job, work)) {
+    // Without waits for a disk, further producers would only fill the transport's queues.
+    const bool lacks_permit = work.output == WorkOutput::cut_stream &&
+                              disk_wait_fraction_ < kMinDiskBoundFraction &&
+                              job->used_slot_count >= context_.options.cpu_permit_count;
+    if (lacks_slot || lacks_permit || is_cut_off || is_backlogged(*job, work)) {
       continue;
     }
+    // Placement learns from a job's first task, so that one does not wait for past usage to decay.
+    const SlotUsage& user_slots = job->user_usage->slots;
+    const double ignored_usage =
+        work.task == TaskId{} && !job->is_small() ? user_slots.get_average_count(context_.now) : 0;
     const std::tuple priority(!job->is_small(),
-                              job->user_usage->slots.get_priority_value(context_.now),
+                              user_slots.get_priority_value(context_.now) - ignored_usage,
                               job->usage.slots.get_priority_value(context_.now));
     if (selected == nullptr || priority < best_priority) {
       selected = job;
@@ -465,6 +474,7 @@ void AttemptRunner::advance_attempt(WorkerAttempt& attempt) {
   const auto [previous, current] = attempt.update_usage();
   pool_.release_bytes(previous.memory_bytes, job.is_small());
   pool_.reserve_bytes(current.memory_bytes, job.is_small());
+  job.used_slot_count += int{current.has_slot} - int{previous.has_slot};
   job.backlog_bytes += current.backlog_bytes - previous.backlog_bytes;
   add_count(used_slots_[job.is_small()], attempt.get_scan_id(),
             int{current.has_slot} - int{previous.has_slot});

@@ -95,6 +95,8 @@ struct WorkerJob {
   std::deque<WorkId> queued_work_ids;
   /// A copy of the first queued work, which every flush examines.
   Work next_work;
+  /// The running work that is not blocked on output.
+  std::size_t used_slot_count = 0;
   /// Result frames that wait for credit.
   std::size_t backlog_bytes = 0;
 
