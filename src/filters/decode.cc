@@ -33,8 +33,8 @@ class DecodeFilter final : public Filter {
     columns_.assign(input.columns.begin(), input.columns.end());
     for (std::size_t index = 0; index < columns_.size(); ++index) {
       const StreamVariable& variable = variables_[index];
-      if (variable.stored_variable == nullptr) {
-        continue;  // An earlier `decode` has decoded it.
+      if (variable.stored_variable == nullptr || columns_[index].values == nullptr) {
+        continue;  // An earlier `decode` or the source has computed its validity.
       }
       const Packing& packing =
           variable.stored_variable->get_packing(variable.stored_time_offset + input.time_index);

@@ -198,8 +198,14 @@ class WorkRunner {
   std::unique_ptr<BufferSource> create_source() {
     const std::int64_t cell_count = get_source_buffer_cells(pipelines_);
     if (work_.input == WorkInput::segments) {
-      return std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_), cell_count,
-                                             environment_);
+      auto source = std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_),
+                                                    cell_count, environment_);
+      // A mask behind the cut needs the values of its variables.
+      if (work_.output == WorkOutput::cut_stream &&
+          !plan_.stages[work_.cut_stream_index].plan->get_value_constraints().empty()) {
+        source->disable_selections();
+      }
+      return source;
     }
     return std::make_unique<CutStreamReader>(*plan_.stages[work_.cut_stream_index].input_schema,
                                              cell_count,

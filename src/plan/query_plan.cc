@@ -103,10 +103,16 @@ void push_down_constraints(QueryPlan& plan) {
     if (constraints.empty()) {
       return;
     }
+    const std::vector<std::size_t>& later_columns =
+        &stage == &plan.stages.back() ? plan.result_columns : (&stage + 1)->input_columns;
     for (ValueConstraint constraint : constraints) {
       const std::string& name = stage.input_schema->variables[constraint.variable_index].name;
       const auto [scan, index] =
           scan_by_column[*find_variable(*plan.stages.front().input_schema, name)];
+      constraint.is_only_use =
+          constraint.is_only_use &&
+          std::ranges::count(later_columns, constraint.variable_index) == 0 &&
+          std::ranges::count(scan->constraints, index, &ValueConstraint::variable_index) == 0;
       constraint.variable_index = index;
       scan->constraints.push_back(constraint);
     }

@@ -173,6 +173,25 @@ TEST(PlannerTest, DropsTheMaskVariableAfterTheMaskAndPushesItsConstraintDown) {
   EXPECT_EQ(plan->sources.front().scan.constraints.front().inclusive_min, 4);
 }
 
+TEST(PlannerTest, MarksAConstraintAsTheOnlyUseOfItsVariable) {
+  const auto is_only_use = [](std::string_view keep, std::string_view next_filter = kRegrid) {
+    const std::string mask = fmt::format(R"({{"name": "mask", "keep": "{}"}})", keep);
+    const auto plan = plan_query(make_query({mask, next_filter}), make_small_catalog()).value();
+    return std::ranges::any_of(plan->sources.front().scan.constraints,
+                               &ValueConstraint::is_only_use);
+  };
+  EXPECT_TRUE(is_only_use("quality_level >= 4"));
+  EXPECT_TRUE(is_only_use("2 < quality_level and sst * 2 > 1 and quality_level < 5"));
+  EXPECT_FALSE(is_only_use("sst > 280"));
+  EXPECT_FALSE(is_only_use("quality_level >= 4 or sst > 280"));
+  EXPECT_FALSE(is_only_use("quality_level == 2 or quality_level == 4"));
+  EXPECT_FALSE(is_only_use("quality_level != 3"));
+  EXPECT_FALSE(is_only_use("quality_level > 1 and quality_level & 1"));
+  EXPECT_FALSE(is_only_use("quality_level != 5", kMask));
+  EXPECT_FALSE(
+      is_only_use("quality_level < 5", R"({"name": "mask", "keep": "quality_level & 1"})"));
+}
+
 TEST(PlannerTest, ComputationIdIgnoresPlacementButNotParameters) {
   const auto get_id = [](std::string_view filter) {
     return plan_query(make_query({filter}), make_small_catalog()).value()->computation_id;

@@ -46,6 +46,7 @@ Status SegmentSource::open_readers(const Region& region) {
     if (!readers_[index]) {
       NEARCUT_ASSIGN_OR_RETURN(readers_[index], environment_.create_reader(sources_[index].scan));
       readers_[index]->set_local_region(index == 0 ? local_region_ : Region());
+      enable_selections(index);
     }
     NEARCUT_RETURN_IF_ERROR(
         readers_[index]->open_region(to_dataset_region(sources_[index], region)));
@@ -71,7 +72,24 @@ Status SegmentSource::read_buffer(std::int64_t time_index, IndexRange lat) {
                                                        destinations.first(variable_count)));
     destinations = destinations.subspan(variable_count);
   }
+  for (const std::size_t column : selection_columns_) {
+    storage_.columns[column].values = nullptr;
+    storage_.columns[column].validity = reinterpret_cast<std::uint64_t*>(storage_.values[column]);
+  }
   return {};
+}
+
+void SegmentSource::enable_selections(std::size_t source_index) {
+  std::size_t first_column = 0;
+  for (const Source& source : std::span(sources_).first(source_index)) {
+    first_column += source.scan.variable_indices.size();
+  }
+  for (const ValueConstraint& constraint : sources_[source_index].scan.constraints) {
+    if (allows_selections_ && constraint.is_only_use &&
+        readers_[source_index]->enable_selection(constraint)) {
+      selection_columns_.push_back(first_column + constraint.variable_index);
+    }
+  }
 }
 
 }  // namespace nearcut

@@ -16,9 +16,13 @@ class SegmentSource : public BufferSource {
   SegmentSource(const QueryPlan& plan, const Region& local_region, std::int64_t buffer_cell_count,
                 WorkEnvironment& environment);
 
+  /// Delivers the values of every variable, despite ValueConstraint::is_only_use.
+  void disable_selections() { allows_selections_ = false; }
+
   Status stream_region(const Region& region, BufferSink& sink) override;
 
  private:
+  void enable_selections(std::size_t source_index);
   [[nodiscard]] Status open_readers(const Region& region);
   [[nodiscard]] Status read_buffer(std::int64_t time_index, IndexRange lat);
 
@@ -27,6 +31,9 @@ class SegmentSource : public BufferSource {
   WorkEnvironment& environment_;
   BufferStorage storage_;
   std::vector<std::unique_ptr<RegionReader>> readers_;
+  bool allows_selections_ = true;
+  /// The columns for which a reader writes a bitmap in place of values.
+  std::vector<std::size_t> selection_columns_;
 };
 
 }  // namespace nearcut

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/blocking_scope.h"
+#include "storage/codec/cell_selection.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/local_segment.h"
 #include "storage/read_layout.h"
@@ -36,7 +37,8 @@ struct ChunkSlot {
 
   /// `requested_region` contains the cells that a cropped chunk holds.
   Status load_chunk(const EncodedChunk& chunk, const ShardDescriptor& shard,
-                    const Region& chunk_region, const Region& requested_region) {
+                    const Region& chunk_region, const Region& requested_region,
+                    bool keeps_bit_planes) {
     const std::size_t element_bytes = get_element_bytes(shard.type);
     const bool is_cropped = chunk.form == ChunkForm::cropped;
     loaded_region = {};
@@ -44,7 +46,8 @@ struct ChunkSlot {
         chunk.form == ChunkForm::compressed ? ChunkOrigin::decompressed : ChunkOrigin::substituted;
     region = is_cropped ? intersect_regions(chunk_region, requested_region) : chunk_region;
     if (chunk.form == ChunkForm::compressed) {
-      NEARCUT_ASSIGN_OR_RETURN(values, decode_chunk(chunk.bytes, element_bytes, storage));
+      NEARCUT_ASSIGN_OR_RETURN(values,
+                               decode_chunk(chunk.bytes, element_bytes, storage, keeps_bit_planes));
     } else {
       const std::size_t expected_bytes = (is_cropped ? region.get_cell_count() : 1) * element_bytes;
       if (chunk.bytes.size() != expected_bytes) {
@@ -147,6 +150,15 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return {};
   }
 
+  bool enable_selection(const ValueConstraint& constraint) override {
+    const DatasetVariable& variable =
+        dataset_.variables[scan_.variable_indices[constraint.variable_index]];
+    if (get_element_bytes(variable.stored_type) == 1) {
+      selectors_[constraint.variable_index].emplace(variable, constraint);
+    }
+    return selectors_[constraint.variable_index].has_value();
+  }
+
  private:
   [[nodiscard]] ScanPosition get_scan_position(std::int64_t time_index,
                                                std::int64_t lat_index) const {
@@ -181,15 +193,17 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   }
 
   /// Returns true if `slot` now refers to the chunk in another member of the shared scan.
-  bool borrow_chunk(const ShardDescriptor& shard, const ChunkPosition& position, ChunkSlot& slot) {
+  bool borrow_chunk(const ShardDescriptor& shard, bool accepts_bit_planes,
+                    const ChunkPosition& position, ChunkSlot& slot) {
     const Region region = ChunkGrid(shard.region, shard.chunk_shape).get_chunk_region(position);
     const Region cells = intersect_regions(region, shard.region);
     const ChunkValues* values = member_->borrow_chunk(dataset_, shard.key.variable_index, cells);
-    if (values != nullptr) {
-      slot = {slot.storage, *values, region, cells, ChunkOrigin::borrowed};
-      statistics_.shared_bytes += shard.get_chunk_bytes();
+    if (values == nullptr || (values->layout == ValueLayout::bit_planes && !accepts_bit_planes)) {
+      return false;
     }
-    return values != nullptr;
+    slot = {slot.storage, *values, region, cells, ChunkOrigin::borrowed};
+    statistics_.shared_bytes += shard.get_chunk_bytes();
+    return true;
   }
 
   /// Fills `first_slot`, and the following slots of `row` up to the first that can be borrowed.
@@ -200,8 +214,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     }
     const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
     for (std::int64_t index = 0; index < row.chunk_count; ++index) {
-      if (borrow_chunk(shard, {row.first.time, row.first.lat, row.first.lon + index},
-                       first_slot[index])) {
+      if (borrow_chunk(shard, selectors_[row.shard_index].has_value(),
+                       {row.first.time, row.first.lat, row.first.lon + index}, first_slot[index])) {
         row.chunk_count = index;
       }
     }
@@ -278,9 +292,16 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
       }
       const std::int64_t cell_offset =
           row_offset + span.cell_offset + (cells.lon.begin - span.lon.begin);
-      copy_cells(slot.values, slot.region, cells,
-                 destination + cell_offset * slot.values.element_bytes,
-                 get_row_stride(layout_.region.lon.size()));
+      const std::int64_t row_stride = get_row_stride(layout_.region.lon.size());
+      if (std::optional<CellSelector>& selector = selectors_[shard_index]) {
+        selector->select_cells(
+            slot.values, slot.region, cells,
+            {reinterpret_cast<std::uint64_t*>(destination) + row_offset / kCellsPerValidityWord,
+             row_stride / kCellsPerValidityWord, cell_offset - row_offset});
+      } else {
+        copy_cells(slot.values, slot.region, cells,
+                   destination + cell_offset * slot.values.element_bytes, row_stride);
+      }
       ++position.lon;
     }
     return {};
@@ -330,7 +351,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
         statistics_.decompressed_bytes += shard.get_chunk_bytes();
       }
       const ChunkPosition position{row.first.time, row.first.lat, row.first.lon + index};
-      return first_slot[index].load_chunk(chunk, shard, grid.get_chunk_region(position), requested);
+      return first_slot[index].load_chunk(chunk, shard, grid.get_chunk_region(position), requested,
+                                          selectors_[row.shard_index].has_value());
     };
     if (segment.local) {
       if (read_buffer_.empty()) {
@@ -391,6 +413,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   ReadStatistics& statistics_;
   ScanMember* const member_;
 
+  /// One per variable; set for those that are delivered as bitmaps.
+  std::vector<std::optional<CellSelector>> selectors_{scan_.variable_indices.size()};
   ReadLayout layout_;
   Block read_buffer_;
   Block slot_storage_;

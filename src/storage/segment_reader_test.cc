@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/simd_test_support.h"
 #include "storage/read_service.h"
 #include "storage/test_support.h"
 #include "stream/buffer.h"
@@ -168,6 +169,62 @@ TEST_F(SegmentReaderTest, ReadsRandomRegionsFromLocalAndRemoteSegments) {
                      draw_integer(random, 1, 20));
     }
     EXPECT_THAT(replicas->bad_local_keys, IsEmpty());
+  }
+}
+
+TEST_F(SegmentReaderTest, SelectsTheValidCellsThatSatisfyAConstraint) {
+  const auto get_flag = [](const CellIndex& cell) -> ValueBits {
+    return cell.lon % 211 == 0 ? 0x80 + cell.lat % 2 * 0x7e : get_pattern_bits(cell) % 8;
+  };
+  for (int seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const BlockShape chunk{1 + seed % 2, seed % 4 == 0 ? 7 : 40, draw_integer(random, 10, 400)};
+    Dataset dataset =
+        make_dataset({2}, 2 * chunk.lat - 3, 3 * chunk.lon - 5,
+                     {{2, chunk.lat, 2 * chunk.lon}, chunk}, {DataType::int8, DataType::uint8});
+    for (DatasetVariable& variable : dataset.variables) {
+      variable.packings = {{0, 1, 0, {3}}, {1, -0.5, 4}};
+      variable.packings.back().valid_max = 6;
+    }
+    load_dataset(dataset, get_flag);
+    replicas->is_local = [&](auto&) { return random() % 2 == 0; };
+    for_each_simd_target([&] {
+      scan.variable_indices = {random() % 2};
+      const DatasetVariable& variable = dataset.variables[scan.variable_indices[0]];
+      const ValueConstraint constraint{0, random() % 9 - 3.0, random() % 2 == 0 ? 5.0 : 200.0};
+      scan.constraints = {constraint};
+      create_reader();
+      ASSERT_TRUE(reader->enable_selection(constraint));
+      const Region region{{0, 2},
+                          0,
+                          draw_range(random, {0, dataset.grid.lat->size()}),
+                          draw_range(random, {-chunk.lon, 3 * chunk.lon})};
+      const std::string cells = make_cells(dataset, scan.variable_indices[0], region, get_flag);
+      const char* cell = cells.data();
+      get_value(reader->open_region(region));
+      const std::int64_t stride = get_row_stride(region.lon.size());
+      for (const std::int64_t time : {0, 1}) {
+        const Packing& packing = variable.packings[time];
+        std::vector<std::uint64_t> expected(region.lat.size() * stride / 64);
+        for (std::int64_t index = 0; index < region.lat.size() * region.lon.size();
+             ++index, ++cell) {
+          const double stored = variable.stored_type == DataType::int8
+                                    ? std::bit_cast<std::int8_t>(*cell)
+                                    : std::bit_cast<std::uint8_t>(*cell);
+          const double value = stored * packing.scale + packing.offset;
+          const bool is_selected = (time == 0 ? stored != 3 : stored <= 6) &&
+                                   constraint.inclusive_min <= value &&
+                                   value <= constraint.inclusive_max;
+          const std::int64_t bit = index / region.lon.size() * stride + index % region.lon.size();
+          expected[bit / 64] |= std::uint64_t{is_selected} << bit % 64;
+        }
+        std::vector<std::uint64_t> bitmap(expected.size(), UINT64_MAX);
+        get_value(reader->read_rows(time, region.lat,
+                                    std::array{reinterpret_cast<std::byte*>(bitmap.data())}));
+        EXPECT_EQ(bitmap, expected);
+      }
+    });
   }
 }
 

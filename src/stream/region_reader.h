@@ -46,6 +46,13 @@ class RegionReader {
   /// the region in order of time, then latitude.
   [[nodiscard]] virtual Status read_rows(std::int64_t time_index, IndexRange lat,
                                          std::span<std::byte* const> destinations) = 0;
+
+  /// If this returns true, read_rows() writes a validity bitmap in place of the values of the
+  /// constraint's variable. It holds the valid cells that satisfy the constraint. Precedes
+  /// open_region().
+  [[nodiscard]] virtual bool enable_selection(const ValueConstraint& /*constraint*/) {
+    return false;
+  }
 };
 
 }  // namespace nearcut

@@ -61,6 +61,9 @@ struct ValueConstraint {
   std::size_t variable_index = 0;
   double inclusive_min = 0;
   double inclusive_max = 0;
+  /// Nothing else depends on the variable's values. A source may then deliver a column with null
+  /// values, whose valid cells are those that satisfy the constraint.
+  bool is_only_use = false;
 };
 
 }  // namespace nearcut

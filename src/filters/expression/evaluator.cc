@@ -71,8 +71,13 @@ void ExpressionEvaluator::run_instruction(std::size_t index, const Buffer& input
   if (instruction.opcode == Opcode::load_constant) {
     return fill_slot(instruction.type, instruction.constant_bits, slots);
   }
-  const Column column =
-      slice_column(input.columns[instruction.variable_index], first_word * kCellsPerValidityWord);
+  const Column& whole_column = input.columns[instruction.variable_index];
+  if (whole_column.values == nullptr) {
+    // The source has applied this test; see ValueConstraint::is_only_use.
+    std::copy_n(whole_column.validity + first_word, slots.word_count, slots.first);
+    return;
+  }
+  const Column column = slice_column(whole_column, first_word * kCellsPerValidityWord);
   const std::span bitmap(slots.first, slots.word_count);
   const std::size_t cell_count = slots.word_count * kCellsPerValidityWord;
   if (instruction.opcode == Opcode::test_range) {

@@ -4,11 +4,18 @@
 #include <set>
 
 namespace nearcut {
+namespace {
+
+bool reads_variable(const Instruction& instruction) {
+  return get_operand_count(instruction.opcode) == 0 && instruction.opcode != Opcode::load_constant;
+}
+
+}  // namespace
 
 std::vector<std::size_t> ExpressionProgram::list_variable_indices() const {
   std::set<std::size_t> indices;
   for (const Instruction& instruction : instructions) {
-    if (get_operand_count(instruction.opcode) == 0 && instruction.opcode != Opcode::load_constant) {
+    if (reads_variable(instruction)) {
       indices.insert(instruction.variable_index);
     }
   }
@@ -52,6 +59,23 @@ ValueRange ExpressionProgram::get_implied_range(std::size_t variable_index) cons
     stack.push_back(range);
   }
   return stack.back();
+}
+
+bool ExpressionProgram::uses_only_implied_range(std::size_t variable_index) const {
+  std::vector<bool> dependent_slots;
+  for (const Instruction& instruction : instructions) {
+    const std::size_t first = dependent_slots.size() - get_operand_count(instruction.opcode);
+    bool is_dependent = reads_variable(instruction) && instruction.variable_index == variable_index;
+    for (; dependent_slots.size() > first; dependent_slots.pop_back()) {
+      is_dependent = is_dependent || dependent_slots.back();
+    }
+    if (is_dependent && instruction.opcode != Opcode::test_range &&
+        instruction.opcode != Opcode::bit_and) {
+      return false;
+    }
+    dependent_slots.push_back(is_dependent);
+  }
+  return true;
 }
 
 }  // namespace nearcut

@@ -41,6 +41,10 @@ struct ExpressionProgram {
 
   /// Returns a range that holds the variable's value in every cell where the program is true.
   [[nodiscard]] ValueRange get_implied_range(std::size_t variable_index) const;
+
+  /// Returns whether every use of the variable is a range test that must be true for the program to
+  /// be true.
+  [[nodiscard]] bool uses_only_implied_range(std::size_t variable_index) const;
 };
 
 }  // namespace nearcut

@@ -135,8 +135,8 @@ std::size_t encode_chunk(ByteSpan values, std::size_t element_bytes, std::byte* 
   return frame_bytes;
 }
 
-Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes,
-                                 MutableByteSpan storage) {
+Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes, MutableByteSpan storage,
+                                 bool keeps_bit_planes) {
   BinaryDecoder body(frame);
   const auto header = body.read_number<FrameHeader>();
   const FrameFlags flags = header.flags;
@@ -144,9 +144,10 @@ Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes,
     if (flags == FrameFlags::byte_shuffle && decode_streams(body, element_bytes, storage)) {
       return ChunkValues{ValueLayout::byte_planes, element_bytes, storage};
     }
-    if (flags == FrameFlags::bit_shuffle && element_bytes == 1 &&
-        decode_bit_planes(body, storage)) {
-      return ChunkValues{ValueLayout::plain, element_bytes, storage};
+    if (flags == FrameFlags::bit_shuffle && element_bytes == 1 && storage.size() % 8 == 0 &&
+        (keeps_bit_planes ? decode_streams(body, 1, storage) : decode_bit_planes(body, storage))) {
+      return ChunkValues{keeps_bit_planes ? ValueLayout::bit_planes : ValueLayout::plain,
+                         element_bytes, storage};
     }
     if (flags == FrameFlags::uncompressed && body.get_remaining_bytes() == storage.size()) {
       std::memcpy(storage.data(), frame.data() + kFrameHeaderBytes, storage.size());

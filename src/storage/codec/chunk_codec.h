@@ -36,8 +36,10 @@ inline constexpr std::size_t kFrameHeaderBytes = 16;
 
 /// Decompresses `frame` into `storage`, which has the chunk's size. kCodecPaddingBytes must be
 /// readable after `frame` and writable after `storage`. Returns ErrorCode::data_loss for a frame
-/// that is malformed or uses Blosc features that encode_chunk() does not.
+/// that is malformed or uses Blosc features that encode_chunk() does not. The layout is
+/// ValueLayout::bit_planes only if `keeps_bit_planes`.
 [[nodiscard]] Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes,
-                                               MutableByteSpan storage);
+                                               MutableByteSpan storage,
+                                               bool keeps_bit_planes = false);
 
 }  // namespace nearcut

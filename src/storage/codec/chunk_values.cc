@@ -1,6 +1,7 @@
 #include "storage/codec/chunk_values.h"
 
 #include <cstring>
+#include <stdexcept>
 
 #include "base/simd_target.h"
 #include "storage/chunk_grid.h"
@@ -84,6 +85,8 @@ void copy_layout(Tag tag, const ChunkValues& values, const Arguments&... argumen
       return copy_rows<ValueLayout::plain>(tag, values.bytes, arguments...);
     case ValueLayout::byte_planes:
       return copy_rows<ValueLayout::byte_planes>(tag, values.bytes, arguments...);
+    case ValueLayout::bit_planes:
+      throw std::invalid_argument("copy_cells() received ValueLayout::bit_planes");
   }
 }
 

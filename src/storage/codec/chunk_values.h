@@ -15,6 +15,8 @@ enum class ValueLayout : std::uint8_t {
   plain,
   /// Byte 0 of every element, then byte 1, and so on.
   byte_planes,
+  /// Bit 0 of every element of one byte, then bit 1, and so on. Only CellSelector reads this.
+  bit_planes,
 };
 
 /// The row-major values of a block of cells, in the layout that decompression leaves them in.
