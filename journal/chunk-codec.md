@@ -91,3 +91,24 @@ copy into rows 6%, and the checksum and the bit unshuffle 3% each.
 The remaining parameter is `kMinMatchLength`, which can change without a new format version. After
 the cost of reading more bytes, 16 would save about 5% of the read path for 5% more disk, and 24 about
 10% for 15%. On 4 PB that is a poor trade, and 12 already needs 23 to 30% more disk than lz4hc.
+
+## Second look at the decoder
+
+Microseconds per synthetic chunk with AVX2, as medians within one process. The low and high byte
+planes and the quality level have 271, 749 and 193 sequences.
+
+| Variant | Low | High | Quality |
+|---|---|---|---|
+| Present | 1.95 | 3.21 | 1.33 |
+| Next token by a conditional move | 1.95 | 3.10 | 1.33 |
+| A branch on extended literal lengths | 2.23 | 3.06 | 1.41 |
+| Next token from a table | 2.30 | 4.27 | 1.62 |
+| The same without any copy, as a bound | 1.79 | 3.67 | 1.24 |
+| Two chunks interleaved, per chunk (the present one took 1.99, 3.29 and 1.35 in that run, with AVX-512) | 2.27 | 3.07 | 1.39 |
+
+None was kept. Latency and instruction count limit the loop almost equally, so only fewer sequences
+would help, and those cost disk.
+
+A smaller working set did not help on a host with 512 KiB of L2 either. The main job on 5 GB took
+264 and 298 ms with chunks of 100 x 300, 261 and 265 ms with 50 x 600, and 267 and 276 ms with
+100 x 600. Buffers of 20 instead of 50 rows took 278 ms in both runs.

@@ -130,4 +130,54 @@ shared scan compete for L2. Copies and range tests fell from 17.3% of the worker
 
 An integer sum along longitude was counted again for AVX2: about 6.4 instead of 9.8 operations per
 target cell and row at a ratio of 5, so about 10% of all CPU time, and nothing on float32 coordinates.
-It remains the largest known gain, and is not built.
+The third round built it.
+
+## Third round: empty cells and integers
+
+Timings on this host vary threefold with the load of the sibling hyperthread. Two builds were
+therefore run at once on one core, and their `perf` samples compared. Unchanged functions agree
+within 5 to 10% that way. Times are milliseconds for the same work.
+
+After the mask, 35% of the synthetic cells are valid, and 5% of the real day's. The share of blocks of
+five rows that hold any valid cell depends on their width:
+
+| Width | 4 | 8 | 20 | 40 | 64 |
+|---|---|---|---|---|---|
+| Synthetic | 48% | 52% | 61% | 69% | 75% |
+| Real | 8% | 9% | 12% | 14% | 17% |
+
+| Change | Part of `regrid` | AVX2 | AVX-512 | Kept |
+|---|---|---|---|---|
+| Visit only occupied groups of 8 columns, through a bitmap and without a branch per group; FMA (one change) | Rows | 625, 500 | 379, 355 | yes |
+| Visit only target groups that read an occupied group | Longitude | 313, 266 | 312, 252 | yes |
+| Blocks of 4 taps with FMA, in 256-bit vectors on both | Longitude | 268, 270 | 284, 300 | yes, it is less code, and 15% faster at a ratio of 2.5 on AVX-512 |
+| Divide in a second loop, again | Longitude | 275, 285 | 301, 320 | no |
+| Sum int16 along longitude first, in integers (commit 94e673d), at a ratio of 5, two runs | All | 718, 748 and 962, 868 | 630, 567 | no |
+| The same at a ratio of 20 | All | 472, 377 | 383, 387 | no |
+| The same at a ratio of 2.5 | All | 1404, 1995 | 1175, 1147 | no |
+| The same for `bilinear` | All | 1372, 1852 | 1414, 1975 | no |
+
+Both guesses were too high. Skipping was expected to gain 45% and gained 12 to 18%: a row of 600 cells gives
+loops of 10 to 40 iterations, and finding the groups takes a fifth of the time. The integer sum was
+expected to halve `regrid`. Its loop has 62 instructions per 40 cells, because each row needs a
+transposition and four conversions, and it can skip only groups of 40 columns.
+
+FMA is exact on every instruction set, since the scalar code calls `std::fma`. That is slow on a
+processor without FMA, which also lacks AVX2; it was not measured on one.
+
+The scalar version of the integer sum gave wrong values while it summed `uint16 * int16` products in
+int32, and right ones in float64. The cause was not found; GCC 12's vectorizer is a suspect.
+
+## Masks on bit planes
+
+On an AVX2 host, the quality level cost 12% of the main job after its decompression: 5.8% to restore
+bytes from bit planes, 2.2% to copy them into rows, and about 4% for the range tests of `decode` and `mask`.
+All that produced one bit per cell.
+
+Three attempts to restore the bytes faster failed: exchanges by exclusive or (232, 278 ms), and
+256-bit vectors without the input permutation, with stores in either order (151, 213 and 136, 185).
+
+The reader now compares the bit planes with the bounds directly, and copies the resulting bitmap into
+rows. In profiles of a local cluster with AVX-512, those steps fell from 0.34 to 0.11 of the time of
+LZ4. The planner allows it where a range test is the only use of a one-byte variable. Tests of
+single bits could work the same way, but constraints do not describe them.
