@@ -24,7 +24,7 @@ from bench.load import get_answers, run_query
 from bench.verification import MISSING_CODE, MainJobReference
 from harness.cluster import Cluster, JsonObject, start_cluster
 
-COLD_ROUND_COUNT = 3
+ROUND_COUNT = 3
 SMALL_QUERY_COUNT = 200
 
 
@@ -38,7 +38,7 @@ def measure_cold_scan(cluster: Cluster, reference: MainJobReference, day_count: 
     client = nearcut.connect(cluster.config_path)
     paths = list_shard_files(cluster)
     outcomes, disk_rates, scan_rates, cpu_utilizations = [], [], [], []
-    for _ in range(COLD_ROUND_COUNT):
+    for _ in range(ROUND_COUNT):
         evict_page_cache(paths)
         disk_rates.append(measure_disk_read_rate(paths))
         start_cpu_seconds = cluster.get_cpu_seconds()
@@ -56,32 +56,47 @@ def measure_cold_scan(cluster: Cluster, reference: MainJobReference, day_count: 
     }
 
 
+def verify_subset(path: Path, reference: MainJobReference) -> None:
+    expected_by_code = reference.kelvin_by_code.astype(np.float32)
+    expected_by_code[MISSING_CODE] = np.nan
+    with netCDF4.Dataset(path) as file:
+        file.set_auto_mask(False)
+        for day, codes in enumerate(reference.codes):
+            assert file["sst"][day].tobytes() == expected_by_code[codes].tobytes(), (
+                f"day {day} differs"
+            )
+
+
 def measure_large_result(cluster: Cluster, reference: MainJobReference) -> JsonObject:
     query = {"dataset": "sst", "variables": ["sst"], "dtype": "float32"}
     query_path, output_path, memory_path = (
         cluster.directory / name for name in ("query.json", "subset.nc", "memory.txt")
     )
     query_path.write_text(json.dumps(query))
-    cluster.command_prefix = ["/usr/bin/time", "--format=%M", f"--output={memory_path}"]
-    file_seconds = measure_seconds(lambda: cluster.run("query", query_path, "-o", output_path))
-    cluster.command_prefix = []
-    expected_by_code = reference.kelvin_by_code.astype(np.float32)
-    expected_by_code[MISSING_CODE] = np.nan
-    with netCDF4.Dataset(output_path) as file:
-        for day, codes in enumerate(reference.codes):
-            assert np.array_equal(
-                file["sst"][day].filled(np.nan), expected_by_code[codes], equal_nan=True
-            ), f"day {day} differs"
-    output_path.unlink()
-    # The client verifies the checksum of each frame and the manifest.
-    stream = nearcut.connect(cluster.config_path).query(query).stream()
-    stream_seconds = measure_seconds(lambda: sum(1 for _ in stream))
-    gigabytes = reference.codes.size * expected_by_code.itemsize / 1e9
+    gigabytes = reference.codes.size * np.dtype(np.float32).itemsize / 1e9
+
+    def write_subset() -> None:
+        cluster.command_prefix = ["/usr/bin/time", "--format=%M", f"--output={memory_path}"]
+        cluster.run("query", query_path, "-o", output_path)
+        cluster.command_prefix = []
+
+    def count_buffers() -> int:
+        # The client verifies the checksum of each frame and the manifest.
+        return sum(1 for _ in nearcut.connect(cluster.config_path).query(query).stream())
+
+    file_rates, stream_rates, peak_mebibytes = [], [], []
+    for _ in range(ROUND_COUNT):
+        file_rates.append(gigabytes / measure_seconds(write_subset))
+        peak_mebibytes.append(int(memory_path.read_text()) / 1024)
+        verify_subset(output_path, reference)
+        output_path.unlink()
+        stream_rates.append(gigabytes / measure_seconds(count_buffers))
     return {
-        "subset_gigabytes_per_second": gigabytes / file_seconds,
-        "subset_client_peak_mebibytes": int(memory_path.read_text()) / 1024,
-        "subset_stream_gigabytes_per_second": gigabytes / stream_seconds,
+        "subset_gigabytes_per_second": statistics.median(file_rates),
+        "subset_client_peak_mebibytes": max(peak_mebibytes),
+        "subset_stream_gigabytes_per_second": statistics.median(stream_rates),
         "subset_gigabytes": gigabytes,
+        "subset_rounds": {"file": file_rates, "stream": stream_rates},
         "disk_write_gigabytes_per_second": measure_disk_write_rate([output_path]),
     }
 

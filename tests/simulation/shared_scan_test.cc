@@ -1,0 +1,27 @@
+#include <gtest/gtest.h>
+
+#include "simulation/world.h"
+
+namespace nearcut::simulation {
+namespace {
+
+TEST(SharedScanSchedulingTest, ShortQueryOvertakesTheQueuedScansOfItsUser) {
+  const auto measure_seconds = [](bool can_share_scans) {
+    World world({}, /*seed=*/1);
+    JobShape job{.segment_count = 400, .tasks_per_segment = 8, .can_share_scans = can_share_scans};
+    world.add_client(job);
+    world.add_client(job);
+    job.segment_count = 1;
+    const Client& client = world.add_client(job, {.start_time = 2s});
+    world.run_clients(600s);
+    EXPECT_EQ(world.get_violation(), std::nullopt);
+    EXPECT_GT(world.clients.front()->get_elapsed_time(), 2s + 10 * client.get_elapsed_time());
+    return to_seconds(client.get_elapsed_time());
+  };
+
+  // A slot with two members is occupied twice as long.
+  EXPECT_LT(measure_seconds(true), 2 * measure_seconds(false));
+}
+
+}  // namespace
+}  // namespace nearcut::simulation
