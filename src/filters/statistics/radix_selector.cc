@@ -15,7 +15,7 @@ constexpr std::size_t kExtremesPass = 0;
 /// Bins of keys would be wasted on the exponents near zero if the samples have both signs.
 constexpr std::size_t kLinearPass = 1;
 /// Counting the samples of a row in batches loads each histogram into the cache once per batch.
-constexpr std::int64_t kMaxPendingCount = 32;
+constexpr std::int64_t kMaxPendingCount = 128;
 constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63;
 
 /// Both zeros have the key of +0.

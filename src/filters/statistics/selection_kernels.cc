@@ -40,8 +40,8 @@ void select_in_cell_ranges(std::span<const double> values, const double* minima,
   for (std::size_t first = 0; first < values.size(); first += kCellsPerValidityWord) {
     *selection++ = compute_bitmap_word(kDoubles, [&](std::int64_t cell) HWY_ATTR {
       const DoubleVector samples = hn::Load(kDoubles, &values[first + cell]);
-      return hn::And(hn::Ge(samples, hn::Load(kDoubles, minima + first + cell)),
-                     hn::Le(samples, hn::Load(kDoubles, maxima + first + cell)));
+      return hn::And(hn::Ge(samples, hn::LoadU(kDoubles, minima + first + cell)),
+                     hn::Le(samples, hn::LoadU(kDoubles, maxima + first + cell)));
     });
   }
 }

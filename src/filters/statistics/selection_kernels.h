@@ -3,15 +3,15 @@
 #include <cstdint>
 #include <span>
 
-// The vectorized steps of a RadixSelector. `values` is a decoded row with NaN in missing and
-// padding cells. The other arrays of doubles have as many elements, and all are aligned like
-// columns.
+// Vectorized operations on a decoded row, `values`, with parameters that differ between its cells.
+// The other arrays of doubles have as many elements, and all are aligned like columns.
 
 namespace nearcut {
 
 inline constexpr int kRadixBits = 7;
 inline constexpr int kRadixBinCount = 1 << kRadixBits;
 
+/// Ignores NaN.
 void extend_cell_ranges(std::span<const double> values, double* minima, double* maxima);
 
 /// Writes floor(value * scale + offset), clamped to the bins. NaN gives 0. Selects the values that
@@ -19,7 +19,7 @@ void extend_cell_ranges(std::span<const double> values, double* minima, double* 
 void compute_linear_bins(std::span<const double> values, const double* scales,
                          const double* offsets, std::uint8_t* bins, std::uint64_t* selection);
 
-/// The bounds are inclusive.
+/// The bounds are inclusive and need no alignment.
 void select_in_cell_ranges(std::span<const double> values, const double* minima,
                            const double* maxima, std::uint64_t* selection);
 

@@ -14,7 +14,8 @@ void HeatwaveThresholds::allocate_scratch(DataType type, std::int64_t row_count,
   row_count_ = row_count;
   width_ = width;
   samples_.allocate_samples(type, sample_count, row_count, width, arena);
-  thresholds_ = arena.allocate_array<double>(get_day_count() * row_count * width);
+  thresholds_ =
+      arena.allocate_array<double>(get_day_count() * row_count * width + kCellsPerValidityWord);
   window_values_ = arena.allocate_array<double>(sample_count);
   selection_scratch_ = arena.allocate_array<double>(2 * sample_count);
 }

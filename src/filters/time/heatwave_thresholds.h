@@ -29,7 +29,8 @@ class HeatwaveThresholds {
   void add_baseline_rows(std::size_t range_index, std::int64_t step, IndexRange rows,
                          const Column& column);
 
-  /// Returns the thresholds of one row, with NaN for cells without one.
+  /// Returns the thresholds of one row, with NaN for cells without one. The memory is readable up
+  /// to the row stride.
   [[nodiscard]] std::span<double> get_row(std::int64_t calendar_day, std::int64_t row) const {
     return thresholds_.subspan((row * get_day_count() + calendar_day) * width_, width_);
   }

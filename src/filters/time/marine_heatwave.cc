@@ -3,12 +3,12 @@
 // 64 cells at a time.
 
 #include <algorithm>
-#include <cmath>
 
 #include "filters/common/column_kernels.h"
 #include "filters/common/output_buffer.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
+#include "filters/statistics/selection_kernels.h"
 #include "filters/time/heatwave_thresholds.h"
 #include "filters/time/time_axis.h"
 
@@ -88,6 +88,8 @@ class HeatwaveFilter final : public Filter {
     flags_ = arena.allocate_array<std::uint64_t>(word_count);
     validity_ = arena.allocate_array<std::uint64_t>(word_count);
     row_values_ = arena.allocate_array<double>(get_row_stride(region_.lon.size()));
+    is_at_most_ = arena.allocate_array<std::uint64_t>(row_word_count_);
+    is_at_least_ = arena.allocate_array<std::uint64_t>(row_word_count_);
     thresholds_.allocate_scratch(settings_.column_type, region_.lat.size(), region_.lon.size(),
                                  arena);
     output_buffer_.allocate_rows(region_, arena);
@@ -148,17 +150,13 @@ class HeatwaveFilter final : public Filter {
 
   void compare_row(const Column& column, std::int64_t step, std::int64_t row) {
     unpack_column(column, row_values_);
-    const std::span<const double> thresholds = thresholds_.get_row(settings_.phases[step], row);
+    const double* thresholds = thresholds_.get_row(settings_.phases[step], row).data();
+    select_in_cell_ranges(row_values_, row_values_.data(), thresholds, is_at_most_.data());
+    select_in_cell_ranges(row_values_, thresholds, row_values_.data(), is_at_least_.data());
     for (std::int64_t word = 0; word < row_word_count_; ++word) {
-      std::uint64_t is_above = 0;
-      std::uint64_t has_threshold = 0;
-      for (std::int64_t x = std::min(word * 64 + 64, region_.lon.size()); x-- > word * 64;) {
-        is_above = 2 * is_above + (row_values_[x] > thresholds[x] ? 1 : 0);
-        has_threshold = 2 * has_threshold + (std::isnan(thresholds[x]) ? 0 : 1);
-      }
       const std::int64_t index = get_word_index(step, row * row_word_count_ + word);
-      flags_[index] = column.validity[word] & is_above;
-      validity_[index] = column.validity[word] & has_threshold;
+      validity_[index] = column.validity[word] & (is_at_most_[word] | is_at_least_[word]);
+      flags_[index] = validity_[index] & ~is_at_most_[word];
     }
   }
 
@@ -185,6 +183,9 @@ class HeatwaveFilter final : public Filter {
   std::span<std::uint64_t> flags_;
   std::span<std::uint64_t> validity_;
   std::span<double> row_values_;
+  /// How one row compares with its thresholds. A cell without a threshold is in neither bitmap.
+  std::span<std::uint64_t> is_at_most_;
+  std::span<std::uint64_t> is_at_least_;
 };
 
 class HeatwavePlan final : public FilterPlan {
