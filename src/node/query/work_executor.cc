@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "node/query/unpinned_job.h"
+
 namespace nearcut {
 namespace {
 
@@ -25,7 +27,8 @@ WorkExecutor::WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, D
                  static_cast<double>(config.worker_cpu_percent) / 100},
       small_query_threads_("small-query", kMaxThreadCount),
       large_query_threads_("large-query", kMaxThreadCount),
-      large_merge_threads_("large-merge", config.worker_threads) {}
+      large_merge_threads_("large-merge", config.worker_threads),
+      filter_merge_threads_("filter-merge", config.worker_threads) {}
 
 template <typename Callable>
 void WorkExecutor::run_on_thread(bool is_small, Callable callable) {
@@ -81,10 +84,21 @@ void WorkExecutor::report_outcome(WorkId work_id, WorkOutcome outcome) {
       });
 }
 
+bool WorkExecutor::merges_in_filter_process(
+    const std::shared_ptr<const JobDescription>& description) {
+  const auto job = acquire_planned_job(description);
+  if (!job) {
+    return false;
+  }
+  const QueryPlan& plan = (*job)->get_plan();
+  return plan.stages[*plan.merge_stage_index].plan->get_external_memory_bytes() > 0;
+}
+
 void WorkExecutor::start_merge(MergeRequest request) {
   const bool is_small = request.identity->is_small;
   const WorkId work_id = request.work_id;
   RunningWork& work = add_work(work_id, *request.identity, /*is_urgent=*/true);
+  auto description = request.description;
   auto run_merge = [this, &work, work_id, request = std::move(request)]() mutable {
     Result<Block> parent = work.run_merge(std::move(request));
     resources_.scheduler.post_input(
@@ -93,7 +107,18 @@ void WorkExecutor::start_merge(MergeRequest request) {
           scheduler.handle_merge_finished(work_id, std::move(parent));
         });
   };
-  (is_small ? small_query_threads_ : large_merge_threads_).post(std::move(run_merge));
+  if (is_small) {
+    small_query_threads_.post(std::move(run_merge));
+    return;
+  }
+  large_merge_threads_.post(
+      [this, description = std::move(description), run_merge = std::move(run_merge)]() mutable {
+        if (merges_in_filter_process(std::exchange(description, nullptr))) {
+          filter_merge_threads_.post(std::move(run_merge));
+        } else {
+          run_merge();
+        }
+      });
 }
 
 RunningWork* WorkExecutor::find_work(WorkId work_id) {
@@ -111,6 +136,8 @@ void WorkExecutor::cancel_all_work() {
 void WorkExecutor::join_threads() {
   small_query_threads_.stop();
   large_query_threads_.stop();
+  large_merge_threads_.stop();
+  filter_merge_threads_.stop();
 }
 
 RunningWork& WorkExecutor::add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent) {

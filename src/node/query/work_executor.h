@@ -29,6 +29,9 @@ class WorkExecutor {
   void join_threads();
 
  private:
+  /// May block.
+  [[nodiscard]] static bool merges_in_filter_process(
+      const std::shared_ptr<const JobDescription>& description);
   [[nodiscard]] RunningWork& add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent);
   /// Thread-safe.
   void report_outcome(WorkId work_id, WorkOutcome outcome);
@@ -44,6 +47,8 @@ class WorkExecutor {
   ThreadPool large_query_threads_;
   /// Bounded: hundreds of nodes can send partials at once, and a merge waits only for a CPU permit.
   ThreadPool large_merge_threads_;
+  /// Separate, because a registered filter can hang.
+  ThreadPool filter_merge_threads_;
 };
 
 }  // namespace nearcut
