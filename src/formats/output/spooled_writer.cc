@@ -35,6 +35,48 @@ class SpooledWriter final : public ResultWriter {
   std::optional<File> output_file_;
 };
 
+/// Returns the offset of a variable's chunks, or the spool's size for the count of variables.
+std::uint64_t get_variable_offset(const ResultDescription& description,
+                                  std::size_t variable_index) {
+  std::uint64_t offset = 0;
+  for (const ResultVariable& variable : std::span(description.variables).first(variable_index)) {
+    offset += get_element_bytes(variable.type);
+  }
+  for (const ResultAxis& axis : description.axes) {
+    offset *= round_up(axis.size(), axis.chunk_size);
+  }
+  return offset;
+}
+
+/// Maps the row-major `cells` to ranges of elements of the concatenated chunks.
+std::vector<IndexRange> locate_cells(const OutputChunks& chunks, IndexRange cells) {
+  const ResultIndices& shape = chunks.chunk_shape;
+  std::vector<IndexRange> ranges;
+  while (!cells.empty()) {
+    ResultIndices position{};
+    std::int64_t index_in_chunk = 0;
+    std::int64_t chunk_cell_count = 1;
+    std::int64_t remainder = cells.begin;
+    for (std::size_t axis = kResultAxisCount; axis-- > 0;) {
+      const std::int64_t index = remainder % chunks.array_shape[axis];
+      remainder /= chunks.array_shape[axis];
+      position[axis] = index / shape[axis];
+      index_in_chunk += index % shape[axis] * chunk_cell_count;
+      chunk_cell_count *= shape[axis];
+    }
+    const std::int64_t begin = chunks.get_chunk_index(position) * chunk_cell_count + index_in_chunk;
+    const std::int64_t column = cells.begin % chunks.array_shape[kLonAxis];
+    const std::int64_t count = std::min({cells.size(), chunks.array_shape[kLonAxis] - column,
+                                         shape[kLonAxis] - column % shape[kLonAxis]});
+    if (ranges.empty() || ranges.back().end != begin) {
+      ranges.push_back({begin, begin});
+    }
+    ranges.back().end += count;
+    cells.begin += count;
+  }
+  return ranges;
+}
+
 }  // namespace
 
 Result<ResultSpool> ResultSpool::open(const ResultDescription& description,
@@ -42,17 +84,20 @@ Result<ResultSpool> ResultSpool::open(const ResultDescription& description,
   if (mode == WriterMode::resume) {
     NEARCUT_RETURN_IF_ERROR(File::open(path, O_RDONLY));
   }
-  const std::uint64_t result_bytes = description.get_result_bytes();
-  NEARCUT_ASSIGN_OR_RETURN(ArrayFile file, ArrayFile::open(path, result_bytes, result_bytes));
-  return ResultSpool(description, std::move(file));
+  const std::uint64_t file_bytes = get_variable_offset(description, description.variables.size());
+  // The spool is read back, so its writes go through the page cache whatever its size.
+  NEARCUT_ASSIGN_OR_RETURN(ArrayFile file, ArrayFile::open(path, file_bytes, /*result_bytes=*/0));
+  NEARCUT_ASSIGN_OR_RETURN(File input_file, File::open(path, O_RDONLY));
+  return ResultSpool(description, std::move(file), std::move(input_file));
 }
 
 Status ResultSpool::write_buffer(const ResultBufferView& buffer) const {
-  OutputChunks chunks = get_output_chunks(description_, buffer.header.variable_index);
-  chunks.chunk_shape = chunks.array_shape;
+  const OutputChunks chunks = get_output_chunks(description_, buffer.header.variable_index);
+  const std::uint64_t offset = get_variable_offset(description_, buffer.header.variable_index);
   return visit_output_chunks(
-      chunks, buffer, [&](const ResultIndices& /*position*/, std::span<const FileExtent> extents) {
-        return file_.write_extents(get_variable_offset(buffer.header.variable_index), extents);
+      chunks, buffer, [&](const ResultIndices& position, std::span<const FileExtent> extents) {
+        return file_.write_extents(
+            offset + chunks.get_chunk_index(position) * chunks.get_chunk_bytes(), extents);
       });
 }
 
@@ -60,13 +105,19 @@ Result<std::vector<double>> ResultSpool::read_values(std::size_t variable_index,
                                                      IndexRange cells) const {
   const ResultVariable& variable = description_.variables[variable_index];
   std::vector<double> values;
-  NEARCUT_RETURN_IF_ERROR(visit_data_type(variable.type, [&]<typename T>(T) {
+  NEARCUT_RETURN_IF_ERROR(visit_data_type(variable.type, [&]<typename T>(T) -> Status {
     std::vector<T> stored_values(cells.size());
-    Status status =
-        file_.get_file().read_at(get_variable_offset(variable_index) + cells.begin * sizeof(T),
-                                 std::as_writable_bytes(std::span(stored_values)));
+    const std::uint64_t offset = get_variable_offset(description_, variable_index);
+    std::span<T> destination = stored_values;
+    for (const IndexRange range :
+         locate_cells(get_output_chunks(description_, variable_index), cells)) {
+      NEARCUT_RETURN_IF_ERROR(
+          input_file_.read_at(offset + range.begin * sizeof(T),
+                              std::as_writable_bytes(destination.first(range.size()))));
+      destination = destination.subspan(range.size());
+    }
     values.assign(stored_values.begin(), stored_values.end());
-    return status;
+    return {};
   }));
   if (variable.fill_value) {
     std::ranges::replace(values, static_cast<double>(*variable.fill_value),
@@ -75,20 +126,12 @@ Result<std::vector<double>> ResultSpool::read_values(std::size_t variable_index,
   return values;
 }
 
-std::uint64_t ResultSpool::get_variable_offset(std::size_t variable_index) const {
-  std::uint64_t offset = 0;
-  for (const ResultVariable& variable : std::span(description_.variables).first(variable_index)) {
-    offset += description_.get_cell_count() * get_element_bytes(variable.type);
-  }
-  return offset;
-}
-
 Result<std::unique_ptr<ResultWriter>> open_spooled_writer(const ResultDescription& description,
                                                           const std::filesystem::path& path,
                                                           WriterMode mode,
                                                           SpoolConverter convert_spool) {
   NEARCUT_ASSIGN_OR_RETURN(ResultSpool spool,
-                           ResultSpool::open(description, path.string() + ".spool", mode));
+                           ResultSpool::open(description, path.string() + ".chunks", mode));
   return std::make_unique<SpooledWriter>(std::move(spool), path, std::move(convert_spool));
 }
 

@@ -9,7 +9,8 @@
 
 namespace nearcut {
 
-/// A scratch file that holds each variable of a result as one row-major array.
+/// A scratch file that holds each variable of a result in chunks, so that a buffer takes few
+/// writes.
 class ResultSpool {
  public:
   [[nodiscard]] static Result<ResultSpool> open(const ResultDescription& description,
@@ -25,13 +26,15 @@ class ResultSpool {
   [[nodiscard]] const ResultDescription& get_description() const { return description_; }
 
  private:
-  ResultSpool(ResultDescription description, ArrayFile file)
-      : description_(std::move(description)), file_(std::move(file)) {}
-
-  [[nodiscard]] std::uint64_t get_variable_offset(std::size_t variable_index) const;
+  ResultSpool(ResultDescription description, ArrayFile file, File input_file)
+      : description_(std::move(description)),
+        file_(std::move(file)),
+        input_file_(std::move(input_file)) {}
 
   ResultDescription description_;
   ArrayFile file_;
+  /// The same file with read-ahead, which ArrayFile disables.
+  File input_file_;
 };
 
 /// Writes a complete result to an empty file.
