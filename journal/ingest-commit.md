@@ -38,8 +38,8 @@ further state. The cost is that one append in 64 rewrites 64 time steps.
 ## Metadata in pages
 
 One blob per version would be rewritten whole by each append. With pages of 512 steps an append
-writes one blob of under 32 KiB, and a 30-year version record is under 2 KiB. Client and gateway
-still exchange the whole time axis, so the cost is not quite constant. Median of nine one-day appends
+writes one blob of under 32 KiB, and a 30-year version record is under 2 KiB. At first, client and
+gateway exchanged the whole time axis, so the cost was not constant. Median of nine one-day appends
 on a 20 x 20 grid, including process start:
 
 | Existing time steps | Time |
@@ -48,7 +48,44 @@ on a 20 x 20 grid, including process start:
 | 10,950 | 109 ms |
 | 109,500 | 254 ms |
 
-That is negligible beside a real day's data, so there is no incremental protocol.
+That was taken as negligible, but the cause was wider than the exchange. For every append, each storage
+node fetched all pages, one request after another, read and hashed its own ones again, and listed the
+directories of every extent. On 400 nodes that is 9,000 blob requests for one day of a 30-year archive.
+
+| Option | Outcome |
+|---|---|
+| Cache parsed pages on each node | Not built: the first append after a restart or an eviction still pays, and so does the client |
+| Send only the new steps, and let the gateway merge them | Not built: the client needs recent steps to recognize a repeated append, and the storage nodes still load everything |
+| Make each page a possible first page, and load a suffix everywhere | Chosen. A page repeats the packings and the extent of the step before it. |
+
+Pages of older releases lack that state. The first append to such a dataset loads and rewrites them all;
+that was tried on a cluster that the old binary had filled. The first build gave appended packings time
+indices relative to the suffix. The gateway's new check that an append keeps the existing packings
+refused it; without that check, old steps would have decoded wrongly.
+
+`./run bench append`, one run of each binary, medians of 64 appends taken in turn, on 8 cores with a load
+average of 40. CPU time is the mean of client, nodes and etcd. The suffix and the removal of the directory
+listing were measured only together.
+
+| Years | Before | After | CPU before | CPU after |
+|---|---|---|---|---|
+| 1 | 315 ms | 322 ms | 184 ms | 205 ms |
+| 30 | 361 ms | 325 ms | 215 ms | 209 ms |
+| 300 | 745 ms | 328 ms | 450 ms | 231 ms |
+
+What still grows is the version record, by 66 bytes per 512 steps, and garbage collection in the
+background, which loads each new version whole.
+
+## Refusing to discard data
+
+Two guards ran in the client: `ingest` compared axes and variables, and `generate` recognized its own
+data by a `source` attribute, which any file may carry. Neither covered HTTP callers. The ingest guard
+also read the dataset before scanning the files, so an append during the scan was silently replaced.
+
+The gateway now applies one rule to the snapshot from which it takes the version number, and the version
+record states whether the nodes generated it. The commit transaction does not repeat the comparison,
+which needs blobs: it requires that version to be still the last, and versions are immutable. Datasets
+generated by older releases count as ingested.
 
 ## Generation
 

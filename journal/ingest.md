@@ -74,5 +74,12 @@ libnetcdf reads zeros beyond the end of a truncated NetCDF-3 file, so ingest com
 size from the header itself. Those offsets also let threads read the values without the lock.
 
 Of 120 random one-byte changes to a NetCDF-3 header, none crashed or hung the client. Of 120 to the
-metadata of a NetCDF-4 file, one in the global heap hung HDF5 1.10.8, and `ncdump -h` too. Only a child
-process with a timeout could contain that. It is not built: no node is affected and nothing is stored.
+metadata of a NetCDF-4 file, one in the global heap hung HDF5 1.10.8, and `ncdump -h` too. The first guess
+was that only a child process could contain that. But a child for the metadata would not cover chunk
+reads, and would add a third open per file. The ingest must fail anyway and tolerates a crash at any
+point, so a timer on the thread's CPU clock and a signal handler print the file's name and exit. CPU time,
+unlike wall time, does not expire on a slow tape-backed file system.
+
+Of 400 one-byte changes, 150 of them in the global heap, 260 were accepted, 100 gave ordinary errors, 37
+crashed HDF5 and 3 made it loop. Every failure named the file. The accepted files were not compared with
+the original: two of their three variables have no checksum.

@@ -284,15 +284,14 @@ def test_file_of_another_format_is_refused_with_that_format(
     assert_ingest_refused(cluster, dataset_name, [tmp_path], "a.nc", cause)
 
 
-@pytest.mark.parametrize("object_header", [bytes(16), struct.pack("<QQ", 1, 2**29)])
+@pytest.mark.parametrize(("object_offset", "index", "size"), [(16, 0, 0), (40, 2, 2**29)])
 def test_file_that_hangs_or_crashes_hdf5_is_refused_by_name(
-    cluster, dataset_name, tmp_path, object_header
+    cluster, dataset_name, tmp_path, object_offset, index, size
 ):
     """HDF5 1.10 loops on a global heap object of index and size 0, and crashes on a huge one."""
     path = write_netcdf(make_source(), tmp_path / "corrupt.nc")
     contents = bytearray(path.read_bytes())
-    object_offset = contents.index(b"GCOL") + 16
-    contents[object_offset : object_offset + 16] = object_header
+    struct.pack_into("<QQ", contents, contents.index(b"GCOL") + object_offset, index, size)
     path.write_bytes(contents)
 
     assert_ingest_refused(cluster, dataset_name, [path], f"'{path}'")
