@@ -1,4 +1,6 @@
-"""Bytes on the link between storage and compute nodes, from its interface counters."""
+"""Bytes on shaped links, their measured rates, and the users' shares of them."""
+
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -7,7 +9,7 @@ from bench.chains import place_filters, remove_time_reduction
 from bench.common import make_main_job
 from bench.load import run_query
 from bench.scenarios.placement import CHANGING_DAY_COUNT, ingest_changing_dataset
-from bench.users import connect_user
+from bench.users import add_users, connect_user
 from harness.cluster import wait_until
 from harness.deployment import CLIENT_ADDRESS, STORAGE_ADDRESS, start_networked_cluster
 from harness.network import can_create_namespaces
@@ -90,6 +92,29 @@ def test_explanation_uses_measured_link_rates(cluster):
     assert measure_link(STORAGE_ADDRESS, "link", link_bound_query)["bottleneck"] == "link"
     explanation = measure_link(CLIENT_ADDRESS, "client_link", client_bound_query)
     assert explanation["bottleneck"] == "client_link"
+
+
+def test_user_with_six_queries_gets_one_share_of_client_link(cluster):
+    frequent_user, other_user = add_users(cluster, 2)
+    users = [other_user] + [frequent_user] * 6
+    query = remove_time_reduction(make_main_job(range(50)))
+    received_bytes = [0] * len(users)
+
+    def download_result(index):
+        stream = connect_user(users[index], index).query(query).stream()
+        for buffer in stream:
+            received_bytes[index] += buffer.data.nbytes
+            if received_bytes[0] > 15e6:
+                break
+        stream.close()
+
+    cluster.get_host(CLIENT_ADDRESS).limit_link(40e6)
+    with ThreadPoolExecutor(len(users)) as executor:
+        list(executor.map(download_result, range(len(users))))
+    cluster.get_host(CLIENT_ADDRESS).limit_link(1e9)
+
+    # TCP alone gives a ratio of 6, which still applies while the limits converge.
+    assert 0.4 < sum(received_bytes[1:]) / received_bytes[0] < 2.5
 
 
 def test_statistics_list_tasks_of_each_copy(cluster):

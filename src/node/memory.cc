@@ -85,18 +85,14 @@ MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes) {
 }
 
 NodeMemory::NodeMemory(const MemoryLayout& layout)
-    : work("work", layout.work_bytes),
-      combine("combine", layout.combine_bytes),
-      delivery("delivery", layout.delivery_bytes),
-      read("read", layout.read_bytes),
+    : read("read", layout.read_bytes),
       ingest("ingest", layout.ingest_bytes),
       request("request", layout.request_bytes),
       // The node maps the same libraries as a filter host, so its overhead covers one image.
       filter("filter", layout.filter_bytes + sandbox::kHostImageBytes) {}
 
 std::vector<std::pair<std::string, const MemoryBudget*>> NodeMemory::list_pools() const {
-  return {{"work", &work},     {"combine", &combine}, {"delivery", &delivery}, {"read", &read},
-          {"ingest", &ingest}, {"request", &request}, {"filter", &filter}};
+  return {{"read", &read}, {"ingest", &ingest}, {"request", &request}, {"filter", &filter}};
 }
 
 void configure_allocators(const MemoryLayout& layout) {

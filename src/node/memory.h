@@ -19,10 +19,13 @@ inline constexpr std::uint64_t kMinNodeMemoryBytes = 64 * kMebibyte;
 struct MemoryLayout {
   /// Code, stacks, connections, the catalog cache, small heap objects and slack.
   std::size_t overhead_bytes = 0;
-  /// Free blocks that stay resident.
+  /// Free blocks that stay resident, and unfinished plans.
   std::size_t block_cache_bytes = 0;
+  /// Tasks and transparent copies.
   std::size_t work_bytes = 0;
+  /// Partials, merges and checkpoints.
   std::size_t combine_bytes = 0;
+  /// Plans, and results on their way to clients.
   std::size_t delivery_bytes = 0;
   std::size_t read_bytes = 0;
   std::size_t ingest_bytes = 0;
@@ -38,15 +41,10 @@ struct MemoryLayout {
 /// `memory_bytes` >= kMinNodeMemoryBytes.
 [[nodiscard]] MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes);
 
+/// The pools other than those of queries, for which the scheduler accounts itself.
 struct NodeMemory {
   explicit NodeMemory(const MemoryLayout& layout);
 
-  /// Tasks and transparent copies.
-  MemoryBudget work;
-  /// Partials, merges and checkpoints.
-  MemoryBudget combine;
-  /// Plans, and results on their way to clients.
-  MemoryBudget delivery;
   /// Reads for other nodes, and caches.
   MemoryBudget read;
   /// Ingest, generation and repair.

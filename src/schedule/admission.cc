@@ -16,9 +16,9 @@ constexpr double kRunTimeSmoothing = 0.125;
 
 }  // namespace
 
-AdmissionController::Ticket AdmissionController::add_query(const AdmissionRequest& request) {
-  const Ticket ticket = next_sequence_number_++;
-  Query& query = queries_[ticket] = {.request = request};
+AdmissionController::QueryId AdmissionController::add_query(const AdmissionRequest& request) {
+  const QueryId query_id = next_sequence_number_++;
+  Query& query = queries_[query_id] = {.request = request};
   const std::int64_t waiting_count = get_waiting_count();
   const std::int64_t max_count =
       (capacity_.slot_count + capacity_.queue_length) * (request.is_reconnect ? 2 : 1);
@@ -27,32 +27,33 @@ AdmissionController::Ticket AdmissionController::add_query(const AdmissionReques
                  fmt::format("the gateway's queue is full (running_count={}, queued_count={})",
                              running_count_, waiting_count),
                  capacity_.slot_count);
-    return ticket;
+    return query_id;
   }
-  UserState& user = users_.try_emplace(request.user_name, UserState{.turn = ticket}).first->second;
+  UserState& user =
+      users_.try_emplace(request.user_name, UserState{.turn = query_id}).first->second;
   user.limits = request.limits;
   // The failed gateway's quota still includes a reconnecting query, so only the local count
   // applies.
   if (request.is_reconnect && user.counts.accepted < user.limits.accepted) {
     accept_query(query, user);
-    const auto first_new = std::ranges::find_if(user.waiting, [this](Ticket other) {
+    const auto first_new = std::ranges::find_if(user.waiting, [this](QueryId other) {
       return !queries_.at(other).request.is_reconnect ||
              get_status(other).state == AdmissionState::undecided;
     });
-    user.waiting.insert(first_new, ticket);
+    user.waiting.insert(first_new, query_id);
   } else {
-    user.waiting.push_back(ticket);
+    user.waiting.push_back(query_id);
   }
-  return ticket;
+  return query_id;
 }
 
-void AdmissionController::remove_query(Ticket ticket, Time now) {
-  const Query query = std::move(queries_.extract(ticket).mapped());
+void AdmissionController::remove_query(QueryId query_id, Time now) {
+  const Query query = std::move(queries_.extract(query_id).mapped());
   if (query.status.state == AdmissionState::refused) {
     return;
   }
   UserState& user = users_.at(query.request.user_name);
-  std::erase(user.waiting, ticket);
+  std::erase(user.waiting, query_id);
   if (query.status.state != AdmissionState::undecided) {
     --user.counts.accepted;
   }
@@ -68,8 +69,8 @@ std::vector<QuotaRequest> AdmissionController::take_quota_requests(Time now) {
   std::map<std::string, std::int64_t> claimed_slot_counts;
   std::int64_t free_slot_count = capacity_.slot_count - running_count_;
   std::int64_t queue_position = 0;
-  for (const Ticket ticket : sort_waiting_queries()) {
-    Query& query = queries_.at(ticket);
+  for (const QueryId query_id : sort_waiting_queries()) {
+    Query& query = queries_.at(query_id);
     query.status.queue_position = ++queue_position;
     if (free_slot_count > 0 && users_.at(query.request.user_name).retry_time <= now) {
       --free_slot_count;
@@ -90,7 +91,7 @@ std::vector<QuotaRequest> AdmissionController::take_quota_requests(Time now) {
         requested == user.counts && requested == user.last_grant.quota && now < user.refresh_time;
     if (!user.requested && !is_current) {
       user.requested = requested;
-      user.first_later_ticket = next_sequence_number_;
+      user.first_later_query_id = next_sequence_number_;
       user.refresh_time = now + kQuotaRefreshInterval;
       requests.push_back({name, user.limits, user.counts, requested});
     }
@@ -121,27 +122,27 @@ std::int64_t AdmissionController::get_waiting_count() const {
   return waiting_count;
 }
 
-std::vector<AdmissionController::Ticket> AdmissionController::sort_waiting_queries() const {
-  std::vector<std::tuple<std::int64_t, bool, std::uint64_t, Ticket>> keys;
+std::vector<AdmissionController::QueryId> AdmissionController::sort_waiting_queries() const {
+  std::vector<std::tuple<std::int64_t, bool, std::uint64_t, QueryId>> keys;
   for (const auto& [name, user] : users_) {
     std::int64_t running_count = user.counts.running + user.last_grant.remote_running_count;
-    for (const Ticket ticket : user.waiting) {
-      keys.emplace_back(running_count++, !queries_.at(ticket).request.is_reconnect, user.turn,
-                        ticket);
+    for (const QueryId query_id : user.waiting) {
+      keys.emplace_back(running_count++, !queries_.at(query_id).request.is_reconnect, user.turn,
+                        query_id);
     }
   }
   std::ranges::sort(keys);
-  std::vector<Ticket> tickets;
+  std::vector<QueryId> query_ids;
   for (const auto& key : keys) {
-    tickets.push_back(std::get<3>(key));
+    query_ids.push_back(std::get<3>(key));
   }
-  return tickets;
+  return query_ids;
 }
 
 void AdmissionController::decide_queries(UserState& user, std::int64_t accepted_quota) {
-  for (const Ticket ticket : user.waiting) {
-    Query& query = queries_.at(ticket);
-    if (query.status.state != AdmissionState::undecided || ticket >= user.first_later_ticket) {
+  for (const QueryId query_id : user.waiting) {
+    Query& query = queries_.at(query_id);
+    if (query.status.state != AdmissionState::undecided || query_id >= user.first_later_query_id) {
       continue;
     }
     if (user.counts.accepted < accepted_quota) {
@@ -155,8 +156,8 @@ void AdmissionController::decide_queries(UserState& user, std::int64_t accepted_
           user.limits.running);
     }
   }
-  std::erase_if(user.waiting, [this](Ticket ticket) {
-    return get_status(ticket).state == AdmissionState::refused;
+  std::erase_if(user.waiting, [this](QueryId query_id) {
+    return get_status(query_id).state == AdmissionState::refused;
   });
 }
 

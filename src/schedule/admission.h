@@ -41,15 +41,15 @@ struct AdmissionStatus {
 /// thread-safe.
 class AdmissionController {
  public:
-  using Ticket = std::uint64_t;
+  using QueryId = std::uint64_t;
   using Time = std::chrono::steady_clock::time_point;
 
   /// Accepted queries are not affected by a smaller capacity.
   void set_capacity(AdmissionCapacity capacity) { capacity_ = capacity; }
 
-  [[nodiscard]] Ticket add_query(const AdmissionRequest& request);
+  [[nodiscard]] QueryId add_query(const AdmissionRequest& request);
   /// Ends a query in any state.
-  void remove_query(Ticket ticket, Time now);
+  void remove_query(QueryId query_id, Time now);
 
   /// Returns the requests to pass to each user's QuotaTable. Call it after every other input, and
   /// a few times per second.
@@ -57,12 +57,12 @@ class AdmissionController {
   /// Must be called exactly once for each request.
   void apply_grant(const std::string& user_name, const QuotaGrant& grant, Time now);
 
-  [[nodiscard]] const AdmissionStatus& get_status(Ticket ticket) const {
-    return queries_.at(ticket).status;
+  [[nodiscard]] const AdmissionStatus& get_status(QueryId query_id) const {
+    return queries_.at(query_id).status;
   }
   /// Returns the running queries of the query's user on other gateways. Requires a running query.
-  [[nodiscard]] std::int64_t get_remote_running_count(Ticket ticket) const {
-    return users_.at(queries_.at(ticket).request.user_name).last_grant.remote_running_count;
+  [[nodiscard]] std::int64_t get_remote_running_count(QueryId query_id) const {
+    return users_.at(queries_.at(query_id).request.user_name).last_grant.remote_running_count;
   }
   [[nodiscard]] AdmissionCapacity get_capacity() const { return capacity_; }
   [[nodiscard]] std::int64_t get_running_count() const { return running_count_; }
@@ -78,29 +78,30 @@ class AdmissionController {
   struct UserState {
     QueryCounts limits;
     /// The queued and undecided queries, in the order in which they start.
-    std::deque<Ticket> waiting;
+    std::deque<QueryId> waiting;
     QueryCounts counts;
     QuotaGrant last_grant;
     /// Orders users with equally many running queries.
     std::uint64_t turn = 0;
-    /// The counts of the unanswered request, which covers the tickets below `first_later_ticket`.
+    /// The counts of the unanswered request, which covers the query ids below
+    /// `first_later_query_id`.
     std::optional<QueryCounts> requested;
-    Ticket first_later_ticket = 0;
+    QueryId first_later_query_id = 0;
     Time refresh_time;
     /// The user is at the limit of running queries and claims no slot before this time.
     Time retry_time;
   };
 
-  [[nodiscard]] std::vector<Ticket> sort_waiting_queries() const;
+  [[nodiscard]] std::vector<QueryId> sort_waiting_queries() const;
   void decide_queries(UserState& user, std::int64_t accepted_quota);
   void accept_query(Query& query, UserState& user);
   void refuse_query(Query& query, std::string reason, std::int64_t running_count) const;
   void start_first_query(UserState& user, Time now);
 
   AdmissionCapacity capacity_;
-  std::map<Ticket, Query> queries_;
+  std::map<QueryId, Query> queries_;
   std::map<std::string, UserState> users_;
-  /// The source of tickets and turns.
+  /// The source of query ids and turns.
   std::uint64_t next_sequence_number_ = 1;
   std::int64_t running_count_ = 0;
   /// A moving average, from which retry times are estimated.

@@ -19,7 +19,7 @@ class AdmissionTest : public ::testing::Test {
  protected:
   struct Handle {
     std::size_t gateway_index;
-    AdmissionController::Ticket ticket;
+    AdmissionController::QueryId query_id;
   };
 
   void set_capacity(AdmissionCapacity capacity) {
@@ -47,12 +47,12 @@ class AdmissionTest : public ::testing::Test {
   }
 
   void remove_query(Handle handle) {
-    gateways_[handle.gateway_index].remove_query(handle.ticket, now_);
+    gateways_[handle.gateway_index].remove_query(handle.query_id, now_);
     exchange_quotas(handle.gateway_index);
   }
 
   const AdmissionStatus& get_status(Handle handle) const {
-    return gateways_[handle.gateway_index].get_status(handle.ticket);
+    return gateways_[handle.gateway_index].get_status(handle.query_id);
   }
 
   std::array<AdmissionController, 3> gateways_;
@@ -167,7 +167,7 @@ TEST_F(AdmissionTest, KeepsLimitsAndFinishesEveryQueryWithDelayedGrants) {
       const auto query = queries.begin() + static_cast<std::ptrdiff_t>(random() % queries.size());
       const AdmissionState state = get_status(query->second).state;
       if (state == running || state == refused || (step < kArrivalStepCount && random() % 8 == 0)) {
-        gateways_[query->second.gateway_index].remove_query(query->second.ticket, now_);
+        gateways_[query->second.gateway_index].remove_query(query->second.query_id, now_);
         queries.erase(query);
       }
     } else if (!grants[index].empty()) {

@@ -25,35 +25,37 @@ QueryCounts decode_counts(const query_wire::QueryCounts& message) {
 
 }  // namespace
 
-AdmissionService::Ticket::Ticket(AdmissionService& service, const User& user, bool is_reconnect,
-                                 std::function<void(AdmissionState)> on_change)
+AdmissionService::Registration::Registration(AdmissionService& service, const User& user,
+                                             bool is_reconnect,
+                                             std::function<void(AdmissionState)> on_change)
     : service_(service) {
   const std::scoped_lock lock(service.mutex_);
-  number_ = service.controller_.add_query({user.name, service.get_user_limits(user), is_reconnect});
-  service.observers_[number_] = {std::move(on_change)};
+  query_id_ =
+      service.controller_.add_query({user.name, service.get_user_limits(user), is_reconnect});
+  service.observers_[query_id_] = {std::move(on_change)};
   service.advance_controller();
 }
 
-AdmissionService::Ticket::~Ticket() {
+AdmissionService::Registration::~Registration() {
   const std::scoped_lock lock(service_.mutex_);
-  service_.observers_.erase(number_);
-  service_.controller_.remove_query(number_, Clock::now());
+  service_.observers_.erase(query_id_);
+  service_.controller_.remove_query(query_id_, Clock::now());
   service_.advance_controller();
 }
 
-AdmissionStatus AdmissionService::Ticket::get_status() const {
+AdmissionStatus AdmissionService::Registration::get_status() const {
   const std::scoped_lock lock(service_.mutex_);
-  return service_.controller_.get_status(number_);
+  return service_.controller_.get_status(query_id_);
 }
 
-std::int64_t AdmissionService::Ticket::get_remote_running_count() const {
+std::int64_t AdmissionService::Registration::get_remote_running_count() const {
   const std::scoped_lock lock(service_.mutex_);
-  return service_.controller_.get_remote_running_count(number_);
+  return service_.controller_.get_remote_running_count(query_id_);
 }
 
-bool AdmissionService::Ticket::should_move() const {
+bool AdmissionService::Registration::should_move() const {
   const std::scoped_lock lock(service_.mutex_);
-  const Observer& observer = service_.observers_.at(number_);
+  const Observer& observer = service_.observers_.at(query_id_);
   return observer.should_move && observer.reported_state == AdmissionState::queued;
 }
 
@@ -160,7 +162,7 @@ void AdmissionService::poll_other_gateway() {
 
 void AdmissionService::mark_queries_to_move(std::int64_t query_count) {
   const std::scoped_lock lock(mutex_);
-  for (auto& [ticket, observer] : observers_) {
+  for (auto& [query_id, observer] : observers_) {
     if (query_count > 0 && observer.reported_state == AdmissionState::queued &&
         !std::exchange(observer.should_move, true)) {
       --query_count;
@@ -179,8 +181,8 @@ void AdmissionService::advance_controller() {
       }
     }
   }
-  for (auto& [ticket, observer] : observers_) {
-    const AdmissionState state = controller_.get_status(ticket).state;
+  for (auto& [query_id, observer] : observers_) {
+    const AdmissionState state = controller_.get_status(query_id).state;
     if (std::exchange(observer.reported_state, state) != state) {
       observer.on_change(state);
     }

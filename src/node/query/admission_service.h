@@ -21,14 +21,14 @@ struct AdmissionLoad {
 class AdmissionService {
  public:
   /// Holds a query's queue position or slot until it is destroyed.
-  class Ticket {
+  class Registration {
    public:
     /// `on_change` is called from any thread with each new state, and must not use the service.
-    Ticket(AdmissionService& service, const User& user, bool is_reconnect,
-           std::function<void(AdmissionState)> on_change);
-    Ticket(const Ticket&) = delete;
-    Ticket& operator=(const Ticket&) = delete;
-    ~Ticket();
+    Registration(AdmissionService& service, const User& user, bool is_reconnect,
+                 std::function<void(AdmissionState)> on_change);
+    Registration(const Registration&) = delete;
+    Registration& operator=(const Registration&) = delete;
+    ~Registration();
 
     [[nodiscard]] AdmissionStatus get_status() const;
     [[nodiscard]] std::int64_t get_remote_running_count() const;
@@ -37,7 +37,7 @@ class AdmissionService {
 
    private:
     AdmissionService& service_;
-    AdmissionController::Ticket number_;
+    AdmissionController::QueryId query_id_;
   };
 
   AdmissionService(NodeContext& context, bool is_small);
@@ -72,7 +72,7 @@ class AdmissionService {
   mutable std::mutex mutex_;
   AdmissionController controller_;
   QuotaTable quota_table_;
-  std::map<AdmissionController::Ticket, Observer> observers_;
+  std::map<AdmissionController::QueryId, Observer> observers_;
   std::size_t polled_index_;
   Timer timer_;
 };

@@ -67,7 +67,7 @@ TrafficByUser ClientLinkService::sample_traffic() {
   TrafficByUser users;
   context_.http_server.visit_connections([&](const std::string& user_name, TcpFlow& flow) {
     const TcpSample sample = flow.take_sample();
-    if (sample.acknowledged_bytes == 0) {
+    if (sample.acknowledged_bytes == 0 && !sample.has_unsent_bytes) {
       return;
     }
     const double bytes_per_second =

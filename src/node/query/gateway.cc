@@ -65,7 +65,7 @@ class QueryRun {
                                                        ? StopMode::keep_partials
                                                        : StopMode::discard_partials);
     }
-    ticket_.reset();
+    admission_.reset();
     publish_report();
     // A cancellation may have arrived between the disconnection and its report.
     if (const Status interruption = channel_->check_interruption();
@@ -106,13 +106,13 @@ class QueryRun {
 
   Status wait_for_admission() {
     const bool is_small = is_small_query(job_->get_plan());
-    ticket_.emplace(is_small ? gateway_.small_admission : gateway_.large_admission, user_,
-                    /*is_reconnect=*/request_.cursor.has_value(),
-                    [this](AdmissionState state) { channel_->push_event(state); });
+    admission_.emplace(is_small ? gateway_.small_admission : gateway_.large_admission, user_,
+                       /*is_reconnect=*/request_.cursor.has_value(),
+                       [this](AdmissionState state) { channel_->push_event(state); });
     NEARCUT_ASSIGN_OR_RETURN(const JobEvent decision, wait_for_event());
     const AdmissionState state = std::get<AdmissionState>(decision);
     if (state == AdmissionState::refused) {
-      const AdmissionStatus status = ticket_->get_status();
+      const AdmissionStatus status = admission_->get_status();
       failure_.retry_after_seconds = status.retry_after.count();
       // A query that was accepted before must keep trying, also at other gateways.
       return make_error(request_.cursor ? ErrorCode::unavailable : ErrorCode::resource_exhausted,
@@ -244,7 +244,7 @@ class QueryRun {
     if (coordinator_id_ != 0) {
       if (report_.is_large) {
         gateway_.scheduler.set_remote_job_count(coordinator_id_,
-                                                ticket_->get_remote_running_count());
+                                                admission_->get_remote_running_count());
       }
       statistics_ = gateway_.scheduler.get_job_statistics(coordinator_id_);
     }
@@ -255,10 +255,10 @@ class QueryRun {
 
   void publish_report() {
     report_.elapsed_seconds = get_elapsed_seconds();
-    report_.progress = {.queue_position = ticket_ ? ticket_->get_status().queue_position : 0,
+    report_.progress = {.queue_position = admission_ ? admission_->get_status().queue_position : 0,
                         .read_bytes = statistics_.read_bytes,
                         .network_bytes = statistics_.network_bytes,
-                        .should_move = ticket_ && ticket_->should_move()};
+                        .should_move = admission_ && admission_->should_move()};
     if (coordinator_id_ != 0) {
       report_.progress.completed_fraction = get_completed_fraction();
       report_.statistics_text = format_job_statistics(
@@ -307,7 +307,7 @@ class QueryRun {
   const JobRegistry::Handle handle_;
 
   std::shared_ptr<const PreparedJob> job_;
-  std::optional<AdmissionService::Ticket> ticket_;
+  std::optional<AdmissionService::Registration> admission_;
   /// 0 until the job runs.
   CoordinatorId coordinator_id_ = 0;
   JobStatistics statistics_;
