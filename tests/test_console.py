@@ -220,7 +220,8 @@ def test_builder_offers_every_builtin_filter_with_valid_parameters(browser, gate
     names = explain_filter({"name": "absent"}).split("built-in filters: ")[1].split(";")[0]
     assert {"decode", *catalog} == set(names.split(", "))
     for name, parameters in catalog.items():
-        valid_keys = explain_filter({"name": name, "absent": 1}).split("valid keys: ")[1].split(";")[0]
+        message = explain_filter({"name": name, "absent": 1})
+        valid_keys = message.split("valid keys: ")[1].split(";")[0]
         assert set(parameters) <= set(valid_keys.split(", ")), name
 
 

@@ -13,6 +13,7 @@ import pytest
 from PIL import Image
 
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster
+from harness.gateway import list_gateway_clients
 from harness.source_files import write_source_file
 
 PAGES = [REPOSITORY_DIRECTORY / "README.md", *sorted(REPOSITORY_DIRECTORY.glob("docs/*.md"))]
@@ -22,17 +23,26 @@ def find_code_blocks(text, language):
     return re.findall(rf"^```{language}\n(.*?)^```", text, re.DOTALL | re.MULTILINE)
 
 
+def run_script(language, script, directory, environment):
+    # xarray finds the engine only in an installed package.
+    options = ["--quiet", "--no-deps", "--no-build-isolation", "--target", directory / "packages"]
+    source = REPOSITORY_DIRECTORY / "python"
+    subprocess.run([sys.executable, "-m", "pip", "install", *options, source], check=True)
+    environment = environment | {
+        "PATH": f"{NEARCUT_BINARY.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}",
+        "PYTHONPATH": str(directory / "packages"),
+    }
+    command = {"sh": ["bash", "-euc"], "python": ["python", "-c"]}[language]
+    subprocess.run([*command, script], cwd=directory, env=environment, check=True)
+
+
 def test_tutorial_produces_the_index(tmp_path):
     _, steps = (REPOSITORY_DIRECTORY / "docs/tutorial.md").read_text().split("\n## ", 1)
     script = "trap 'nearcut cluster down --dir cluster' ERR\n" + "".join(
         find_code_blocks(steps, "sh")
     )
-    environment = os.environ | {
-        "PATH": f"{NEARCUT_BINARY.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}",
-        "PYTHONPATH": str(REPOSITORY_DIRECTORY / "python"),
-    }
 
-    subprocess.run(["bash", "-euc", script], cwd=tmp_path, env=environment, check=True)
+    run_script("sh", script, tmp_path, os.environ)
 
     index = pd.read_csv(tmp_path / "nino34.csv").iloc[:, -1]
     assert (index.size, index.count()) == (72, 68)
@@ -65,7 +75,7 @@ def list_example_queries():
 @pytest.fixture(scope="module")
 def example_cluster(tmp_path_factory):
     """Holds the datasets that the examples name, daily from 1991 to 2024."""
-    lat, lon, days = [-4, 0, 4], np.arange(160, 241, 10), np.arange(34 * 365 + 9)
+    lat, lon, days = [-4, 0, 4, 8, 12], np.arange(160, 241, 10), np.arange(34 * 365 + 9)
     shape = (days.size, len(lat), lon.size)
     noise = np.random.default_rng(1).normal(size=shape).astype("f4")
     flag_attributes = {"flag_masks": np.array([1, 2], "i2"), "flag_meanings": "land ice"}
@@ -91,3 +101,42 @@ def test_example_query_returns_values(example_cluster, query):
     result = example_cluster.query(query)
     outputs = [values for name, values in result.items() if not re.search("bnds|bounds", name)]
     assert outputs and all(values.count() > 0 for values in outputs)
+
+
+@pytest.mark.parametrize(
+    ("page_name", "language"),
+    [
+        ("python", "python"),
+        ("http-api", "python"),
+        ("http-api", "sh"),
+        ("jobs", "sh"),
+        ("security", "sh"),
+        ("writing-filters", "sh"),
+    ],
+)
+def test_example_scripts_succeed(example_cluster, tmp_path, page_name, language):
+    text = (REPOSITORY_DIRECTORY / f"docs/{page_name}.md").read_text()
+    gateway = list_gateway_clients(example_cluster)[0]
+    (tmp_path / "query.json").write_text('{"dataset": "sst", "box": {"time": ["2020", "2020"]}}')
+    example_cluster.run("query", tmp_path / "query.json", "-o", tmp_path / "sst.nc")
+    (tmp_path / "include").symlink_to(REPOSITORY_DIRECTORY / "include")
+    (tmp_path / "excess.cc").write_text("".join(find_code_blocks(text, "cpp")[:1]))
+    script = "".join(find_code_blocks(text, language))
+    script = re.sub(r"https://(\S+)@gateway:7401", gateway.url.replace("://", r"://\1@"), script)
+    variables = {"ENDPOINT": gateway.url, "TOKEN": gateway.token}
+
+    assert script
+    run_script(language, script, tmp_path, example_cluster.environment | variables)
+
+
+def list_commands_without_example(*words):
+    text = subprocess.check_output([NEARCUT_BINARY, *words, "--help"], text=True)
+    section = text.partition("Subcommands:\n")[2].partition("\n\n")[0]
+    if names := re.findall(r"^  (\S+)", section, re.MULTILINE):
+        return [item for name in names for item in list_commands_without_example(*words, name)]
+    command = " ".join(["nearcut", *words])
+    return [] if words and command in text.partition("Examples:")[2] else [command]
+
+
+def test_help_of_every_command_has_an_example():
+    assert list_commands_without_example() == []

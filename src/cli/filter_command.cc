@@ -140,20 +140,22 @@ Status try_filter(const Arguments& arguments) {
 }
 
 Command make_try_command(const Parameter& library) {
-  Command command{.name = "try",
-                  .summary = "Run a query with a filter on local files, without a cluster",
-                  .parameters = {library,
-                                 {.name = "-i,--input",
-                                  .help = "A NetCDF file, a Zarr store or a directory of them",
-                                  .value_name = "PATH",
-                                  .is_required = true,
-                                  .is_repeated = true},
-                                 {.name = "-o,--output",
-                                  .help = "A path that ends in .nc, .zarr, .csv or .png",
-                                  .value_name = "OUTPUT",
-                                  .is_required = true},
-                                 make_segment_shape_option()},
-                  .run = try_filter};
+  Command command{
+      .name = "try",
+      .summary = "Run a query with a filter on local files, without a cluster",
+      .examples = {"nearcut filter try fronts.so --input sst.nc --variables sst -o fronts.nc"},
+      .parameters = {library,
+                     {.name = "-i,--input",
+                      .help = "A NetCDF file, a Zarr store or a directory of them",
+                      .value_name = "PATH",
+                      .is_required = true,
+                      .is_repeated = true},
+                     {.name = "-o,--output",
+                      .help = "A path that ends in .nc, .zarr, .csv or .png",
+                      .value_name = "OUTPUT",
+                      .is_required = true},
+                     make_segment_shape_option()},
+      .run = try_filter};
   std::ranges::copy_if(
       make_query_parameters(), std::back_inserter(command.parameters),
       [](const Parameter& parameter) { return !parameter.name.starts_with("--dataset"); });
@@ -168,19 +170,20 @@ Command make_filter_command() {
   const Parameter name{.name = "FILTER", .help = "The filter's name", .is_required = true};
   return {.name = "filter",
           .summary = "Try, register, list and show your own filters",
-          .examples = {"nearcut filter try fronts.so --input sst.nc --variables sst -o fronts.nc",
-                       "nearcut filter register fronts.so", "nearcut filter show fronts"},
           .subcommands = {make_try_command(library),
                           {.name = "register",
                            .summary = "Make a filter usable by name in queries",
+                           .examples = {"nearcut filter register fronts.so"},
                            .parameters = {library, make_json_flag()},
                            .run = register_filter},
                           {.name = "list",
                            .summary = "List the latest version of each registered filter",
+                           .examples = {"nearcut filter list"},
                            .parameters = {make_json_flag()},
                            .run = list_filters},
                           {.name = "show",
                            .summary = "Show a registered filter's parameters, outputs and versions",
+                           .examples = {"nearcut filter show fronts"},
                            .parameters = {name, make_json_flag()},
                            .run = show_filter}}};
 }

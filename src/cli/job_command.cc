@@ -110,18 +110,19 @@ Command make_job_command() {
                                  .default_value = "20"};
   return {.name = "job",
           .summary = "List, show and cancel queries",
-          .examples = {"nearcut job list", "nearcut job show 5f0c2a9e81d3b476",
-                       "nearcut job cancel 5f0c2a9e81d3b476"},
           .subcommands = {{.name = "list",
                            .summary = "List your active and recent jobs; administrators see all",
+                           .examples = {"nearcut job list --finished 50"},
                            .parameters = {finished_count, make_json_flag()},
                            .run = list_jobs},
                           {.name = "show",
                            .summary = "Show a job's query, progress and statistics",
+                           .examples = {"nearcut job show 5f0c2a9e81d3b476"},
                            .parameters = {job_id, make_json_flag()},
                            .run = show_job},
                           {.name = "cancel",
                            .summary = "Cancel a queued or running job",
+                           .examples = {"nearcut job cancel 5f0c2a9e81d3b476"},
                            .parameters = {job_id, make_json_flag()},
                            .run = cancel_job}}};
 }
