@@ -1,10 +1,26 @@
 #include "base/thread.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <ctime>
+#include <system_error>
 
 namespace nearcut {
+namespace {
+
+constexpr int kBackgroundNiceIncrement = 10;
+
+void lower_thread_priority() {
+  // On Linux the nice value belongs to the thread, and the process id names the main thread.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) + kBackgroundNiceIncrement);
+  // A batch thread does not preempt the thread that wakes it, which may still hold a mutex.
+  const sched_param parameters{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &parameters);
+}
+
+}  // namespace
 
 void set_thread_name(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
@@ -23,20 +39,52 @@ bool sleep_unless_stopped(const std::stop_token& stop_token, std::chrono::nanose
   return !stop_token.stop_requested();
 }
 
-void ThreadPool::post_function(std::function<void()> function) {
-  const std::lock_guard lock(mutex_);
+std::optional<std::jthread> try_start_thread(std::function<void()> function) {
+  try {
+    return std::jthread(std::move(function));
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+}
+
+ThreadPool::ThreadPool(std::string thread_name, std::size_t max_thread_count,
+                       ThreadPriority priority)
+    : thread_name_(std::move(thread_name)),
+      max_thread_count_(max_thread_count),
+      priority_(priority) {
+  threads_.emplace_back([this] { run_functions(); });
+}
+
+bool ThreadPool::post_function(std::function<void()> function, bool may_wait) {
+  std::unique_lock lock(mutex_);
   if (is_stopped_) {
-    return;
+    return true;
+  }
+  if (queue_.size() >= idle_thread_count_ && !try_add_thread() && !may_wait) {
+    return false;
   }
   queue_.push_back(std::move(function));
-  if (queue_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-    threads_.emplace_back([this] { run_functions(); });
-  }
+  lock.unlock();
   queue_changed_.notify_one();
+  return true;
+}
+
+bool ThreadPool::try_add_thread() {
+  std::optional<std::jthread> thread = threads_.size() < max_thread_count_
+                                           ? try_start_thread([this] { run_functions(); })
+                                           : std::nullopt;
+  if (thread) {
+    threads_.push_back(*std::move(thread));
+    return true;
+  }
+  return false;
 }
 
 void ThreadPool::run_functions() {
   set_thread_name(thread_name_);
+  if (priority_ == ThreadPriority::background) {
+    lower_thread_priority();
+  }
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_thread_count_;

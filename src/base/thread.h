@@ -3,10 +3,12 @@
 #include <chrono>
 #include <condition_variable>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <thread>
@@ -29,29 +31,48 @@ template <typename Callable>
   return [shared = std::make_shared<Callable>(std::move(callable))] { (*shared)(); };
 }
 
-/// Runs blocking functions in order of submission on threads that it starts on demand. The queue is
+/// Returns nothing if the kernel refuses a thread.
+[[nodiscard]] std::optional<std::jthread> try_start_thread(std::function<void()> function);
+
+enum class ThreadPriority : std::uint8_t {
+  normal,
+  /// Lets the normal threads of all processes on the host run first.
+  background,
+};
+
+/// Runs blocking functions in order of submission. It starts one thread at once and the others on
+/// demand; if the kernel refuses one, functions wait for an existing thread. The queue is
 /// unbounded. Thread-safe.
 class ThreadPool {
  public:
-  ThreadPool(std::string thread_name, std::size_t max_thread_count)
-      : thread_name_(std::move(thread_name)), max_thread_count_(max_thread_count) {}
+  ThreadPool(std::string thread_name, std::size_t max_thread_count,
+             ThreadPriority priority = ThreadPriority::normal);
   ~ThreadPool() { stop(); }
 
   /// `callable` may be move-only. It is discarded after stop().
   template <typename Callable>
   void post(Callable callable) {
-    post_function(make_shared_function(std::move(callable)));
+    post_function(make_shared_function(std::move(callable)), /*may_wait=*/true);
+  }
+
+  /// Like post(), but discards `callable` and returns false if it would wait for a thread.
+  template <typename Callable>
+  [[nodiscard]] bool try_post(Callable callable) {
+    return post_function(make_shared_function(std::move(callable)), /*may_wait=*/false);
   }
 
   /// Discards the queued functions and waits for the running ones.
   void stop();
 
  private:
-  void post_function(std::function<void()> function);
+  bool post_function(std::function<void()> function, bool may_wait);
+  /// Requires `mutex_`.
+  [[nodiscard]] bool try_add_thread();
   void run_functions();
 
   const std::string thread_name_;
   const std::size_t max_thread_count_;
+  const ThreadPriority priority_;
   std::mutex mutex_;
   std::condition_variable queue_changed_;
   std::deque<std::function<void()>> queue_;

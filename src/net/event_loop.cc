@@ -1,9 +1,9 @@
 #include "net/event_loop.h"
 
 #include <poll.h>
+#include <sys/eventfd.h>
 
 #include <atomic>
-#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
@@ -14,27 +14,58 @@ namespace nearcut {
 
 namespace asio = boost::asio;
 
+/// Posted functions have their own queue, because asio::post() wakes the loop while it holds the
+/// loop's mutex. The loop then preempts a background thread, and blocks until that runs again.
 struct EventLoop::State {
   asio::io_context context;
-  asio::executor_work_guard<asio::io_context::executor_type> work{context.get_executor()};
+  asio::posix::stream_descriptor wakeup_event{context, eventfd(0, EFD_CLOEXEC)};
+  eventfd_t wakeup_count = 0;
   std::mutex mutex;
+  std::vector<std::function<void()>> functions;
   bool is_stopping = false;
   std::thread thread;
   std::atomic<bool> is_finished = false;
 
   /// Leaves `function` unchanged and returns false if the loop is stopping.
-  bool try_post(std::function<void()>& function) {
-    const std::lock_guard lock(mutex);
-    if (!is_stopping) {
-      asio::post(context, std::move(function));
+  bool try_post(std::function<void()>& function, bool is_last = false) {
+    std::unique_lock lock(mutex);
+    if (is_stopping) {
+      return false;
     }
-    return !is_stopping;
+    is_stopping = is_last;
+    functions.push_back(std::move(function));
+    const bool is_first = functions.size() == 1;
+    lock.unlock();
+    if (is_first && context.get_executor().running_in_this_thread()) {
+      asio::post(context, [this] { run_functions(); });
+    } else if (is_first) {
+      eventfd_write(wakeup_event.native_handle(), 1);
+    }
+    return true;
+  }
+
+  void run_functions() {
+    std::unique_lock lock(mutex);
+    std::vector<std::function<void()>> batch = std::exchange(functions, {});
+    lock.unlock();
+    for (std::function<void()>& function : batch) {
+      std::exchange(function, {})();
+    }
+  }
+
+  void await_wakeup() {
+    wakeup_event.async_read_some(asio::buffer(&wakeup_count, sizeof(wakeup_count)),
+                                 [this](auto...) {
+                                   await_wakeup();
+                                   run_functions();
+                                 });
   }
 };
 
 EventLoop::EventLoop(std::string thread_name) : state_(std::make_unique<State>()) {
   state_->thread = std::thread([this, name = std::move(thread_name)] {
     set_thread_name(name);
+    state_->await_wakeup();
     state_->context.run();
     state_->is_finished = true;
     state_->is_finished.notify_all();
@@ -65,14 +96,10 @@ bool EventLoop::is_current_thread() const {
 }
 
 void EventLoop::stop() {
-  {
-    const std::lock_guard lock(state_->mutex);
-    if (std::exchange(state_->is_stopping, true)) {
-      return;
-    }
-    asio::post(state_->context, [this] { state_->context.stop(); });
+  std::function<void()> stop_context = [this] { state_->context.stop(); };
+  if (state_->try_post(stop_context, /*is_last=*/true)) {
+    state_->thread.join();
   }
-  state_->thread.join();
 }
 
 struct Timer::State {

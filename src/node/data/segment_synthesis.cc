@@ -1,8 +1,8 @@
 #include "node/data/segment_synthesis.h"
 
 #include <algorithm>
-#include <thread>
 
+#include "base/thread.h"
 #include "node/data/data_messages.h"
 #include "storage/synthetic_dataset.h"
 
@@ -72,16 +72,17 @@ Status synthesize_segments(NodeContext& node, SegmentStore& store, const IngestA
                            WriteMeter& meter, const std::stop_token& stop_token) {
   Synthesis synthesis{node, store, attempt, meter, stop_token};
   Status first_failure;
-  std::vector<std::jthread> threads;
-  for (std::int64_t index = 0; index < node.config.worker_threads; ++index) {
-    threads.emplace_back([&] {
-      set_thread_name("synthesis");
-      const Status status = synthesis.write_claimed_segments();
-      if (!status && !synthesis.has_failed.exchange(true)) {
-        first_failure = status;
-      }
-    });
+  const auto write_segments = [&] {
+    const Status status = synthesis.write_claimed_segments();
+    if (!status && !synthesis.has_failed.exchange(true)) {
+      first_failure = status;
+    }
+  };
+  std::vector<std::optional<std::jthread>> threads;
+  for (std::int64_t index = 1; index < node.config.worker_threads; ++index) {
+    threads.push_back(try_start_thread(write_segments));
   }
+  write_segments();
   threads.clear();
   return first_failure;
 }

@@ -19,8 +19,9 @@ constexpr std::int64_t kQueueLengthPerSlot = 5;
 /// Clients choose gateways at random, so an exact share of a large cluster's slots would often
 /// queue a query while most gateways are idle.
 constexpr std::int64_t kMinGatewayShare = 4;
-constexpr std::int64_t kMinSmallSlotCount = 4;
+constexpr std::int64_t kMinSmallSlotCount = 16;
 constexpr std::int64_t kMaxSmallSlotCount = 64;
+constexpr std::int64_t kMinSmallQueueLength = 32;
 constexpr std::int64_t kSmallQueueLengthPerSlot = 8;
 
 constexpr std::size_t kVariableBytes = 4 * kKibibyte;
@@ -152,9 +153,9 @@ bool is_small_query(const QueryPlan& plan) {
 }
 
 AdmissionCapacity compute_small_query_capacity(const NodeConfig& config) {
-  const std::int64_t slot_count =
-      std::clamp(get_max_slot_count(config) / 2, kMinSmallSlotCount, kMaxSmallSlotCount);
-  return {slot_count, slot_count * kSmallQueueLengthPerSlot};
+  const std::int64_t slot_count = std::min(get_max_slot_count(config) / 2, kMaxSmallSlotCount);
+  return {std::max(slot_count, kMinSmallSlotCount),
+          std::max(slot_count * kSmallQueueLengthPerSlot, kMinSmallQueueLength)};
 }
 
 AdmissionCapacity compute_large_query_capacity(const NodeConfig& config,

@@ -117,8 +117,16 @@ void CpuScheduler::grant_permit(CpuPermit& permit) {
 }
 
 void CpuScheduler::grant_free_permits() {
-  while (holders_.size() < permit_count_ && !waiters_.empty()) {
+  // A small query does not wait for large holders that have been asked to yield.
+  const auto is_yielding = [](const CpuPermit* holder) {
+    return !holder->owner_.is_small && holder->should_yield_;
+  };
+  while (!waiters_.empty() &&
+         holders_.size() - std::ranges::count_if(holders_, is_yielding) < permit_count_) {
     CpuPermit& permit = *find_first_waiter();
+    if (!permit.owner_.is_small && holders_.size() >= permit_count_) {
+      return;
+    }
     Account& size_class = get_class_account(permit);
     size_class.child_time = std::max(size_class.child_time, permit.user_->used_time);
     permit.user_->child_time = std::max(permit.user_->child_time, permit.query_->used_time);

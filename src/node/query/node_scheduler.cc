@@ -180,7 +180,7 @@ void NodeScheduler::prepare_job(std::shared_ptr<const JobIdentity> identity,
           [&](Scheduler& scheduler) { scheduler.handle_job_prepared(identity->job_id, job); });
     });
   };
-  plans_.rebuild_plan(identity->specification, coordinator_node_id, on_planned);
+  plans_.rebuild_plan(identity->specification, coordinator_node_id, identity->is_small, on_planned);
 }
 
 void NodeScheduler::cancel_work(WorkId work_id) {

@@ -47,7 +47,8 @@ PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver
       cache_(compute_query_pools(context.self).plan_bytes),
       planning_memory_(context.self),
       planning_threads_("plan", kPlanningThreadCount),
-      rebuilding_threads_("plan-rebuild", kRebuildingThreadCount),
+      small_rebuilding_threads_("small-plan", kRebuildingThreadCount),
+      large_rebuilding_threads_("large-plan", kRebuildingThreadCount, ThreadPriority::background),
       serving_threads_("plan-serve", kServingThreadCount) {
   context.rpc.set_handler(kFetchPlanInput, [this](IncomingMessage request, Rpc::Responder respond) {
     serving_threads_.post([this, request = std::move(request), respond = std::move(respond)] {
@@ -67,13 +68,13 @@ void PlanService::create_plan(User user, std::string query_text, PinnedVersions 
   });
 }
 
-void PlanService::rebuild_plan(std::string specification, NodeId coordinator_node_id,
+void PlanService::rebuild_plan(std::string specification, NodeId coordinator_node_id, bool is_small,
                                std::function<void(RebuildResult)> on_planned) {
-  rebuilding_threads_.post([this, specification = std::move(specification),
-                            node_id = std::move(coordinator_node_id),
-                            on_planned = std::move(on_planned)] {
-    const auto derive_job =
-        std::bind_front(&PlanService::plan_from_specification, this, specification, node_id);
+  ThreadPool& threads = is_small ? small_rebuilding_threads_ : large_rebuilding_threads_;
+  threads.post([this, is_small, specification = std::move(specification),
+                node_id = std::move(coordinator_node_id), on_planned = std::move(on_planned)] {
+    const auto derive_job = std::bind_front(&PlanService::plan_from_specification, this,
+                                            specification, node_id, is_small);
     const PlanResult job = convert_exceptions(derive_job);
     if (job && (*job)->is_temporary) {
       // With the datasets kept, a derivation needs no room in the plan pool.
@@ -87,7 +88,8 @@ void PlanService::rebuild_plan(std::string specification, NodeId coordinator_nod
 
 void PlanService::join_threads() {
   planning_threads_.stop();
-  rebuilding_threads_.stop();
+  small_rebuilding_threads_.stop();
+  large_rebuilding_threads_.stop();
   serving_threads_.stop();
 }
 
@@ -119,7 +121,7 @@ PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
 }
 
 PlanService::PlanResult PlanService::plan_from_specification(
-    const std::string& serialized_specification, const NodeId& coordinator_node_id) {
+    const std::string& serialized_specification, const NodeId& coordinator_node_id, bool is_small) {
   Specification specification;
   if (!specification.ParseFromString(serialized_specification)) {
     return make_error(ErrorCode::data_loss, "node '{}' sent a malformed plan specification",
@@ -128,7 +130,8 @@ PlanService::PlanResult PlanService::plan_from_specification(
   if (auto job = cache_.find_plan(specification.plan_key())) {
     return job;
   }
-  NEARCUT_ASSIGN_OR_RETURN(const auto plan, derive_plan(specification, coordinator_node_id));
+  NEARCUT_ASSIGN_OR_RETURN(const auto plan,
+                           derive_plan(specification, coordinator_node_id, is_small));
   const std::shared_ptr<PreparedJob> job = make_job(plan, specification);
   if (job->is_temporary) {
     cache_.keep_last_unpinned_plan(job);
@@ -137,20 +140,31 @@ PlanService::PlanResult PlanService::plan_from_specification(
 }
 
 Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
-    const Specification& specification, const NodeId& coordinator_node_id) {
+    const Specification& specification, const NodeId& coordinator_node_id, bool is_small) {
   std::string query_text = specification.query_text();
   if (query_text.empty()) {
     NEARCUT_ASSIGN_OR_RETURN(const Block text,
                              fetch_plan_input(specification, coordinator_node_id, ""));
     query_text = as_string_view(text.get_bytes());
   }
+  // Planning holds memory, so it must not wait for the coordinator.
+  std::vector<std::shared_ptr<const Dataset>> datasets;
+  for (const auto& [name, reference] : specification.datasets()) {
+    NEARCUT_ASSIGN_OR_RETURN(datasets.emplace_back(),
+                             fetch_dataset(specification, coordinator_node_id, name));
+  }
   const auto resolve_dataset = [&](const std::string& name, std::optional<std::int64_t>) {
     return fetch_dataset(specification, coordinator_node_id, name);
   };
-  const auto& versions = specification.pinned_versions();
+  const PlanCatalog catalog{resolve_dataset, resolve_filter_};
+  const PinnedVersions versions(specification.pinned_versions().begin(),
+                                specification.pinned_versions().end());
+  // In its margin of the plan pool, a small query does not queue behind large ones for memory.
+  const std::optional<Reservation> reservation =
+      is_small ? cache_.try_reserve_plan(2 * specification.memory_bytes(), is_small) : std::nullopt;
   NEARCUT_ASSIGN_OR_RETURN(
-      auto plan, planning_memory_.run_planner(query_text, {resolve_dataset, resolve_filter_},
-                                              {versions.begin(), versions.end()}));
+      auto plan, reservation ? plan_query(query_text, catalog, versions)
+                             : planning_memory_.run_planner(query_text, catalog, versions));
   if (plan->computation_id != specification.computation_id()) {
     // During a rolling upgrade, the tasks go to nodes of the coordinator's version.
     return make_error(ErrorCode::unavailable,

@@ -36,7 +36,7 @@ class PlanService {
 
   /// Derives the plan whose PreparedJob::specification is `specification`. If the plan pool is
   /// full, the plan may be dropped when `on_planned` returns.
-  void rebuild_plan(std::string specification, NodeId coordinator_node_id,
+  void rebuild_plan(std::string specification, NodeId coordinator_node_id, bool is_small,
                     std::function<void(RebuildResult)> on_planned);
 
   [[nodiscard]] std::size_t get_used_bytes() const {
@@ -52,9 +52,10 @@ class PlanService {
                                              const PinnedVersions& pinned_versions,
                                              DatasetLookup::Time arrival_time);
   [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
-                                                   const NodeId& coordinator_node_id);
+                                                   const NodeId& coordinator_node_id,
+                                                   bool is_small);
   [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> derive_plan(
-      const Specification& specification, const NodeId& coordinator_node_id);
+      const Specification& specification, const NodeId& coordinator_node_id, bool is_small);
   /// Adds the job to the cache, or marks it as temporary.
   [[nodiscard]] std::shared_ptr<PreparedJob> make_job(std::shared_ptr<const QueryPlan> plan,
                                                       const Specification& specification);
@@ -74,7 +75,9 @@ class PlanService {
   PlanCache cache_;
   PlanningMemory planning_memory_;
   ThreadPool planning_threads_;
-  ThreadPool rebuilding_threads_;
+  ThreadPool small_rebuilding_threads_;
+  /// Every large query sends its plan to all storage nodes, which must not delay small queries.
+  ThreadPool large_rebuilding_threads_;
   /// These never wait for another node, so nodes that fetch from each other cannot deadlock.
   ThreadPool serving_threads_;
 };

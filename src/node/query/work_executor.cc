@@ -1,7 +1,5 @@
 #include "node/query/work_executor.h"
 
-#include <unistd.h>
-
 #include <limits>
 
 #include "node/query/unpinned_job.h"
@@ -11,13 +9,6 @@ namespace {
 
 /// The scheduler's memory pools bound the number of threads.
 constexpr std::size_t kMaxThreadCount = std::numeric_limits<std::size_t>::max();
-constexpr int kLargeQueryNiceIncrement = 10;
-
-/// Lets event loops, HTTP handlers and small queries of all nodes on this host run first. On Linux
-/// the nice value belongs to the thread.
-void lower_thread_priority() {
-  [[maybe_unused]] thread_local const int nice_value = nice(kLargeQueryNiceIncrement);
-}
 
 }  // namespace
 
@@ -26,29 +17,22 @@ WorkExecutor::WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, D
       resources_{scheduler, cpu_scheduler_, data,
                  static_cast<double>(config.worker_cpu_percent) / 100},
       small_query_threads_("small-query", kMaxThreadCount),
-      large_query_threads_("large-query", kMaxThreadCount),
-      large_merge_threads_("large-merge", config.worker_threads),
-      filter_merge_threads_("filter-merge", config.worker_threads) {}
-
-template <typename Callable>
-void WorkExecutor::run_on_thread(bool is_small, Callable callable) {
-  if (is_small) {
-    small_query_threads_.post(std::move(callable));
-    return;
-  }
-  large_query_threads_.post([callable = std::move(callable)]() mutable {
-    lower_thread_priority();
-    callable();
-  });
-}
+      large_query_threads_("large-query", kMaxThreadCount, ThreadPriority::background),
+      large_merge_threads_("large-merge", config.worker_threads, ThreadPriority::background),
+      filter_merge_threads_("filter-merge", config.worker_threads, ThreadPriority::background) {}
 
 void WorkExecutor::start_work(WorkRequest request) {
-  const bool is_small = request.identity->is_small;
-  RunningWork& work = add_work(request.work_id, *request.identity,
+  ThreadPool& threads = request.identity->is_small ? small_query_threads_ : large_query_threads_;
+  const WorkId work_id = request.work_id;
+  RunningWork& work = add_work(work_id, *request.identity,
                                /*is_urgent=*/request.work.input == WorkInput::root_partial);
-  run_on_thread(is_small, [this, &work, request = std::move(request)] {
-    report_outcome(request.work_id, work.run_request(request));
-  });
+  // The two ends of a cut stream could deadlock if either waited for the thread of other work.
+  if (!threads.try_post([this, &work, request = std::move(request)] {
+        report_outcome(request.work_id, work.run_request(request));
+      })) {
+    report_outcome(work_id, {make_error(ErrorCode::unavailable,
+                                        "the kernel refused a thread for work_id={}", work_id)});
+  }
 }
 
 void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
@@ -63,17 +47,17 @@ void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
         work.make_scan_work(std::move(request), *permit,
                             std::bind_front(&WorkExecutor::report_outcome, this, work_id)));
   }
-  run_on_thread(/*is_small=*/false,
-                [this, permit = std::move(permit), members = std::move(members)]() mutable {
-                  const auto start_thread = [this](std::function<void()> function) {
-                    run_on_thread(/*is_small=*/false, std::move(function));
-                  };
-                  SharedScan scan({.start_thread = start_thread}, *permit);
-                  for (ScanWork& member : members) {
-                    scan.add_member(std::move(member));
-                  }
-                  scan.run_members();
-                });
+  large_query_threads_.post(
+      [this, permit = std::move(permit), members = std::move(members)]() mutable {
+        const auto start_thread = [this](std::function<void()> function) {
+          large_query_threads_.post(std::move(function));
+        };
+        SharedScan scan({.start_thread = start_thread}, *permit);
+        for (ScanWork& member : members) {
+          scan.add_member(std::move(member));
+        }
+        scan.run_members();
+      });
 }
 
 void WorkExecutor::report_outcome(WorkId work_id, WorkOutcome outcome) {

@@ -35,8 +35,6 @@ class WorkExecutor {
   [[nodiscard]] RunningWork& add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent);
   /// Thread-safe.
   void report_outcome(WorkId work_id, WorkOutcome outcome);
-  template <typename Callable>
-  void run_on_thread(bool is_small, Callable callable);
 
   CpuScheduler cpu_scheduler_;
   const RunningWork::Resources resources_;
