@@ -22,8 +22,8 @@ constexpr double kMaxPartialBytes = 4 * kMebibyte;
 /// Keeps one row of float64 values within a buffer and within a result frame.
 constexpr std::int64_t kMaxTileWidth = 4096;
 /// A query that covers fewer runs has a task per segment, if its segments have kMinTaskBytes
-/// and its partials are small.
-constexpr std::int64_t kMinRunCount = 512;
+/// and its partials are small. Hundreds of nodes finish together only with about 20 tasks each.
+constexpr std::int64_t kMinRunCount = 8192;
 constexpr std::uint64_t kMinTaskBytes = 2 * kMebibyte;
 
 /// A query with fewer tasks has its longer tasks divided, if that adds little to its CPU time.
