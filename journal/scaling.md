@@ -63,3 +63,12 @@ not, so that figure may be pessimistic.
 
 It was to follow only if the smaller runs passed, and two of three throughput figures did not. It would
 answer whether small queries stay fast under the mixed load when each of 600 nodes has its own core.
+
+## Second round: questions, written before the runs
+
+| Question | Why a smaller setup cannot answer it | Smallest setup |
+|---|---|---|
+| 5. Where do small queries wait when 600 processes run the mixed load? | As for question 1 | One 32-core machine |
+| 6. Do finer tasks, more combiners and batched messages bring one query and cached scans to 85% per node? | As for question 4 | 128 storage machines, with gateways and a client |
+| 7. Is the remaining loss of cached scans a cost per query or per byte? Does a batched job survive a lost machine? | Written after the run for question 6, whose cached scans lasted 0.8 s | The same |
+| 8. Do small queries stay fast under the mixed load when each of 600 nodes has its own core? Do 600 nodes join, survive lost machines and restart after a power loss without overloading etcd? | On one machine a node has 4% of a core, and small queries still take 0.4 s there. | 400 + 200 single-core machines |

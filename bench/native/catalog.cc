@@ -12,7 +12,7 @@
 #include "catalog/dataset_codec.h"
 #include "catalog/placement_balancer.h"
 #include "node/config.h"
-#include "schedule/scheduler.h"
+#include "schedule/test_support.h"
 #include "storage/synthetic_dataset.h"
 
 namespace nearcut {
@@ -49,7 +49,11 @@ class DispatchCluster {
   void dispatch_job(std::shared_ptr<const JobDescription> job) {
     job_ = std::move(job);
     post_input(compute_ids_.front(), [this](Scheduler& scheduler) {
-      scheduler.start_job({1, {"job", "user"}, job_, storage_ids_, compute_ids_});
+      scheduler.start_job({.coordinator_id = 1,
+                           .identity = {"job", "user"},
+                           .description = job_,
+                           .storage_node_ids = storage_ids_,
+                           .compute_node_ids = compute_ids_});
     });
     for (; !inputs_.empty(); inputs_.pop_front()) {
       Scheduler& scheduler = hosts_.at(inputs_.front().first).scheduler;
@@ -73,12 +77,9 @@ class DispatchCluster {
   std::vector<Clock::time_point> work_start_times;
 
  private:
-  struct Host : SchedulerHost {
+  struct Host : NullSchedulerHost {
     Host(DispatchCluster& owner, const std::string& node_id) : cluster(owner), id(node_id) {}
 
-    std::chrono::nanoseconds get_time() override { return std::chrono::seconds(1); }
-    bool is_cpu_saturated() override { return false; }
-    std::size_t get_disk_waiter_count() override { return 0; }
     void send_message(const std::string& node_id, std::string message) override {
       cluster.post_input(node_id, [this, message = std::move(message)](Scheduler& receiver) {
         receiver.handle_message(id, message, {});
@@ -93,13 +94,6 @@ class DispatchCluster {
     void start_shared_scan(std::vector<WorkRequest> requests) override {
       start_work(requests.front());
     }
-    void send_payload(const std::string&, std::string, Block, SendToken) override {}
-    void cancel_work(WorkId) override {}
-    void push_input_frame(WorkId, Block) override {}
-    void resume_work(WorkId) override {}
-    void start_merge(MergeRequest) override {}
-    void deliver_result_frame(CoordinatorId, Block) override {}
-    void finish_job(CoordinatorId, JobOutcome) override {}
 
     DispatchCluster& cluster;
     std::string id;

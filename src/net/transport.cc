@@ -31,6 +31,9 @@ constexpr MessageType kCloseConfirmation{Channel::transport, 3};
 /// Keeps a sender that retries at once from spinning on a peer that refuses connections.
 constexpr std::chrono::milliseconds kRedialDelay{20};
 
+/// A node has hundreds of idle links, and with TCP_USER_TIMEOUT one lost probe breaks a link.
+constexpr int kKeepaliveIdleSeconds = 240;
+
 /// Further connections wait in the kernel's backlog.
 constexpr std::size_t kMaxUnauthenticatedCount = 64;
 
@@ -338,6 +341,7 @@ Status SocketTransport::dial_peer(Peer& peer) {
 SocketTransport::Link& SocketTransport::add_link(Socket socket, Peer* dialed_peer) {
   socket.set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
                     static_cast<int>(options_.stall_timeout.count()));
+  socket.set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   // A control message cannot overtake the bytes that wait in the kernel.
   socket.set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxFragmentBytes);
   const auto link = std::make_shared<Link>(*this, std::move(socket), dialed_peer);

@@ -4,6 +4,7 @@
 #include <deque>
 #include <string>
 
+#include "schedule/message_batch.h"
 #include "schedule/messages.pb.h"
 #include "schedule/peer_monitor.h"
 #include "schedule/scheduler.h"
@@ -15,6 +16,8 @@ namespace nearcut::schedule {
 /// Identifies one execution of a task, or one transfer of a partial, within a coordinator.
 using AttemptId = std::uint64_t;
 
+/// The most tasks of a job that are queued on one node, except for shared scans.
+inline constexpr std::size_t kMaxQueuedCount = 16;
 /// The frames that each end of a stream buffers at most.
 inline constexpr std::size_t kStreamWindowBytes = 3 * kMaxFrameBytes;
 /// The least credit that a frame uses, which bounds the number of frames in a window.

@@ -1,12 +1,13 @@
 #include "schedule/peer_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace nearcut::schedule {
 namespace {
 
 /// Bounds the ping rate of a node with hundreds of peers.
-constexpr std::int64_t kMaxPingsPerSilenceTimeout = 500;
+constexpr std::int64_t kMaxPingsPerSilenceTimeout = 125;
 /// How long a peer's state is kept for the next job.
 constexpr Time kRetentionTime = std::chrono::seconds(30);
 constexpr double kMaxTimeoutFactor = 16;
@@ -15,17 +16,21 @@ constexpr int kRoundTripDecayTicks = 64;
 
 }  // namespace
 
-std::shared_ptr<const Peer> PeerMonitor::watch_peer(const std::string& node_id, Time now) {
-  std::shared_ptr<MonitoredPeer>& peer = peers_[node_id];
-  if (!peer) {
+std::shared_ptr<const Peer> PeerMonitor::watch_peer(const std::string& node_id, Time start_time) {
+  auto& entry = *peers_.try_emplace(node_id).first;
+  std::shared_ptr<MonitoredPeer>& peer = entry.second;
+  if (!peer || (!peer->is_monitored && start_time - peer->watch_time > kRetentionTime)) {
     peer = std::make_shared<MonitoredPeer>();
   }
   if (peer.use_count() == 1 && !peer->suspected_since) {
-    // A job that ends within one ping interval causes no ping.
-    peer->ping_time = now;
+    peer->ping_time = start_time;
     peer->silent_since.reset();
   }
-  peer->watch_time = now;
+  peer->ping_time = std::min(peer->ping_time, start_time);
+  peer->watch_time = start_time;
+  if (!std::exchange(peer->is_monitored, true) && node_id != options_.node_id) {
+    monitored_peers_.push_back(&entry);
+  }
   return peer;
 }
 
@@ -82,25 +87,28 @@ std::vector<std::string> PeerMonitor::handle_tick(Time now) {
   const Time own_stall = std::max(Time{}, now - tick_time_.value_or(now) - options_.tick_interval);
   tick_time_ = now;
   round_trip_time_ -= round_trip_time_ / kRoundTripDecayTicks;
-  std::vector<std::string> due_node_ids;
-  std::size_t monitored_count = 0;
-  suspected_count_ = 0;
-  std::erase_if(peers_, [&](const auto& entry) {
-    MonitoredPeer& peer = *entry.second;
-    const bool is_watched = entry.second.use_count() > 1;
+  std::erase_if(monitored_peers_, [&](const auto* entry) {
+    MonitoredPeer& peer = *entry->second;
+    const bool is_watched = entry->second.use_count() > 1;
     peer.watch_time = is_watched ? now : peer.watch_time;
-    peer.timeout_factor = std::max(1.0, peer.timeout_factor * kTimeoutFactorDecayPerTick);
-    if ((is_watched || peer.suspected_since) && entry.first != options_.node_id) {
-      if (check_peer(peer, now, own_stall)) {
-        due_node_ids.push_back(entry.first);
-      }
-      ++monitored_count;
-      suspected_count_ += peer.suspected_since ? 1 : 0;
-    }
-    return now - peer.watch_time > kRetentionTime;
+    peer.is_monitored =
+        is_watched || (peer.suspected_since && now - peer.watch_time <= kRetentionTime);
+    return !peer.is_monitored;
   });
-  monitored_count_ = monitored_count;
+  std::vector<std::string> due_node_ids;
+  suspected_count_ = 0;
+  for (const auto* entry : monitored_peers_) {
+    if (check_peer(*entry->second, now, own_stall)) {
+      due_node_ids.push_back(entry->first);
+    }
+    suspected_count_ += entry->second->suspected_since ? 1 : 0;
+  }
   return due_node_ids;
+}
+
+Time PeerMonitor::get_ping_interval() const {
+  const Time timeout = options_.silence_timeout;
+  return std::max(timeout / 4, timeout * std::ssize(monitored_peers_) / kMaxPingsPerSilenceTimeout);
 }
 
 PeerMonitor::MonitoredPeer* PeerMonitor::find_peer(const std::string& node_id) {
@@ -114,15 +122,15 @@ Time PeerMonitor::get_timeout(const MonitoredPeer& peer) const {
 }
 
 bool PeerMonitor::check_peer(MonitoredPeer& peer, Time now, Time own_stall) {
+  peer.timeout_factor = std::max(1.0, peer.timeout_factor * kTimeoutFactorDecayPerTick);
   if (peer.silent_since) {
     peer.silent_since = std::min(now, *peer.silent_since + own_stall);
     if (!peer.suspected_since && now - *peer.silent_since > get_timeout(peer)) {
       peer.suspected_since = now;
     }
   }
-  const Time min_interval = Time(options_.silence_timeout) / (peer.silent_since ? 1 : 4);
-  const Time spacing = Time(options_.silence_timeout) / kMaxPingsPerSilenceTimeout;
-  if (now - peer.ping_time < std::max<Time>(min_interval, spacing * monitored_count_)) {
+  const Time min_interval = peer.silent_since ? options_.silence_timeout : Time{};
+  if (now - peer.ping_time < std::max(min_interval, get_ping_interval())) {
     return false;
   }
   peer.ping_time = now;

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <chrono>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "schedule/scheduler.h"
@@ -31,8 +31,9 @@ class PeerMonitor {
  public:
   explicit PeerMonitor(const SchedulerOptions& options) : options_(options) {}
 
-  /// The peer is monitored while a copy of the result exists.
-  [[nodiscard]] std::shared_ptr<const Peer> watch_peer(const std::string& node_id, Time now);
+  /// The peer is monitored while a copy of the result exists. Its first ping is due one ping
+  /// interval after `start_time`.
+  [[nodiscard]] std::shared_ptr<const Peer> watch_peer(const std::string& node_id, Time start_time);
 
   void record_pong(const std::string& node_id, Time now);
   void record_relayed_answer(const std::string& node_id, Time now);
@@ -46,16 +47,20 @@ class PeerMonitor {
   [[nodiscard]] std::vector<std::string> handle_tick(Time now);
 
   [[nodiscard]] std::size_t get_suspected_count() const { return suspected_count_; }
+  /// Grows with the number of monitored peers.
+  [[nodiscard]] Time get_ping_interval() const;
 
  private:
   struct MonitoredPeer : Peer {
+    bool is_monitored = false;
     Time watch_time{};
     Time ping_time{};
     std::optional<Time> silent_since;
-    /// Doubles with each suspicion that an answer refutes, and decays to 1.
+    /// Doubles with each false suspicion, and decays to 1.
     double timeout_factor = 1;
     bool is_disconnected = false;
   };
+  using PeerTable = std::unordered_map<std::string, std::shared_ptr<MonitoredPeer>>;
 
   [[nodiscard]] MonitoredPeer* find_peer(const std::string& node_id);
   [[nodiscard]] Time get_timeout(const MonitoredPeer& peer) const;
@@ -63,11 +68,12 @@ class PeerMonitor {
   [[nodiscard]] bool check_peer(MonitoredPeer& peer, Time now, Time own_stall);
 
   const SchedulerOptions& options_;
-  std::map<std::string, std::shared_ptr<MonitoredPeer>> peers_;
+  PeerTable peers_;
+  /// The watched and the suspected peers. A tick visits no others.
+  std::vector<PeerTable::value_type*> monitored_peers_;
   std::optional<Time> tick_time_;
   /// The decaying maximum over all peers.
   Time round_trip_time_{};
-  std::size_t monitored_count_ = 0;
   std::size_t suspected_count_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "schedule/scheduler.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "schedule/coordinator/coordinator.h"
@@ -9,6 +10,7 @@
 namespace nearcut {
 
 using schedule::Coordinator;
+using std::chrono::milliseconds;
 namespace wire = schedule::wire;
 
 /// Routes messages between the host, the node's coordinators and its worker.
@@ -52,8 +54,8 @@ class Scheduler::Implementation {
     if (!payload.empty()) {
       context_.peers.record_payload(node_id, context_.now);
     }
-    if (envelope.has_ping()) {
-      worker_.handle_ping(node_id);
+    if (envelope.has_ping_interval_milliseconds()) {
+      worker_.handle_ping(node_id, milliseconds(envelope.ping_interval_milliseconds()));
       wire::Envelope reply;
       *reply.mutable_pong() = worker_.get_load();
       context_.send_envelope(node_id, std::move(reply));
@@ -91,7 +93,7 @@ class Scheduler::Implementation {
   void handle_tick() {
     for (const std::string& node_id : context_.peers.handle_tick(context_.now)) {
       wire::Envelope envelope;
-      envelope.set_ping(true);
+      envelope.set_ping_interval_milliseconds(context_.peers.get_ping_interval() / milliseconds(1));
       context_.send_envelope(node_id, std::move(envelope));
     }
     worker_.handle_tick();
@@ -213,7 +215,10 @@ void Scheduler::set_remote_job_count(CoordinatorId coordinator_id, std::int64_t 
 
 void Scheduler::handle_message(const std::string& node_id, std::string_view message,
                                Block payload) {
-  wire::Envelope envelope;
+  // On the heap, a task's events would take about 20 allocations.
+  alignas(std::max_align_t) std::array<char, 8 * kKibibyte> memory;
+  google::protobuf::Arena arena(memory.data(), memory.size());
+  wire::Envelope& envelope = *google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
   if (envelope.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
     implementation_->begin_input().handle_envelope(node_id, envelope, std::move(payload));
   }

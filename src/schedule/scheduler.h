@@ -46,6 +46,8 @@ struct SchedulerOptions {
   std::size_t result_pool_bytes = 0;
   /// The most large jobs that the node coordinates. The result pool keeps a frame for each.
   std::size_t max_large_job_count = 0;
+  /// A large job on at least this many storage nodes batches the messages that nothing waits for.
+  std::size_t min_batching_node_count = 32;
 
   /// The period of Scheduler::handle_tick().
   std::chrono::milliseconds tick_interval{25};
@@ -78,8 +80,8 @@ struct JobRequest {
   /// The cluster's nodes, sorted, this one included. They may be down.
   std::vector<std::string> storage_node_ids;
   std::vector<std::string> compute_node_ids;
-  /// True if the job may have had a coordinator before: all nodes are asked for its partials. An
-  /// earlier coordinator that still runs fails with ErrorCode::unavailable.
+  /// True if the job may have had a coordinator before: a large job asks all nodes for its
+  /// partials. An earlier coordinator that still runs fails with ErrorCode::unavailable.
   bool is_resumed = false;
   /// False if the client would not resume at another gateway.
   bool can_reconnect = true;

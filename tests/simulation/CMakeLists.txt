@@ -1,4 +1,4 @@
-add_nearcut_module(simulation nearcut_schedule)
+add_nearcut_module(simulation nearcut_schedule nearcut_catalog)
 target_include_directories(nearcut_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 add_executable(simulate main.cc)

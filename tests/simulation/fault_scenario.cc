@@ -21,6 +21,7 @@ ClusterShape draw_cluster(RandomSource& random, Defect defect) {
                       .combine_pool_bytes = random.draw_choice({9, 16, 200}) * kMebibyte,
                       .checkpoint_pool_bytes = random.draw_choice({1, 8, 100}) * kMebibyte,
                       .result_pool_bytes = random.draw_choice({4, 8, 64}) * kMebibyte,
+                      .min_batching_node_count = random.draw_choice<std::size_t>({0, 32}),
                       .unreadable_timeout = 20s,
                       .orphan_timeout = 3s},
           .defect = defect};

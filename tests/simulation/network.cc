@@ -50,9 +50,10 @@ void Network::send_packet(Packet packet) {
         world_.events.get_time());
   }
   for (Node* node : {&sender, &receiver}) {
-    arrival_time =
-        std::max(arrival_time, node->event_loop.reserve_bytes(1, world_.events.get_time()) +
-                                   world_.shape.latency);
+    Time& free_time = node->event_loop_free_time;
+    free_time = std::max(free_time, world_.events.get_time()) + world_.shape.packet_time +
+                world_.shape.message_byte_time * std::ssize(packet.message);
+    arrival_time = std::max(arrival_time, free_time + world_.shape.latency);
   }
   Time& lane_time = direction.arrival_times[packet.payload.has_value()];
   lane_time = std::max(lane_time, arrival_time + world_.random.draw_time(0s, world_.shape.jitter));

@@ -6,7 +6,7 @@
 namespace nearcut::simulation {
 namespace {
 
-/// Inputs within this time share a flush.
+/// Inputs within this time share a flush, as do those that a busy event loop has queued.
 constexpr Time kFlushDelay = 20us;
 constexpr Time kPlanningTime = 500us;
 constexpr double kMergeBytesPerSecond = 5e9;
@@ -31,7 +31,6 @@ Node::Node(World& world, std::size_t index)
     : disk{world.shape.disk_bytes_per_second},
       outgoing_link{world.shape.node_link_bytes_per_second},
       incoming_link{world.shape.node_link_bytes_per_second},
-      event_loop{world.shape.packets_per_second},
       world_(world),
       index_(index),
       thread_count_(is_compute_node() ? world.shape.compute_thread_count
@@ -77,7 +76,7 @@ void Node::post_input(Input input) {
   }
   call_scheduler(input);
   if (!std::exchange(process_->is_flush_scheduled, true)) {
-    run_at(get_time() + kFlushDelay, [this] {
+    run_at(std::max(get_time() + kFlushDelay, event_loop_free_time), [this] {
       process_->is_flush_scheduled = false;
       call_scheduler(&Scheduler::flush);
       check_memory();

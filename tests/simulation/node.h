@@ -59,8 +59,8 @@ class Node : private SchedulerHost {
   RateLimit disk;
   RateLimit outgoing_link;
   RateLimit incoming_link;
-  /// The thread that sends and receives packets. Its unit is a packet.
-  RateLimit event_loop;
+  /// When the thread that sends and receives packets has handled those so far.
+  Time event_loop_free_time{};
   double cpu_slowdown = 1;
   NodeFigures figures;
 

@@ -3,7 +3,9 @@
 #include <cmath>
 #include <limits>
 
+#include "catalog/placement_balancer.h"
 #include "simulation/fault_scenario.h"
+#include "storage/synthetic_dataset.h"
 
 namespace nearcut::simulation {
 namespace {
@@ -16,13 +18,15 @@ constexpr std::uint64_t kRunBytes = 256'000'000;
 /// A daily series of 30 years has this many runs per tile, and 20 TB have this many tiles.
 constexpr std::int64_t kRunsPerTile = 43;
 constexpr std::int64_t kLargeQueryTileCount = 1817;
-/// Calibrated with the coordinator's CPU time per task in `./run bench many-nodes`.
-constexpr double kPacketsPerSecond = 120'000;
+/// Calibrated with a real coordinator of 400 storage nodes (journal/message-batching.md).
+constexpr Time kPacketTime = 8500ns;
+constexpr Time kMessageByteTime = 49ns;
 
 ClusterShape make_cluster(const ScenarioSize& size) {
   ClusterShape cluster{.storage_node_count = size.node_count * 2 / 3,
                        .compute_node_count = size.node_count - size.node_count * 2 / 3};
-  cluster.packets_per_second = kPacketsPerSecond;
+  cluster.packet_time = kPacketTime;
+  cluster.message_byte_time = kMessageByteTime;
   cluster.options.tick_interval *= size.timer_factor;
   cluster.options.silence_timeout *= size.timer_factor;
   return cluster;
@@ -255,6 +259,49 @@ Result<Figures> run_single_query(const ScenarioSize& size) {
   return worst;
 }
 
+/// Returns the seconds in which a job scans 64 days per storage node of the
+/// 0.1-degree dataset, with a task per segment and the real placement map.
+Result<double> measure_dataset_scan(const ClusterShape& cluster) {
+  NEARCUT_ASSIGN_OR_RETURN(const Dataset dataset,
+                           describe_synthetic_dataset(64 * cluster.storage_node_count, 0.1, kSeed));
+  std::vector<StorageNode> nodes;
+  while (nodes.size() < cluster.storage_node_count) {
+    nodes.push_back({make_node_id(nodes.size())});
+  }
+  PlacementMap map;
+  NEARCUT_RETURN_IF_ERROR(balance_placement(map, nodes, /*next_epoch=*/1));
+  const std::int64_t tile_count = get_tile_count(dataset);
+  const std::int64_t time_count = get_segment_count(dataset) / tile_count;
+  World world(cluster, kSeed);
+  const auto locate_replicas = [&](TaskId task) {
+    const std::vector<std::string> node_ids = map.get_segment_holders(
+        dataset, get_segment_position(dataset, task.task_index * tile_count + task.segment_id));
+    return std::array{parse_node_id(node_ids[0]), parse_node_id(node_ids[1])};
+  };
+  world.add_client({.segment_count = tile_count,
+                    .tasks_per_segment = time_count,
+                    .locate_replicas = locate_replicas});
+  NEARCUT_ASSIGN_OR_RETURN(Figures figures, measure_clients(world));
+  return figures["seconds"];
+}
+
+Result<Figures> run_scale_out(const ScenarioSize& size) {
+  constexpr std::size_t kBaseStorageNodeCount = 8;
+  ClusterShape cluster = make_cluster(size);
+  cluster.storage_thread_count = 1;
+  Figures figures;
+  for (const auto& [name, disk_bytes_per_second] : {std::pair("disk", 5e7), {"cpu", 1e12}}) {
+    cluster.disk_bytes_per_second = disk_bytes_per_second;
+    ClusterShape base_cluster = cluster;
+    base_cluster.storage_node_count = kBaseStorageNodeCount;
+    NEARCUT_ASSIGN_OR_RETURN(const double base_seconds, measure_dataset_scan(base_cluster));
+    NEARCUT_ASSIGN_OR_RETURN(const double seconds, measure_dataset_scan(cluster));
+    figures[fmt::format("{}_bound_seconds", name)] = seconds;
+    figures[fmt::format("{}_bound_efficiency", name)] = base_seconds / seconds;
+  }
+  return figures;
+}
+
 std::map<std::string, JobShape> make_placement_chains(const ScenarioSize& size) {
   const JobShape reducing{.segment_count = scale_count(16, size),
                           .tasks_per_segment = 4,
@@ -320,6 +367,7 @@ const std::map<std::string, PerformanceScenario>& get_performance_scenarios() {
       {"long-scan", run_long_scan},
       {"placement", run_placement},
       {"reducing-link", run_reducing_link},
+      {"scale-out", run_scale_out},
       {"single-query", run_single_query},
       {"straggler", run_straggler}};
   return scenarios;

@@ -55,13 +55,6 @@ TEST(SimulationTest, FindsNoViolationInThousandSeeds) {
   EXPECT_GT(totals.restored_partial_count, 100);
 }
 
-TEST(SimulationTest, FindsNoViolationInSeedsThatOnceFailed) {
-  // The gateway reaches only a storage node without a replica; a restored subtree covers a merge.
-  for (const std::uint64_t seed : {6955, 7217, 19050, 28638}) {
-    EXPECT_EQ(run_fault_seed(seed).violation, std::nullopt) << "seed " << seed;
-  }
-}
-
 TEST(SimulationTest, ReplaysSeedExactly) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     const std::uint64_t trace_hash = run_fault_seed(seed).trace_hash;
@@ -176,6 +169,52 @@ TEST(SchedulerTest, ListsAllSegmentsOfTwoFailedNodes) {
   }
 }
 
+TEST(SchedulerTest, ReadsThroughThirdNodeIfGatewayReachesNoReplica) {
+  World world({.storage_node_count = 3, .compute_node_count = 1}, kSeed);
+  const std::array<std::size_t, 2> replica_indices = {0, 1};
+  for (const std::size_t index : replica_indices) {
+    world.network.block_direction(world.nodes.back()->get_index(), index);
+  }
+  world.add_client({.tasks_per_segment = 4,
+                    .locate_replicas = [&](TaskId) { return replica_indices; },
+                    .cut_index = 0});
+
+  world.run_clients(5s);
+
+  EXPECT_EQ(world.get_violation(), std::nullopt);
+}
+
+TEST(SchedulerTest, ResumesSmallQueryWithoutContactingEveryNode) {
+  World world({.storage_node_count = 40, .compute_node_count = 1}, kSeed);
+  Client& client = world.add_client({.is_small = true});
+  world.events.schedule_at(1ms, [&client] { client.reconnect_job(); });
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_LE(world.nodes.back()->figures.peer_count, 2U);
+}
+
+TEST(SchedulerTest, BatchesMessagesOnLargeClusterWithoutSlowingJob) {
+  const auto measure_messages_and_seconds = [](std::size_t min_batching_node_count) {
+    ClusterShape cluster{.storage_node_count = 40};
+    cluster.options.min_batching_node_count = min_batching_node_count;
+    World world(cluster, kSeed);
+    const Client& client = world.add_client(
+        {.segment_count = 100, .tasks_per_segment = 40, .task_input_bytes = 16'000'000});
+    world.run_clients(kDeadline);
+    EXPECT_EQ(world.get_violation(), std::nullopt);
+    return std::pair(world.nodes[cluster.storage_node_count]->figures.control_message_count,
+                     to_seconds(client.get_elapsed_time()));
+  };
+
+  const auto [batched_count, batched_seconds] = measure_messages_and_seconds(40);
+  const auto [unbatched_count, unbatched_seconds] = measure_messages_and_seconds(41);
+
+  EXPECT_LT(batched_count, unbatched_count / 2);
+  EXPECT_LT(batched_seconds, 1.05 * unbatched_seconds);
+}
+
 TEST(SchedulerTest, CompletesIfBothReplicasReturnBeforeTimeout) {
   World world({}, kSeed);
   world.add_client(make_time_mean(100));
@@ -281,6 +320,13 @@ TEST(ScenarioTest, OnlyResultOfReducingChainCrossesLink) {
 
   EXPECT_LE(figures.at("link_bytes_over_minimum"), 1.05);
   EXPECT_GE(figures.at("fairness_index"), 0.95);
+}
+
+TEST(ScenarioTest, ThroughputPerNodeHoldsFrom8To128StorageNodes) {
+  const Figures figures = run_scenario("scale-out", {.node_count = 192});
+
+  EXPECT_GE(figures.at("disk_bound_efficiency"), 0.85);
+  EXPECT_GE(figures.at("cpu_bound_efficiency"), 0.85);
 }
 
 TEST(ScenarioTest, SingleQuerySaturatesAllDisks) {

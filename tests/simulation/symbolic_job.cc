@@ -62,6 +62,9 @@ SymbolicJob::SymbolicJob(std::size_t job_index, JobShape shape, std::size_t stor
 }
 
 std::array<std::size_t, 2> SymbolicJob::get_replicas(TaskId task) const {
+  if (shape_.locate_replicas) {
+    return shape_.locate_replicas(task);
+  }
   const std::uint64_t hash = mix_hash(get_task_hash(task), storage_node_count_);
   const std::size_t first = hash % storage_node_count_;
   const std::size_t partner_count = std::min(kGroupsPerNode, storage_node_count_ - 1);

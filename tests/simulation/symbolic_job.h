@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -57,6 +58,8 @@ struct JobShape {
   std::size_t work_memory_bytes = 8 * kMebibyte;
   /// True if workers have to prepare the job again for some of their commands.
   bool drops_plan = false;
+  /// Returns the indices of a task's two storage nodes. If empty, they are pseudorandom.
+  std::function<std::array<std::size_t, 2>(TaskId)> locate_replicas;
   /// An explicit placement.
   std::optional<std::size_t> cut_index;
   std::size_t copy_count = 0;

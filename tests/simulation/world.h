@@ -35,8 +35,10 @@ struct ClusterShape {
   double shared_link_bytes_per_second = 1e12;
   /// Between all gateways and all clients.
   double client_link_bytes_per_second = 1.25e9;
-  /// The packets that one node can send or receive.
-  double packets_per_second = 1e12;
+  /// The time of a node's event loop for each packet that it sends or receives, and for each byte
+  /// of a message. The latter stands for the work of its commands and events.
+  Time packet_time{};
+  Time message_byte_time{};
   Time latency = 100us;
   Time jitter = 50us;
   /// The least number of turns that a task takes on a disk and a CPU.

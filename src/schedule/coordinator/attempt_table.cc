@@ -1,7 +1,12 @@
 #include "schedule/coordinator/attempt_table.h"
 
+#include <algorithm>
+
 namespace nearcut::schedule {
 namespace {
+
+/// Tasks stay unsent only while their node has this many of its queued tasks, and half of them.
+constexpr std::size_t kMinDeliveredTaskCount = 2;
 
 wire::StartAttempt::Action get_action(AttemptKind kind) {
   switch (kind) {
@@ -51,7 +56,11 @@ AttemptId AttemptTable::start_attempt(Attempt attempt, const PartialDestination&
   attempt.writes_result = attempt.kind == AttemptKind::finalization ||
                           (attempt.kind == AttemptKind::task && destination.combiner == nullptr);
 
-  wire::StartAttempt& command = *sessions_.add_command(*route.node).mutable_start_attempt();
+  // count_queued() decides when the command of a task is sent.
+  const Urgency urgency =
+      attempt.kind == AttemptKind::task ? Urgency::deferrable : Urgency::immediate;
+  wire::StartAttempt& command =
+      *sessions_.add_command(*route.node, urgency).mutable_start_attempt();
   command.set_attempt_id(attempt.attempt_id);
   encode_subtree(attempt.subtree, *command.mutable_subtree());
   command.set_cut_index(route.cut_index);
@@ -78,7 +87,7 @@ AttemptId AttemptTable::start_attempt(Attempt attempt, const PartialDestination&
 
   ++route.node->attempt_count;
   count_queued(attempt, 1);
-  attempts_.emplace_hint(attempts_.end(), last_attempt_id_, std::move(attempt));
+  attempts_.emplace(last_attempt_id_, std::move(attempt));
   return last_attempt_id_;
 }
 
@@ -92,14 +101,14 @@ void AttemptTable::mark_started(Attempt& attempt) {
   }
 }
 
-void AttemptTable::release_attempt(AttemptId attempt_id) {
+void AttemptTable::release_attempt(AttemptId attempt_id, Urgency urgency) {
   const Attempt* attempt = find_attempt(attempt_id);
   if (attempt == nullptr) {
     return;
   }
   for (Session* session : {attempt->route.node, attempt->route.source}) {
     if (session != nullptr && session->session_id != 0) {
-      sessions_.add_command(*session).set_release_attempt_id(attempt_id);
+      sessions_.add_command(*session, urgency).set_release_attempt_id(attempt_id);
     }
   }
   erase_attempt(*attempt);
@@ -129,14 +138,22 @@ std::vector<AttemptId> AttemptTable::list_attempts(const Session& session) const
       attempt_ids.push_back(attempt_id);
     }
   }
+  std::ranges::sort(attempt_ids);
   return attempt_ids;
 }
 
 void AttemptTable::count_queued(const Attempt& attempt, int change) {
   if (!attempt.is_started &&
       (attempt.kind == AttemptKind::task || attempt.kind == AttemptKind::probe)) {
-    attempt.route.node->queued_count += change;
-    attempt.route.node->queued_input_bytes += change * attempt.input_bytes;
+    Session& node = *attempt.route.node;
+    node.queued_count += change;
+    node.queued_input_bytes += change * attempt.input_bytes;
+    node.unsent_task_count += change > 0 ? 1 : 0;
+    if (node.unsent_task_count > 0 &&
+        node.queued_count <
+            node.unsent_task_count + std::max(kMinDeliveredTaskCount, node.queued_count / 2)) {
+      sessions_.request_flush(node);
+    }
   }
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "schedule/coordinator/result_receiver.h"
@@ -71,7 +71,7 @@ class AttemptTable {
   /// Records that the work on `attempt.route.node` runs, and starts the source.
   void mark_started(Attempt& attempt);
   /// Cancels and frees the attempt on its nodes. Ignores an unknown `attempt_id`.
-  void release_attempt(AttemptId attempt_id);
+  void release_attempt(AttemptId attempt_id, Urgency urgency = Urgency::immediate);
   /// Ends a task's attempt. Returns the node on which it continues as an orphan, or nullptr.
   [[nodiscard]] Session* detach_attempt(AttemptId attempt_id);
 
@@ -85,7 +85,7 @@ class AttemptTable {
   NodeContext& context_;
   SessionTable& sessions_;
   ResultReceiver& results_;
-  std::map<AttemptId, Attempt> attempts_;
+  std::unordered_map<AttemptId, Attempt> attempts_;
   AttemptId last_attempt_id_ = 0;
 };
 

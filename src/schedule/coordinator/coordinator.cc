@@ -24,7 +24,8 @@ Coordinator::Coordinator(NodeContext& context, JobRequest request, ResultPool& r
   const ChainProfile& profile = job_.description.get_chain_profile();
   job_.statistics.stages.resize(profile.stage_nanoseconds.size());
   job_.statistics.task_counts_by_cut.resize(profile.task_stage_count + 1);
-  if (job_.request.is_resumed) {
+  // Repeating a small query costs less than asking every node for its partials.
+  if (job_.request.is_resumed && !job_.request.identity.is_small) {
     phase_ = Phase::discovering;
     for (const auto* node_ids : {&job_.request.storage_node_ids, &job_.request.compute_node_ids}) {
       for (const std::string& node_id : *node_ids) {

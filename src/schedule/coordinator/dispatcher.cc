@@ -15,7 +15,6 @@ constexpr std::int64_t kWaitingTasksPerNode = 8;
 /// balance the pairs before a node fails (journal/fault-cost.md).
 constexpr std::int64_t kMinWaitingTaskCount = 64;
 /// Short tasks need a longer queue to cover a round trip to the coordinator.
-constexpr std::size_t kMaxQueuedCount = 16;
 constexpr std::uint64_t kMinQueuedBytes = 4 * kMebibyte;
 /// Per running task. A longer queue on a slow node would make the merge trees wait for it.
 constexpr double kShortQueueNanoseconds = 15e6;
@@ -125,7 +124,8 @@ void Dispatcher::finish_task(TaskId task_id) {
     record_duration(*job_.attempts.find_attempt(task.attempt_ids.front()));
   }
   ++finished_count_;
-  release_attempts(task);
+  // Of two attempts, one still runs.
+  release_attempts(task, task.attempt_ids.size() > 1 ? Urgency::immediate : Urgency::deferrable);
   erase_task(task);
 }
 
@@ -249,10 +249,10 @@ void Dispatcher::start_attempt(Task& task, const Route& route) {
   task.attempt_ids.push_back(owner_.start_task(task.id, route, task.input_bytes));
 }
 
-void Dispatcher::release_attempts(Task& task) {
+void Dispatcher::release_attempts(Task& task, Urgency urgency) {
   for (const AttemptId attempt_id : std::exchange(task.attempt_ids, {})) {
     Session& node = *job_.attempts.find_attempt(attempt_id)->route.node;
-    job_.attempts.release_attempt(attempt_id);
+    job_.attempts.release_attempt(attempt_id, urgency);
     handle_demand(node);
   }
 }

@@ -74,7 +74,7 @@ class Dispatcher {
   void dequeue_task(Task& task);
   void erase_task(Task& task);
   void start_attempt(Task& task, const Route& route);
-  void release_attempts(Task& task);
+  void release_attempts(Task& task, Urgency urgency = Urgency::immediate);
   void schedule_retry(Task& task, const Session* failed_node);
   void retry_due_tasks();
   /// Returns true if the job queues many tasks on `node`, where they can meet those of other jobs.

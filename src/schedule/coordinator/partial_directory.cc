@@ -6,11 +6,11 @@
 namespace nearcut::schedule {
 
 void PartialDirectory::add_partial(const RetainedPartial& partial) {
-  forget_partial(partial);
+  remove_partial(partial);
   partials_.emplace(partial.subtree, partial);
 }
 
-void PartialDirectory::forget_partial(const RetainedPartial& partial) {
+void PartialDirectory::remove_partial(const RetainedPartial& partial) {
   const auto [begin, end] = partials_.equal_range(partial.subtree);
   const auto entry =
       std::find_if(begin, end, [&](const auto& other) { return other.second == partial; });
@@ -19,13 +19,15 @@ void PartialDirectory::forget_partial(const RetainedPartial& partial) {
   }
 }
 
-void PartialDirectory::forget_node(const Session& node) {
+void PartialDirectory::remove_node(const Session& node) {
   std::erase_if(partials_, [&](const auto& entry) { return entry.second.node == &node; });
 }
 
 void PartialDirectory::discard_partial(const RetainedPartial& partial) {
-  encode_subtree(partial.subtree, *sessions_.add_command(*partial.node).mutable_discard_partial());
-  forget_partial(partial);
+  encode_subtree(
+      partial.subtree,
+      *sessions_.add_command(*partial.node, Urgency::deferrable).mutable_discard_partial());
+  remove_partial(partial);
 }
 
 void PartialDirectory::discard_subtree(const Subtree& subtree, const RetainedPartial& kept) {

@@ -24,9 +24,9 @@ class PartialDirectory {
   explicit PartialDirectory(SessionTable& sessions) : sessions_(sessions) {}
 
   void add_partial(const RetainedPartial& partial);
-  void forget_partial(const RetainedPartial& partial);
-  void forget_node(const Session& node);
-  /// Tells the node to free the partial, and forgets it.
+  void remove_partial(const RetainedPartial& partial);
+  void remove_node(const Session& node);
+  /// Tells the node to free the partial, and removes it.
   void discard_partial(const RetainedPartial& partial);
   /// Discards the partials inside `subtree`, except `kept`.
   void discard_subtree(const Subtree& subtree, const RetainedPartial& kept = {});

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMinCopyHostCount = 8;
 /// A job uses a combiner for this many storage nodes, which bounds the connections between them.
 constexpr std::size_t kStorageNodesPerCombiner = 16;
-constexpr std::size_t kMinCombinerCount = 8;
+constexpr std::size_t kMinCombinerCount = 32;
 
 std::size_t find_index(const std::vector<std::string>& node_ids, const std::string& node_id) {
   return std::ranges::lower_bound(node_ids, node_id) - node_ids.begin();

@@ -18,6 +18,9 @@ constexpr int kCheckpointsPerJobAge = 100;
 constexpr Time kMinCheckpointInterval = std::chrono::milliseconds(100);
 constexpr Time kMaxCheckpointInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxCheckpointsPerSegment = 32;
+/// A checkpoint covers at least one task for this many storage nodes, or is a root. The cluster
+/// repeats smaller subtrees in a fraction of a task's time, and their nodes keep their leaves.
+constexpr std::int64_t kStorageNodesPerCheckpointedTask = 16;
 
 std::vector<std::int64_t> list_tasks_inside(const std::set<std::int64_t>& task_indices,
                                             const Subtree& subtree) {
@@ -107,7 +110,8 @@ void SegmentTable::handle_attempt_progress(const Attempt& attempt) {
     directory_.add_partial(checkpoint);
     directory_.discard_subtree(checkpoint.subtree, checkpoint);
     ++job_.statistics.checkpoint_count;
-    job_.attempts.release_attempt(segment.checkpoints.extract(checkpoint.subtree).mapped());
+    job_.attempts.release_attempt(segment.checkpoints.extract(checkpoint.subtree).mapped(),
+                                  Urgency::deferrable);
   } else if (attempt.writes_result && segment.next_frame_index >= *attempt.frame_count &&
              (attempt.route.source == nullptr || attempt.is_source_finished)) {
     if (attempt.kind == AttemptKind::finalization) {
@@ -135,7 +139,7 @@ bool SegmentTable::fail_attempt(const Attempt& attempt, const Session* failed_no
     segment.checkpoints.erase(partial.subtree);
   } else if (kind == AttemptKind::restoration) {
     segment.restorations.erase(partial.subtree);
-    directory_.forget_partial(partial);
+    directory_.remove_partial(partial);
     for (const auto task_index : list_tasks_inside(segment.unfinished_tasks, partial.subtree)) {
       activate_task(segment, task_index);
     }
@@ -147,7 +151,7 @@ bool SegmentTable::fail_attempt(const Attempt& attempt, const Session* failed_no
 }
 
 void SegmentTable::handle_node_lost(const Session& node) {
-  directory_.forget_node(node);
+  directory_.remove_node(node);
   for (auto& [segment_id, segment] : segments_) {
     if (segment.destination.combiner == &node) {
       reset_segment(segment);
@@ -340,7 +344,7 @@ void SegmentTable::activate_task(Segment& segment, std::int64_t task_index) {
   }
   dispatcher_.add_task(task);
   if (partial && !partial->is_saved) {
-    directory_.forget_partial(*partial);
+    directory_.remove_partial(*partial);
     dispatcher_.adopt_orphan(task, *partial->node);
   }
 }
@@ -372,9 +376,13 @@ void SegmentTable::start_finalization(Segment& segment) {
 
 void SegmentTable::start_checkpoints(Segment& segment) {
   Session* combiner = segment.destination.combiner;
+  const std::int64_t min_task_count =
+      std::min(segment.task_count,
+               std::ssize(job_.request.storage_node_ids) / kStorageNodesPerCheckpointedTask);
   std::vector<Subtree> unsaved;
   for (const auto& [subtree, unused] : segment.held_partials) {
-    if (!segment.checkpoints.contains(subtree) && !directory_.has_checkpoint(subtree, *combiner)) {
+    if (subtree.get_task_count() >= min_task_count && !segment.checkpoints.contains(subtree) &&
+        !directory_.has_checkpoint(subtree, *combiner)) {
       unsaved.push_back(subtree);
     }
   }

@@ -51,7 +51,7 @@ class SegmentTable : private TaskOwner {
     bool is_delivered = false;
     int finalization_failure_count = 0;
 
-    // The rest starts afresh when the combiner is lost.
+    // The rest is reset when the combiner is lost.
     PartialDestination destination;
     Time open_time{};
     /// 0 until the combiner has reserved memory.
@@ -88,7 +88,7 @@ class SegmentTable : private TaskOwner {
   void release_restorations(Segment& segment, const Subtree& subtree);
   void start_finalization(Segment& segment);
   void start_checkpoints(Segment& segment);
-  /// Ends the segment's attempts and forgets its combiner. Running tasks become orphans.
+  /// Ends the segment's attempts and unassigns its combiner. Running tasks become orphans.
   void reset_segment(Segment& segment);
   void close_segment(Segment& segment);
 

@@ -43,24 +43,30 @@ void SessionTable::open_session(Session& session) {
   }
   session.session_id = ++last_session_id_;
   session.was_opened = true;
-  wire::OpenSession& message = *get_commands(session).mutable_open_session();
+  request_flush(session);
+  wire::OpenSession& message = *session.commands.open_message().mutable_open_session();
   message.set_job_id(request_.identity.job_id);
   message.set_user(request_.identity.user);
   message.set_is_small(request_.identity.is_small);
   message.set_specification(request_.identity.specification);
   message.set_is_resumed(request_.is_resumed);
+  message.set_is_batched(is_batched());
 }
 
-wire::Command& SessionTable::add_command(Session& session) {
+wire::Command& SessionTable::add_command(Session& session, Urgency urgency) {
   open_session(session);
-  return *get_commands(session).add_commands();
+  if (urgency == Urgency::immediate || !is_batched()) {
+    request_flush(session);
+  }
+  return *session.commands.open_message().add_commands();
 }
 
 void SessionTable::close_session(Session& session, StopMode mode) {
   if (mode == StopMode::keep_partials ? session.session_id != 0 : session.was_opened) {
-    session.commands.emplace().set_ending(mode == StopMode::keep_partials
-                                              ? wire::Commands::KEEP_PARTIALS
-                                              : wire::Commands::DISCARD_PARTIALS);
+    session.commands = {};
+    session.commands.open_message().set_ending(mode == StopMode::keep_partials
+                                                   ? wire::Commands::KEEP_PARTIALS
+                                                   : wire::Commands::DISCARD_PARTIALS);
     send_commands(session);
   }
   session.session_id = 0;
@@ -76,35 +82,40 @@ void SessionTable::handle_tick() {
       }
     } else if (context_.now - session.send_time >
                kKeepAliveFactor * context_.options.silence_timeout) {
-      std::ignore = get_commands(session);
+      request_flush(session);
+    } else if (session.commands.count_tick()) {
+      unflushed_sessions_.push_back(&session);
     }
   }
 }
 
 void SessionTable::flush() {
   for (Session* session : unflushed_sessions_) {
-    if (session->commands) {
+    if (session->commands.is_due()) {
       send_commands(*session);
     }
   }
   unflushed_sessions_.clear();
 }
 
-wire::Commands& SessionTable::get_commands(Session& session) {
-  if (!session.commands) {
-    session.commands.emplace();
+bool SessionTable::is_batched() const {
+  return !request_.identity.is_small &&
+         request_.storage_node_ids.size() >= context_.options.min_batching_node_count;
+}
+
+void SessionTable::request_flush(Session& session) {
+  if (session.commands.mark_due()) {
     unflushed_sessions_.push_back(&session);
   }
-  return *session.commands;
 }
 
 void SessionTable::send_commands(Session& session) {
   wire::Envelope envelope;
   envelope.set_coordinator_id(request_.coordinator_id);
-  envelope.mutable_commands()->Swap(&*session.commands);
+  session.commands.move_message_to(*envelope.mutable_commands());
   envelope.mutable_commands()->set_session_id(session.session_id);
-  session.commands.reset();
   session.send_time = context_.now;
+  session.unsent_task_count = 0;
   context_.send_envelope(session.node_id, std::move(envelope));
 }
 

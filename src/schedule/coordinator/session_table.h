@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -26,9 +25,10 @@ struct Session {
   /// The node gets no commands before this time, although it may answer pings.
   Time excluded_until{};
   int link_failure_count = 0;
-  /// Sent by the next flush.
-  std::optional<wire::Commands> commands;
+  MessageBatch<wire::Commands> commands;
   Time send_time{};
+  /// The tasks that `commands` starts.
+  std::size_t unsent_task_count = 0;
 
   // The state of the AttemptTable.
   /// The attempts that use the node, and those among them that wait for one of its slots.
@@ -71,7 +71,9 @@ class SessionTable {
                                      std::size_t first_index, const Session* avoided = nullptr);
 
   void open_session(Session& session);
-  [[nodiscard]] wire::Command& add_command(Session& session);
+  [[nodiscard]] wire::Command& add_command(Session& session, Urgency urgency = Urgency::immediate);
+  /// Makes the next flush() send the deferred commands.
+  void request_flush(Session& session);
   /// Drops the unsent commands.
   void close_session(Session& session, StopMode mode);
 
@@ -80,7 +82,7 @@ class SessionTable {
   void flush();
 
  private:
-  [[nodiscard]] wire::Commands& get_commands(Session& session);
+  [[nodiscard]] bool is_batched() const;
   void send_commands(Session& session);
 
   NodeContext& context_;

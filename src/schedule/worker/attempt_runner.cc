@@ -96,7 +96,8 @@ void AttemptRunner::release_attempt(WorkerJob& job, AttemptId attempt_id,
                               kRetainedPartialsPerSlot * context_.options.work_slot_count) {
     const std::size_t byte_count = get_credit_bytes(*job.description, partial);
     if (checkpoints.save_partial(job, attempt->get_subtree(), std::move(partial), byte_count)) {
-      encode_subtree(attempt->get_subtree(), *job.add_event().mutable_saved_partial());
+      encode_subtree(attempt->get_subtree(),
+                     *job.add_event(Urgency::deferrable).mutable_saved_partial());
     }
   }
   abandon_attempt(*attempt);
@@ -282,8 +283,8 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
     // A coordinator that cannot reach this node has given its queued work to others.
     const bool is_cut_off = !job->is_small() &&
                             job->coordinator_node_id != context_.options.node_id &&
-                            context_.now - std::max(job->contact_time, job->ping_time) >
-                                2 * context_.options.silence_timeout;
+                            context_.now > *job->ping_deadline &&
+                            context_.now - job->contact_time > 2 * context_.options.silence_timeout;
     // Without waits for a disk, further producers would only fill the transport's queues.
     const bool lacks_permit = work.output == WorkOutput::cut_stream &&
                               disk_wait_fraction_ < kMinDiskBoundFraction &&
@@ -480,6 +481,7 @@ void AttemptRunner::advance_attempt(WorkerAttempt& attempt) {
             int{current.has_slot} - int{previous.has_slot});
   if (const int change = int{current.is_running} - int{previous.is_running}; change != 0) {
     running_count_ += change;
+    job.running_count += change;
     job.usage.slots.add_slots(change * attempt.get_slot_charge(), context_.now);
     job.user_usage->slots.add_slots(change * attempt.get_slot_charge(), context_.now);
   }

@@ -18,7 +18,7 @@ void CheckpointStore::start_attempt(WorkerJob& job, AttemptId attempt_id, const 
 void CheckpointStore::receive_partial(WorkerJob& job, AttemptId attempt_id, Block partial) {
   if (auto node = jobs_[job.identity->job_id].expected.extract(attempt_id)) {
     insert_entry(job, std::move(node.mapped()), std::move(partial));
-    job.add_event().mutable_attempt_finished()->set_attempt_id(attempt_id);
+    job.add_event(Urgency::deferrable).mutable_attempt_finished()->set_attempt_id(attempt_id);
   }
 }
 

@@ -4,6 +4,20 @@
 #include <tuple>
 
 namespace nearcut::schedule {
+namespace {
+
+/// The coordinator waits for a root, and for free slots if the segment has fewer slots than tasks.
+Urgency get_held_partial_urgency(WorkerJob& job, const CombinedSegment& segment,
+                                 const Subtree& subtree) {
+  constexpr std::int64_t kSlotsPerUnreportedEvent = 32;
+  const bool has_spare_slots =
+      segment.slot_count > segment.task_count ||
+      job.report.open_message().events_size() < segment.slot_count / kSlotsPerUnreportedEvent;
+  return has_spare_slots && subtree.get_task_count() < segment.task_count ? Urgency::deferrable
+                                                                          : Urgency::immediate;
+}
+
+}  // namespace
 
 void Combiner::open_segment(const std::shared_ptr<WorkerJob>& job,
                             const wire::SegmentSlots& request) {
@@ -12,7 +26,7 @@ void Combiner::open_segment(const std::shared_ptr<WorkerJob>& job,
   CombinedSegment segment{.epoch = request.segment_epoch(),
                           .task_count = job->description->get_task_count(segment_id),
                           .slot_bytes = get_slot_bytes(*job->description, segment_id),
-                          .requested_slot_count = request.slot_count()};
+                          .slot_count = request.slot_count()};
   const std::size_t min_bytes = get_min_slot_count(segment.task_count) * segment.slot_bytes;
   if (min_bytes > pool_.get_limit_bytes()) {
     job->report_job_failure(
@@ -110,15 +124,14 @@ void Combiner::grant_slots() {
       return;
     }
     CombinedSegment& segment = job.segments.at(next->segment_id);
-    const std::int64_t slot_count =
-        std::max(get_min_slot_count(segment.task_count),
-                 std::min<std::int64_t>(segment.requested_slot_count,
-                                        available_bytes / 2 / segment.slot_bytes));
-    resize_reservation(job, segment.reserved_bytes, slot_count * segment.slot_bytes);
+    segment.slot_count = std::max(
+        get_min_slot_count(segment.task_count),
+        std::min<std::int64_t>(segment.slot_count, available_bytes / 2 / segment.slot_bytes));
+    resize_reservation(job, segment.reserved_bytes, segment.slot_count * segment.slot_bytes);
     wire::SegmentSlots& grant = *job.add_event().mutable_segment_opened();
     grant.set_segment_id(next->segment_id);
     grant.set_segment_epoch(segment.epoch);
-    grant.set_slot_count(slot_count);
+    grant.set_slot_count(segment.slot_count);
     waiting_segments_.erase(next);
   }
 }
@@ -148,7 +161,8 @@ void Combiner::accept_partial(const std::shared_ptr<WorkerJob>& job, CombinedSeg
 
 void Combiner::insert_partial(const std::shared_ptr<WorkerJob>& job, CombinedSegment& segment,
                               const Subtree& subtree, Block partial) {
-  wire::HeldPartial& event = *job->add_event().mutable_held_partial();
+  wire::HeldPartial& event =
+      *job->add_event(get_held_partial_urgency(*job, segment, subtree)).mutable_held_partial();
   event.set_segment_epoch(segment.epoch);
   encode_subtree(subtree, *event.mutable_subtree());
 

@@ -117,12 +117,9 @@ void Worker::handle_disconnect(const std::string& node_id) {
   runner_.handle_disconnect(node_id);
 }
 
-void Worker::handle_ping(const std::string& node_id) {
-  for (const auto& [job_id, job] : jobs_) {
-    if (job->coordinator_node_id == node_id) {
-      job->ping_time = context_.now;
-    }
-  }
+void Worker::handle_ping(const std::string& node_id, Time ping_interval) {
+  ping_deadlines_by_node_[node_id] =
+      context_.now + 2 * std::max<Time>(ping_interval, context_.options.silence_timeout);
 }
 
 void Worker::handle_tick() {
@@ -130,6 +127,11 @@ void Worker::handle_tick() {
       kSaturationSampleWeight * ((context_.host.is_cpu_saturated() ? 1 : 0) - saturated_fraction_);
   sample_link();
   runner_.handle_tick();
+  for (const auto& [job_id, job] : jobs_) {
+    if (job->report.count_tick()) {
+      reporting_coordinator_ids_.push_back(job->coordinator_id);
+    }
+  }
   if (context_.now - expiry_check_time_ < context_.options.silence_timeout) {
     return;
   }
@@ -164,7 +166,7 @@ void Worker::flush() {
   combiner_.grant_slots();
   runner_.start_queued_attempts();
   for (const CoordinatorId coordinator_id : reporting_coordinator_ids_) {
-    if (const JobPointer job = find_open_job(coordinator_id); job && job->report) {
+    if (const JobPointer job = find_open_job(coordinator_id); job && job->report.is_due()) {
       send_report(*job);
     }
   }
@@ -199,7 +201,7 @@ Worker::JobPointer Worker::find_open_job(CoordinatorId coordinator_id) const {
   return is_open ? entry->second : nullptr;
 }
 
-Worker::JobPointer Worker::get_job(const wire::OpenSession& request) {
+Worker::JobPointer Worker::find_or_add_job(const wire::OpenSession& request) {
   JobPointer& job = jobs_[request.job_id()];
   if (!job) {
     job = std::make_shared<WorkerJob>();
@@ -216,7 +218,7 @@ void Worker::open_session(const std::string& node_id, CoordinatorId coordinator_
                           const wire::Commands& commands,
                           std::shared_ptr<const JobDescription> local_description) {
   const wire::OpenSession& request = commands.open_session();
-  const JobPointer job = get_job(request);
+  const JobPointer job = find_or_add_job(request);
   const bool is_new_coordinator = jobs_by_coordinator_.emplace(coordinator_id, job).second;
   if (is_new_coordinator) {
     job->coordinator_ids.push_back(coordinator_id);
@@ -234,10 +236,13 @@ void Worker::open_session(const std::string& node_id, CoordinatorId coordinator_
   close_session(*job, StopMode::keep_partials);
   job->coordinator_id = coordinator_id;
   job->coordinator_node_id = node_id;
+  job->ping_deadline = &ping_deadlines_by_node_[node_id];
   job->is_resumed = request.is_resumed();
   job->session_id = commands.session_id();
   job->is_session_open = true;
-  job->start_report();
+  job->is_batched = request.is_batched();
+  job->report = {};
+  job->request_flush();
   checkpoints_.report_partials(*job);
   for (const auto& [leaf, work_id] : job->orphan_work_ids) {
     encode_subtree(leaf, *job->add_event().mutable_orphan());
@@ -358,8 +363,7 @@ void Worker::send_report(WorkerJob& job) {
   wire::Envelope envelope;
   envelope.set_coordinator_id(job.coordinator_id);
   wire::Report& report = *envelope.mutable_report();
-  report.Swap(&*job.report);
-  job.report.reset();
+  job.report.move_message_to(report);
   report.set_session_id(job.session_id);
   report.set_received_bytes(std::exchange(job.unreported_received_bytes, 0));
   *report.mutable_load() = get_load();

@@ -13,9 +13,9 @@ namespace nearcut::schedule {
 
 /// The worker's end of the sessions with all coordinators.
 ///
-/// A session ends on any doubt about its messages. Its finished and running work then becomes saved
-/// partials and orphans, which the job's next session lists in its first report. This is the only
-/// recovery path, for a broken connection as for a new coordinator.
+/// A session ends if any of its messages may be lost. Its finished and running work then becomes
+/// saved partials and orphans, which the job's next session lists in its first report. This is the
+/// only recovery path, for a broken connection as for a new coordinator.
 class Worker {
  public:
   explicit Worker(NodeContext& context);
@@ -30,7 +30,7 @@ class Worker {
   void handle_job_prepared(const std::string& job_id,
                            Result<std::shared_ptr<const JobDescription>> description);
   void handle_disconnect(const std::string& node_id);
-  void handle_ping(const std::string& node_id);
+  void handle_ping(const std::string& node_id, Time ping_interval);
   void handle_tick();
   void discard_jobs(const std::function<bool(const JobIdentity&)>& is_selected);
 
@@ -47,7 +47,7 @@ class Worker {
 
   /// Returns the job whose open session belongs to `coordinator_id`, or nullptr.
   [[nodiscard]] JobPointer find_open_job(CoordinatorId coordinator_id) const;
-  [[nodiscard]] JobPointer get_job(const wire::OpenSession& request);
+  [[nodiscard]] JobPointer find_or_add_job(const wire::OpenSession& request);
   void open_session(const std::string& node_id, CoordinatorId coordinator_id,
                     const wire::Commands& commands,
                     std::shared_ptr<const JobDescription> local_description);
@@ -72,6 +72,7 @@ class Worker {
   std::map<CoordinatorId, JobPointer> jobs_by_coordinator_;
   std::vector<CoordinatorId> reporting_coordinator_ids_;
   std::map<std::string, std::shared_ptr<ResourceUsage>> usage_by_user_;
+  std::map<std::string, Time> ping_deadlines_by_node_;
   /// The recent fraction of ticks at which every CPU permit was taken.
   double saturated_fraction_ = 0;
   /// Absent on a compute node.

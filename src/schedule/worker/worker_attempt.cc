@@ -54,7 +54,7 @@ WorkRequest WorkerAttempt::start_work(WorkId scan_id, std::size_t member_count) 
   scan_id_ = scan_id;
   member_count_ = member_count;
   phase_ = Phase::running;
-  job_->add_event().set_started_attempt_id(get_attempt_id());
+  report_started();
   if (work_.input == WorkInput::cut_stream) {
     watch_peer();
   }
@@ -235,8 +235,26 @@ void WorkerAttempt::request_credit(std::uint64_t total_bytes) {
   }
 }
 
+void WorkerAttempt::report_started() {
+  if (work_.output == WorkOutput::cut_stream) {
+    return;
+  }
+  // The coordinator answers by starting the source, or by refilling the queue.
+  const bool is_awaited =
+      work_.input == WorkInput::cut_stream || job_->queued_work_ids.size() < kMaxQueuedCount / 2;
+  job_->add_event(is_awaited ? Urgency::immediate : Urgency::deferrable)
+      .set_started_attempt_id(get_attempt_id());
+}
+
+Urgency WorkerAttempt::get_outcome_urgency() const {
+  // The node's last work reports at once, so that the statistics are complete when the job ends.
+  const bool has_other_work = !job_->queued_work_ids.empty() || job_->running_count > 1;
+  return has_other_work && work_.output != WorkOutput::result ? Urgency::deferrable
+                                                              : Urgency::immediate;
+}
+
 void WorkerAttempt::report_finished(const std::vector<std::int64_t>& unreadable_segment_ids) {
-  wire::AttemptFinished& event = *job_->add_event().mutable_attempt_finished();
+  wire::AttemptFinished& event = *job_->add_event(get_outcome_urgency()).mutable_attempt_finished();
   event.set_attempt_id(get_attempt_id());
   event.set_frame_count(written_count_);
   event.mutable_unreadable_segment_ids()->Add(unreadable_segment_ids.begin(),
@@ -244,7 +262,7 @@ void WorkerAttempt::report_finished(const std::vector<std::int64_t>& unreadable_
 }
 
 void WorkerAttempt::report_measurement(const WorkOutcome& outcome) {
-  wire::Measurement& measurement = *job_->add_event().mutable_measurement();
+  wire::Measurement& measurement = *job_->add_event(get_outcome_urgency()).mutable_measurement();
   measurement.set_read_bytes(outcome.read_bytes);
   measurement.set_decompressed_bytes(outcome.decompressed_bytes);
   measurement.set_shared_bytes(outcome.shared_bytes);
@@ -294,7 +312,9 @@ void WorkerAttempt::send_frame(Block frame) {
 
 void WorkerAttempt::watch_peer() {
   if (!peer_) {
-    peer_ = context_.peers.watch_peer(get_peer_node_id(), context_.now);
+    // A batched release arrives so late that every task would otherwise cause pings.
+    const Time delay = job_->is_batched ? 2 * context_.options.silence_timeout : Time{};
+    peer_ = context_.peers.watch_peer(get_peer_node_id(), context_.now + delay);
   }
 }
 

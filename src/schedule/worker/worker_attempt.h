@@ -93,6 +93,8 @@ class WorkerAttempt {
     return command_.action() == wire::StartAttempt::PROBE_INPUT;
   }
   void request_credit(std::uint64_t total_bytes);
+  void report_started();
+  [[nodiscard]] Urgency get_outcome_urgency() const;
   void report_finished(const std::vector<std::int64_t>& unreadable_segment_ids = {});
   void report_measurement(const WorkOutcome& outcome);
   void send_frame(Block frame);

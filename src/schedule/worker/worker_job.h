@@ -53,7 +53,8 @@ struct CombinedSegment {
   std::uint64_t epoch = 0;
   std::int64_t task_count = 0;
   std::size_t slot_bytes = 0;
-  std::int64_t requested_slot_count = 0;
+  /// The requested number, and then the granted one.
+  std::int64_t slot_count = 0;
   /// 0 while the segment waits for memory.
   std::size_t reserved_bytes = 0;
   /// Disjoint. A subtree has no block while its children are being merged.
@@ -81,18 +82,20 @@ struct WorkerJob {
   std::uint64_t session_id = 0;
   bool is_session_open = false;
   Time contact_time{};
-  /// The last ping from the coordinator's node.
-  Time ping_time{};
+  /// When the next ping from the coordinator's node is overdue.
+  const Time* ping_deadline = nullptr;
   /// Commands that wait for `description`.
   std::vector<wire::Command> deferred_commands;
-  /// Sent by the next flush.
-  std::optional<wire::Report> report;
+  /// OpenSession::is_batched.
+  bool is_batched = false;
+  MessageBatch<wire::Report> report;
   std::uint64_t unreported_received_bytes = 0;
 
   // The state of the AttemptRunner.
   std::map<AttemptId, WorkId> attached_work_ids;
   std::multimap<Subtree, WorkId> orphan_work_ids;
   std::deque<WorkId> queued_work_ids;
+  std::size_t running_count = 0;
   /// A copy of the first queued work, which every flush examines.
   Work next_work;
   /// The running work that is not blocked on output.
@@ -104,15 +107,16 @@ struct WorkerJob {
   std::map<std::int64_t, CombinedSegment> segments;
 
   [[nodiscard]] bool is_small() const { return identity->is_small; }
-  [[nodiscard]] wire::Event& add_event() {
-    if (!report) {
-      start_report();
+  [[nodiscard]] wire::Event& add_event(Urgency urgency = Urgency::immediate) {
+    if (urgency == Urgency::immediate || !is_batched) {
+      request_flush();
     }
-    return *report->add_events();
+    return *report.open_message().add_events();
   }
-  void start_report() {
-    report.emplace();
-    reporting_coordinator_ids->push_back(coordinator_id);
+  void request_flush() {
+    if (report.mark_due()) {
+      reporting_coordinator_ids->push_back(coordinator_id);
+    }
   }
   void report_job_failure(const Error& error) {
     encode_error(error, *add_event().mutable_job_failed());
