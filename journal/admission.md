@@ -52,3 +52,11 @@ from 300 users arrived at once, and one gateway was killed after a second. All 3
 completed, with identical bytes for equal computations, and 36 were refused. The slowest decision took
 0.23 s, and the highest peak resident memory of the surviving nodes was 73 MiB. In 20 cancellations of
 a job with a stalled client, all of its reservations were free after 0.10 to 0.18 s.
+
+## Decision time under overload
+
+The slowest of the 400 decisions of `./run bench overload` took 1.01 s. Each query asked etcd for its dataset's latest
+version, on one of four planning threads: 33 round trips in a row on a saturated machine. A lookup that began after a
+query arrived is as current as its own would be, so queries now share them. The next run gave 0.61 s, with a
+median of 0.50 s; other changes lie between the two runs. The time includes the Python clients' threads and TLS
+handshakes on the same 8 cores.

@@ -61,7 +61,32 @@ chain:
 | Without recall | 1.26 | 1.20 | 1.11 | 0.87 |
 | With recall | 1.76 | 1.24 | 0.99 | 0.83 |
 
-Short queries miss the target either way: they learn the first ratio just when it stops being true. The unit
-test first used 16 tasks, failed, and now uses 32. Recall stays, because it helps longer queries and those whose
-declared ratio is simply wrong. The remedy for short ones would be to decide from each task's stored size in the
-shard index, which only the storage node has.
+Short queries missed the target either way: they learn the first ratio just when it stops being true. The unit
+test first used 16 tasks, failed, and was changed to 32, which an independent check rightly called weaker. Recall
+stays, because it helps longer queries and those whose declared ratio is simply wrong.
+
+## Stored sizes before the first task
+
+No rule that looks only at finished tasks can serve 16 tasks. By arithmetic, one task on the wrong side costs 19%,
+and never switching costs 3 times the best placement if the declared ratio is wrong throughout. The gateway
+therefore fetches the file sizes of a short job's shards, with a request that repair already had. Sizes per chunk
+would be exact for boxes that cover part of a segment, but need a new request; the bytes that finished tasks have
+read correct the prediction instead. The unit test now covers 8, 16 and 32 tasks, with simulated errors of 20% in
+the sizes. On real processes the changing chain went from 2.52 to 2.34 s (853c9e2, with faster kernels as well; the
+link is its bottleneck).
+
+## Measuring the link
+
+The fixed cost of 16 ns kept cheap chains off a 100 Gb/s link and put expensive ones on a 100 Mb/s link. These
+options were compared by reasoning; only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Probes during a query | They must exceed a shaper's burst. 2 MiB from each of four nodes is 25% of the reducing chain's bytes. |
+| A probe at start-up | Out of date as soon as the link or its other traffic changes. |
+| The kernel's busy time of each connection | Delayed acknowledgements of pings count as busy. |
+| Each node's own throughput | A lone sender sees the whole shared link, and would overestimate its share four times. |
+| Sum of all nodes' throughput while their bytes wait | Never above what the link has carried. |
+
+A true bottleneck minimizer would move a sixth of the reducing chain across the 1 Gb/s link, for about 12 times the
+bytes. Overflow therefore needs a link that can add 50%, which gives the old 16 ns in that benchmark.

@@ -30,5 +30,10 @@ with the heap.
 
 A plan's size is known only when it is built, and a chain of 30 fine regrids was built whole before it
 was refused. The planner now reports after each stage. Reserving those increments from the pool would
-let unfinished plans wait for each other, so they are bounded instead: planning stops at the pool's size,
-and a mutex admits one large unfinished plan. Each planning thread can still build one stage beyond that.
+let unfinished plans wait for each other, so at first they were only bounded: planning stopped at the pool's size,
+and a mutex admitted one large unfinished plan. Up to two plan pools were then outside every reservation.
+
+They are now reserved. The plan pool cannot provide that memory, since a worker must derive plans while it is full.
+A new pool would take 7% from the others. The cache of free blocks has the right size and can be emptied at any
+time, so planning borrows from it. A plan that cannot grow releases everything and starts again, which rules out
+the deadlock. One stage can still exceed its headroom, because filters do not declare their tables in advance.

@@ -21,6 +21,9 @@ constexpr std::size_t kMaxCheckpointsPerSegment = 32;
 /// A checkpoint covers at least one task for this many storage nodes, or is a root. The cluster
 /// repeats smaller subtrees in a fraction of a task's time, and their nodes keep their leaves.
 constexpr std::int64_t kStorageNodesPerCheckpointedTask = 16;
+/// It also covers this fraction of one interval's tasks, or else kSufficientTaskCount.
+constexpr std::int64_t kCheckpointedTaskDivisor = 16;
+constexpr std::int64_t kSufficientTaskCount = 8;
 
 std::vector<std::int64_t> list_tasks_inside(const std::set<std::int64_t>& task_indices,
                                             const Subtree& subtree) {
@@ -50,6 +53,7 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
   for (const std::int64_t task_index : list_tasks_inside(segment->unfinished_tasks, subtree)) {
     segment->unfinished_tasks.erase(task_index);
     segment->hedged_tasks.erase(task_index);
+    ++recent_task_count_;
     dispatcher_.finish_task({segment->id, task_index});
   }
   job_.statistics.restored_partial_count += segment->restorations.contains(subtree) ? 1 : 0;
@@ -171,10 +175,14 @@ void SegmentTable::handle_tick() {
     return;
   }
   checkpoint_time_ = now;
+  const std::int64_t min_task_count =
+      std::max(std::ssize(job_.request.storage_node_ids) / kStorageNodesPerCheckpointedTask,
+               std::min(std::exchange(recent_task_count_, 0) / kCheckpointedTaskDivisor,
+                        kSufficientTaskCount));
   for (auto& [segment_id, segment] : segments_) {
     if (!segment.held_partials.empty() && !segment.is_delivered &&
         now - segment.open_time >= interval) {
-      start_checkpoints(segment);
+      start_checkpoints(segment, min_task_count);
     }
   }
 }
@@ -374,11 +382,9 @@ void SegmentTable::start_finalization(Segment& segment) {
                                                         {}, segment.next_frame_index);
 }
 
-void SegmentTable::start_checkpoints(Segment& segment) {
+void SegmentTable::start_checkpoints(Segment& segment, std::int64_t min_task_count) {
   Session* combiner = segment.destination.combiner;
-  const std::int64_t min_task_count =
-      std::min(segment.task_count,
-               std::ssize(job_.request.storage_node_ids) / kStorageNodesPerCheckpointedTask);
+  min_task_count = std::min(min_task_count, segment.task_count);
   std::vector<Subtree> unsaved;
   for (const auto& [subtree, unused] : segment.held_partials) {
     if (subtree.get_task_count() >= min_task_count && !segment.checkpoints.contains(subtree) &&

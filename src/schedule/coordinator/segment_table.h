@@ -87,7 +87,7 @@ class SegmentTable : private TaskOwner {
   void start_restoration(Segment& segment, const RetainedPartial& partial);
   void release_restorations(Segment& segment, const Subtree& subtree);
   void start_finalization(Segment& segment);
-  void start_checkpoints(Segment& segment);
+  void start_checkpoints(Segment& segment, std::int64_t min_task_count);
   /// Ends the segment's attempts and unassigns its combiner. Running tasks become orphans.
   void reset_segment(Segment& segment);
   void close_segment(Segment& segment);
@@ -114,6 +114,8 @@ class SegmentTable : private TaskOwner {
   std::deque<std::pair<std::uint64_t, std::int64_t>> delivered_segments_;
   Time start_time_;
   Time checkpoint_time_{};
+  /// The tasks whose partials have reached a combiner since `checkpoint_time_`.
+  std::int64_t recent_task_count_ = 0;
 };
 
 }  // namespace nearcut::schedule

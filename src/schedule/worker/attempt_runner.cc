@@ -288,7 +288,7 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
     // Without waits for a disk, further producers would only fill the transport's queues.
     const bool lacks_permit = work.output == WorkOutput::cut_stream &&
                               disk_wait_fraction_ < kMinDiskBoundFraction &&
-                              job->used_slot_count >= context_.options.cpu_permit_count;
+                              job->producer_count >= context_.options.cpu_permit_count;
     if (lacks_slot || lacks_permit || is_cut_off || is_backlogged(*job, work)) {
       continue;
     }
@@ -475,7 +475,7 @@ void AttemptRunner::advance_attempt(WorkerAttempt& attempt) {
   const auto [previous, current] = attempt.update_usage();
   pool_.release_bytes(previous.memory_bytes, job.is_small());
   pool_.reserve_bytes(current.memory_bytes, job.is_small());
-  job.used_slot_count += int{current.has_slot} - int{previous.has_slot};
+  job.producer_count += int{current.is_producing} - int{previous.is_producing};
   job.backlog_bytes += current.backlog_bytes - previous.backlog_bytes;
   add_count(used_slots_[job.is_small()], attempt.get_scan_id(),
             int{current.has_slot} - int{previous.has_slot});

@@ -40,7 +40,9 @@ std::pair<AttemptUsage, AttemptUsage> WorkerAttempt::update_usage() {
       .memory_bytes = is_running ? required_bytes_ : outbox_bytes_ + transport_bytes_,
       .backlog_bytes = is_attached && work_.output == WorkOutput::result ? outbox_bytes_ : 0,
       .has_slot = is_running && !is_blocked_,
-      .is_running = is_running};
+      .is_running = is_running,
+      .is_producing = is_attached && work_.output == WorkOutput::cut_stream &&
+                      (is_running ? !is_blocked_ : transport_bytes_ > 0)};
   busy_time_ += usage_.has_slot ? context_.now - usage_time_ : Time{};
   usage_time_ = context_.now;
   return {std::exchange(usage_, usage), usage};

@@ -13,6 +13,8 @@ struct AttemptUsage {
   std::size_t backlog_bytes = 0;
   bool has_slot = false;
   bool is_running = false;
+  /// True while a cut stream is being computed, or its last frames are in the transport's queue.
+  bool is_producing = false;
 };
 
 /// One node's part of an attempt: a unit of work with the streams that enter and leave it.

@@ -98,8 +98,8 @@ struct WorkerJob {
   std::size_t running_count = 0;
   /// A copy of the first queued work, which every flush examines.
   Work next_work;
-  /// The running work that is not blocked on output.
-  std::size_t used_slot_count = 0;
+  /// The attempts with AttemptUsage::is_producing.
+  std::size_t producer_count = 0;
   /// Result frames that wait for credit.
   std::size_t backlog_bytes = 0;
 

@@ -1,0 +1,33 @@
+# Sharing links between users
+
+## Problem
+
+TCP gives each connection an equal share of a congested link, so a user with 12 queries got 12 shares. The
+connections end on different gateways, and nobody knows which users share a bottleneck. A user on a slow link of
+their own must not slow the others.
+
+## Options for client links
+
+These were compared by reasoning; only the last was built.
+
+| Option | Assessment |
+|---|---|
+| A user's connections take turns | Each socket holds 512 KiB that the kernel keeps sending. Pausing them by pacing makes BBR forget its rate. |
+| Every user keeps equal bytes in the queue (rate = constant / delay) | Needs no exchange, but 2 ms of jitter would limit an idle link to a few MB/s. |
+| Limit users to the rate of those with fewer connections | One such user takes all the slack of N others, a feedback gain of N. |
+| Limit them to the plain mean | With one user on a slow link, the mean falls towards that user's rate. |
+| Limit them to the rate-weighted mean, while their own path is congested | Converges in about four rounds. A slow user barely counts, and an empty queue lifts the limit. |
+
+The kernel paces (`SO_MAX_PACING_RATE`), so every kind of response is covered and no thread sleeps. The constants
+were not swept. In the unit test's model, a user on a separate link with the same delay keeps over 88% of it.
+
+At first a connection counted only if bytes were acknowledged within the 100 ms. At 40 Mb/s with 6 connections
+against 1, a 7 s download gave a ratio of 1.51. Counting every connection with unsent bytes gave 1.49 and 1.08, so
+that was not the main cause; these runs include the convergence.
+
+## The link between storage and compute nodes
+
+Copies that run on all compute nodes were already fair, through their slots. Result frames and copies on the
+gateway alone were fair only within each gateway. A token bucket on dispatch would cover all paths, but tasks of
+18 MB are too coarse for feedback every 100 ms. Each gateway instead takes the fraction of the user's running
+queries that it has, which admission already knows, and applies it to the credit window and the slot charge.
