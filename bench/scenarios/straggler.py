@@ -13,7 +13,7 @@ from bench.users import connect_user
 from bench.verification import MainJobReference
 from harness.cluster import JsonObject
 from harness.deployment import STORAGE_ADDRESS, start_networked_cluster
-from nearcut.config import load_config
+from nearcut.config import ClientConfig, load_config
 
 # 100 segments for every 4 days.
 RESOLUTION = 0.5
@@ -24,10 +24,12 @@ COPY_CPU_PERCENTS = (10, 10, 2)
 REGRID_INDEX = 2
 SHORT_DAY_COUNT = DAY_COUNT // 10
 ROUND_COUNT = 3
+# Each copy then runs alone for about half as long as the long query.
+SOLO_DAYS_PER_CPU_PERCENT = 48
 
 
-def make_query(day_count: int) -> JsonObject:
-    return place_filters(make_main_job(range(day_count), resolution=2), REGRID_INDEX)
+def make_query(day_count: int, **options: int) -> JsonObject:
+    return place_filters(make_main_job(range(day_count), resolution=2), REGRID_INDEX, **options)
 
 
 def compute_copy_rates(outcome: Outcome) -> list[float]:
@@ -38,6 +40,18 @@ def compute_copy_rates(outcome: Outcome) -> list[float]:
     the sleeps that slow a copy down.
     """
     return [copy["task_count"] / copy["cpu_seconds"] for copy in outcome.statistics["copies"]]
+
+
+def measure_solo_rates(config: ClientConfig) -> tuple[list[Outcome], list[float]]:
+    """Returns the tasks per second of each copy in a query that uses only that copy."""
+    outcomes, rates = [], []
+    for gateway_index, cpu_percent in enumerate(COPY_CPU_PERCENTS):
+        client = connect_user(config, gateway_index)
+        query = make_query(SOLO_DAYS_PER_CPU_PERCENT * cpu_percent, copies=1)
+        task_count = client.query(query).explain()["task_count"]
+        outcomes.append(run_query(client, query))
+        rates.append(task_count / outcomes[-1].statistics["elapsed_seconds"])
+    return outcomes, rates
 
 
 def main() -> None:
@@ -56,7 +70,7 @@ def main() -> None:
         short_peaks = cluster.read_query_gauge("peak_buffered_bytes")
         short_memory = cluster.get_peak_memory()
 
-        long_peaks, time_ratios = [], []
+        long_peaks, time_ratios, solo_time_ratios = [], [], []
         for _ in range(ROUND_COUNT):
             log_progress("Running the long query")
             start_link_bytes = storage_host.read_link_bytes()
@@ -64,7 +78,9 @@ def main() -> None:
             link_bytes = storage_host.read_link_bytes() - start_link_bytes
             long_peaks.append(cluster.read_query_gauge("peak_buffered_bytes"))
             time_ratios.append(long.latency_seconds / (task_count / sum(compute_copy_rates(long))))
-            outcomes.append(long)
+            solo_outcomes, solo_rates = measure_solo_rates(load_config(cluster.config_path))
+            solo_time_ratios.append(long.latency_seconds / (task_count / sum(solo_rates)))
+            outcomes += [long, *solo_outcomes]
         long_memory = cluster.get_peak_memory()
         log_progress(f"Peak buffered bytes by node: {short_peaks=} {long_peaks=}")
         MainJobReference(client, placement="storage").verify_digests(
@@ -74,13 +90,15 @@ def main() -> None:
 
     print_figures(
         {
-            "time_over_ideal": max(time_ratios),
-            "time_over_ideal_by_round": time_ratios,
+            "time_over_ideal": max(time_ratios + solo_time_ratios),
+            "time_over_ideal_of_concurrent_rates": time_ratios,
+            "time_over_ideal_of_solo_rates": solo_time_ratios,
             "peak_buffered_over_short_query": sum(long_peaks[0]) / sum(short_peaks),
             "peak_buffered_bytes": sum(long_peaks[0]),
             "peak_memory_over_short_query": sum(long_memory.values()) / sum(short_memory.values()),
             "peak_memory_bytes": max(long_memory.values()),
             "copy_tasks_per_second": compute_copy_rates(long),
+            "solo_tasks_per_second": solo_rates,
             "copy_task_counts": [copy["task_count"] for copy in long.statistics["copies"]],
             "task_count": task_count,
             "link_bytes": link_bytes,
