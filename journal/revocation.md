@@ -22,7 +22,7 @@ waits for one lease duration. The guarantee is therefore exact, not merely bound
 
 ## Details that mattered
 
-- Witnesses return a digest of the rules, not a revision. Revisions differ between current nodes, and
+- Witnesses return a digest of the rules, not only a revision. Revisions differ between current nodes, and
   start again after a catalog restore. The digest covers the list of witnesses, so a gateway with an
   outdated list gets no approval from a witness that knows the new one.
 - The witnesses are asked before etcd. The other order would stall requests for a second in each
@@ -36,8 +36,11 @@ waits for one lease duration. The guarantee is therefore exact, not merely bound
 
 - Users are refused while etcd has no quorum **and** most witnesses are down or have restarted at
   once. With two storage nodes, one is enough. The root token still works.
-- If etcd loses its quorum in the milliseconds in which a change of the rules is being delivered, the
-  nodes without it refuse users until etcd returns. With two or four witnesses split evenly, all do.
+- If etcd loses its quorum in the milliseconds in which a change of the rules is being delivered, a
+  gateway without it refuses users if most witnesses have it. The first version required equal digests,
+  and the independent check locked out all gateways in 1 of 10 trials under a stream of `user add`.
+  A witness now also confirms a later revision, within one epoch that each restore renews. Copying the
+  newer rules from a witness would close the rest, and is not built.
 - Not covered: a gateway and a majority of its witnesses are cut off together, and the operator then
   replaces those witnesses by adding or removing storage nodes.
 

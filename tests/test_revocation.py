@@ -128,3 +128,15 @@ def test_user_resumes_and_submits_queries_without_etcd_and_one_node(own_cluster,
                 item.segment_id: item.data.tobytes() for item in expected_buffers
             }
             assert client.query(QUERY).to_xarray().sizes["time"] == 8
+
+
+def test_witness_that_missed_a_change_confirms_a_newer_gateway_without_etcd(own_cluster):
+    client = add_user(own_cluster, "alice")[0]
+    outdated_witness, failed_witness, _ = own_cluster.get_nodes("storage")
+    etcd_members = own_cluster.get_nodes("metadata")
+    with partition_node(own_cluster, outdated_witness, etcd_members):
+        add_user(own_cluster, "bob")
+        for node in [failed_witness, *etcd_members]:
+            own_cluster.kill_node(node)
+
+        assert get_dataset_status(client) == 200

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "catalog/membership.h"
 #include "catalog/snapshot.h"
 
@@ -35,6 +36,7 @@ Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool
   }
   NEARCUT_RETURN_IF_ERROR(etcd.commit_transaction({.deleted_prefixes = {""}}));
   backup.entries.push_back({std::string(kGarbageCollectionSuspendedKey), "restore"});
+  backup.entries.push_back({std::string(kCatalogEpochKey), generate_random_hex(8)});
   // Nodes refuse a catalog without its identity, so they never see a partial one.
   std::ranges::stable_partition(
       backup.entries, [](const KeyValue& entry) { return entry.key != kCatalogIdentityKey; });

@@ -6,6 +6,9 @@
 
 namespace nearcut {
 
+/// Each restore writes a random value here. Revisions are comparable only while it is unchanged.
+inline constexpr std::string_view kCatalogEpochKey = "catalog/epoch";
+
 /// While this key exists, storage nodes delete no shard and no blob.
 inline constexpr std::string_view kGarbageCollectionSuspendedKey =
     "catalog/garbage-collection-suspended";

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <ctime>
 #include <future>
+#include <sstream>
 
 #include "base/hash.h"
 #include "base/text.h"
+#include "catalog/backup.h"
 #include "catalog/data_catalog.h"
 #include "catalog/users.h"
 #include "node/data/blocking_handler.h"
@@ -14,7 +16,7 @@ namespace nearcut {
 namespace {
 
 constexpr MessageType kRefreshRules{Channel::node, 1};
-constexpr MessageType kGetRuleDigest{Channel::node, 2};
+constexpr MessageType kGetRuleVersion{Channel::node, 2};
 constexpr std::chrono::milliseconds kRefreshTimeout{1500};
 constexpr std::chrono::milliseconds kDigestTimeout{1000};
 constexpr std::size_t kMaxWitnessCount = 5;
@@ -54,8 +56,23 @@ std::string format_access_rules(const CatalogCache& catalog) {
   return text;
 }
 
-/// Returns as soon as a majority of `witness_ids` has answered with `digest`, or no longer can.
-bool collect_majority(Rpc& rpc, const std::vector<NodeId>& witness_ids, const std::string& digest) {
+std::string format_rule_version(const RuleVersion& version) {
+  return fmt::format("{} {} {}", version.digest, version.catalog_revision, version.catalog_epoch);
+}
+
+/// Returns whether `version` has every change that a witness with `witness_text` has.
+bool includes_rule_version(const RuleVersion& version, const std::string& witness_text) {
+  RuleVersion witness;
+  std::istringstream(witness_text) >> witness.digest >> witness.catalog_revision >>
+      witness.catalog_epoch;
+  return witness.digest == version.digest ||
+         (!witness.digest.empty() && witness.catalog_epoch == version.catalog_epoch &&
+          witness.catalog_revision <= version.catalog_revision);
+}
+
+/// Returns as soon as a majority of `witness_ids` has confirmed `version`, or no longer can.
+bool collect_majority(Rpc& rpc, const std::vector<NodeId>& witness_ids,
+                      const RuleVersion& version) {
   struct Votes {
     std::int64_t missing_approval_count;
     std::int64_t missing_rejection_count;
@@ -64,14 +81,14 @@ bool collect_majority(Rpc& rpc, const std::vector<NodeId>& witness_ids, const st
   const std::int64_t witness_count = std::ssize(witness_ids);
   const auto votes = std::make_shared<Votes>(Votes{witness_count / 2 + 1, (witness_count + 1) / 2});
   std::future<bool> outcome = votes->outcome.get_future();
-  const auto count_vote = [votes, digest](const Result<IncomingMessage>& response) {
-    const bool is_approval = response && response->header == digest;
+  const auto count_vote = [votes, version](const Result<IncomingMessage>& response) {
+    const bool is_approval = response && includes_rule_version(version, response->header);
     if (--(is_approval ? votes->missing_approval_count : votes->missing_rejection_count) == 0) {
       votes->outcome.set_value(is_approval);
     }
   };
   for (const NodeId& id : witness_ids) {
-    rpc.call(id, {kGetRuleDigest}, kDigestTimeout, count_vote);
+    rpc.call(id, {kGetRuleVersion}, kDigestTimeout, count_vote);
   }
   return witness_count > 0 && outcome.get();
 }
@@ -83,8 +100,8 @@ AccessLease::AccessLease(Rpc& rpc, CatalogCache& catalog, const Membership& memb
       catalog_(catalog),
       membership_(membership),
       has_caught_up_(catalog.is_synchronized()) {
-  set_blocking_handler(rpc, kGetRuleDigest, digest_thread_, [this](const IncomingMessage&) {
-    return RpcResponse{has_caught_up_ ? summarize_rules().digest : ""};
+  set_blocking_handler(rpc, kGetRuleVersion, digest_thread_, [this](const IncomingMessage&) {
+    return RpcResponse{has_caught_up_ ? format_rule_version(summarize_rules().version) : ""};
   });
   set_blocking_handler(rpc, kRefreshRules, refresh_thread_,
                        [this](const IncomingMessage& request) -> Result<RpcResponse> {
@@ -132,7 +149,7 @@ Status AccessLease::renew_lease() {
   // The lease starts before the requests, so that a pause during them cannot extend it.
   const auto start_time = get_time_since_boot();
   const RuleSummary summary = summarize_rules();
-  if (!collect_majority(rpc_, summary.witness_ids, summary.digest) &&
+  if (!collect_majority(rpc_, summary.witness_ids, summary.version) &&
       !catalog_.try_refresh(kCatalogPrefix)) {
     failure_time_ = get_time_since_boot();
     return make_error(
@@ -174,10 +191,12 @@ Status AccessLease::enforce_change(const std::string& key) {
 AccessLease::RuleSummary AccessLease::summarize_rules() {
   const std::lock_guard lock(summary_mutex_);
   if (const std::int64_t revision = catalog_.get_revision();
-      revision != summary_.catalog_revision) {
-    summary_ = {revision, select_witnesses(*membership_.get_members())};
-    summary_.digest = compute_sha256(
-        as_byte_span(format_access_rules(catalog_) + join_names(summary_.witness_ids)));
+      revision != summary_.version.catalog_revision) {
+    const CatalogCache::Entry epoch = catalog_.find_entry(kCatalogEpochKey);
+    summary_.witness_ids = select_witnesses(*membership_.get_members());
+    summary_.version = {compute_sha256(as_byte_span(format_access_rules(catalog_) +
+                                                    join_names(summary_.witness_ids))),
+                        revision, epoch ? epoch->value : ""};
   }
   return summary_;
 }

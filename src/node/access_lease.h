@@ -14,12 +14,21 @@
 
 namespace nearcut {
 
+/// Identifies the access rules in one node's catalog.
+struct RuleVersion {
+  /// Covers the rules and the list of witnesses.
+  std::string digest;
+  std::int64_t catalog_revision = -1;
+  /// Empty until the catalog is first restored.
+  std::string catalog_epoch;
+};
+
 /// Bounds the age of the access rules in a node's cached catalog: the users, and the datasets'
 /// access lists. A node applies them only for kDuration after it has confirmed them as current.
 ///
 /// The witnesses are up to five storage nodes. A change is acknowledged once half of them have it,
-/// so rules that equal those of a majority include every acknowledged change. That confirmation
-/// needs no quorum of etcd; etcd is asked only if it fails. Thread-safe.
+/// so rules at least as new as those of a majority include every acknowledged change. That
+/// confirmation needs no quorum of etcd; etcd is asked only if it fails. Thread-safe.
 class AccessLease {
  public:
   static constexpr std::chrono::seconds kDuration{1};
@@ -42,10 +51,8 @@ class AccessLease {
 
  private:
   struct RuleSummary {
-    std::int64_t catalog_revision = -1;
+    RuleVersion version;
     std::vector<NodeId> witness_ids;
-    /// Covers the access rules and `witness_ids`.
-    std::string digest;
   };
 
   RuleSummary summarize_rules();
