@@ -73,7 +73,8 @@ listing were measured only together.
 | 30 | 361 ms | 325 ms | 215 ms | 209 ms |
 | 300 | 745 ms | 328 ms | 450 ms | 231 ms |
 
-What still grows is the version record, by 66 bytes per 512 steps, and garbage collection in the
+A second run of the new binary gave 276, 284 and 297 ms, with 155, 157 and 185 ms of CPU time.
+The remainder was not profiled. What is known to grow is the version record, by 66 bytes per 512 steps, and garbage collection in the
 background, which loads each new version whole.
 
 ## Refusing to discard data
