@@ -1,7 +1,6 @@
 #include "filters/sandbox/process.h"
 
 #include <poll.h>
-#include <sched.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -178,7 +177,9 @@ Result<std::chrono::nanoseconds> Process::process_batch(const BlockLayout& rows,
 
 Status Process::run_request(Request request, std::int64_t block_count) {
   control_->completed_block_count = 0;
-  if (!run_on_current_processor(request)) {
+  // A failure appears as the end of the stream or as a timeout.
+  send(socket_, &request, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (!poll_reply()) {
     NEARCUT_RETURN_IF_ERROR(await_slow_reply(block_count));
   }
   std::array<Reply, 2> replies{};
@@ -197,26 +198,6 @@ Status Process::run_request(Request request, std::int64_t block_count) {
   NEARCUT_RETURN_IF_ERROR(check_cpu_time((cpu_time - cpu_time_at_last_reply_) / block_count));
   child_cpu_time += cpu_time - std::exchange(cpu_time_at_last_reply_, cpu_time);
   return {};
-}
-
-/// Binds both sides to one processor for at most kPollInterval, and returns whether the reply has
-/// arrived. Otherwise the kernel would wake each side on an idle processor with a cold cache.
-bool Process::run_on_current_processor(Request request) {
-  const int processor_index = sched_getcpu();
-  cpu_set_t current_processor{};
-  CPU_SET(processor_index, &current_processor);
-  if (std::exchange(processor_index_, processor_index) != processor_index) {
-    sched_setaffinity(process_id_, sizeof(cpu_set_t), &current_processor);
-  }
-  cpu_set_t allowed_processors{};
-  if (sched_getaffinity(0, sizeof(cpu_set_t), &allowed_processors) == 0) {
-    sched_setaffinity(0, sizeof(cpu_set_t), &current_processor);
-  }
-  // A failure appears as the end of the stream or as a timeout.
-  send(socket_, &request, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
-  const bool has_reply = poll_reply();
-  sched_setaffinity(0, sizeof(cpu_set_t), &allowed_processors);
-  return has_reply;
 }
 
 bool Process::poll_reply() const {

@@ -67,7 +67,6 @@ class Process {
 
   Status map_shared_memory(int descriptor, const ProcessOptions& options, std::size_t value_count);
   Status spawn_host(const ProcessOptions& options, std::string_view code, std::size_t value_count);
-  bool run_on_current_processor(Request request);
   [[nodiscard]] bool poll_reply() const;
   Status run_request(Request request, std::int64_t block_count);
   Status await_slow_reply(std::int64_t block_count);
@@ -81,7 +80,6 @@ class Process {
   pid_t process_id_ = 0;
   clockid_t cpu_clock_ = 0;
   int socket_ = -1;
-  int processor_index_ = -1;
   ControlBlock* control_ = nullptr;
   std::span<double> values_;
   std::chrono::nanoseconds cpu_time_at_last_reply_{0};

@@ -18,8 +18,8 @@ namespace {
 using sandbox::PlaneSet;
 using sandbox::Request;
 
-/// The cells that are copied out of shared memory and passed on at once.
-constexpr std::int64_t kCopiedCellCount = 8192;
+/// The cells that are copied out of shared memory and passed on at once, while in the L1 cache.
+constexpr std::int64_t kCopiedCellCount = 2048;
 /// The values of both states in one request `merge`.
 constexpr std::int64_t kMergedValueCount = 65536;
 /// A slow filter gets fewer time steps per batch, because work is preempted only between batches.

@@ -5,8 +5,8 @@
 namespace nearcut::sandbox {
 namespace {
 
-/// The packed inputs and the outputs of one request.
-constexpr std::int64_t kBatchBytes = kMebibyte;
+/// The packed inputs and the outputs of one request, which should fit in a core's L2 cache.
+constexpr std::int64_t kBatchBytes = 512 * kKibibyte;
 /// The planes of one block, which should stay in a core's L1 cache.
 constexpr std::int64_t kBlockValueCount = 4096;
 /// Bounds the share of halo rows, which are decoded for two blocks.
