@@ -15,7 +15,6 @@ import xarray as xr
 
 from nearcut import Query
 
-OTHER_DATASET = "other"
 DEPTHS = [0.0, 10.0, 50.0, 100.0]
 TRIANGLE = shapely.Polygon([(-80.13, -60.17), (90.11, -45.19), (10.07, 70.03)])
 POSITION_GENERATOR = np.random.default_rng(0)
@@ -34,6 +33,10 @@ class OperationPair:
     # With "series", the peer reads a copy whose chunks span all time steps, which spares it the
     # rechunking. With "levels", both sides read a copy in which consecutive days are depths.
     input_form: Literal["maps", "series", "levels"] = "maps"
+
+
+def get_other_variable(query: Query) -> str:
+    return f"{query.to_dict()['dataset']}_other:sst"
 
 
 def compute_area_mean(values: xr.DataArray, axes: tuple[str, ...] = ("lat", "lon")) -> xr.DataArray:
@@ -71,6 +74,13 @@ def compute_trend(data: xr.Dataset) -> xr.DataArray:
     """`polyfit` fits each cell separately if values are missing, which is far slower."""
     years = (data.time - data.time[0]) / np.timedelta64(1, "D") / 365.25
     return xr.cov(data.sst, years, "time", ddof=0) / years.where(data.sst.notnull()).var("time")
+
+
+def compute_percentile(data: xr.Dataset) -> xr.DataArray:
+    """A single group selects flox. NumPy's `nanquantile` loops over the cells and holds the GIL."""
+    return (
+        data.sst.groupby(xr.zeros_like(data.time, int).rename("all")).quantile(0.9).squeeze("all")
+    )
 
 
 def compute_monthly_anomaly(values: xr.DataArray) -> xr.DataArray:
@@ -171,7 +181,7 @@ OPERATION_PAIRS = {
     "trend": OperationPair(lambda query: query.reduce_time("trend"), compute_trend),
     "percentile": OperationPair(
         lambda query: query.reduce_time("p90"),
-        lambda data: data.sst.quantile(0.9, "time"),
+        compute_percentile,
         input_form="series",
     ),
     "rolling_mean": OperationPair(
@@ -200,11 +210,11 @@ OPERATION_PAIRS = {
         lambda data: dask.array.histogram(data.sst.data, 100, (270, 310))[0],
     ),
     "difference": OperationPair(
-        lambda query: query.difference(f"{OTHER_DATASET}:sst").reduce_time(),
+        lambda query: query.difference(get_other_variable(query)).reduce_time(),
         lambda data: (data.sst - data.other).mean("time"),
     ),
     "correlation": OperationPair(
-        lambda query: query.correlation(f"{OTHER_DATASET}:sst"),
+        lambda query: query.correlation(get_other_variable(query)),
         lambda data: xr.corr(data.sst, data.other, "time"),
     ),
     "climate_index": OperationPair(

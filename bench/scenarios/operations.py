@@ -25,7 +25,7 @@ from bench.common import (
     log_progress,
     print_figures,
 )
-from bench.operation_pairs import DEPTHS, OPERATION_PAIRS, OTHER_DATASET, TARGET_GRID
+from bench.operation_pairs import DEPTHS, OPERATION_PAIRS, TARGET_GRID
 from bench.scenarios.ingest import PACKINGS, measure_ingest
 from bench.scenarios.registered_filters import measure_registered_filters
 from harness.cluster import Cluster, JsonObject, start_cluster
@@ -98,6 +98,9 @@ def build_query(client: nearcut.Client, name: str, dataset: str = "sst") -> near
 
 def compare_operation(client: nearcut.Client, name: str, peer_data: xr.Dataset) -> JsonObject:
     seconds, result = time_runs(lambda: build_query(client, name).to_xarray(progress=False))
+    if peer_data.sst.size < PEER_CHUNK_CELL_COUNT:
+        # Excludes the peer's imports and just-in-time compilation.
+        OPERATION_PAIRS[name].build_peer(peer_data).compute(num_workers=CORE_COUNT)
     peer_seconds, expected = time_runs(
         lambda: OPERATION_PAIRS[name].build_peer(peer_data).compute(num_workers=CORE_COUNT)
     )
@@ -113,11 +116,11 @@ def compare_operations(
     cluster: Cluster, client: nearcut.Client, names: Sequence[str], size: str, seed: int
 ) -> JsonObject:
     generate_dataset(cluster, DAY_COUNT, seed, RESOLUTIONS_BY_SIZE[size])
-    generate_dataset(cluster, DAY_COUNT, seed + 1, RESOLUTIONS_BY_SIZE[size], name=OTHER_DATASET)
+    generate_dataset(cluster, DAY_COUNT, seed + 1, RESOLUTIONS_BY_SIZE[size], name="sst_other")
     packed = xr.Dataset(
         {variable: download_packed(client, "sst", variable) for variable in PACKINGS}
     )
-    packed["other"] = download_packed(client, OTHER_DATASET, "sst")
+    packed["other"] = download_packed(client, "sst_other", "sst")
     with tempfile.TemporaryDirectory(prefix="nearcut-") as directory:
         peer_inputs = {
             "maps": write_peer_store(packed, Path(directory, "maps"), "time"),
@@ -129,7 +132,7 @@ def compare_operations(
             name: compare_operation(client, name, peer_inputs[OPERATION_PAIRS[name].input_form])
             for name in names
         }
-    for dataset in ("sst", "sst_levels", OTHER_DATASET):
+    for dataset in ("sst", "sst_levels", "sst_other"):
         cluster.run("dataset", "delete", dataset)
     return figures
 
@@ -140,6 +143,7 @@ def measure_growth(
     """A growth of 1 means that the time is proportional to the input."""
     for dataset, (day_count, resolution) in GROWTH_INPUTS.items():
         generate_dataset(cluster, day_count, seed, resolution, name=dataset)
+        generate_dataset(cluster, day_count, seed + 1, resolution, name=f"{dataset}_other")
         if "levels" in names:
             with tempfile.TemporaryDirectory(prefix="nearcut-") as directory:
                 packed = download_packed(client, dataset, "sst", day_count)
