@@ -124,9 +124,9 @@ class Planner {
   Planner(const PlanCatalog& catalog, PinnedVersions requested_versions)
       : catalog_(catalog), requested_versions_(std::move(requested_versions)) {}
 
-  Result<std::shared_ptr<const QueryPlan>> build_plan(Json document) {
+  Result<std::shared_ptr<const QueryPlan>> build_plan(std::string_view query_text, Json document) {
     NEARCUT_ASSIGN_OR_RETURN(const Query query, parse_query(document));
-    plan_.query_text = format_json(document);
+    plan_.query_text = query_text;
     if (query.dataset_version) {
       requested_versions_["dataset/" + query.dataset_name] = *query.dataset_version;
     }
@@ -389,7 +389,7 @@ Result<std::shared_ptr<const QueryPlan>> plan_query(std::string_view query_text,
                       query_text.size(), kMaxQueryBytes);
   }
   NEARCUT_ASSIGN_OR_RETURN(Json document, parse_json(query_text, "the query"));
-  return Planner(catalog, pinned_versions).build_plan(std::move(document));
+  return Planner(catalog, pinned_versions).build_plan(query_text, std::move(document));
 }
 
 }  // namespace nearcut

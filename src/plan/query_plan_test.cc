@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
 
 #include <cstring>
 #include <deque>
@@ -194,7 +195,8 @@ TEST(PlannerTest, MarksAConstraintAsTheOnlyUseOfItsVariable) {
 
 TEST(PlannerTest, ComputationIdIgnoresPlacementButNotParameters) {
   const auto get_id = [](std::string_view filter) {
-    return plan_query(make_query({filter}), make_small_catalog()).value()->computation_id;
+    const std::string text = format_json(parse_json(make_query({filter}), "query").value());
+    return plan_query(text, make_small_catalog()).value()->computation_id;
   };
   EXPECT_EQ(
       get_id(kRegrid),

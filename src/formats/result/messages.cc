@@ -65,7 +65,10 @@ std::string format_query_request(const QueryRequest& request) {
 }
 
 Result<QueryRequest> parse_query_request(std::string_view text) {
-  NEARCUT_ASSIGN_OR_RETURN(const Json document, parse_json(text, "the query"));
+  return parse_json(text, "the query").and_then(convert_query_request);
+}
+
+Result<QueryRequest> convert_query_request(const Json& document) {
   if (!document.contains("query")) {
     return QueryRequest{.query_text = format_json(document)};
   }

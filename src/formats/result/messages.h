@@ -35,6 +35,7 @@ struct QueryRequest {
 
 /// Accepts {"query": ..., "job_id": ..., "cursor": ...}, or a query by itself.
 [[nodiscard]] Result<QueryRequest> parse_query_request(std::string_view text);
+[[nodiscard]] Result<QueryRequest> convert_query_request(const Json& document);
 
 enum class ResultFrameType : std::uint32_t { description = 1, progress, buffer, manifest, failure };
 

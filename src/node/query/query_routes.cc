@@ -62,11 +62,7 @@ class StreamSink final : public ResultSink {
 
 Result<QueryRequest> read_query_request(HttpExchange& exchange) {
   // read_json() reserves the memory of a parsed document, which the planner needs as well.
-  NEARCUT_ASSIGN_OR_RETURN(const std::string text,
-                           exchange.read_json(kMaxRequestBytes).map([](const Json& document) {
-                             return format_json(document);
-                           }));
-  return parse_query_request(text);
+  return exchange.read_json(kMaxRequestBytes).and_then(convert_query_request);
 }
 
 Status serve_query(Gateway& gateway, const std::shared_ptr<FileResponder>& files,
