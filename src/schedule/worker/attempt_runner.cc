@@ -157,6 +157,7 @@ void AttemptRunner::handle_disconnect(const std::string& node_id) {
 }
 
 void AttemptRunner::handle_tick() {
+  is_cpu_saturated_ = context_.host.is_cpu_saturated();
   if (running_count_ > 0) {
     const std::size_t waiter_count =
         std::min(context_.host.get_disk_waiter_count(), running_count_);
@@ -203,8 +204,20 @@ std::size_t AttemptRunner::get_slot_count(bool is_small) const {
                                   disk_wait_fraction_);
 }
 
+bool AttemptRunner::has_enough_scans() const {
+  return is_cpu_saturated_ && has_concurrent_scans() &&
+         scan_slots_.size() >= context_.options.cpu_permit_count;
+}
+
+bool AttemptRunner::is_cut_off(const WorkerJob& job) const {
+  return !job.is_small() && job.coordinator_node_id != context_.options.node_id &&
+         context_.now > *job.ping_deadline &&
+         context_.now - job.contact_time > 2 * context_.options.silence_timeout;
+}
+
 bool AttemptRunner::has_free_slot() const {
-  return used_slots_[0].size() < get_slot_count(/*is_small=*/false) && memory_blocked_work_id_ == 0;
+  return used_slots_[0].size() < get_slot_count(/*is_small=*/false) &&
+         memory_blocked_work_id_ == 0 && !has_enough_scans();
 }
 
 void AttemptRunner::add_metrics(SchedulerMetrics& metrics) const {
@@ -280,16 +293,15 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
     // A root reads no input, so it does not wait for work that a slow disk delays.
     const bool lacks_slot = work.input != WorkInput::root_partial &&
                             used_slots_[job->is_small()].size() >= get_slot_count(job->is_small());
-    // A coordinator that cannot reach this node has given its queued work to others.
-    const bool is_cut_off = !job->is_small() &&
-                            job->coordinator_node_id != context_.options.node_id &&
-                            context_.now > *job->ping_deadline &&
-                            context_.now - job->contact_time > 2 * context_.options.silence_timeout;
     // Without waits for a disk, further producers would only fill the transport's queues.
     const bool lacks_permit = work.output == WorkOutput::cut_stream &&
                               disk_wait_fraction_ < kMinDiskBoundFraction &&
                               job->producer_count >= context_.options.cpu_permit_count;
-    if (lacks_slot || lacks_permit || is_cut_off || is_backlogged(*job, work)) {
+    const bool awaits_scan =
+        !lacks_slot && has_enough_scans() && work.input == WorkInput::segments &&
+        work.output != WorkOutput::cut_stream && scan_counts_by_job_.contains(job);
+    if (lacks_slot || lacks_permit || awaits_scan || is_cut_off(*job) ||
+        is_backlogged(*job, work)) {
       continue;
     }
     // Placement learns from a job's first task, so that one does not wait for past usage to decay.
@@ -316,7 +328,8 @@ WorkerAttempt& AttemptRunner::select_scan_leader(WorkerAttempt& next) const {
   const double max_usage = get_max_similar_usage(next_job.usage, context_.now);
   const auto is_eligible = [&](const WorkerAttempt& attempt) {
     const WorkerJob& job = attempt.get_job();
-    return job.user_usage == next_job.user_usage && !is_backlogged(job, attempt.get_work()) &&
+    return job.user_usage == next_job.user_usage && !is_cut_off(job) &&
+           !is_backlogged(job, attempt.get_work()) &&
            job.usage.slots.get_average_count(context_.now) <= max_usage;
   };
   WorkerAttempt* leader = scan_queue_.find_longest_waiting(context_.now, std::cref(is_eligible));
@@ -479,6 +492,9 @@ void AttemptRunner::advance_attempt(WorkerAttempt& attempt) {
   job.backlog_bytes += current.backlog_bytes - previous.backlog_bytes;
   add_count(used_slots_[job.is_small()], attempt.get_scan_id(),
             int{current.has_slot} - int{previous.has_slot});
+  if (attempt.get_scan_key()) {
+    add_count(scan_slots_, attempt.get_scan_id(), int{current.has_slot} - int{previous.has_slot});
+  }
   if (const int change = int{current.is_running} - int{previous.is_running}; change != 0) {
     running_count_ += change;
     job.running_count += change;

@@ -60,6 +60,10 @@ class AttemptRunner {
   /// Large work beyond what keeps the disks busy would only delay the other work, and could no
   /// longer move to another replica (journal/fault-cost.md).
   [[nodiscard]] std::size_t get_slot_count(bool is_small) const;
+  /// A further scan would only wait for a CPU permit, and no task could join it meanwhile.
+  [[nodiscard]] bool has_enough_scans() const;
+  /// A coordinator that cannot reach this node has given its queued work to others.
+  [[nodiscard]] bool is_cut_off(const WorkerJob& job) const;
   [[nodiscard]] WorkerAttempt* find_attached(const WorkerJob& job, AttemptId attempt_id);
   [[nodiscard]] bool adopt_orphan(WorkerJob& job, const wire::StartAttempt& command);
   void enqueue_attempt(WorkerAttempt& attempt);
@@ -99,6 +103,10 @@ class AttemptRunner {
   /// The attempts that use each slot, by WorkerAttempt::get_scan_id().
   /// Indexed by JobIdentity::is_small.
   std::array<std::map<WorkId, int>, 2> used_slots_;
+  /// The same for the attempts that have a scan key.
+  std::map<WorkId, int> scan_slots_;
+  /// The state at the last tick.
+  bool is_cpu_saturated_ = false;
   std::size_t queued_count_ = 0;
   std::size_t running_count_ = 0;
   /// The recent fraction of running work that waits for a local disk.
