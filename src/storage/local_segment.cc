@@ -7,6 +7,12 @@
 namespace nearcut {
 namespace {
 
+// journal/segment-reads.md has the measurements of prefetching.
+constexpr std::int64_t kPrefetchChunkCount = 32;
+constexpr std::int64_t kMaxPrefetchRequestBytes = 256 * kKibibyte;
+/// Reading a gap of this size costs less than another request.
+constexpr std::int64_t kMaxPrefetchGapBytes = 32 * kKibibyte;
+
 Result<std::shared_ptr<const ShardFile>> open_expected_shard(SegmentStore& store,
                                                              const ShardDescriptor& expected) {
   NEARCUT_ASSIGN_OR_RETURN(auto file, store.open_shard(expected.key));
@@ -36,6 +42,17 @@ Result<LocalSegment> LocalSegment::open(SegmentStore& store, const SegmentScan& 
   return segment;
 }
 
+void LocalSegment::announce_region(const Region& region) {
+  const ShardDescriptor& shard = scan_->shards.front();
+  Region whole_steps = shard.region;
+  whole_steps.time = region.time;
+  const ChunkGrid chunks(region, shard.chunk_shape);
+  const bool is_scattered =
+      2 * chunks.get_chunk_count() <= ChunkGrid(whole_steps, shard.chunk_shape).get_chunk_count();
+  scattered_chunks_ = is_scattered ? std::optional(chunks) : std::nullopt;
+  next_prefetch_index_ = 0;
+}
+
 std::size_t LocalSegment::get_encoded_bytes(const ChunkRow& row) const {
   const std::int64_t chunk_index = grid_.get_index(row.first);
   return is_skipped(row.shard_index, chunk_index)
@@ -44,7 +61,10 @@ std::size_t LocalSegment::get_encoded_bytes(const ChunkRow& row) const {
 }
 
 Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
-                                 ReadStatistics& statistics, const ChunkConsumer& consume) const {
+                                 ReadStatistics& statistics, const ChunkConsumer& consume) {
+  if (has_missed_cache_ && scattered_chunks_) {
+    prefetch_chunks(row.first);
+  }
   const ShardDescriptor& shard = scan_->shards[row.shard_index];
   const std::int64_t first_index = grid_.get_index(row.first);
   const std::int64_t end_index = first_index + row.chunk_count;
@@ -64,7 +84,8 @@ Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
       buffered =
           buffer.first(get_contiguous_bytes(row.shard_index, {index, end_index}, buffer.size()));
       statistics.read_bytes += buffered.size();
-      NEARCUT_RETURN_IF_ERROR(files_[row.shard_index]->read_at(chunk.offset, buffered));
+      NEARCUT_RETURN_IF_ERROR(
+          files_[row.shard_index]->read_at(chunk.offset, buffered, &has_missed_cache_));
     }
     NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame,
                              verify_chunk(chunk, buffered.first(chunk.stored_bytes)));
@@ -106,6 +127,38 @@ std::size_t LocalSegment::get_contiguous_bytes(std::size_t shard_index, IndexRan
     byte_count += chunk.stored_bytes;
   }
   return byte_count;
+}
+
+void LocalSegment::prefetch_chunks(const ChunkPosition& position) {
+  const ChunkGrid& chunks = *scattered_chunks_;
+  const std::int64_t current_index = chunks.get_index(position);
+  if (next_prefetch_index_ > current_index + kPrefetchChunkCount / 2) {
+    return;
+  }
+  const IndexRange indices =
+      intersect_ranges({current_index, current_index + kPrefetchChunkCount},
+                       {std::exchange(next_prefetch_index_, current_index + kPrefetchChunkCount),
+                        chunks.get_chunk_count()});
+  for (std::size_t shard_index = 0; shard_index < files_.size(); ++shard_index) {
+    IndexRange request;
+    for (std::int64_t index = indices.begin; index < indices.end; ++index) {
+      const std::int64_t chunk_index = grid_.get_index(chunks.get_position(index));
+      if (is_skipped(shard_index, chunk_index)) {
+        continue;
+      }
+      const ChunkEntry& chunk = get_chunk(shard_index, chunk_index);
+      const IndexRange bytes =
+          shift_range({0, chunk.stored_bytes}, static_cast<std::int64_t>(chunk.offset));
+      if (!request.empty() &&
+          IndexRange{0, kMaxPrefetchGapBytes}.contains(bytes.begin - request.end) &&
+          bytes.end - request.begin <= kMaxPrefetchRequestBytes) {
+        request.end = bytes.end;
+      } else {
+        files_[shard_index]->prefetch_bytes(std::exchange(request, bytes));
+      }
+    }
+    files_[shard_index]->prefetch_bytes(request);
+  }
 }
 
 }  // namespace nearcut

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "storage/chunk_grid.h"
@@ -32,6 +33,10 @@ class LocalSegment {
   [[nodiscard]] static Result<LocalSegment> open(SegmentStore& store, const SegmentScan& scan,
                                                  const BadShardHandler& report_bad_shard);
 
+  /// Announces that the chunks of `region` will be read in order. If they are scattered over the
+  /// files, which defeats the kernel's read-ahead, they are prefetched after the first cache miss.
+  void announce_region(const Region& region);
+
   /// Returns the size of the EncodedChunk that read_chunks() delivers for the first chunk of `row`.
   [[nodiscard]] std::size_t get_encoded_bytes(const ChunkRow& row) const;
 
@@ -39,7 +44,7 @@ class LocalSegment {
   /// not read. Others are verified, and read with as few system calls as `buffer` allows. `buffer`
   /// holds at least get_max_stored_chunk_bytes(), and kCodecPaddingBytes are readable after it.
   [[nodiscard]] Status read_chunks(const ChunkRow& row, MutableByteSpan buffer,
-                                   ReadStatistics& statistics, const ChunkConsumer& consume) const;
+                                   ReadStatistics& statistics, const ChunkConsumer& consume);
 
  private:
   explicit LocalSegment(const SegmentScan& scan);
@@ -53,10 +58,16 @@ class LocalSegment {
   /// Returns the length, up to `max_bytes`, of the leading `chunks` that one read can cover.
   [[nodiscard]] std::size_t get_contiguous_bytes(std::size_t shard_index, IndexRange chunks,
                                                  std::size_t max_bytes) const;
+  /// Keeps announced chunks after `position` prefetched in all shards.
+  void prefetch_chunks(const ChunkPosition& position);
 
   const SegmentScan* scan_;
   ChunkGrid grid_;
   std::vector<std::shared_ptr<const ShardFile>> files_;
+  /// The announced chunks if they are scattered, and the index of the first that is not prefetched.
+  std::optional<ChunkGrid> scattered_chunks_;
+  std::int64_t next_prefetch_index_ = 0;
+  bool has_missed_cache_ = false;
 };
 
 }  // namespace nearcut

@@ -21,7 +21,7 @@ std::size_t get_chunk_buffer_bytes(const SegmentScan& scan) {
 /// Builds the reply to one request.
 class ReplyBuilder {
  public:
-  ReplyBuilder(const ReadRequest& request, const LocalSegment& segment)
+  ReplyBuilder(const ReadRequest& request, LocalSegment& segment)
       : request_(request),
         segment_(segment),
         order_(request.scan, request.region),
@@ -83,7 +83,7 @@ class ReplyBuilder {
   }
 
   const ReadRequest& request_;
-  const LocalSegment& segment_;
+  LocalSegment& segment_;
   const ReadItemOrder order_;
   ReadReplyWriter writer_;
   const Block read_buffer_;
@@ -105,7 +105,7 @@ Result<std::size_t> get_read_service_memory_bytes(ByteSpan request) {
 Result<Block> serve_read_request(SegmentStore& store, ByteSpan request,
                                  const BadShardHandler& report_bad_shard) {
   NEARCUT_ASSIGN_OR_RETURN(const ReadRequest decoded, decode_read_request(request));
-  NEARCUT_ASSIGN_OR_RETURN(const LocalSegment segment,
+  NEARCUT_ASSIGN_OR_RETURN(LocalSegment segment,
                            LocalSegment::open(store, decoded.scan, report_bad_shard));
   return ReplyBuilder(decoded, segment).build_reply(report_bad_shard);
 }

@@ -78,6 +78,7 @@ struct OpenSegment {
   SegmentScan scan;
   /// Absent if the segment is read remotely.
   std::optional<LocalSegment> local;
+  Region announced_region;
 };
 
 class SegmentReader final : public RegionReader, private ChunkHolder {
@@ -357,6 +358,9 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     if (segment.local) {
       if (read_buffer_.empty()) {
         read_buffer_ = allocate_padded_block(layout_.read_buffer_bytes);
+      }
+      if (std::exchange(segment.announced_region, requested) != requested) {
+        segment.local->announce_region(requested);
       }
       const Status status = segment.local->read_chunks(row, read_buffer_.get_bytes(), statistics_,
                                                        std::cref(load_slot));

@@ -234,6 +234,18 @@ TEST_F(SegmentReaderTest, ReadsSegmentsOfOneCell) {
   expect_pattern({{0, 2}, 0, {0, 4}, {-1, 7}});
 }
 
+TEST_F(SegmentReaderTest, ReadsScatteredChunksThatAreNotCached) {
+  load_dataset(make_dataset({40}, 100, 200, {{40, 100, 200}, {1, 25, 100}},
+                            {DataType::int32, DataType::int16}));
+  const File file = get_value(File::open(replicas->local.get_path(tile_key), O_RDONLY));
+  for (const Region& region :
+       {Region{{1, 40}, 0, {30, 100}, {120, 200}}, Region{{0, 39}, 0, {0, 1}, {0, 200}}}) {
+    ASSERT_EQ(::posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED), 0);
+    expect_pattern(region);
+  }
+  EXPECT_THAT(replicas->requests, IsEmpty());
+}
+
 TEST_F(SegmentReaderTest, ContinuesRemotelyAfterACorruptChunk) {
   load_tiled_dataset();
   expect_pattern(tile);

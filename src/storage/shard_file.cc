@@ -1,5 +1,6 @@
 #include "storage/shard_file.h"
 
+#include <fcntl.h>
 #include <sys/uio.h>
 
 #include <cerrno>
@@ -16,7 +17,8 @@ Result<std::shared_ptr<const ShardFile>> ShardFile::open(File file, ReadMeter& r
   return shard;
 }
 
-Status ShardFile::read_at(std::uint64_t offset, MutableByteSpan destination) const {
+Status ShardFile::read_at(std::uint64_t offset, MutableByteSpan destination,
+                          bool* has_missed_cache) const {
   if (const auto delay = read_meter_->schedule_read(destination.size(), ReadMeter::Clock::now());
       delay.count() > 0) {
     const BlockingScope blocking(WaitCause::local_disk);
@@ -33,9 +35,19 @@ Status ShardFile::read_at(std::uint64_t offset, MutableByteSpan destination) con
     // The file system, such as tmpfs, does not tell cached reads from others.
     return file_.read_at(offset, destination);
   }
+  if (has_missed_cache != nullptr) {
+    *has_missed_cache = true;
+  }
   const std::size_t cached_bytes = std::max<ssize_t>(result, 0);
   const BlockingScope blocking(WaitCause::local_disk);
   return file_.read_at(offset + cached_bytes, destination.subspan(cached_bytes));
+}
+
+void ShardFile::prefetch_bytes(IndexRange bytes) const {
+  // A length of 0 would select the rest of the file.
+  if (!bytes.empty()) {
+    ::posix_fadvise(file_.get_descriptor(), bytes.begin, bytes.size(), POSIX_FADV_WILLNEED);
+  }
 }
 
 ShardInput ShardFile::get_input() const {
