@@ -53,10 +53,24 @@ Python's files.
 Killing `query` and `resume` at random times found one bug: a restart removed the stored request before
 it wrote the new one. With an atomic replacement, 12 outputs were byte-identical after 27 kills.
 
+## Writing frames without a copy
+
+A direct write needs an address that is congruent to its file offset, so the writer copied each frame.
+The decoder now asks for that offset once a buffer's header has arrived, and places the values
+accordingly. A 5 GB subset to NetCDF on 8 idle cores, three alternating runs:
+
+| Variant | Seconds | Client's user CPU seconds |
+|---|---|---|
+| With the copy | 3.30, 3.56, 3.99 | 1.40 to 1.42 |
+| **Without it** | 3.51, 3.12, 3.22 | 0.90 to 1.28 |
+| Without it, and two writing threads | 3.04, 2.76, 3.64 | 1.01 to 1.17 |
+
+The median gains 10%, but the ranges overlap; only the CPU time is clearly lower. A second thread was
+not kept: its gain is within the noise, and patching shared chunks would need a lock. A box of 4.6 GB
+that starts inside a segment took 6.2 s (0.74 GB/s, one run).
+
 ## Not yet tried
 
-- In the aligned profile, the copy into the aligned block is 11% of the client's CPU time and the copy
-  out of libcurl 7%. Direct writes are synchronous, so the first copy does not overlap them.
 - Unaligned boxes would be as fast as aligned ones if the planner cut result segments at equal widths.
 - Of the 47 ms of CPU time of a tiny query under load, 28 ms are also spent by `nearcut --help`, which
   loads 59 shared objects.

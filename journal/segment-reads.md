@@ -31,13 +31,44 @@ One thread, three runs:
 | `POSIX_FADV_WILLNEED` 2 MiB ahead | 1.1 to 1.4 |
 | `O_DIRECT`, 48 KiB / 256 KiB / 1 MiB | 0.5 / 1.7 / 2.1 to 3.3 |
 
-Direct reads need 1 MiB per variable and task to match the kernel's read-ahead, and would not fill the
-cache for the next query, so asynchronous direct reads were not built. `RWF_NOWAIT` is there so that
-a thread releases its CPU permit only on a miss; its apparent gain is probably noise.
+`RWF_NOWAIT` is there so that a thread releases its CPU permit only on a miss; its apparent gain is
+probably noise.
 
-With eight threads the reader reached 81 to 89% of direct reads, but only 1.4 GB per CPU second
-against 5.6 from the cache. That cost has not been profiled. Neither has a disk with the common
-read-ahead of 128 KiB been measured. Both could reverse the choice.
+## Asynchronous direct reads
+
+Commit 5dd835e holds a reader that lists the byte ranges of its chunks and keeps several in flight for
+each shard, either through io_uring with `O_DIRECT`, decompressing straight from the I/O buffers, or
+with `POSIX_FADV_WILLNEED`. It uses buffered reads if `mincore` finds most of the shard cached.
+
+Its `cold_read_benchmark` alternates the methods, without filters, on 8 cores of an idle 32-core AMD
+EPYC (AVX2) virtual machine. Rates are uncompressed selected GB/s, with GB per CPU second in
+parentheses: medians of three rounds. "Again" repeats the scan without evicting the cache. The
+read-ahead of 128 KiB is that of a loop device with direct I/O on the same disk.
+
+| Read-ahead | Scan | Kernel | `WILLNEED`, 4 x 256 KiB | Direct, 4 x 256 KiB | Direct, 2 x 1 MiB |
+|---|---|---|---|---|---|
+| 8 MiB | Whole tiles, 8 threads | **12.3** (4.0) | 6.5 (2.6) | 5.7 (3.2) | 4.8 (3.8) |
+| | Again | **30** (4.5) | 21 (3.5) | 7 (3.6) | 6 (4.3) |
+| | Whole tiles, 2 threads | **7.9** (4.8) | 5.3 (2.8) | 5.3 (3.8) | 5.7 (4.4) |
+| | A quarter of each tile | 1.9 (1.4) | **3.8** (1.6) | 3.2 (1.9) | 3.1 (1.9) |
+| | One chunk in 12 | 2.2 (1.2) | **3.4** (1.4) | 3.1 (1.3) | 2.9 (1.2) |
+| 128 KiB | Whole tiles, 8 threads | **8.2** (3.6) | 7.3 (2.8) | 6.2 (3.5) | 5.7 (3.8) |
+| | Whole tiles, 2 threads | 4.9 (3.5) | 4.9 (2.9) | 3.9 (3.9) | **5.2** (4.7) |
+| | A quarter of each tile | 1.5 (1.1) | **3.8** (1.8) | 3.6 (2.3) | 3.4 (2.1) |
+| | One chunk in 12 | 1.9 (1.5) | **3.6** (1.7) | 2.9 (1.5) | 2.5 (1.4) |
+
+The first cell's worst round, directly after the data were written, gave 5.3 (2.0).
+
+- **Direct reads lost and were removed.** The guess was that they would be faster on whole tiles and
+  save much CPU time. They won one row by 6%, save at most a quarter of the reader's CPU time on whole
+  tiles, need 1 to 2 MiB per variable and task, and leave a repeated query four to five times slower.
+  The host caches this virtual disk, so neither seeks nor a real NVMe queue were measured.
+- **The kernel's read-ahead fails on part of a tile.** With 8 MiB it read three times the needed bytes
+  of a quarter tile, and with 128 KiB it waits for nearly every chunk.
+- **Kept:** `WILLNEED` for tasks that need at most half of a tile. It starts at the first
+  `RWF_NOWAIT` miss, since listing the ranges and calling `mincore` cost cached scans 20 to 70% of their
+  rate. In a cluster, cold scans of half tiles then read 1.2 times the needed bytes instead of 1.6 to
+  1.9. The rate of this final form was not measured on an idle machine.
 
 ## Chunk shape
 

@@ -56,3 +56,65 @@ machine. Three costs had risen:
 These three, and fewer threads in local clusters, were measured only together: `mixed` on 8 quiet cores
 rose from 11.3 to 12.4 GB/s (commit 2017e8e) to 16.6 (commit 2f4d99a), in runs that did not alternate.
 With 3 instead of 8 threads per node, the decompressed share of `mixed` fell from 0.51 to 0.46.
+
+## A limit that does not depend on the processor
+
+A member left its scan after 10 ms plus 2 ns of CPU time per byte. Under ThreadSanitizer every member
+exceeds that, so nothing was shared. The limit is now six times the measured cost per byte of loading
+chunks plus that of the fastest member's filters. The median would let many slow members keep a fast
+one. A test with an injected clock also showed that the first member to end freed its last chunks
+before the others could borrow them.
+
+## More members in each scan
+
+These runs use 128 days in segments of 16 days, which gives the tasks and partials of the full
+benchmark with a quarter of its bytes. The 8 cores had a load of 40 to 70, and each cell is one run, so
+differences below 0.03 are noise. "Closed loop" runs the large queries of `mixed`.
+
+| Limits lifted | Batch | Closed loop |
+|---|---|---|
+| None | 0.31 | 0.53 |
+| Tasks never move to an idle replica | 0.29 | 0.57 |
+| That, and 4 times the work pool | 0.30 | 0.54 |
+| That, and 8 times the combine pool instead | 0.19 | 0.57 |
+| All three, and 40 members | 0.09 | 0.53 |
+
+The batch needs about 550 MB of combiner slots and had 200 MB, so each job showed the nodes only a third
+of its tasks. The closed loop is limited by the order of scans instead.
+
+| Variant | Batch, seeds 1 and 3 | Closed loop | Kept |
+|---|---|---|---|
+| All changes | 0.24, 0.23 | 0.41 | |
+| Without the larger combine pool (45% instead of 23% of a storage node's pools beyond 192 MiB) | 0.28, 0.27 | | yes |
+| Without starting the group that has the largest sum of waiting times | 0.24, 0.28 | 0.51 | yes |
+| Without moving tasks only to replicas with a free processor | 0.21, 0.23 | 0.42 | no |
+
+A task also no longer reserves 768 KiB for remote replies from a run that its node stores. Alone that
+gave 0.29 instead of 0.31; it lets scans of 32 members fit the work pool.
+
+A throwaway Python model of the pools and queues gave 0.24 to 0.31 for three seeds of the unchanged batch.
+In it, no order of scans gained more than 0.02, and neither did joining a running scan. Granting slots
+and starting scans in one global tile order gave 0.17, but more than doubled the tail latency of short
+queries in the closed loop. Releasing combiner slots as partials merge gained 0.01 to 0.04. It was not
+built, because hedged attempts use those slots.
+
+## The time that remains
+
+The full benchmark at commit 4f7ed30, as four concurrent instances on 8 cores each of one AVX2 machine.
+Medians and ranges of three rounds:
+
+| Variant | Decompressed | Throughput over single | GB/s |
+|---|---|---|---|
+| Each member has its own input buffer | 0.20 | 1.49 (1.35 to 1.66) | 17.2 |
+| Members pass one buffer on | 0.20 | 1.49 (1.39 to 1.58) | 17.8 |
+| The same with seed 3 | 0.21 | 1.50 (1.23 to 1.51) | 17.2 |
+| Seed 1, and no more scans than CPU permits | 0.18 | 1.56 (1.51 to 1.75) | 18.8 |
+
+Both changes were kept. In a profile, passing the buffer on lowered the copy into it from 8.8% to 5.7%.
+`std::ranges::copy` copied partials byte by byte, which was 4% of the profile with 16-day segments.
+
+Reading is about 40% of the CPU time of these queries alone, so sharing all of it would gain at most 1.7
+times; anything more comes from cores that single queries leave idle. Members also displace each
+other's accumulators and bookkeeping from L2: functions that only pass buffers on take 10% of the
+batch's profile. Not tried: letting members of equal width read one band of rows without a copy
+(5% of the profile), and a fiber switch without a system call (2%).

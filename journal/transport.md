@@ -41,3 +41,28 @@ TLS figures are the range of three.
   TLS now wait 10 s, and idle links stay for 15 minutes.
 - At 31 KB each, 1,000 TLS links do not fit the overhead of a 64 MiB node. They need a budget of about
   512 MiB.
+
+## Copies of a result byte
+
+| Step | Copy | State |
+|---|---|---|
+| Last filter to frame | User space | Needed: it converts the type and fills missing cells |
+| Worker to gateway | One in each kernel, or none on the same node | `sendmsg` takes the frame, and `recv` fills the next |
+| Gateway to client socket | Kernel | Frame and chunk headers are separate `iovec` elements |
+| Socket to libcurl | Kernel | |
+| libcurl to frame | User space | libcurl cannot receive into a caller's buffer |
+| Frame to aligned block | User space | [Removed](output-layout.md#writing-frames-without-a-copy) |
+| Block to disk | None | `O_DIRECT`, except for partial pages |
+
+`./run bench zero-copy` at commit 5dd835e sends 1 MiB frames over loopback on an idle machine. These
+are the ranges of three alternating rounds.
+
+| Method | GB/s | Sender, CPU s/GB | Receiver, CPU s/GB |
+|---|---|---|---|
+| **`send`** | 2.9 to 3.4 | 0.29 to 0.33 | 0.14 to 0.16 |
+| `MSG_ZEROCOPY` | 1.7 to 2.7 | 0.34 to 0.52 | 0.15 to 0.24 |
+| `sendfile` from a memfd | 2.0 | 0.49 | 0.29 to 0.31 |
+
+Neither was built into the node. On loopback the kernel copies `MSG_ZEROCOPY` data anyway, so this
+says nothing about a network card. But on every other address a node requires TLS, which encrypts into
+OpenSSL's own buffer. Kernel TLS was not tried.
