@@ -59,7 +59,7 @@ Free messages did not. A real coordinator used 4.22 s of CPU time for 78,327 tas
 on 1,000 nodes fell from 0.95 to 0.55. The real loop batches more when it is busy and the simulated one does
 not, so that figure may be pessimistic.
 
-## Not run: 400 + 200 machines
+## Not run in the first round: 400 + 200 machines
 
 It was to follow only if the smaller runs passed, and two of three throughput figures did not. It would
 answer whether small queries stay fast under the mixed load when each of 600 nodes has its own core.
@@ -72,3 +72,65 @@ answer whether small queries stay fast under the mixed load when each of 600 nod
 | 6. Do finer tasks, more combiners and batched messages bring one query and cached scans to 85% per node? | As for question 4 | 128 storage machines, with gateways and a client |
 | 7. Is the remaining loss of cached scans a cost per query or per byte? Does a batched job survive a lost machine? | Written after the run for question 6, whose cached scans lasted 0.8 s | The same |
 | 8. Do small queries stay fast under the mixed load when each of 600 nodes has its own core? Do 600 nodes join, survive lost machines and restart after a power loss without overloading etcd? | On one machine a node has 4% of a core, and small queries still take 0.4 s there. | 400 + 200 single-core machines |
+| 9. Are the answers of the straggler and of the 40 reducing queries right if a machine is lost meanwhile? | The first round ran both without a failure. | Two clusters of 8 storage machines |
+
+## Small queries among 600 processes
+
+Each row is one run of the mixed load with 388 small queries. A refusal counts as 20 s. Autogroup scheduling
+is off, except in parentheses.
+
+| State | Refused | Median |
+|---|---|---|
+| Before | 306 | 20 s |
+| [Batched messages](message-batching.md); large plans are derived on low-priority threads of their own | 244 (80) | 20 s (6.6 s) |
+| 500 pings per second, not 2,000; 16 small slots, not 4; fixes 1 and 2 below | 140 | 4.6 s |
+| Fixes 3 and 4 below | 0, 0, 0 (6) | 0.55, 0.34, 0.34 s (0.44 s) |
+
+The first guess was autogroup scheduling, under which nice values act only within a node. Turning it off made
+things worse: a thread at nice +10 then waited 40 ms for a core, an event loop 3 ms, and small queries waited for
+whatever the former held. `perf record -e context-switches --call-graph dwarf` showed the last two of these
+priority inversions; the first two were found by reading.
+
+1. `asio::post()` wakes the loop while it holds the loop's mutex. The loop now has its own queue and an eventfd.
+2. A small query started before a large one had yielded its CPU permit, but a second small query did not.
+3. At 64 MiB the planning memory fits one plan, in order of arrival, and 40 large plans do not fit the plan pool,
+   so they are derived again and again. A single small query took 0.4 to 2 s. It now plans in its margin of the plan pool.
+4. A woken thread preempted the one that had woken it and still held a mutex. Background threads are now `SCHED_BATCH`.
+
+Event loops are now blocked on a mutex 4.5% of the time instead of 10%, mostly on one of the two `malloc` arenas
+of a 64 MiB node. More arenas would cost memory on every node and were not tried. Pings were about half of the
+340,000 TCP segments per second (calculated from their rate), and the total fell to 180,000.
+
+A resumed small query opened a session with all 600 nodes, which would amplify any overload. It now starts again.
+
+## Throughput at 128 nodes, second round
+
+A query now has a task per segment up to 8,192 runs instead of 512, which gives 18 tasks per node instead of 4.5.
+With that, 32 combiners and batching, not measured separately, one disk-bound query rose from 70 to 77% to 96%.
+The third round of 16 queries and of the 8-node clusters is void: the loop that dropped the caches had ended.
+
+Cached scans rose from 61% to 76 to 79% on one set of machines and 77 to 81% on a second. Early rounds after
+`generate` or an idle minute are up to twice as slow at both sizes, and some nodes then read their disks.
+
+Sampling all 128 processors every 50 ms showed where the 0.8 s of a scan go: 0.1 s until all nodes are busy, 0.35 s at
+100%, 0.2 s in which they finish one after another, and 0.15 s below 20%. The filters need 0.38 s per node, the tunnels
+0.08 s and the event loop 0.03 s. Hedging starts only after 250 ms, so it rarely shortens that tail.
+
+Running 4 or 16 queries eight times back to back gave 78% and 73% of 4 such queries on 8 nodes. That does not
+answer question 7: processor use was not sampled, and queries that share nodes fairly may still end together.
+Not tried: shorter hedging delays, and opening sessions while the combiners derive their plans.
+
+## 400 + 200 machines
+
+The mixed load ran twice on 3.8 MB segments, and a third time while machines were destroyed. Before that it ran
+on the 7 KB segments of `many-nodes`, where the client was stopped after 80 s. The gateways' logs showed no
+refusal there, but small queries of 1 to 6 s, and 25 reconnections of large queries.
+
+- A scan of the 7 KB segments took 22 to 31 s, against 3 s on one machine. Its gateway's only core was never
+  idle: 36% stolen, about 40% in the tunnels, and 16% in the event loop.
+- At times the tunnels of two or three storage machines were down. Queries continued without them.
+- `nearcut cluster status` called most nodes unreachable. A gateway without connections needed more than the
+  1.5 s timeout for 600 TLS handshakes. The timeout now grows by 5 ms per node; that was not tested at this size.
+- Reading the reference would have kept 600 machines waiting, so the checksums were saved and verified on one
+  machine with the same dataset and binary. Those of the 7 KB segments were not verified.
+- The restart after a power loss was not run at this size.

@@ -34,10 +34,14 @@ FAULT_INTERVAL_SECONDS = 7
 KILL_FRACTION = 0.7
 
 
-def check_thread_limit(node_count: int) -> None:
+def check_kernel_settings(node_count: int) -> None:
     required_count = MAX_THREADS_PER_NODE * node_count
     if int(Path("/proc/sys/kernel/pid_max").read_text()) < required_count:
         raise SystemExit(f"{node_count} nodes need `sysctl kernel.pid_max={required_count}`")
+    # With a scheduling group per node, large queries would not yield to other nodes' small ones.
+    autogroup_path = Path("/proc/sys/kernel/sched_autogroup_enabled")
+    if autogroup_path.exists() and int(autogroup_path.read_text()):
+        log_progress("Small queries are slower without `sysctl kernel.sched_autogroup_enabled=0`")
 
 
 def divide_cores(cluster: Cluster) -> None:
@@ -175,7 +179,7 @@ def main() -> None:
     parser.add_argument("--segment-shape", default="1,40,60", help="cells per segment")
     parser.add_argument("--tls", action="store_true", help="use TLS between the nodes")
     arguments = parser.parse_args()
-    check_thread_limit(arguments.storage + arguments.compute)
+    check_kernel_settings(arguments.storage + arguments.compute)
     start_time = time.monotonic()
     with start_cluster(
         arguments.storage,

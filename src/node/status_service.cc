@@ -10,6 +10,8 @@ namespace {
 
 constexpr MessageType kDescribeNode{Channel::node, 0};
 constexpr std::chrono::milliseconds kStatusTimeout{1500};
+/// A gateway without connections first makes a TLS handshake with every node.
+constexpr std::chrono::milliseconds kStatusTimeoutPerNode{5};
 constexpr std::string_view kMetricsContentType = "text/plain; version=0.0.4; charset=utf-8";
 
 void add_process_metrics(NodeContext& context) {
@@ -139,8 +141,9 @@ class StatusService final : public Service {
 
   Json describe_cluster() const {
     const auto members = context_.membership.get_members();
-    const auto responses =
-        context_.rpc.call_all_and_wait(list_node_ids(*members), kDescribeNode, {}, kStatusTimeout);
+    const auto responses = context_.rpc.call_all_and_wait(
+        list_node_ids(*members), kDescribeNode, {},
+        kStatusTimeout + kStatusTimeoutPerNode * std::ssize(*members));
     Json nodes = Json::array();
     for (std::size_t index = 0; index < responses.size(); ++index) {
       const Result<Json> status = responses[index].and_then([](const IncomingMessage& response) {

@@ -83,6 +83,20 @@ TEST_F(CpuSchedulerTest, StartsSmallQueryBeforeLargeHolderYields) {
   EXPECT_EQ(scheduler_.get_waiter_count(), 0U);
 }
 
+TEST_F(CpuSchedulerTest, StartsFurtherSmallQueryWhileLargeHolderHasNotYielded) {
+  CpuPermit large(scheduler_, {"ada", "1"});
+  large.acquire();
+
+  for (const char* job_id : {"2", "3"}) {
+    CpuPermit small(scheduler_, {"ada", job_id, true});
+    small.acquire();
+    small.release();
+  }
+
+  EXPECT_TRUE(scheduler_.is_saturated());
+  large.release();
+}
+
 TEST_F(CpuSchedulerTest, ReleasesPermitInsideBlockingScope) {
   CpuPermit blocked(scheduler_, {"ada", "1"});
   CpuPermit other(scheduler_, {"ada", "1"});
