@@ -24,3 +24,11 @@ The three changes were not measured separately, and the run that took 65 s was n
 Not syncing `zarr.json`, which nearcut never reads, was rejected: after a power loss, an empty file would
 stay, because only absent ones are written. Always calling `syncfs` was rejected because it waits for all
 writes to the file system, which would slow every small append beside a large ingest.
+
+## Small shards on saturated disks
+
+A later check restarted a node with an empty disk while four scans saturated the other disks, which were
+limited to 6 MB/s. Its 1,400 shards (50 MB) took 86 s, or 60 ms each. By reading, not measured: the source
+makes four reads per shard (prefix, header, index, bytes), and each waits behind the reads of the queries.
+Sending files without parsing them would save three. That was not built, because a shard of the default
+size needs dozens of reads for its bytes alone.

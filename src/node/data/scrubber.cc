@@ -40,7 +40,7 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
     previous_pass_time_ = get_record_time();
     NEARCUT_RETURN_IF_ERROR(save_progress());
   }
-  if (next_group_index_ == 0 && !is_pass_requested_ &&
+  if (next_group_index_ == 0 && !is_pass_requested_.exchange(false) &&
       get_record_time() - previous_pass_time_ < data_.node.config.scrub_interval.count()) {
     return {};
   }
@@ -53,7 +53,6 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
       NEARCUT_RETURN_IF_ERROR(save_progress());
     }
   }
-  is_pass_requested_ = false;
   previous_pass_time_ = get_record_time();
   next_group_index_ = 0;
   return save_progress();

@@ -18,7 +18,7 @@ class Scrubber {
   void start();
   void stop() { task_.stop(); }
 
-  /// Starts a pass now unless one is running.
+  /// Starts a pass now, or after the running one, which may be past the damaged files.
   void request_pass();
 
   [[nodiscard]] std::uint64_t get_scrubbed_bytes() const { return meter_.get_total_bytes(); }
