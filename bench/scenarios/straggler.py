@@ -1,5 +1,8 @@
 """50,000 small segments through three regrid copies, of which one is 5 times slower."""
 
+import os
+import subprocess
+
 from bench.chains import place_filters
 from bench.common import (
     create_argument_parser,
@@ -11,7 +14,7 @@ from bench.common import (
 from bench.load import Outcome, get_answers, run_query
 from bench.users import connect_user
 from bench.verification import MainJobReference
-from harness.cluster import JsonObject
+from harness.cluster import Cluster, JsonObject
 from harness.deployment import STORAGE_ADDRESS, start_networked_cluster
 from nearcut.config import ClientConfig, load_config
 
@@ -42,6 +45,25 @@ def compute_copy_rates(outcome: Outcome) -> list[float]:
     return [copy["task_count"] / copy["cpu_seconds"] for copy in outcome.statistics["copies"]]
 
 
+def pin_nodes(cluster: Cluster) -> None:
+    """Gives each copy two CPUs of its own, as on a separate machine, if there are enough.
+
+    A slowed copy multiplies the time that it loses when other processes evict its caches.
+    """
+    cpus = sorted(os.sched_getaffinity(0))
+    copies = cluster.get_nodes("compute")
+    if len(cpus) < 2 * len(copies) + 2:
+        return
+    cpus_by_id = {node["id"]: [cpus.pop(), cpus.pop()] for node in copies}
+    for node in cluster.get_nodes():
+        cpu_list = ",".join(map(str, cpus_by_id.get(node["id"], cpus)))
+        subprocess.run(
+            ["taskset", "--all-tasks", "--pid", "--cpu-list", cpu_list, str(node["pid"])],
+            stdout=subprocess.DEVNULL,
+            check=True,
+        )
+
+
 def measure_solo_rates(config: ClientConfig) -> tuple[list[Outcome], list[float]]:
     """Returns the tasks per second of each copy in a query that uses only that copy."""
     outcomes, rates = [], []
@@ -59,6 +81,7 @@ def main() -> None:
     copies = [{"worker_threads": 1, "worker_cpu_percent": value} for value in COPY_CPU_PERCENTS]
     with start_networked_cluster([{"worker_threads": 2}] * 4, copies) as cluster:
         generate_dataset(cluster, DAY_COUNT, seed, RESOLUTION, SEGMENT_SHAPE)
+        pin_nodes(cluster)
         storage_host = cluster.get_host(STORAGE_ADDRESS)
         storage_host.limit_link(10e9)
         client = connect_user(load_config(cluster.config_path), 0)

@@ -43,7 +43,7 @@ TEST_F(LinkEstimatorTest, FollowsRateOfSaturatedLinkInBothDirections) {
 TEST_F(LinkEstimatorTest, KeepsLowCostOfFastLinkWhileIdle) {
   apply_load(1s, 1e9, 1);
 
-  EXPECT_EQ(apply_load(600s, 0, 0).byte_cost_nanoseconds, 4);
+  EXPECT_EQ(apply_load(600s, 0, 0).byte_cost_nanoseconds, 2);
 }
 
 TEST_F(LinkEstimatorTest, RaisesCostOfSlowLinkOnlyTemporarily) {
@@ -54,7 +54,7 @@ TEST_F(LinkEstimatorTest, RaisesCostOfSlowLinkOnlyTemporarily) {
 
 TEST_F(LinkEstimatorTest, PermitsOverflowAfterMuchTrafficWithoutSaturation) {
   EXPECT_EQ(apply_load(240s, 1e7, 0).byte_cost_nanoseconds, 16);
-  EXPECT_EQ(apply_load(20s, 1e7, 0).byte_cost_nanoseconds, 4);
+  EXPECT_EQ(apply_load(20s, 1e7, 0).byte_cost_nanoseconds, 2);
   EXPECT_NEAR(apply_load(200ms, 1e8, 1).byte_cost_nanoseconds, 20, 0.1);
 }
 

@@ -39,6 +39,33 @@ TEST(LinkTest, ExpensiveChainStaysBehindVerySlowLink) {
   EXPECT_LT(measure_overflow_fraction(1.25e7, /*regrid_nanoseconds=*/10), 0.03);
 }
 
+TEST(LinkTest, SendsEachFrameOnceWhenMemoryIsShortBehindSlowLink) {
+  constexpr int kJobCount = 57;
+  World world({.shared_link_bytes_per_second = 5e7,
+               .options = {.work_pool_bytes = 80 * kMebibyte,
+                           .result_pool_bytes = 30 * kMebibyte,
+                           .max_large_job_count = 20}},
+              kSeed);
+  JobShape job{.segment_count = 8,
+               .task_input_bytes = 12'000'000,
+               .stages = {{0.36, 0.5}},
+               .partial_bytes = 0,
+               .result_frame_count = 16,
+               .result_frame_bytes = 260'000,
+               .cut_index = 1};
+  for (int index = 0; index < kJobCount; ++index) {
+    job.user = fmt::format("user-{}", index);
+    world.add_client(job);
+  }
+
+  world.run_clients(200s);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  const double result_bytes = kJobCount * job.get_result_bytes();
+  EXPECT_LT(world.network.get_shared_link_bytes() / result_bytes, 1.05);
+  EXPECT_LT(to_seconds(world.events.get_time()), 1.1 * result_bytes / 5e7);
+}
+
 TEST(LinkTest, UserWithJobsOnAllGatewaysGetsOneShareOfSaturatedLink) {
   // Compressed chunks cross the link with the cut index 0, and result frames with 1.
   for (const std::size_t cut_index : {0, 1}) {

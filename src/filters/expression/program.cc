@@ -38,7 +38,15 @@ std::size_t ExpressionProgram::count_numeric_instructions() const {
 }
 
 double ExpressionProgram::estimate_nanoseconds_per_cell() const {
-  return 0.02 * static_cast<double>(instructions.size() + 2 * count_numeric_instructions());
+  constexpr double kTranscendentalNanoseconds = 6;
+  double nanoseconds =
+      0.02 * static_cast<double>(instructions.size() + 2 * count_numeric_instructions());
+  for (const Opcode opcode : {Opcode::exponential, Opcode::logarithm, Opcode::decimal_logarithm,
+                              Opcode::sine, Opcode::cosine, Opcode::power, Opcode::arctangent}) {
+    nanoseconds += kTranscendentalNanoseconds * static_cast<double>(std::ranges::count(
+                                                    instructions, opcode, &Instruction::opcode));
+  }
+  return nanoseconds;
 }
 
 ValueRange ExpressionProgram::get_implied_range(std::size_t variable_index) const {

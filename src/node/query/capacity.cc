@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "base/mix_bits.h"
 #include "node/memory.h"
+#include "schedule/node_context.h"
 
 namespace nearcut {
 namespace {
@@ -88,9 +89,12 @@ std::vector<MemoryDemand> list_memory_demands(const PlannedJob& job, const Membe
   for (const auto& dataset : plan.datasets) {
     plan_bytes += 2 * estimate_metadata_memory_bytes(*dataset);
   }
-  return {make_demand("work", plan.max_work_memory_bytes, &QueryPools::work_bytes),
-          make_demand("combine", predict_placement(job, {}).combine_memory_bytes,
-                      &QueryPools::combine_bytes),
+  const PlacementPrediction prediction = predict_placement(job, {});
+  const bool has_streaming_copies =
+      !plan.merge_stage_index && prediction.stage_placements.back() == Placement::compute;
+  const std::size_t window_bytes = has_streaming_copies ? schedule::kStreamWindowBytes : 0;
+  return {make_demand("work", plan.max_work_memory_bytes + window_bytes, &QueryPools::work_bytes),
+          make_demand("combine", prediction.combine_memory_bytes, &QueryPools::combine_bytes),
           make_demand("plan", plan_bytes, &QueryPools::plan_bytes)};
 }
 

@@ -145,9 +145,12 @@ double PlacementModel::get_saved_nanoseconds(std::size_t preferred_cut,
     measured_sum += is_compute_node ? compute.get_value_or(storage.get_value_or(declared))
                                     : storage.get_value_or(compute.get_value_or(declared));
   }
-  const double noise =
-      std::clamp(measured_sum - declared_sum, 0.0,
-                 kNoiseNanoseconds / std::max(measured_input_bytes_, task_input_bytes_));
+  // A wrong decision costs less on a faster link.
+  const double risk_factor =
+      std::min(1.0, link_.byte_cost_nanoseconds / LinkEstimate().byte_cost_nanoseconds);
+  const double noise = std::clamp(
+      measured_sum - declared_sum, 0.0,
+      risk_factor * kNoiseNanoseconds / std::max(measured_input_bytes_, task_input_bytes_));
   return measured_sum - noise - kFixedTaskNanoseconds / task_input_bytes_;
 }
 

@@ -13,7 +13,7 @@ constexpr std::size_t kSmallShareDivisor = 8;
 constexpr std::size_t kInitialFrameCount = 4;
 /// What each user may have in flight on a saturated link, over all gateways. Equal windows give
 /// equal rates.
-constexpr double kUserWindowBytes = 3 * kMaxFrameBytes;
+constexpr std::size_t kUserWindowBytes = 3 * kMaxFrameBytes;
 
 }  // namespace
 
@@ -128,13 +128,6 @@ void ResultReceiver::count_in_flight_bytes(std::int64_t change) {
 }
 
 bool ResultReceiver::can_grant(std::size_t byte_count) const {
-  // Counting half of the frame rounds the window to the nearest number of frames.
-  if (const std::optional<double> share = find_link_share(); share && user_.in_flight_bytes > 0) {
-    const std::size_t rounded_bytes = user_.in_flight_bytes + byte_count / 2;
-    if (static_cast<double>(rounded_bytes) > *share * kUserWindowBytes) {
-      return false;
-    }
-  }
   const std::size_t available_bytes = pool_.memory.get_available_bytes(request_.identity.is_small);
   const std::size_t limit_bytes = pool_.memory.get_large_limit_bytes();
   const std::size_t claimed_bytes =
@@ -143,6 +136,15 @@ bool ResultReceiver::can_grant(std::size_t byte_count) const {
       request_.identity.is_small
           ? available_bytes / kSmallShareDivisor
           : (limit_bytes - std::min(limit_bytes, claimed_bytes)) / kLargeShareDivisor;
+  if (const std::optional<double> share = find_link_share(); share && user_.in_flight_bytes > 0) {
+    // A user with one job must be able to fill the window. Counting half of the frame rounds the
+    // window to the nearest number of frames.
+    const std::size_t window_bytes = std::min(kUserWindowBytes, kMaxFrameBytes + user_bytes);
+    const std::size_t rounded_bytes = user_.in_flight_bytes + byte_count / 2;
+    if (static_cast<double>(rounded_bytes) > *share * static_cast<double>(window_bytes)) {
+      return false;
+    }
+  }
   const std::size_t share_bytes = std::min(kMaxUserBytes, user_bytes) / user_.local_count;
   const std::size_t requested_bytes = reserved_bytes_ - std::min(reserved_bytes_, initial_bytes_);
   return byte_count <= available_bytes &&

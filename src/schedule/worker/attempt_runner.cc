@@ -304,12 +304,8 @@ WorkerAttempt* AttemptRunner::select_queued_attempt() {
         is_backlogged(*job, work)) {
       continue;
     }
-    // Placement learns from a job's first task, so that one does not wait for past usage to decay.
-    const SlotUsage& user_slots = job->user_usage->slots;
-    const double ignored_usage =
-        work.task == TaskId{} && !job->is_small() ? user_slots.get_average_count(context_.now) : 0;
     const std::tuple priority(!job->is_small(),
-                              user_slots.get_priority_value(context_.now) - ignored_usage,
+                              job->user_usage->slots.get_priority_value(context_.now),
                               job->usage.slots.get_priority_value(context_.now));
     if (selected == nullptr || priority < best_priority) {
       selected = job;

@@ -25,7 +25,9 @@ WorkerAttempt::WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> jo
 }
 
 Time WorkerAttempt::get_stall_time() const {
-  return outbox_.empty() ? Time{} : context_.now - progress_time_;
+  // Frames that wait for the link would be sent anyway, and then dropped.
+  const bool waits_for_link = owner_ == Owner::coordinator && transport_bytes_ > 0;
+  return outbox_.empty() || waits_for_link ? Time{} : context_.now - progress_time_;
 }
 
 const std::string& WorkerAttempt::get_peer_node_id() const {

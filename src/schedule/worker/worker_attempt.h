@@ -45,10 +45,10 @@ class WorkerAttempt {
   /// Returns nothing if the work cannot share a scan.
   [[nodiscard]] std::optional<std::uint64_t> get_scan_key() const { return scan_key_; }
   [[nodiscard]] WorkId get_scan_id() const { return scan_id_; }
-  /// Returns the slots that its user is charged while the work runs. Reading is about half of the
+  /// Returns the slots that its user is charged while the work runs. Reading is about 2/3 of the
   /// work, so with this weight a byte costs the same in a shared scan of any size.
   [[nodiscard]] double get_slot_charge() const {
-    return 2 / static_cast<double>(member_count_ + 1) + extra_slot_charge_;
+    return 3 / static_cast<double>(member_count_ + 2) + extra_slot_charge_;
   }
   /// Returns the memory that the attempt needs to start.
   [[nodiscard]] std::size_t get_required_bytes() const { return required_bytes_; }

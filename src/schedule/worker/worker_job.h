@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <deque>
 #include <map>
@@ -25,7 +26,8 @@ class SlotUsage {
   /// The lowest value is served next. The current count divides the slots among few users, and the
   /// average divides time among many, whatever the length of their tasks.
   [[nodiscard]] double get_priority_value(Time now) const {
-    return kCurrentCountWeight * current_count_ + get_average_count(now);
+    return kFirstSlotWeight * std::min(current_count_, 1.0) +
+           kFurtherSlotWeight * std::max(current_count_ - 1, 0.0) + get_average_count(now);
   }
 
   [[nodiscard]] double get_average_count(Time now) const {
@@ -34,7 +36,10 @@ class SlotUsage {
   }
 
  private:
-  static constexpr double kCurrentCountWeight = 4;
+  /// With more users than slots, a high weight would give every user without a slot the next one,
+  /// whatever that user has had.
+  static constexpr double kFirstSlotWeight = 0.25;
+  static constexpr double kFurtherSlotWeight = 4;
   static constexpr std::chrono::duration<double> kAveragingTime{10};
 
   double current_count_ = 0;
