@@ -85,12 +85,13 @@ TEST(MaskTest, ReportsOnlyConstraintsThatTheConditionImplies) {
   };
 
   EXPECT_THAT(get_constraints("flags >= 4 and 1 <= v <= 2"),
-              ElementsAre(FieldsAre(0, 1, 2), FieldsAre(1, 4, kInfinity)));
-  EXPECT_THAT(get_constraints("flags == 2 or flags == 5"), ElementsAre(FieldsAre(1, 2, 5)));
-  EXPECT_THAT(get_constraints("not flags >= 4"), ElementsAre(FieldsAre(1, -kInfinity, kInfinity)));
-  EXPECT_THAT(
-      get_constraints("flags >= 4 or v >= 1"),
-      ElementsAre(FieldsAre(0, -kInfinity, kInfinity), FieldsAre(1, -kInfinity, kInfinity)));
+              ElementsAre(FieldsAre(0, 1, 2, true), FieldsAre(1, 4, kInfinity, true)));
+  EXPECT_THAT(get_constraints("flags == 2 or flags == 5"), ElementsAre(FieldsAre(1, 2, 5, false)));
+  EXPECT_THAT(get_constraints("not flags >= 4"),
+              ElementsAre(FieldsAre(1, -kInfinity, kInfinity, false)));
+  EXPECT_THAT(get_constraints("flags >= 4 or v >= 1"),
+              ElementsAre(FieldsAre(0, -kInfinity, kInfinity, false),
+                          FieldsAre(1, -kInfinity, kInfinity, false)));
 }
 
 void append_two_pass_statistics(std::vector<double> samples, TestResult& statistics) {
