@@ -29,7 +29,7 @@ between files or a filter has computed values).
   what the misses did, and the run also had twice the tiles. It is kept because its cost does not
   depend on how much cache other queries leave; that benefit is not measured.
 
-## Choice
+## First choice
 
 Groups up to 6,912 bytes per cell and percentile are stored. Longer ones use radix selection, whose
 time is linear in the length. For 30 years of int16 it is about 1.4 times slower than storing, with
@@ -41,3 +41,29 @@ need. If the chain is cut before the filter, the producer sends all 12.
 
 On 8 quiet cores, 1,096 days took 0.115 s and 10,958 days 2.9 s, so the time per value still rises
 2.5 times between the two methods. The long query has only 4 tasks, because its grid is one chunk.
+
+## Vectorized passes
+
+The selection now works on whole rows: vector instructions find the extremes, the first bins and the few
+candidates of later passes. The first histogram is linear in the value, since key bins are wasted on
+data of both signs. Later passes count distinct values and fall back to a histogram above 42, so packed
+data usually need three passes at any length. Samples are stored only while a chunk's cells need at most
+24 MiB, or a cell twice the selector's memory.
+
+| Method | 1,096 days | 10,958 days |
+|---|---|---|
+| First choice, CPU seconds at a load average of 40 | 0.26 | 9.4 |
+| Vectorized passes, one task, the same machine | 0.32 | 2.6 to 4.8 |
+| The same with bins counted in batches of 32, and the declared cost doubled | 0.46 | 4.5 |
+| Batches of 128 (chosen), elapsed seconds on 8 and on 16 cores of a larger machine | 0.25, 0.19 | 1.93, 1.58 |
+
+The time per value no longer grows, partly because the short query became slower (0.115 s before): a grid
+of one chunk gives few tasks, and each pass reads the remote runs again. On the loaded machine the
+batches showed no gain; they were not compared on quiet cores.
+
+## Heatwave thresholds
+
+The filter stored the whole baseline and two bits for every output day: 29 kB per cell at 30 years. It
+now reads the baseline in blocks of calendar days and writes 2,048 steps at a time, which needs about
+6.5 kB at any length. CPU seconds for 1,096 and 10,958 days went from 1.26 and 16.4 to 1.24 and 9.6. The
+comparison with the thresholds, then 17% of the samples, was vectorized afterwards.

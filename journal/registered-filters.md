@@ -18,7 +18,7 @@ conversion also overwrites the stale bytes in missing and padding cells. A filte
 indices, so its output cannot be misshapen, and the node copies values before it validates them.
 Declarations are read once, at registration; planning runs no user code.
 
-## Speed
+## Speed with doubles in shared memory
 
 CPU seconds of all nodes and their children for gradient and time mean, on 8 heavily shared cores.
 Repeated runs differ by up to 25%.
@@ -36,5 +36,69 @@ Repeated runs differ by up to 25%.
 - A round trip costs 23 µs of CPU time, of which 7 µs bind both sides to one core. The binding is
   meant to avoid wake-ups of idle cores with cold caches; it has not been compared on an idle machine.
 
-The goal is missed. Untried: passing packed values, and several time steps per call of a reducer, so
-that its state stays in cache.
+The rate ratios were 0.57 for the gradient and 0.28 for the time mean, on the loaded machine.
+
+## Packed batches
+
+The node now copies packed values and bitmaps, with missing cells zeroed, for several time steps per
+request. The host decodes small blocks, so the ABI is unchanged. CPU seconds for 512 days at a load
+average of 40: the registered mean fell from 1.56 to 0.89 (built in: 0.42), the gradient from 2.3 to 1.9.
+
+Nanoseconds per cell of the mean in one process, with AVX-512. The built-in kernel took 0.21 during the
+first two measurements and 0.18 during the others; the node's copy adds 0.04.
+
+| Variant | Decoding and filter |
+|---|---|
+| Blocks of one row of 600 cells, 4 steps per batch | 0.47 |
+| Blocks of four rows | 0.39 |
+| Two rows, plane pointers built once for all steps | 0.26 |
+| The same with 8 steps per batch | 0.24 |
+
+Rate ratios on 2 GB and 8 AVX2 cores at commit d81e700, with other benchmarks on the other 24 cores. Each
+row changes one setting and is one invocation. The built-in time varied by 15% between them.
+
+| Variant | Gradient | Time mean |
+|---|---|---|
+| Batches of 1 MiB, output copied in 8,192 cells, both sides bound to one core | 0.73 | 0.55 |
+| Batches of 256 KiB | 0.74 | 0.52 |
+| Batches of 512 KiB (kept) | 0.80 | 0.56 |
+| Batches of 2 MiB | 0.69 | 0.49 |
+| Batches of 4 MiB | 0.67 | 0.49 |
+| Output copied in 2,048 cells (kept) | 0.82 | 0.59 |
+| No binding to a core (kept) | 0.79 | 0.62 |
+| Blocks of 8 rows per halo cell instead of 16 | 0.77 | 0.57 |
+| The three kept changes, on an idle machine, at commit fb7a143 | 0.77 | 0.59 |
+
+The gains did not add up, so part of each was noise. The reader also became faster between the two
+commits, which lowers the ratio.
+
+## What remains
+
+Milliseconds of CPU time for the mean of 2 GB, from `perf` on the loaded machine at commit d81e700:
+
+| Part | Built in | Registered |
+|---|---|---|
+| Filter | 297 | 405 |
+| Decoding to doubles | | 257 |
+| Copy to shared memory | | 124 |
+| Starting and ending 37 processes | | about 260 |
+| Round trips | | about 180 |
+| Total, with reading and partials | 953 | 2,210 |
+
+The goal allows 240 more than the built-in filter, so no single change reaches it. Not built:
+
+- An ABI with packed inputs. By a count of instructions, a compiler-vectorized loop that also decodes
+  saves only one store and one load. A mean that adds the packed integers would save about 550, but
+  would no longer be the same filter.
+- Fewer process starts. 16 would suffice, but the `filter` pool keeps only two idle processes per node.
+- Reusing the shared memory of an ended process, whose pages are about half the cost of a start.
+
+## Memory and cancellation
+
+A host has 5.8 MiB of address space, of which 3.4 MiB were resident. Those pages are shared, but a sum of
+resident sizes counts them in every process, so every process now reserves them. The cost is that a
+task no longer fits on a node of 64 MiB. The `filter` pool counts one image as part of the node's
+overhead, because the node maps the same libraries; that lets the smallest node register.
+
+The first cancellation test passed for `process` and failed for `merge`: the combiner never cancelled
+merges. Hung merges also occupied the bounded merge threads of all large queries, and now have their own.
