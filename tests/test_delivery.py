@@ -13,6 +13,7 @@ import xarray as xr
 
 import nearcut
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster, wait_until
+from harness.partial_output import get_partial_directory, wait_until_checkpointed
 from harness.stream_proxy import start_stream_proxy
 
 STREAM_FAULTS = ["close", "stall", "corrupt", "drop", "repeat"]
@@ -36,17 +37,6 @@ def read_output(path):
     files = [entry for entry in (path, *path.rglob("*")) if entry.is_file()]
     assert files
     return {file.relative_to(path): file.read_bytes() for file in files}
-
-
-def get_partial_directory(output_path):
-    return output_path.with_name(f"{output_path.name}.nearcut-partial")
-
-
-def wait_until_checkpointed(output_path):
-    path = get_partial_directory(output_path) / "request-v1.json"
-    wait_until(
-        lambda: path.exists() and json.loads(path.read_text())["cursor"], "a cursor is saved"
-    )
 
 
 def interrupt_query(cluster, query_path, output_path, signal_number=signal.SIGKILL):

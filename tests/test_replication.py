@@ -86,27 +86,29 @@ def test_scrubbing_repairs_shards_and_blobs_that_no_query_reads():
         wait_until(lambda: blob_path.read_bytes() == intact_blob, "the blob is repaired")
 
 
-def test_damage_behind_a_running_scrub_is_repaired():
+def test_damage_that_is_found_during_a_scrub_starts_another_scrub():
     with start_cluster(2, 1, settings={"scrub_bytes_per_second": 60_000}) as cluster:
         generate_dataset(cluster)
+        wait_until_replicated(cluster)
         node = cluster.get_nodes("storage")[0]
         intact_shards = read_shards(node)
-        half_bytes = sum(map(len, intact_shards.values())) / 2
+        stored_bytes = sum(map(len, intact_shards.values()))
 
-        def damage_and_read_first_row(shards):
-            for shard in shards:
-                Path(node["data_dir"], shard).write_bytes(b"damaged")
+        def damage_and_read_first_row():
+            for shard in intact_shards:
+                if shard.match("c.*.0.0.*"):
+                    Path(node["data_dir"], shard).write_bytes(b"damaged")
             cluster.query(QUERY | {"box": {"lat": [-90, -30]}})
 
-        wait_until_replicated(cluster)
-        damage_and_read_first_row(shard for shard in intact_shards if shard.match("c.*.0.0.*"))
-        wait_until(
-            lambda: get_node_status(cluster, node)["storage"]["scrubbed_bytes"] > half_bytes,
-            "half of the bytes are scrubbed",
-        )
+        def get_scrubbed_bytes():
+            return get_node_status(cluster, node)["storage"]["scrubbed_bytes"]
 
-        damage_and_read_first_row(intact_shards)
+        damage_and_read_first_row()
+        wait_until(get_scrubbed_bytes, "a scrub has started")
 
+        damage_and_read_first_row()
+
+        wait_until(lambda: get_scrubbed_bytes() > 1.2 * stored_bytes, "a second scrub has started")
         wait_until(lambda: read_shards(node) == intact_shards, "all shards are repaired")
 
 

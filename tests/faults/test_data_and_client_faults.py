@@ -10,8 +10,10 @@ import xarray as xr
 
 import nearcut
 from harness.cluster import wait_until
+from harness.partial_output import wait_until_checkpointed
 from harness.reference import assert_bit_identical, assert_matches_reference
 from harness.replicas import damage_shards, list_shards
+from harness.stream_proxy import start_stream_proxy
 
 from .checker import assert_no_violations, find_violations
 from .history import QueryRecord, run_recorded_query
@@ -112,19 +114,20 @@ def test_resume_finishes_the_output_after_client_and_gateway_are_killed(sources,
     with start_workload(sources, {"disk_read_bytes_per_second": 700_000}) as workload:
         cluster = workload.cluster
         sources.ingest_dataset(cluster, "streamed", "download")
-
-        def find_gateway():
-            for job in cluster.run_json("job", "list")["jobs"]:
-                if job["dataset"] == "download" and job["completed_fraction"] >= 0.5:
-                    return next(
-                        node for node in cluster.get_nodes() if node["id"] == job["gateway"]
-                    )
+        gateway = cluster.get_nodes("compute")[0]
+        buffer_count = len(sources.get_answer("streamed_regrid", 1).fault_free_record.buffers)
 
         with workload.run_clients():
             workload.start_scans()
-            with cluster.spawn("query", query_path, "-o", output_path) as client:
-                gateway = wait_until(find_gateway, "half of the download is complete")
-                client.kill()
+            with (
+                start_stream_proxy(cluster, [("hold", buffer_count // 2)]) as (view, proxy),
+                view.spawn("query", query_path, "-o", output_path) as client,
+            ):
+                try:
+                    wait_until(proxy.fault_injected.is_set, "half of the download is complete")
+                    wait_until_checkpointed(output_path)
+                finally:
+                    client.kill()
             cluster.kill_node(gateway)
             assert not output_path.exists()
 
