@@ -43,14 +43,16 @@ constexpr double kDurationSampleWeight = 1.0 / 16;
 /// Beyond this many tasks, they are examined only at ticks.
 constexpr std::size_t kMaxEagerRebalanceCount = 256;
 
-bool has_demand(const Session& node) {
+/// The measured durations of a batched job include the delay of its reports.
+bool has_demand(const Session& node, bool is_batched) {
   const std::size_t running_count = node.attempt_count - node.queued_count;
   const double queued_nanoseconds =
       node.nanoseconds_per_byte * static_cast<double>(node.queued_input_bytes);
   const bool is_long_queue = queued_nanoseconds > kLongQueueNanoseconds;
   const bool is_short_queue =
       node.queued_input_bytes < kMinQueuedBytes &&
-      queued_nanoseconds < kShortQueueNanoseconds * static_cast<double>(running_count + 1);
+      (is_batched ||
+       queued_nanoseconds < kShortQueueNanoseconds * static_cast<double>(running_count + 1));
   const std::size_t target_count = (is_long_queue ? 1 : 2) + running_count / 4;
   return node.queued_count < kMaxQueuedCount &&
          (node.queued_count < target_count || is_short_queue);
@@ -160,7 +162,7 @@ bool Dispatcher::fail_attempt(const Attempt& attempt, const Session* failed_node
 }
 
 void Dispatcher::handle_demand(Session& node) {
-  if (!has_demand(node) && !shares_scans_on(node)) {
+  if (!has_demand(node, job_.sessions.is_batched()) && !shares_scans_on(node)) {
     return;
   }
   mark_dispatchable(node);
@@ -335,7 +337,7 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
     return true;
   }
   const auto accepts = [&](Session& node) {
-    if (has_demand(node)) {
+    if (has_demand(node, job_.sessions.is_batched())) {
       return true;
     }
     if (node.is_compute_node && std::ranges::count(node.waiting_sources, &storage_node) == 0) {
@@ -431,7 +433,8 @@ void Dispatcher::hedge_running_task(Task& task, const Attempt& attempt) {
     const Time expected = get_expected_duration(task, node);
     return &node != attempt.route.node &&
            ((has_budget && is_idle(node) && duration > kHedgeDurationFactor * expected) ||
-            (has_demand(node) && age > kOverdueFactor * std::max(expected, silence_timeout)));
+            (has_demand(node, job_.sessions.is_batched()) &&
+             age > kOverdueFactor * std::max(expected, silence_timeout)));
   };
   const auto route =
       job_.router.find_route(task.id, task.replicas, std::cref(accepts), attempt.route.source);

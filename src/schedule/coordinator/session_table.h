@@ -61,6 +61,7 @@ class SessionTable {
   [[nodiscard]] Session* find_session(const std::string& node_id);
   [[nodiscard]] std::map<std::string, Session>& get_sessions() { return sessions_; }
 
+  [[nodiscard]] bool is_batched() const;
   [[nodiscard]] bool is_usable(const Session& session) const {
     return !session.peer->suspected_since && session.excluded_until <= context_.now;
   }
@@ -82,7 +83,6 @@ class SessionTable {
   void flush();
 
  private:
-  [[nodiscard]] bool is_batched() const;
   void send_commands(Session& session);
 
   NodeContext& context_;
