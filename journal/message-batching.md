@@ -22,7 +22,7 @@ needless move of a task. Half of the simulation's seeds batch on their small clu
 | Before | 0.55 | 115,000 | 48, 59 |
 | Deferred releases, merges and completions; no start report from a source; no checkpoints of small subtrees | 0.94 | 67,400 | 39, 44 |
 | A quarter of the pings, parsing into an arena, attempts in a hash table | 0.94 | 64,100 | 31, 36 |
-| Refills wait while the node has half of its queue | See docs/simulation.md | | 22, 26 |
+| Refills wait while the node has half of its queue | 0.94, with the costs below | 54,700 | 22, 26 |
 
 The real figures are two scans of `bench many-nodes` each. The last three rows ran on three different machines,
 and the last also has the thread changes of scaling.md. The changes within a row were not measured separately.
@@ -41,5 +41,8 @@ packets and 290 bytes per task. The kernel had 40% of the profile, and the trans
 
 - A deferred release kept each finished task waiting for longer than a ping interval, so every task pinged its
   combiner. In a batched job that ping now starts after 0.5 s.
+- Limiting the queues of tiny tasks to 15 ms, for the sake of a slow copy, undid the batching: measured durations
+  include the delay of the reports. The coordinator was back at 50 µs per task, and at 24 on the same machine
+  once batched jobs ignored that limit. The run on 400 + 200 machines still had the limit.
 - With 8 combiners for 128 single-core nodes, each would receive 66 MB of partials during a scan of 0.7 s
   (calculated). The minimum is now 32.

@@ -85,6 +85,9 @@ is off, except in parentheses.
 | [Batched messages](message-batching.md); large plans are derived on low-priority threads of their own | 244 (80) | 20 s (6.6 s) |
 | 500 pings per second, not 2,000; 16 small slots, not 4; fixes 1 and 2 below | 140 | 4.6 s |
 | Fixes 3 and 4 below | 0, 0, 0 (6) | 0.55, 0.34, 0.34 s (0.44 s) |
+| With queues limited to 15 ms, on a machine that had 52% of its CPU time stolen when sampled | 230 | 20 s |
+| The same on another machine: first run, then the run with faults | 130, 0 | 4.0, 0.12 s |
+| Without that limit, on that machine: the same two runs | 0, 0 | 0.09, 0.11 s |
 
 The first guess was autogroup scheduling, under which nice values act only within a node. Turning it off made
 things worse: a thread at nice +10 then waited 40 ms for a core, an event loop 3 ms, and small queries waited for
@@ -119,6 +122,14 @@ Sampling all 128 processors every 50 ms showed where the 0.8 s of a scan go: 0.1
 Running 4 or 16 queries eight times back to back gave 78% and 73% of 4 such queries on 8 nodes. That does not
 answer question 7: processor use was not sampled, and queries that share nodes fairly may still end together.
 Not tried: shorter hedging delays, and opening sessions while the combiners derive their plans.
+
+## Faults, second round
+
+The first round ran the straggler (32.5 s, against 29.4 s with equal copies) and the 40 reducing queries (0.8 s and
+4.3 MB, against 7.8 s and 846 MB on compute nodes) without a failure. Both have now run while a machine was
+destroyed. The loss on 128 nodes was meant for 70% of the scan, but the client started late. Power loss was
+repeated within 4 s of `generate`, and no replica was incomplete; the runs with an ingest and a filter
+registration are those of the first round.
 
 ## 400 + 200 machines
 

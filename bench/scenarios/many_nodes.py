@@ -162,7 +162,9 @@ def run_phases(cluster: Cluster, seed: int, day_count: int) -> JsonObject:
 
     exited_ids = {node["id"] for node in cluster.get_nodes() if has_exited(node["pid"])}
     assert exited_ids == {"storage-0", "storage-1", "compute-0"}, f"exited: {exited_ids}"
-    MainJobReference(client).verify_digests(get_answers(outcomes))
+    # The same values in larger segments, which the client reads much faster.
+    generate_dataset(cluster, day_count, seed, segment_shape="4,200,400", name="reference")
+    MainJobReference(client, "reference").verify_digests(get_answers(outcomes))
     peak_memory = max(
         phase[f"{role}_peak_memory_over_budget"]
         for phase in phases.values()
