@@ -78,6 +78,13 @@ PlannedJob::PlannedJob(std::shared_ptr<const QueryPlan> plan, ReplicaLocator loc
       locate_replicas_(std::move(locate_replicas)),
       profile_(build_chain_profile(*plan_)) {}
 
+void PlannedJob::restrict_to_storage_nodes() {
+  if (profile_.combiner_placement != Placement::compute) {
+    profile_.min_cut_index = profile_.task_stage_count;
+    profile_.combiner_placement = Placement::storage;
+  }
+}
+
 std::int64_t PlannedJob::get_segment_count() const { return plan_->result_tiling.get_tile_count(); }
 
 std::int64_t PlannedJob::get_task_count(std::int64_t segment_id) const {

@@ -86,6 +86,8 @@ class PlannedJob : public JobDescription {
   PlannedJob(std::shared_ptr<const QueryPlan> plan, ReplicaLocator locate_replicas);
 
   [[nodiscard]] const QueryPlan& get_plan() const { return *plan_; }
+  /// Places all filters on storage nodes, unless the query demands a compute node.
+  void restrict_to_storage_nodes();
 
   [[nodiscard]] const ChainProfile& get_chain_profile() const override { return profile_; }
   [[nodiscard]] std::int64_t get_segment_count() const override;

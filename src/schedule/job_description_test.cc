@@ -115,6 +115,17 @@ TEST(PredictionTest, HonorsExplicitPlacementAndCopyCount) {
   EXPECT_EQ(job.get_chain_profile().copy_count, 2u);
 }
 
+TEST(PlannedJobTest, RestrictsOnlyAutomaticPlacementToStorageNodes) {
+  for (const auto& [filters, expected] :
+       {std::pair("", storage), {R"({"name": "decode", "placement": "compute"})", compute}}) {
+    PlannedJob job = plan_job(filters);
+
+    job.restrict_to_storage_nodes();
+
+    EXPECT_THAT(predict_placement(job, {}).stage_placements, ElementsAre(expected));
+  }
+}
+
 TEST(PlannedJobTest, ListsSegmentsOfRunUpToEndOfDataset) {
   const PlannedJob job = plan_job("", R"({"lat": [-80, -79], "lon": [1, 2]})");
   const std::vector<std::int64_t> first_ids = job.list_run_segment_ids({0, 0});

@@ -53,6 +53,17 @@ std::size_t get_schema_bytes(const Schema& schema) {
                              schema.lon_boundaries.size());
 }
 
+/// Returns what the first task reserves on a compute node, apart from a partial.
+std::size_t get_copy_memory_bytes(const PlannedJob& job, std::size_t cut_index) {
+  const bool writes_result = job.get_task_count(0) == 1;
+  const Work work{{},
+                  cut_index == 0 ? WorkInput::segments : WorkInput::cut_stream,
+                  writes_result ? WorkOutput::result : WorkOutput::partial,
+                  cut_index};
+  const std::size_t window_count = (cut_index > 0 ? 1 : 0) + (writes_result ? 1 : 0);
+  return job.get_work_memory_bytes(work) + window_count * schedule::kStreamWindowBytes;
+}
+
 std::int64_t get_max_slot_count(const NodeConfig& config) {
   return static_cast<std::int64_t>(config.memory_bytes / kNodeBytesPerSlot);
 }
@@ -90,12 +101,32 @@ std::vector<MemoryDemand> list_memory_demands(const PlannedJob& job, const Membe
     plan_bytes += 2 * estimate_metadata_memory_bytes(*dataset);
   }
   const PlacementPrediction prediction = predict_placement(job, {});
-  const bool has_streaming_copies =
-      !plan.merge_stage_index && prediction.stage_placements.back() == Placement::compute;
-  const std::size_t window_bytes = has_streaming_copies ? schedule::kStreamWindowBytes : 0;
-  return {make_demand("work", plan.max_work_memory_bytes + window_bytes, &QueryPools::work_bytes),
+  std::size_t work_bytes = plan.max_work_memory_bytes;
+  // A query that demands a compute node may take any of its cuts there.
+  if (const ChainProfile& profile = job.get_chain_profile();
+      profile.max_cut_index < profile.task_stage_count) {
+    for (std::size_t cut_index = profile.min_cut_index; cut_index <= profile.max_cut_index;
+         ++cut_index) {
+      work_bytes = std::max(work_bytes, get_copy_memory_bytes(job, cut_index));
+    }
+  }
+  return {make_demand("work", work_bytes, &QueryPools::work_bytes),
           make_demand("combine", prediction.combine_memory_bytes, &QueryPools::combine_bytes),
           make_demand("plan", plan_bytes, &QueryPools::plan_bytes)};
+}
+
+bool needs_storage_node_memory(const QueryPlan& plan, const Membership& membership) {
+  std::size_t storage_bytes = SIZE_MAX;
+  std::size_t compute_bytes = SIZE_MAX;
+  const auto members = membership.get_members();
+  for (const Member& member : *members) {
+    std::size_t& limit_bytes = member.role == NodeRole::storage ? storage_bytes : compute_bytes;
+    limit_bytes = std::min(limit_bytes, compute_query_pools(member).work_bytes);
+  }
+  // A copy can have a window at each end, besides the frame that it reads.
+  return compute_bytes < storage_bytes &&
+         plan.max_work_memory_bytes + 2 * schedule::kStreamWindowBytes + kMaxFrameBytes >
+             compute_bytes;
 }
 
 Status check_memory_demand(const MemoryDemand& demand) {

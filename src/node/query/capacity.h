@@ -36,6 +36,9 @@ struct MemoryDemand {
 [[nodiscard]] std::vector<MemoryDemand> list_memory_demands(const PlannedJob& job,
                                                             const Membership& membership);
 
+/// Returns true if a task may exceed the work pool of a compute node, and storage nodes have more.
+[[nodiscard]] bool needs_storage_node_memory(const QueryPlan& plan, const Membership& membership);
+
 /// These return ErrorCode::resource_exhausted, with both numbers, if the query can never run.
 [[nodiscard]] Status check_memory_demand(const MemoryDemand& demand);
 [[nodiscard]] Status check_job_fits(const PlannedJob& job, const Membership& membership);

@@ -187,6 +187,9 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
         return holders;
       };
   auto job = std::make_shared<PreparedJob>(std::move(plan), locate_replicas);
+  if (needs_storage_node_memory(job->get_plan(), context_.membership)) {
+    job->restrict_to_storage_nodes();
+  }
   job->specification = specification.SerializeAsString();
   if (auto reservation =
           cache_.try_reserve_plan(specification.memory_bytes(), is_small_query(job->get_plan()))) {
