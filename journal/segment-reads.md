@@ -62,7 +62,7 @@ The first cell's worst round, directly after the data were written, gave 5.3 (2.
 - **Direct reads lost and were removed.** The guess was that they would be faster on whole tiles and
   save much CPU time. They won one row by 6%, save at most a quarter of the reader's CPU time on whole
   tiles, need 1 to 2 MiB per variable and task, and leave a repeated query four to five times slower.
-  The host caches this virtual disk, so neither seeks nor a real NVMe queue were measured.
+  The host may cache this virtual disk, so neither seeks nor a real NVMe queue were measured.
 - **The kernel's read-ahead fails on part of a tile.** With 8 MiB it read three times the needed bytes
   of a quarter tile, and with 128 KiB it waits for nearly every chunk.
 - **Kept:** `WILLNEED` for tasks that need at most half of a tile. It starts at the first

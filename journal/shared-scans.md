@@ -118,3 +118,5 @@ times; anything more comes from cores that single queries leave idle. Members al
 other's accumulators and bookkeeping from L2: functions that only pass buffers on take 10% of the
 batch's profile. Not tried: letting members of equal width read one band of rows without a copy
 (5% of the profile), and a fiber switch without a system call (2%).
+
+With both changes and the other cores idle, commit 4566a44 gave 0.19, 1.70 (1.56 to 1.77) and 28.4 GB/s.
