@@ -18,6 +18,9 @@ placement differs between benchmarks. The changes within a row were not measured
 | One queued task instead of two if it takes over a second (chosen) | 0.035 | 1.6 |
 | The same again | 0.044 | 1.9 |
 
+Commit 4566a44 gave 0.043 and 1.26 s on 8 cores of its own. The 0.043 is the partitioned combiner of the
+tiled result; the other 17 runs re-read at most 0.027.
+
 ## Causes
 
 - A node ran `worker_threads` + 2 = 10 tasks on one disk. At 70%, all remaining tasks were already running,
