@@ -31,3 +31,23 @@ Copies that run on all compute nodes were already fair, through their slots. Res
 gateway alone were fair only within each gateway. A token bucket on dispatch would cover all paths, but tasks of
 18 MB are too coarse for feedback every 100 ms. Each gateway instead takes the fraction of the user's running
 queries that it has, which admission already knows, and applies it to the credit window and the slot charge.
+
+## Measurements
+
+`./run bench client-link` at 6462392: 40 users, three of them with 12, 6 and 3 queries. Equal shares per connection
+would give an index of 0.37 and 8.3 shares, by arithmetic; the run of a build without sharing did not finish.
+
+| Bottleneck | Jain's index, BBR / CUBIC | First user's shares |
+|---|---|---|
+| Client link, 1 Gb/s | 0.98 / 0.97 | 1.07 / 1.03 |
+| Storage link, 400 Mb/s | 0.53 / 0.75 | 5.4 / 3.1 |
+
+The second row is a failure. The simulation, with large pools and one queue for the link, gives equal shares. On a busy
+machine, fixed placements gave 0.82 (storage) and 0.90 (compute). One guess was that a user gets at least one frame
+of 1 MiB per gateway. Making the user wait until its average was within the window gave 0.83 and 0.71 and broke the
+simulation's test, so it was not committed. Not examined: how often the link counts as saturated, and the effect of
+full work pools and evictions.
+
+That phase first did not end at all. Work that waited for the link was evicted like that of a stalled client, and
+its queued frames then crossed the link and were dropped. In simulation, 56 of 57 jobs were unfinished after 200 s,
+where the link needs 38 s. Work with frames in the transport is no longer evicted.

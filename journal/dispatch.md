@@ -63,3 +63,29 @@ multiplied too. `worker_cpu_percent` now sleeps once per 0.5 ms of CPU time.
 
 Hedging has a budget and needs an idle node, because elapsed time alone cannot tell a slow node from a
 busy or rate-limited cluster. A test checks that disks of 2 to 50 MB/s cause no duplicate.
+
+## Measuring the straggler again
+
+| Commit | Time over ideal, rates from the query itself | Rates from solo queries | Buffered bytes over one short query |
+|---|---|---|---|
+| 4c54ab3 | 0.93 | | 1.17 |
+| b795b71 | 1.07 | 1.12 to 1.22 | 1.05 |
+| 6462392, copies on their own CPUs | 1.04 to 1.06 | 1.06 to 1.10 | 1.12 |
+
+The first row multiplied CPU time by the slowdown, including time that no sleep followed. Tasks now report their real
+sleeps. In the second, the slow copy ran at 138 tasks/s beside the others and 166 alone, probably because a slowdown
+multiplies the cost of cold caches. The copies were pinned after that miss; it then ran at 133 and 142.
+
+The first guess for the growth of the peaks was retained partials. Bounding them alone changed nothing (first row).
+A storage node's peak rose by one frame whenever a further producer started before the last frame had left. With
+producers bounded, it is 720,896 bytes in every run. Shorter queues on slow copies and fewer small checkpoints went in
+together with that. A compute node's peak still varies: 0.30 to 0.41 MB for the short query, and 0.42 to 0.60 MB for
+the long one, whose merge trees are ten times as large.
+
+## Fairness with shared scans
+
+At b795b71, the user with ten times the queries got 1.85 shares in `mixed` (index 0.94). With more users than slots, a
+weight of 4 for each running task gave that user a slot whenever it had none. The first slot now weighs 0.25, a member
+of a shared scan is charged 3 / (n + 2) instead of 2 / (n + 1), and first tasks have no priority. Together with other
+changes to shared scans, that gave 1.30 shares (0.98). Throughput was 22.8 GB/s before and 19.6 after, in single runs
+beside different benchmarks; the cause of that difference was not isolated.

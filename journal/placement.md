@@ -90,3 +90,15 @@ options were compared by reasoning; only the last was built.
 
 A true bottleneck minimizer would move a sixth of the reducing chain across the 1 Gb/s link, for about 12 times the
 bytes. Overflow therefore needs a link that can add 50%, which gives the old 16 ns in that benchmark.
+
+Automatic over best manual placement, on real processes:
+
+| Change | CPU-heavy, 1 Gb/s | Reducing, 10 Gb/s |
+|---|---|---|
+| Measured rate, at least 4 ns per byte (4c54ab3) | 1.07 (4.2 to 5.3 s) | |
+| A job's first task ignores its user's past usage (b795b71) | 1.05 | 1.29; 1 to 6% of the tasks overflow |
+| That removed; transcendental functions declare their cost; at least 2 ns per byte, and the noise allowance shrinks with it (6462392) | 0.82 | 0.69; 60% overflow |
+
+The heavy `derive` had declared a small part of its cost, so each job waited for a task on a slow storage node before
+it used the link. A chain with a wrong declaration still pays that. At 10 Gb/s, the manual runs load the link first; a
+gateway that has seen no traffic keeps the reducing chain on storage nodes, which takes 1.37 times the best.
