@@ -2,6 +2,7 @@
 
 A model that wrote none of the code reviewed the changed tests, recorded clients under faults, and ran
 every command of the interface. The machine had 8 cores and a load average of 25 to 50.
+A [second check](#the-second-check) covers the changes after 95c3d04.
 
 ## Tests that were changed after they failed
 
@@ -63,3 +64,80 @@ invalid inputs each gave an error that names the cause.
 | `ingest` without `--replace` replaced a dataset by files with the same time steps on a smaller grid | Fixed, and the reproduction is refused |
 | A gateway that was paused during a revocation accepted the token just after it continued | Documented, like the gateway that is cut off from etcd |
 | After an excluded node returned, the cluster took up to 65 s to become healthy, with under 100 MB of data | Repair synced for each retained version; see `repair-syncs.md` |
+
+## The second check
+
+Another model that wrote none of the code checked the changes from 95c3d04 to 6462392, on 8 cores at a
+load average of 30 to 75. Its scripts are not in the repository. It found no wrong value and no lost data.
+
+### Values
+
+Expected values come from NumPy on generated NetCDF files. These have seven stored types, one-byte flags
+whose fill value, valid range and packing change between files, sparse and constant fields, levels,
+widths of 13 to 5,760, and odd segment shapes. The comparison detected 100 of 100 perturbed cells.
+
+| Check | About e4556f7 | 6462392 |
+|---|---|---|
+| Random chains: up to three compound masks, boxes across tiles and the seam, a second dataset, conservative regrid, points, percentiles, registered filters. Each runs with automatic placement and a random cut. Three quarters have a nonzero result. | 3,969 | 431 |
+| Of those, equal bits with scalar, AVX2 and AVX-512 code | 1,200 | 192 |
+| Bilinear regrid, infinities, heatwaves, percentiles of up to 40,000 steps | 122, on all three | 122 |
+| A mask in the reader equals the same mask written with arithmetic, before ten other filters | 78, on all three | 78 |
+| Data and filters that the earlier binaries wrote can be read, appended to and repaired | Yes | Not run |
+
+### Faults
+
+Twelve clients ran together through Python, the command line and HTTP, on 3 compute nodes and 3 etcd members.
+One node at a time was killed, paused, partitioned (fully, one way, from some peers or from etcd) or
+restarted with a stale or empty disk; or 15% of its shards were damaged; or etcd lost its quorum.
+
+| Promise | Check of the record |
+|---|---|
+| G1, G4 | Random chains and six overlapping scans complete, equal NumPy, and have the bits of every other run |
+| G2 | Buffers are in sequence and cover each cell once, also across saved cursors. `resume` completes a killed client's file. |
+| G3 | The resident size of a node and its filter hosts is within the budget |
+| G5 | Acknowledged appends, replacements and filter versions are readable at once, and at the end with one more node killed |
+| Appends | They cross time pages, overlap stored steps, and are killed and repeated. Of two conflicting ones, at most one succeeds. |
+| Replace guard | No `ingest` or `generate` without `--replace` discards steps, also when it races an append |
+| Revocation | No node accepts a token after `revoke` or `rotate` (about 19,000 requests), and no gateway calls a new token invalid |
+| Cancellation | A job reported as cancelled ends its stream with that error |
+
+| Run | Commit | Storage nodes | Faults | Verified queries | Appends | Registrations | Revocations | Peak and budget, MiB | Findings |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | about e4556f7 | 4 | 13 | 345 | 55 | 52 | 125 | 74, 256 | 6 |
+| 2 | about e4556f7 | 4 | 13 | 344 | 83 | 45 | 153 | 47, 96 | possibly 3 |
+| 3 | about e4556f7 | 4 | 9 | 700 | 153 | 0 | 128 | 44, 80 | 2, 3 |
+| 4 | about bb5b53f | 4 | 13 | 520 | 98 | 48 | 85 | 58, 128 | |
+| 5 | about bb5b53f | 32 | 6 | 224 | 61 | 38 | 68 | 66, 256 | |
+| 6 | 6462392 | 4 | 22 | 954 | 104 | 78 | 105 | 85, 256 | 4, 7 |
+| 7 | 6462392 | 4 | 6 | 264 | 54 | 20 | 37 | 43, 80 | 5 |
+
+Documented refusals are not counted: queries that can never fit, downloads from a small or failed gateway,
+and ingests that lost a race.
+
+| No. | Finding | Outcome |
+|---|---|---|
+| 1 | If etcd lost its quorum during a user change, every user token got 503 for the whole outage (1 of 10 separate trials) | bb5b53f: 0 of 37 trials. `docs/security.md` states the remaining case. |
+| 2 | At 80 MiB, automatic placement sent tasks to compute nodes whose work pool they exceeded | Fixed in 6462392; the reproduction passes |
+| 3 | A scrub request during a pass was dropped, so damaged shards stayed in a `healthy` cluster | Fixed in f5ecf59; all damage in runs 6 and 7 was repaired |
+| 4 | Just after a partition, one new query was refused for a user limit that was not reached. By reading, a query that reconnects while a quota request is in flight uses the new query's grant. | Open at 6462392. The error asks for a retry in 1 s. |
+| 5 | At 80 MiB, one query was admitted and then failed because a task exceeded a storage node's work pool by 3% | Open at 6462392. The error is explicit. |
+| 6 | An empty node took 86 s to restore about 50 MB of small shards from disks that queries saturated at 6 MB/s | Unchanged; see `repair-syncs.md` |
+| 7 | Three threads whose first `to_xarray` calls overlapped got an `ImportError` inside Dask | Open; probably xarray's lazy import of Dask |
+
+### Changed tests and benchmarks
+
+| Change | As strict? |
+|---|---|
+| The resume test holds the download in a proxy before the kill | Nearly. The assertions are unchanged, and the scans' coordinator now always dies. The gateway may already have finished the held job. |
+| Two directed tests replace `FindsNoViolationInSeedsThatOnceFailed` | Yes. The seeds were probably stale. |
+| Memory tests run under sanitizers without their memory assertion | Yes. They were skipped there before. |
+| The tests of slow shared-scan members and of the link cost expect new rules | Yes, for the changed behaviour |
+| The placement test covers 8, 16 and 32 tasks | Stricter; this restores the case above |
+| `straggler` took its ideal time from the measured query's own CPU times | **No.** After this review (b795b71), it reports the worse of that ratio and the one from solo rates. It also pins the copies to CPUs, so earlier figures are not comparable. |
+| `limits` reports the median of three subsets instead of one | Yes, and it prints each round. The first round no longer decides the figure. |
+
+The other changes to existing tests and benchmarks add checks, rename, or speed up a peer.
+
+Not checked: power loss, clock jumps, hanging or full disks, TLS, slow links, two failures at once,
+OPeNDAP, the console, Zarr sources, outputs other than NetCDF, repeated work after a fault, and all speeds.
+No node came near its memory budget, so these runs say little about overload.
