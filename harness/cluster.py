@@ -20,6 +20,7 @@ SAMPLES_DIRECTORY = REPOSITORY_DIRECTORY.parent / "shared" / "samples"
 NEARCUT_BINARY = Path(
     os.environ.get("NEARCUT_BINARY", REPOSITORY_DIRECTORY / "build/release/bin/nearcut")
 ).resolve()
+IS_SANITIZER_BUILD = "NEARCUT_SANITIZER" in os.environ
 
 JsonObject = dict[str, Any]
 T = TypeVar("T")
@@ -55,7 +56,7 @@ def get_ip_address(node: JsonObject) -> str:
 
 def exceeds_memory_limit(resident_bytes: int, limit_bytes: int) -> bool:
     """A sanitizer build has no limit, because its shadow memory is resident too."""
-    return resident_bytes > limit_bytes and "NEARCUT_SANITIZER" not in os.environ
+    return resident_bytes > limit_bytes and not IS_SANITIZER_BUILD
 
 
 class Cluster:

@@ -10,7 +10,7 @@ from bench.common import make_main_job
 from bench.load import run_query
 from bench.scenarios.placement import CHANGING_DAY_COUNT, ingest_changing_dataset
 from bench.users import add_users, connect_user
-from harness.cluster import wait_until
+from harness.cluster import IS_SANITIZER_BUILD, wait_until
 from harness.deployment import CLIENT_ADDRESS, STORAGE_ADDRESS, start_networked_cluster
 from harness.network import can_create_namespaces
 from nearcut.config import load_config
@@ -38,6 +38,8 @@ def run_placements(cluster, query):
         start_bytes = storage_host.read_link_bytes()
         assert run_query(client, place_filters(query, cut_index)).digest == expected_digest
         link_bytes.append(storage_host.read_link_bytes() - start_bytes)
+    if IS_SANITIZER_BUILD:
+        pytest.skip("the results match, but under a sanitizer the link is not the bottleneck")
     return link_bytes
 
 
