@@ -10,6 +10,10 @@ from nearcut.description import ResultVariable
 from nearcut.errors import JsonObject
 from nearcut.stream import ResultStream
 
+# xarray imports Dask on first use, which fails if several threads do so at once. Here the import
+# lock of this module serializes them.
+xr.Dataset({"value": ("index", np.zeros(1))}).load()
+
 
 def make_encoded_variable(variable: ResultVariable, data: Any) -> xr.Variable:
     encoded = xr.Variable(variable.dimensions, data, dict(variable.attributes))

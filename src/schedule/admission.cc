@@ -105,9 +105,9 @@ void AdmissionController::apply_grant(const std::string& user_name, const QuotaG
   if (grant.quota.running < user.requested->running) {
     user.retry_time = now + kQuotaRetryInterval;
   }
-  user.requested.reset();
   user.last_grant = grant;
   decide_queries(user, grant.quota.accepted);
+  user.requested.reset();
   while (user.counts.running < std::min(grant.quota.running, user.counts.accepted) &&
          running_count_ < capacity_.slot_count) {
     start_first_query(user, now);
@@ -147,7 +147,8 @@ void AdmissionController::decide_queries(UserState& user, std::int64_t accepted_
     }
     if (user.counts.accepted < accepted_quota) {
       accept_query(query, user);
-    } else {
+    } else if (accepted_quota < user.requested->accepted) {
+      // Otherwise a later reconnect has used the quota, and the next request decides.
       refuse_query(
           query,
           fmt::format("user '{}' has reached the limit of {} running and {} queued queries",

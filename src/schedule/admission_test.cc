@@ -60,6 +60,19 @@ class AdmissionTest : public ::testing::Test {
   AdmissionController::Time now_;
 };
 
+TEST_F(AdmissionTest, ReconnectDuringAQuotaRequestDoesNotRefuseTheNewQuery) {
+  set_capacity({.slot_count = 4, .queue_length = 4});
+  const Handle new_query{0, gateways_[0].add_query({"ada"})};
+  const QuotaRequest request = gateways_[0].take_quota_requests(now_).at(0);
+  const Handle reconnect = add_query(0, {.user_name = "ada", .is_reconnect = true});
+
+  gateways_[0].apply_grant("ada", quota_table_.grant_quota("0", request, now_), now_);
+  exchange_quotas(0);
+
+  EXPECT_EQ(get_status(new_query).state, running);
+  EXPECT_EQ(get_status(reconnect).state, running);
+}
+
 TEST_F(AdmissionTest, RunsThenQueuesThenRefuses) {
   set_capacity({.slot_count = 1, .queue_length = 1});
   const Handle first = add_query(0, {"ada"});
