@@ -36,6 +36,24 @@ are listed. The later commit's third `mixed` run was not started, for lack of ti
 
 The gain in `scan` `gigabytes_per_second` is uncertain: the third run was slower than every baseline run.
 
+## Second comparison on 32 cores
+
+The baseline and commit `75d5e9e71a4c` alternated on the same type of machine. To save time, each
+invocation waited after its timed phase, with its cluster idle, and several then verified their answers
+at once. Three `mixed` verifications took 167 s that way, longer than planned. A timeout ended the last
+three before they printed their figures, so `mixed` again lacks three runs of each commit.
+
+| Figure | Baseline | `75d5e9e71a4c` | Ratio of medians |
+|---|---|---|---|
+| `scan` `gigabytes_per_cpu_second` | 1.94, 1.92, 1.95 | 2.34, 2.43, 2.30 | 1.20 |
+| `scan` `gigabytes_per_second` | 41.8, 41.2, 40.4 | 47.8, 49.2, 47.2 | 1.16 |
+| `mixed` `gigabytes_per_second` | 48.1, 47.5 | 70.2 | 1.47 |
+| `mixed` `small_p50_ms` | 31.7, 32.4 | 25.4 | 0.79 |
+| `mixed` `small_p99_ms` | 129, 137 | 219 | 1.65 |
+
+The p99 is three times that of `86698ba5decd`. That invocation also took 61 s to the end of its timed
+phase, where the other five took 40 to 43 s. One run cannot separate a regression from a disturbed host.
+
 ## Verifying benchmark answers
 
 The NumPy reference needs minutes for the 515 distinct queries of `mixed`. Checking only sample

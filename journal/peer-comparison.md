@@ -2,8 +2,27 @@
 
 ## Problem
 
-The goals were 25 times xarray with Dask and twice a fused Numba loop, each at its best. **Both are
-missed:** 21 times Dask with its second-best chunking, and 1.41 times Numba.
+The goals were 25 times xarray with Dask and twice a fused Numba loop, each at its best. **The first is
+missed, at 24.4, and the second is not established.**
+
+## Runs
+
+GB/s in three rounds on 8 AVX2 cores and 8.7 GB, with nearcut's speed-up in parentheses:
+
+| Commit | nearcut | Numba, lz4hc | Numba, uncompressed | Dask | CDO | Of the bare loop |
+|---|---|---|---|---|---|---|
+| 1ff2fcb | 14.4 to 15.1 | 10.4 to 10.5 (1.41) | 16.5 to 17.7 (0.87) | 0.69 (21), second-best chunks | | 55% |
+| 6bd14c0 | 17.4 to 19.1 | 10.6 to 12.2 (1.57) | 18.1 to 20.3 (0.92) | | | 63% |
+| 4566a44, `--tune --seed 7` | 16.9, 21.8, 22.4 | 5.8, 6.4, 6.7 (3.40) | 9.5, 10.8, 10.7 (2.04) | 0.85, 0.97, 0.90 (24.35) | 0.51, 0.50, 0.44 (43) | 79% |
+
+At 6bd14c0 the command took 11 ms to start and 22 ms in all outside the query, and the cores were 11% idle.
+At 4566a44 the reader evaluates the mask on bit planes and the bare loop does not, which raises the last column.
+
+The 3.40 does not count, because both Numba peers ran at about 55% of their previous rates. Tuning ran
+beside other benchmarks and chose 50 rows instead of 100, but the uncompressed peer has one variant and
+slowed as much. No other benchmark ran during the timed rounds. The cause was not found, and a run with only
+the Numba peers was not repeated. Against their rates at 6bd14c0, 21.8 GB/s would be 1.8 to 2.1 and
+1.1 to 1.2 times, but that compares different machines.
 
 ## Tuning the peers
 
@@ -16,25 +35,31 @@ Seconds for 32 days on 8 AVX2 cores, best of three:
 | Dask, threads | Chunks of a quarter / 1 / 2 days | 1.76 / 1.15 / 0.91 |
 | Dask, processes | The same | 2.60 / 1.42 / 1.05 |
 
-Dask was still gaining at the largest chunks, so `--tune` now tries 4 days too; that is not measured.
+Dask was still gaining at the largest chunks, so `--tune` now tries 4 days too. At 4566a44, with the
+`faults` and `interfaces` benchmarks on other cores:
+
+| Peer | Variant | Seconds |
+|---|---|---|
+| Numba | lz4hc, chunks of 50 / 100 / 300 rows | 0.106 / 0.131 / 0.184 |
+| Numba | 100 rows, lz4 / zstd / uncompressed | 0.124 / 0.216 / 0.216 |
+| Dask, threads | Chunks of 1 / 2 / 4 days | 0.859 / 0.685 / 0.719 |
+| Dask, processes | The same | 1.136 / 0.967 / 0.825 |
+| CDO | | 1.529 |
+
 The Numba loop sums rows first without branches, as `regrid` does. Its first timed runs were once 30
 times slower, because one warm-up run had not reached every worker; each now compiles at start-up.
 
 Uncompressed chunks are reported separately. They beat nearcut from the page cache, but take three
 times the disk, and would be that much slower from it.
 
-## Why a factor of 2 is out of reach here
+## Why a factor of 2 looked out of reach at 1ff2fcb
 
 Twice Numba is 21 GB/s on these cores. `scan` uses 2.5 to 2.6 GB per CPU second, against 2.9 for the
 reader and the filters alone, so removing all other costs would only just reach it. No function takes
 more than a sixth of a local profile. `peers` ran at 14.8 GB/s where `scan` ran at 17.9; that gap was
 not profiled.
 
-## Not built
+## Other candidates
 
-| Candidate | Reason |
-|---|---|
-| Asynchronous direct reads | A cold scan already reads 1.05 to 1.3 times as fast as eight direct readers, on two virtual disks. |
-| Sends without copies | A subset reaches a Python client at 2.9 GB/s, and one loopback connection carries 4.0. |
-| The checksum fused with decoding | The checksum is 3% of the profile. |
-| A faster start of the command | About 20 ms of CPU time on a busy host, with 57 shared libraries. It matters only below about 2 GB. |
+The checksum was not fused with decoding, since it is 3% of the profile. Asynchronous
+[direct reads](segment-reads.md) and sends without copies were built in commit 5dd835e, measured and removed.
