@@ -18,21 +18,46 @@ release build never showed it, but a change in register pressure could have.
 
 One leak of 98 bytes is inside libhdf5, and is suppressed.
 
-## Coverage
+## Sanitizer runs
 
-Tests that measure resident memory are left out. Neither `./run asan` nor `./run tsan` has run as one
-command, and the C++ unit tests have not run under either.
+These ran ctest and pytest with the environment of `./run asan` and `./run tsan`, in several parts and not
+through those commands, on 8 cores at a load average of 35 to 110. No run gave a sanitizer report. The
+fault tests and the tests that measure memory are included; only their memory assertion is off.
 
-| Build | Commit | Cluster tests | Result |
+| Build | Product commit | Unit test programs | Cluster tests |
 |---|---|---|---|
-| ASan + UBSan | db32991 | About 730 | The overflow and the leak above. About 30 tests failed, most of them after the overflow had ended shared nodes; their causes were not read one by one. |
-| ASan + UBSan | a9ba884 | 374: conformance, registered filters, delivery, replication, admission, combiner faults and others | All pass, with no report |
-| TSan | a9ba884 | 874 of 992, without `tests/faults` | No report. One browser test clicked the wrong button; its selector is fixed. |
-| TSan | a9ba884 | 36: replication, shared scans, combiner faults and others | No report. The shared-scan test fails: its answers are right, but it reads 0.99 of the sequential bytes, against a limit of 0.8. |
+| TSan | 7ae2ee0, with the fault tests of 88a474d | 13 of 13 | 1,031 of 1,033 pass |
+| ASan + UBSan | 09f9937 | 13 of 13 | 1,079 of 1,082 pass |
+| TSan | 3070ab0 | Only base, net and node, which pass | 1,024 of 1,099 pass and 4 fail; the run was stopped before the others |
 
-The cause of the shared-scan failure is not known. The release build reads 0.25 to 0.30 in 11 runs.
-The fault tests of the other four roles have not run under a sanitizer.
+| Failed test | Build | Cause | Outcome |
+|---|---|---|---|
+| Link bytes in `test_placement.py` | One test in the first two runs, three in the last | Inferred: the processors are far slower than the 1 Gb/s link, so the scheduler uses both sides. The result digests match. | Under sanitizers, the three tests compare digests and then skip |
+| `resume` after a killed client and gateway | ASan, 2 of 3 runs | Polling `job list` was so slow that the download completed before the kill | A proxy holds the download at half. It passes. |
+| An example of the manual | ASan | The test's grid lacked the example's position | Passes with the later test |
+| The console's filter catalog | First TSan run | The console offered a parameter that the filter lacked | Passes in later commits |
+| Overload | Last TSan run, twice | The timeout of 600 s. In the second run, 266 of 303 queries had completed shortly before, at about one per second. The first TSan run took 578 s. | Sanitizer runs have a timeout of 3,000 s. Not rerun. |
+| A plan that exceeds its pool | Last TSan run | A request waited over 10 s for planning memory, at a load average of about 100 | Unchanged. It passed at 45, so it depends on load. |
 
-The four libFuzzer targets ran four times for 40 to 45 s, keeping their corpus, with no finding. Only the
-last run had the time and space analyses. Its inputs numbered 65,000 to 1.2 million per target. These runs
-are short; the query target is the one that would gain most from hours.
+The shared-scan test once shared nothing under TSan, because a member left a scan after a fixed processor
+time per byte (`shared-scans.md`). It passes in all three runs.
+
+## Fuzzer runs
+
+The first seeds were the manual's examples, which named 8 of 20 filters and few operators. No input could
+hold the hash of a partly delivered segment, so resuming within a segment was unreachable. The seeds now
+name every filter, operator and function, and the stream fuzzer resumes from the decoder's own cursor.
+
+After four earlier runs of 40 to 45 s, the targets ran together for 300 s at 7ae2ee0, from an empty corpus,
+sharing about one core. There was no finding in 49,000 to 1.5 million inputs per target.
+`-print_coverage=1` on the corpus gave:
+
+| Target | Functions reached |
+|---|---|
+| `framing_fuzzer` | All 4 of the decoder |
+| `storage_fuzzer` | 10 of 12 in `shard_format.cc`; the others compute sizes |
+| `result_stream_fuzzer` | All in `cursor.cc`, `stream_decoder.cc` and `description_codec.cc` |
+| `query_fuzzer` | All in `query.cc`, and in the expression parser and compiler |
+
+The query fuzzer's dataset has no levels and is too short for the radix selection of percentiles. These
+runs are short; the query target is the one that would gain most from hours.
