@@ -54,6 +54,19 @@ three before they printed their figures, so `mixed` again lacks three runs of ea
 The p99 is three times that of `86698ba5decd`. That invocation also took 61 s to the end of its timed
 phase, where the other five took 40 to 43 s. One run cannot separate a regression from a disturbed host.
 
+A further call ran the baseline once and `62f1ba297ba7` three times, in that order. The host withheld
+63 to 204 CPU seconds per run.
+
+| `mixed` | Baseline | `62f1ba297ba7` |
+|---|---|---|
+| `gigabytes_per_second` | 36.8 | 66.2, 65.0, 64.1 |
+| `small_p50_ms` | 47 | 32, 33, 29 |
+| `small_p99_ms` | 193 | 237, 267, 241 |
+
+So the p99 on 32 cores has regressed since `86698ba5decd`, while it is 30 to 42 ms on 8 cores. It has not been
+bisected. Candidates are the larger shared scans, `SCHED_BATCH` threads that hold allocator locks, and
+the reservation of planning memory.
+
 ## Verifying benchmark answers
 
 The NumPy reference needs minutes for the 515 distinct queries of `mixed`. Checking only sample

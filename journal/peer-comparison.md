@@ -63,3 +63,9 @@ not profiled.
 
 The checksum was not fused with decoding, since it is 3% of the profile. Asynchronous
 [direct reads](segment-reads.md) and sends without copies were built in commit 5dd835e, measured and removed.
+
+## Repeat with only the Numba peers
+
+At commit 62f1ba2 with seed 11, nearcut read 15.9, 17.3 and 17.8 GB/s, Numba 10.1, 11.2 and 10.7, and Numba on
+uncompressed chunks 16.8, 16.6 and 18.1. The ratio of 1.62 is barely above the 1.57 from before masks ran on
+bit planes, although profiles predicted 10%. The hosts differed, and the two commits were not timed alternately.
