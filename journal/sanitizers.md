@@ -36,7 +36,8 @@ fault tests and the tests that measure memory are included; only their memory as
 | `resume` after a killed client and gateway | ASan, 2 of 3 runs | Polling `job list` was so slow that the download completed before the kill | A proxy holds the download at half. It passes. |
 | An example of the manual | ASan | The test's grid lacked the example's position | Passes with the later test |
 | The console's filter catalog | First TSan run | The console offered a parameter that the filter lacked | Passes in later commits |
-| Overload | Last TSan run, twice | The timeout of 600 s. In the second run, 266 of 303 queries had completed shortly before, at about one per second. The first TSan run took 578 s. | Sanitizer runs have a timeout of 3,000 s. Not rerun. |
+| Overload | Last TSan run, twice | The timeout of 600 s. In the second run, 266 of 303 queries had completed shortly before, at about one per second. The first TSan run took 578 s. | Sanitizer runs have a timeout of 3,000 s. It passes in 172 s on an otherwise lightly loaded machine. |
+| `test_explanation_uses_measured_link_rates` | Both builds, in a rerun of `test_placement.py` | `explain` names `client_link` instead of `link`. Perhaps the slow nodes never saturate the link; not examined. | Open |
 | A plan that exceeds its pool | Last TSan run | A request waited over 10 s for planning memory, at a load average of about 100 | Unchanged. It passed at 45, so it depends on load. |
 
 The shared-scan test once shared nothing under TSan, because a member left a scan after a fixed processor
