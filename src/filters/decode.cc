@@ -71,11 +71,6 @@ class DecodePlan final : public FilterPlan {
   const Schema& input_schema_;
 };
 
-bool is_missing_value(const Packing& packing, double stored_value) {
-  return !ValueRange{packing.valid_min, packing.valid_max}.contains(stored_value) ||
-         std::ranges::count(packing.missing_values, stored_value) != 0;
-}
-
 /// Chooses a fill value that no time step uses for a valid cell, if any cell can be missing.
 void choose_flag_fill_value(const DatasetVariable& stored, StreamVariable& variable) {
   const ValueRange type_range = visit_data_type(stored.stored_type, []<typename T>(T) {
@@ -87,7 +82,7 @@ void choose_flag_fill_value(const DatasetVariable& stored, StreamVariable& varia
   candidates.push_back(type_range.inclusive_max);
   for (const double candidate : candidates) {
     const auto is_missing = [&](const Packing& packing) {
-      return is_missing_value(packing, candidate);
+      return packing.is_missing_value(candidate);
     };
     if (type_range.contains(candidate) && candidate < 0x1p63 &&
         std::floor(candidate) == candidate && std::ranges::all_of(stored.packings, is_missing)) {

@@ -53,7 +53,7 @@ Axis make_coarse_axis(const Axis& source, std::span<const std::int64_t> indices)
   }
   if (axis.is_periodic) {
     axis.upper_bounds.back() = axis.values.back() + get_distance_to_next(axis, -1) / 2;
-    axis.lower_bounds.front() = axis.upper_bounds.back() - 360;
+    axis.lower_bounds.front() = axis.upper_bounds.back() - kFullCircle;
   }
   return axis;
 }

@@ -73,7 +73,8 @@ Axis make_latitude_axis(Axis axis) {
 Axis make_longitude_axis(Axis axis) {
   complete_horizontal_axis(axis, "lon", "longitude", "degrees_east");
   const double span = axis.upper_bounds.back() - axis.lower_bounds.front();
-  axis.is_periodic = 360 - span <= kMaxSeamGapFraction * span / static_cast<double>(axis.size());
+  axis.is_periodic =
+      kFullCircle - span <= kMaxSeamGapFraction * span / static_cast<double>(axis.size());
   return axis;
 }
 

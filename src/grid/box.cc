@@ -10,7 +10,6 @@ namespace {
 
 using Bounds = std::array<double, 2>;
 
-constexpr double kFullCircle = 360;
 constexpr double kMaxLongitudeBound = 1e6;
 /// Covers the float64 rounding of a decimal longitude that is written in the other convention.
 constexpr double kConventionTolerance = 2e-13;

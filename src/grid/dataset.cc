@@ -21,6 +21,11 @@ IndexRange get_segment_range(std::int64_t index, std::int64_t extent, std::int64
 
 }  // namespace
 
+bool Packing::is_missing_value(double stored_value) const {
+  const bool is_in_range = valid_min <= stored_value && stored_value <= valid_max;
+  return !is_in_range || std::ranges::count(missing_values, stored_value) != 0;
+}
+
 const Packing& DatasetVariable::get_packing(std::int64_t time_index) const {
   return *std::prev(std::ranges::upper_bound(packings, time_index, {}, &Packing::time_begin));
 }

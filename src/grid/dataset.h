@@ -21,6 +21,9 @@ struct Packing {
   std::vector<double> missing_values;
   double valid_min = -std::numeric_limits<double>::infinity();
   double valid_max = std::numeric_limits<double>::infinity();
+
+  /// Returns whether `stored_value` is NaN, outside the valid range or among `missing_values`.
+  [[nodiscard]] bool is_missing_value(double stored_value) const;
 };
 
 struct DatasetVariable {

@@ -12,6 +12,9 @@
 
 namespace nearcut {
 
+/// The period of longitudes, in degrees.
+inline constexpr double kFullCircle = 360;
+
 /// Descriptive CF attributes, such as units or flag_masks. Packing attributes are not among them.
 using AttributeValue = std::variant<std::string, std::vector<double>>;
 using Attributes = std::map<std::string, AttributeValue, std::less<>>;

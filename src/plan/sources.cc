@@ -179,7 +179,7 @@ Status add_second_source(const std::string& reference, const Query& query,
   if (!box.lon) {
     // Starts the selection at the same cell if the datasets differ in longitude convention.
     const double west = schema.grid.lon->lower_bounds.front();
-    box.lon = {west, west + 360};
+    box.lon = {west, west + kFullCircle};
   }
   NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset->grid, box));
   if (const Status status = check_same_grid(schema.grid, selection.grid); !status) {

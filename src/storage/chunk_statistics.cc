@@ -112,10 +112,10 @@ bool may_range_satisfy(double low, double high, const Packing& packing,
          !(first > constraint.inclusive_max && last > constraint.inclusive_max);
 }
 
-bool is_missing_value(double value, DataType type, const Packing& packing) {
+bool is_certainly_missing(double value, DataType type, const Packing& packing) {
   // Distinct int64 values from 2^53 on convert to the same double.
   const bool is_exact = type != DataType::int64 || std::abs(value) < 0x1p53;
-  return std::isnan(value) || (is_exact && std::ranges::count(packing.missing_values, value) > 0);
+  return is_exact && packing.is_missing_value(value);
 }
 
 }  // namespace
@@ -128,7 +128,7 @@ bool may_satisfy_constraint(const ChunkStatistics& statistics, DataType type,
                             const Packing& packing, const ValueConstraint& constraint) {
   const auto may_satisfy = [&](ValueBits low_bits, ValueBits high_bits) {
     const double low = to_double(low_bits, type);
-    return !(low_bits == high_bits && is_missing_value(low, type, packing)) &&
+    return !(low_bits == high_bits && is_certainly_missing(low, type, packing)) &&
            may_range_satisfy(low, to_double(high_bits, type), packing, constraint);
   };
   return may_satisfy(statistics.maximum, statistics.maximum) ||

@@ -197,14 +197,6 @@ ShardInput make_memory_input(ByteSpan bytes) {
           }};
 }
 
-ShardOutput make_memory_output(std::string& bytes) {
-  return [&bytes](std::uint64_t offset, ByteSpan source) -> Status {
-    bytes.resize(std::max<std::size_t>(bytes.size(), offset));
-    bytes.replace(offset, source.size(), as_string_view(source));
-    return {};
-  };
-}
-
 Result<ShardMetadata> read_shard_metadata(const ShardInput& input) {
   NEARCUT_ASSIGN_OR_RETURN(const std::size_t header_bytes, read_prefix(input));
   NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_header(input, header_bytes));

@@ -29,9 +29,6 @@ using ShardOutput = std::function<Status(std::uint64_t offset, ByteSpan bytes)>;
 /// `bytes` must outlive the result.
 [[nodiscard]] ShardInput make_memory_input(ByteSpan bytes);
 
-/// Writes into `bytes`, which grows as needed and must not move while the result is in use.
-[[nodiscard]] ShardOutput make_memory_output(std::string& bytes);
-
 struct ChunkEntry {
   std::uint64_t offset = 0;
   /// The length of the Blosc frame and of the checksum that follows it.

@@ -18,9 +18,9 @@ struct CellView {
   std::int64_t time_stride = 0;
 };
 
-/// Compresses chunks and passes them to a ShardOutput at once: a string (make_memory_output()) or
-/// a file (StagedShard::get_output()). Between calls it holds one ChunkEntry per chunk. The bytes
-/// depend only on the values and on the order of the chunks. Not thread-safe.
+/// Compresses chunks and passes them at once to a ShardOutput, such as StagedShard::get_output().
+/// Between calls it holds one ChunkEntry per chunk. The bytes depend only on the values and on the
+/// order of the chunks. Not thread-safe.
 class ShardWriter {
  public:
   /// Returns the errors of validate_shard_descriptor().

@@ -10,6 +10,7 @@
 #include "storage/codec/chunk_codec.h"
 #include "storage/read_protocol.h"
 #include "storage/shard_writer.h"
+#include "storage/test_shard_output.h"
 
 namespace nearcut {
 namespace {

@@ -13,6 +13,7 @@
 #include "base/hash.h"
 #include "storage/segment_store.h"
 #include "storage/shard_writer.h"
+#include "storage/test_shard_output.h"
 #include "storage/zarr_metadata.h"
 
 namespace nearcut::storage_test {

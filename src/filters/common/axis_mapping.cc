@@ -57,7 +57,7 @@ bool is_adjacent_to_next(const Axis& axis, std::int64_t index) {
 
 double get_distance_to_next(const Axis& axis, std::int64_t index) {
   const std::int64_t next = wrap_index(index + 1, axis.size());
-  return next == 0 ? axis.values.front() + 360 - axis.values.back()
+  return next == 0 ? axis.values.front() + kFullCircle - axis.values.back()
                    : axis.values[next] - axis.values[next - 1];
 }
 

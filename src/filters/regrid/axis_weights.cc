@@ -8,11 +8,6 @@
 #include "grid/axis_factory.h"
 
 namespace nearcut {
-namespace {
-
-constexpr double kFullCircle = 360;
-
-}  // namespace
 
 SourceAxis::SourceAxis(const Axis& axis, double tolerance, bool is_repeated)
     : axis_(axis),

@@ -28,15 +28,15 @@ RegularCells find_covering_cells(const Axis& source, double resolution) {
 
 /// Starts with the first cell whose centre is east of the source's western edge.
 Result<RegularCells> find_whole_circle_cells(const Axis& source, double resolution) {
-  const double cell_count = std::round(360 / resolution);
-  if (std::abs(cell_count * resolution / 360 - 1) > kDivisibilityTolerance) {
+  const double cell_count = std::round(kFullCircle / resolution);
+  if (std::abs(cell_count * resolution / kFullCircle - 1) > kDivisibilityTolerance) {
     return make_error(
         ErrorCode::invalid_argument,
         "filter 'regrid': resolution={} must divide 360, because the selection covers "
         "all longitudes; the nearest valid resolution is {}",
-        resolution, 360 / cell_count);
+        resolution, kFullCircle / cell_count);
   }
-  const double exact_resolution = 360 / cell_count;
+  const double exact_resolution = kFullCircle / cell_count;
   const double west = source.lower_bounds.front();
   const auto first = static_cast<std::int64_t>(
       std::floor((west + source.overlap_tolerance) / exact_resolution + 0.5));
@@ -83,7 +83,7 @@ Status check_target_size(double resolution, std::int64_t row_count, std::int64_t
 }  // namespace
 
 Result<Grid> make_regular_target_grid(const Grid& source, double resolution) {
-  if (!(resolution >= kMinResolution && resolution <= 360)) {
+  if (!(resolution >= kMinResolution && resolution <= kFullCircle)) {
     return make_error(ErrorCode::invalid_argument,
                       "filter 'regrid': resolution={} must be between {} and 360 degrees",
                       resolution, kMinResolution);
@@ -99,9 +99,9 @@ Result<Grid> make_regular_target_grid(const Grid& source, double resolution) {
   NEARCUT_ASSIGN_OR_RETURN(Axis lon, make_overlapping_cells(*source.lon, columns, HUGE_VAL));
   lon = make_longitude_axis(std::move(lon));
   // The cells that cover a regional source can extend beyond one turn, or omit a gap.
-  lon.is_periodic =
-      lon.is_periodic && std::abs(static_cast<double>(lon.size()) * columns.resolution / 360 - 1) <=
-                             kDivisibilityTolerance;
+  lon.is_periodic = lon.is_periodic &&
+                    std::abs(static_cast<double>(lon.size()) * columns.resolution / kFullCircle -
+                             1) <= kDivisibilityTolerance;
   Grid grid = source;
   grid.lat = std::make_shared<Axis>(make_latitude_axis(std::move(lat)));
   grid.lon = std::make_shared<Axis>(std::move(lon));
@@ -113,7 +113,8 @@ Result<Grid> make_dataset_target_grid(const Grid& source, const Grid& target, bo
   if (is_cropped) {
     const double west = source.lon->lower_bounds.front();
     box.lat = {source.lat->lower_bounds.front(), source.lat->upper_bounds.back()};
-    box.lon = {west, source.lon->is_periodic ? west + 360 : source.lon->upper_bounds.back()};
+    box.lon = {west,
+               source.lon->is_periodic ? west + kFullCircle : source.lon->upper_bounds.back()};
   }
   const Result<Selection> selection = select_box(target, box);
   if (!selection) {

@@ -23,7 +23,7 @@ Result<std::optional<PointCell>> find_nearest_cell(const Grid& grid, double lat,
                       "from -720 to 720",
                       lat, lon);
   }
-  const double shift = 360 * std::round((grid.lon->values.front() - lon) / 360);
+  const double shift = kFullCircle * std::round((grid.lon->values.front() - lon) / kFullCircle);
   const auto rows = SourceAxis(*grid.lat, grid.lat->overlap_tolerance, /*is_repeated=*/false)
                         .compute_nearest_taps(lat);
   const auto columns = SourceAxis(*grid.lon, grid.lon->overlap_tolerance, /*is_repeated=*/true)

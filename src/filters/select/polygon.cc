@@ -111,7 +111,7 @@ std::array<double, 2> find_longitude_bounds(const Axis& axis, const RowRanges& c
     if (const std::int64_t gap = columns[index].begin - columns[index - 1].end; gap > widest_gap) {
       widest_gap = gap;
       const double west = axis.values[columns[index].begin];
-      bounds = {west >= 180 ? west - 360 : west, axis.values[columns[index - 1].end - 1]};
+      bounds = {west >= 180 ? west - kFullCircle : west, axis.values[columns[index - 1].end - 1]};
     }
   }
   return bounds;

@@ -86,10 +86,10 @@ class Rasterizer {
   /// Appends the cells from `west` to `east`, modulo 360.
   void append_interval(std::int64_t row, double west, double east,
                        std::vector<IndexRange>& cells) const {
-    for (auto turn = static_cast<int>(std::ceil((lon_.values.front() - east) / 360));
-         west + 360.0 * turn <= lon_.values.back(); ++turn) {
-      cells.push_back(shift_range({count_smaller_values(lon_, west + 360.0 * turn),
-                                   count_smaller_values(lon_, east + 360.0 * turn)},
+    for (auto turn = static_cast<int>(std::ceil((lon_.values.front() - east) / kFullCircle));
+         west + kFullCircle * turn <= lon_.values.back(); ++turn) {
+      cells.push_back(shift_range({count_smaller_values(lon_, west + kFullCircle * turn),
+                                   count_smaller_values(lon_, east + kFullCircle * turn)},
                                   row * get_row_stride()));
     }
   }

@@ -12,7 +12,6 @@
 namespace nearcut {
 namespace {
 
-constexpr double kFullCircle = 360;
 /// A few float32 ulp at 360 degrees.
 constexpr double kAngleTolerance = 1e-4;
 /// A gap is the outside of a regional grid if it exceeds every other gap by this factor.

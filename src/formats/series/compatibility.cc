@@ -128,7 +128,7 @@ Status check_flag_meanings(const DatasetVariable& actual, const DatasetVariable&
 Status align_to_grid(CfFile& file, const Grid& grid) {
   constexpr double kNoPeriod = std::numeric_limits<double>::infinity();
   NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.lat, *grid.lat, kNoPeriod));
-  NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.lon, *grid.lon, 360));
+  NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.lon, *grid.lon, kFullCircle));
   if (const Axis& level = file.axes.level.axis;
       (level.is_dimension && grid.level->is_dimension) || level.size() != grid.level->size()) {
     NEARCUT_RETURN_IF_ERROR(check_units("level", level.attributes, grid.level->attributes));

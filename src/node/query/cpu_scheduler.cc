@@ -44,11 +44,6 @@ void CpuScheduler::end_time_slice() {
   }
 }
 
-std::size_t CpuScheduler::get_waiter_count() const {
-  const std::scoped_lock lock(mutex_);
-  return waiters_.size();
-}
-
 bool CpuScheduler::is_saturated() const {
   const std::scoped_lock lock(mutex_);
   return holders_.size() >= permit_count_;

@@ -38,12 +38,12 @@ class CpuScheduler {
   /// slice.
   void end_time_slice();
 
-  [[nodiscard]] std::size_t get_waiter_count() const;
   [[nodiscard]] bool is_saturated() const;
   [[nodiscard]] std::size_t get_disk_waiter_count() const { return disk_waiter_count_; }
 
  private:
   friend class CpuPermit;
+  friend class CpuSchedulerTest;
 
   /// The CPU time of a size class, of a user within it, or of a query of that user.
   struct Account {

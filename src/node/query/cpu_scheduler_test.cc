@@ -5,15 +5,19 @@
 #include <thread>
 
 namespace nearcut {
-namespace {
 
 using namespace std::chrono_literals;
 
 /// One permit and a clock that only its holder advances.
 class CpuSchedulerTest : public ::testing::Test {
  protected:
+  std::size_t get_waiter_count() const {
+    const std::scoped_lock lock(scheduler_.mutex_);
+    return scheduler_.waiters_.size();
+  }
+
   void wait_for_waiters(std::size_t waiter_count) {
-    while (scheduler_.get_waiter_count() != waiter_count) {
+    while (get_waiter_count() != waiter_count) {
       std::this_thread::yield();
     }
   }
@@ -80,7 +84,7 @@ TEST_F(CpuSchedulerTest, StartsSmallQueryBeforeLargeHolderYields) {
   });
   wait_for_waiters(1);
   small.release();
-  EXPECT_EQ(scheduler_.get_waiter_count(), 0U);
+  EXPECT_EQ(get_waiter_count(), 0U);
 }
 
 TEST_F(CpuSchedulerTest, StartsFurtherSmallQueryWhileLargeHolderHasNotYielded) {
@@ -110,7 +114,7 @@ TEST_F(CpuSchedulerTest, ReleasesPermitInsideBlockingScope) {
 
   {
     const BlockingScope blocking;
-    EXPECT_EQ(scheduler_.get_waiter_count(), 0U);
+    EXPECT_EQ(get_waiter_count(), 0U);
   }
 
   exchange_thread_observer(nullptr);
@@ -129,9 +133,8 @@ TEST_F(CpuSchedulerTest, InterruptEndsWaitWhilePermitIsHeld) {
 
   cancelled.interrupt_waits();
 
-  EXPECT_EQ(scheduler_.get_waiter_count(), 0U);
+  EXPECT_EQ(get_waiter_count(), 0U);
   holder.release();
 }
 
-}  // namespace
 }  // namespace nearcut

@@ -174,9 +174,8 @@ std::vector<ByteRange> find_selected_bytes(DataType type, const Packing& packing
   for (int byte = 0; byte <= UINT8_MAX; ++byte) {
     const double stored = type == DataType::int8 ? static_cast<std::int8_t>(byte) : byte;
     const double decoded = stored * packing.scale + packing.offset;
-    if (packing.valid_min <= stored && stored <= packing.valid_max &&
-        constraint.inclusive_min <= decoded && decoded <= constraint.inclusive_max &&
-        std::ranges::count(packing.missing_values, stored) == 0) {
+    if (!packing.is_missing_value(stored) && constraint.inclusive_min <= decoded &&
+        decoded <= constraint.inclusive_max) {
       if (ranges.empty() || ranges.back().maximum != byte - 1) {
         ranges.push_back({.minimum = static_cast<std::uint8_t>(byte)});
       }
