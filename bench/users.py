@@ -17,15 +17,16 @@ from nearcut.config import ClientConfig, load_config
 CLIENT_PROCESS_COUNT = min(CORE_COUNT, 8)
 
 
+def add_user(cluster: Cluster, user_name: str) -> ClientConfig:
+    token = json.loads(cluster.run("user", "add", user_name).stdout)["token"]
+    return dataclasses.replace(load_config(cluster.config_path), token=token)
+
+
 def add_users(cluster: Cluster, user_count: int) -> list[ClientConfig]:
-    config = load_config(cluster.config_path)
-
-    def add_user(index: int) -> ClientConfig:
-        token = json.loads(cluster.run("user", "add", f"user{index}").stdout)["token"]
-        return dataclasses.replace(config, token=token)
-
     with ThreadPoolExecutor(4) as executor:
-        return list(executor.map(add_user, range(user_count)))
+        return list(
+            executor.map(lambda index: add_user(cluster, f"user{index}"), range(user_count))
+        )
 
 
 def connect_user(config: ClientConfig, gateway_index: int | None = None) -> nearcut.Client:

@@ -51,3 +51,16 @@ full work pools and evictions.
 That phase first did not end at all. Work that waited for the link was evicted like that of a stalled client, and
 its queued frames then crossed the link and were dropped. In simulation, 56 of 57 jobs were unfinished after 200 s,
 where the link needs 38 s. Work with frames in the transport is no longer evicted.
+
+## The measured rate of a client link
+
+Under sanitizers, `explain` named `client_link` as the bottleneck behind a storage link of 5 MB/s. The guess that the
+slow nodes never saturated the storage link was wrong: it was measured at 4.5 to 4.9 MB/s. The unshaped client link was
+measured at 17.5 MB/s. A sample counted if bytes were unsent and delayed at its last moment, and its rate was taken
+over all 100 ms, so one burst recorded the rate of the query as that of the link. The release build did the same: 9 and
+11 MB/s for a link of 25 MB/s. A sample now counts only if the kernel reports a connection as transferring for 90% of
+the interval.
+
+The three tests of link bytes still skip that check under sanitizers. With a link of 50 Mb/s that the manual placements
+had just saturated, two passed under TSan, but the reducing chain moved wholly behind the link. A slower link would not
+make them reliable: a low rate restricts overflow for only 10 s, so the outcome would depend on the machine's load.

@@ -9,7 +9,7 @@ from bench.chains import place_filters, remove_time_reduction
 from bench.common import make_main_job
 from bench.load import run_query
 from bench.scenarios.placement import CHANGING_DAY_COUNT, ingest_changing_dataset
-from bench.users import add_users, connect_user
+from bench.users import add_user, add_users, connect_user
 from harness.cluster import IS_SANITIZER_BUILD, wait_until
 from harness.deployment import CLIENT_ADDRESS, STORAGE_ADDRESS, start_networked_cluster
 from harness.network import can_create_namespaces
@@ -25,8 +25,13 @@ def cluster():
         cluster.run(
             "generate", "sst", "--days=50", "--resolution=0.25", "--segment-shape=10,360,360"
         )
-        cluster.get_host(STORAGE_ADDRESS).limit_link(1e9)
         yield cluster
+
+
+@pytest.fixture(autouse=True)
+def reset_link_rates(cluster):
+    cluster.get_host(STORAGE_ADDRESS).limit_link(1e9)
+    cluster.get_host(CLIENT_ADDRESS).limit_link(1e10)
 
 
 def run_placements(cluster, query):
@@ -96,6 +101,20 @@ def test_explanation_uses_measured_link_rates(cluster):
     assert explanation["bottleneck"] == "client_link"
 
 
+def test_bursts_of_slow_query_do_not_count_as_rate_of_client_link(cluster):
+    client = connect_user(add_user(cluster, "burst-user"), gateway_index=0)
+    query = make_main_job(range(4))
+    query = place_filters(query | {"filters": query["filters"][:1]}, cut_index=1)
+    cluster.get_host(STORAGE_ADDRESS).limit_link(40e6)
+    cluster.get_host(CLIENT_ADDRESS).limit_link(200e6)
+
+    run_query(client, query)
+
+    resources = client.query(query).explain()["resources"]
+    (link,) = [entry for entry in resources if entry["name"] == "client_link"]
+    assert link["measured_bytes_per_second"] in (None, pytest.approx(25e6, rel=0.4))
+
+
 def test_user_with_six_queries_gets_one_share_of_client_link(cluster):
     frequent_user, other_user = add_users(cluster, 2)
     users = [other_user] + [frequent_user] * 6
@@ -113,7 +132,6 @@ def test_user_with_six_queries_gets_one_share_of_client_link(cluster):
     cluster.get_host(CLIENT_ADDRESS).limit_link(40e6)
     with ThreadPoolExecutor(len(users)) as executor:
         list(executor.map(download_result, range(len(users))))
-    cluster.get_host(CLIENT_ADDRESS).limit_link(1e9)
 
     # TCP alone gives a ratio of 6, which still applies while the limits converge.
     assert 0.4 < sum(received_bytes[1:]) / received_bytes[0] < 2.5

@@ -23,17 +23,19 @@ TcpSample TcpFlow::take_sample() {
   const Counters previous =
       std::exchange(counters_, {info.tcpi_bytes_acked, info.tcpi_busy_time, info.tcpi_rwnd_limited,
                                 info.tcpi_total_retrans});
-  return {
-      .acknowledged_bytes = counters_.acknowledged_bytes - previous.acknowledged_bytes,
-      .has_unsent_bytes = info.tcpi_notsent_bytes > 0,
-      .has_bytes_in_flight = info.tcpi_unacked > kMaxDelayedSegmentCount,
-      .is_receiver_limited =
-          2 * (counters_.receiver_limited_microseconds - previous.receiver_limited_microseconds) >
-          counters_.busy_microseconds - previous.busy_microseconds,
-      .has_retransmitted = counters_.retransmission_count != previous.retransmission_count,
-      .round_trip_time = std::chrono::microseconds(info.tcpi_rtt),
-      .queueing_delay =
-          std::chrono::microseconds(info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt))};
+  const std::chrono::microseconds busy_time(counters_.busy_microseconds -
+                                            previous.busy_microseconds);
+  const std::chrono::microseconds receiver_limited_time(counters_.receiver_limited_microseconds -
+                                                        previous.receiver_limited_microseconds);
+  return {.acknowledged_bytes = counters_.acknowledged_bytes - previous.acknowledged_bytes,
+          .has_unsent_bytes = info.tcpi_notsent_bytes > 0,
+          .has_bytes_in_flight = info.tcpi_unacked > kMaxDelayedSegmentCount,
+          .is_receiver_limited = 2 * receiver_limited_time > busy_time,
+          .has_retransmitted = counters_.retransmission_count != previous.retransmission_count,
+          .transfer_time = busy_time - receiver_limited_time,
+          .round_trip_time = std::chrono::microseconds(info.tcpi_rtt),
+          .queueing_delay = std::chrono::microseconds(info.tcpi_rtt -
+                                                      std::min(info.tcpi_rtt, info.tcpi_min_rtt))};
 }
 
 void TcpFlow::set_max_rate(std::optional<std::uint64_t> bytes_per_second) {

@@ -12,6 +12,8 @@ using Clock = std::chrono::steady_clock;
 constexpr std::string_view kAllocatorKey = "client link";
 constexpr std::chrono::milliseconds kReportTimeout{500};
 constexpr double kRateSampleWeight = 0.2;
+/// Below 1 because the kernel counts TcpSample::transfer_time in ticks of up to 10 ms.
+constexpr double kMinContinuousFraction = 0.9;
 
 std::string serialize_traffic(const TrafficByUser& users) {
   query_wire::TrafficReport report;
@@ -49,22 +51,22 @@ std::optional<double> ClientLinkService::find_measured_rate(const std::string& u
 
 void ClientLinkService::handle_tick() {
   allocator_.update_limits(Clock::now());
-  const TrafficByUser users = sample_traffic();
-  record_measured_rates(users);
-  if (has_limits_ || std::ranges::any_of(users, [](const auto& entry) {
+  const TrafficSample sample = sample_traffic();
+  record_measured_rates(sample);
+  if (has_limits_ || std::ranges::any_of(sample.users, [](const auto& entry) {
         return entry.second.backlogged_count > 0;
       })) {
     context_.rpc.call(
         find_responsible_gateway(context_.membership, kAllocatorKey, context_.self.id),
-        {kReportTraffic, serialize_traffic(users)}, kReportTimeout,
+        {kReportTraffic, serialize_traffic(sample.users)}, kReportTimeout,
         std::bind_front(&ClientLinkService::apply_limits, this));
   }
 }
 
-TrafficByUser ClientLinkService::sample_traffic() {
+ClientLinkService::TrafficSample ClientLinkService::sample_traffic() {
   const Clock::time_point now = Clock::now();
   const std::chrono::duration<double> interval = now - std::exchange(sample_time_, now);
-  TrafficByUser users;
+  TrafficSample traffic;
   context_.http_server.visit_connections([&](const std::string& user_name, TcpFlow& flow) {
     const TcpSample sample = flow.take_sample();
     if (sample.acknowledged_bytes == 0 && !sample.has_unsent_bytes) {
@@ -72,19 +74,22 @@ TrafficByUser ClientLinkService::sample_traffic() {
     }
     const double bytes_per_second =
         static_cast<double>(sample.acknowledged_bytes) / interval.count();
-    users[user_name].add_traffic(sample.has_unsent_bytes && !sample.is_receiver_limited
-                                     ? UserTraffic{bytes_per_second, /*backlogged_count=*/1,
-                                                   sample.round_trip_time, sample.queueing_delay,
-                                                   sample.has_retransmitted}
-                                     : UserTraffic{bytes_per_second});
+    if (sample.transfer_time >= kMinContinuousFraction * interval) {
+      traffic.continuous_user_names.insert(user_name);
+    }
+    traffic.users[user_name].add_traffic(
+        sample.has_unsent_bytes && !sample.is_receiver_limited
+            ? UserTraffic{bytes_per_second, /*backlogged_count=*/1, sample.round_trip_time,
+                          sample.queueing_delay, sample.has_retransmitted}
+            : UserTraffic{bytes_per_second});
   });
-  return users;
+  return traffic;
 }
 
-void ClientLinkService::record_measured_rates(const TrafficByUser& users) {
+void ClientLinkService::record_measured_rates(const TrafficSample& sample) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [name, traffic] : users) {
-    if (traffic.is_congested()) {
+  for (const auto& [name, traffic] : sample.users) {
+    if (traffic.is_congested() && sample.continuous_user_names.contains(name)) {
       double& rate =
           measured_rates_by_user_.try_emplace(name, traffic.bytes_per_second).first->second;
       rate += kRateSampleWeight * (traffic.bytes_per_second - rate);

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "node/context.h"
@@ -25,9 +26,16 @@ class ClientLinkService {
   [[nodiscard]] std::optional<double> find_measured_rate(const std::string& user_name) const;
 
  private:
+  struct TrafficSample {
+    TrafficByUser users;
+    /// The users with a connection that was transferring for the whole interval. The rate of the
+    /// others is that of their queries, however congested the link is during each burst.
+    std::set<std::string> continuous_user_names;
+  };
+
   void handle_tick();
-  [[nodiscard]] TrafficByUser sample_traffic();
-  void record_measured_rates(const TrafficByUser& users);
+  [[nodiscard]] TrafficSample sample_traffic();
+  void record_measured_rates(const TrafficSample& sample);
   void apply_limits(const Result<IncomingMessage>& response);
   [[nodiscard]] Result<RpcResponse> serve_traffic_report(const IncomingMessage& message);
 
