@@ -28,7 +28,24 @@ writes to the file system, which would slow every small append beside a large in
 ## Small shards on saturated disks
 
 A later check restarted a node with an empty disk while four scans saturated the other disks, which were
-limited to 6 MB/s. Its 1,400 shards (50 MB) took 86 s, or 60 ms each. By reading, not measured: the source
-makes four reads per shard (prefix, header, index, bytes), and each waits behind the reads of the queries.
-Sending files without parsing them would save three. That was not built, because a shard of the default
-size needs dozens of reads for its bytes alone.
+limited to 6 MB/s. Its 1,400 shards (50 MB) took 86 s, or 60 ms each. Syncs were suspected, but were
+already batched. Three other costs were paid per shard:
+
+- The source made four reads (prefix, header, index, bytes), and each waited behind the reads of the queries.
+  It now sends files without parsing them, since the receiver verifies every byte anyway, and submits the
+  reads of one response together. Size-only requests still parse, because garbage collection trusts them.
+- A request covered one group of one extent, which is often one shard. The copier now queues 512 shards of any
+  groups and extents, and requests 64 at a time.
+- A shard that a query found missing had its own request, syncs and warning. These repairs now run in
+  batches of 64, with one warning per 10 s.
+
+The reproduction has 4 storage nodes at 6 MB/s, four scans and 40 small datasets. Both builds ran at the same
+time on 8 cores at a load average of 10. The changes were not measured separately.
+
+| Build | Shards | MB | Seconds until all files are back |
+|---|---|---|---|
+| Before | 1,424 | 19.1 | 51.3, 50.7, 50.4 |
+| After | 1,456 | 18.4 | 5.3, 5.3, 5.1 |
+
+The disks were saturated through their rate limit. The gain on a real disk, which depends on `posix_fadvise`,
+was not measured. A repair of small shards now takes the same share of a disk as one of large shards.

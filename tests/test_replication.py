@@ -52,6 +52,8 @@ def test_damaged_replicas_are_bypassed_and_repaired():
                 lambda node=node, shards=intact_shards: read_shards(node) == shards,
                 "all shards are repaired",
             )
+            warning_count = Path(node["log_path"]).read_text().count("repairing ")
+            assert 0 < warning_count < len(intact_shards) / 2
 
 
 def test_replicas_with_the_contents_of_an_older_version_are_bypassed_and_repaired():

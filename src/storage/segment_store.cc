@@ -1,5 +1,6 @@
 #include "storage/segment_store.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -8,6 +9,7 @@
 #include <charconv>
 #include <optional>
 #include <set>
+#include <thread>
 
 #include "base/file_batch.h"
 #include "base/hash.h"
@@ -192,6 +194,23 @@ Result<std::shared_ptr<const ShardFile>> SegmentStore::open_shard(const ShardKey
     }
   }
   return tl::make_unexpected(*std::move(error));
+}
+
+Result<File> SegmentStore::open_raw_shard(const ShardKey& key) {
+  NEARCUT_RETURN_IF_ERROR(validate_identifiers(key.dataset_uuid, key.generation));
+  std::string path = get_shard_path(key, get_disk_index(key, 0));
+  for (std::size_t probe = 1; probe < options_.directories.size(); ++probe) {
+    // After a crash in commit_shards(), a corrupt file can precede its replacement.
+    std::string next_path = get_shard_path(key, get_disk_index(key, probe));
+    if (::access(next_path.c_str(), F_OK) == 0 && !cache_->open_file(path)) {
+      path = std::move(next_path);
+    }
+  }
+  return File::open(path, O_RDONLY);
+}
+
+void SegmentStore::throttle_read(std::uint64_t byte_count) {
+  std::this_thread::sleep_for(read_meter_.schedule_read(byte_count, ReadMeter::Clock::now()));
 }
 
 bool SegmentStore::contains_shard(const ShardKey& key) const {

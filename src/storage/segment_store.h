@@ -65,6 +65,11 @@ class SegmentStore {
   /// must outlive the result.
   [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_shard(const ShardKey& key);
 
+  /// Returns the file of open_shard() without reading or validating it. The caller accounts for its
+  /// reads with throttle_read().
+  [[nodiscard]] Result<File> open_raw_shard(const ShardKey& key);
+  void throttle_read(std::uint64_t byte_count);
+
   /// Tests for the file without reading it.
   [[nodiscard]] bool contains_shard(const ShardKey& key) const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/data/data_messages.h"
+#include "node/data/shard_export.h"
 
 namespace nearcut {
 namespace {
@@ -72,35 +73,10 @@ Result<RpcResponse> ReadServer::build_response(const IncomingMessage& message,
   NEARCUT_ASSIGN_OR_RETURN(reservation,
                            node_.memory.read.reserve_bytes(memory_bytes, kMemoryTimeout));
   if (message.type == kFetchShards) {
-    return read_shards(message);
+    return serve_shard_request(store_, message);
   }
   NEARCUT_ASSIGN_OR_RETURN(Block reply, serve_read_request(store_, header, report_bad_shard_));
   return RpcResponse{.payload = std::move(reply)};
-}
-
-Result<RpcResponse> ReadServer::read_shards(const IncomingMessage& message) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<ShardRequest>(message));
-  ShardResponse response;
-  Block payload(kShardPieceBytes);
-  MutableByteSpan free_space = payload.get_bytes();
-  for (const ShardRequest::Key& key : request.keys()) {
-    const auto file = store_.open_shard(decode_shard_key(key));
-    std::uint64_t size = file && request.offset() < (*file)->get_size() ? (*file)->get_size() : 0;
-    if (size > 0 && !request.is_size_only()) {
-      const std::size_t piece_bytes = std::min(size - request.offset(), free_space.size());
-      if ((*file)->read_at(request.offset(), free_space.first(piece_bytes))) {
-        free_space = free_space.subspan(piece_bytes);
-      } else {
-        size = 0;
-      }
-    }
-    response.add_sizes(size);
-    if (free_space.empty()) {
-      break;
-    }
-  }
-  payload.truncate(payload.size() - free_space.size());
-  return RpcResponse{.header = response.SerializeAsString(), .payload = std::move(payload)};
 }
 
 }  // namespace nearcut

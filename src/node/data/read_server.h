@@ -40,7 +40,6 @@ class ReadServer {
   void serve_request(const Request& request);
   [[nodiscard]] Result<RpcResponse> build_response(const IncomingMessage& message,
                                                    Reservation& reservation);
-  [[nodiscard]] Result<RpcResponse> read_shards(const IncomingMessage& message);
 
   NodeContext& node_;
   SegmentStore& store_;

@@ -15,23 +15,21 @@ class ReplicaCompletion {
       : data_(data),
         store_(store),
         attempt_(attempt),
-        copier_(data, store, attempt.snapshot->placement, meter, stop_token) {}
+        copier_(data, store, attempt.snapshot->placement, meter, stop_token,
+                [this](std::size_t, const ShardKey&) { ++missing_count_; }) {}
 
   Result<std::int64_t> copy_uploads() {
-    std::int64_t missing_count = 0;
     for (const std::size_t group_index : group_indices_) {
-      NEARCUT_ASSIGN_OR_RETURN(const auto count,
-                               copier_.copy_missing_shards(group_index, dataset_, attempt_.extent));
-      missing_count += count;
+      NEARCUT_RETURN_IF_ERROR(copier_.add_absent_shards(group_index, dataset_, attempt_.extent));
     }
     NEARCUT_RETURN_IF_ERROR(copier_.commit_copies());
     for (const NodeId& id : copier_.get_unreachable_nodes()) {
-      if (missing_count > 0 && !map_.list_node_groups(id).empty()) {
+      if (missing_count_ > 0 && !map_.list_node_groups(id).empty()) {
         return make_error(ErrorCode::unavailable, "cannot copy shards from node '{}'", id);
       }
     }
     NEARCUT_RETURN_IF_ERROR(store_.sync_generation(dataset_.uuid, attempt_.extent.generation));
-    return missing_count;
+    return missing_count_;
   }
 
   Status compact_tails() {
@@ -88,7 +86,9 @@ class ReplicaCompletion {
       return {};
     }
     // A local tail may be missing or corrupt.
-    NEARCUT_RETURN_IF_ERROR(copier_.copy_shards(group_index, tails));
+    for (const ShardDescriptor& tail : tails) {
+      NEARCUT_RETURN_IF_ERROR(copier_.add_shard(group_index, tail));
+    }
     NEARCUT_RETURN_IF_ERROR(copier_.commit_copies());
     return merge_shards(tails, target, batch);
   }
@@ -118,6 +118,7 @@ class ReplicaCompletion {
   const Dataset& dataset_ = *attempt_.dataset;
   const PlacementMap& map_ = *attempt_.snapshot->placement;
   const std::vector<std::size_t> group_indices_ = map_.list_node_groups(data_.node.self.id);
+  std::int64_t missing_count_ = 0;
   ShardCopier copier_;
 };
 

@@ -125,12 +125,12 @@ Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
                                              MissingCounts& missing_counts,
                                              const std::stop_token& stop_token) {
   copy_missing_blobs(snapshot, missing_counts);
-  ShardCopier copier(data_, store_, snapshot.placement, meter_, stop_token);
+  ShardCopier copier(
+      data_, store_, snapshot.placement, meter_, stop_token,
+      [&](std::size_t group_index, const ShardKey&) { ++missing_counts.at(group_index); });
   const auto copy_extent = [&](const Dataset& dataset, const TimeExtent& extent) -> Status {
-    for (auto& [group_index, missing_count] : missing_counts) {
-      NEARCUT_ASSIGN_OR_RETURN(const auto count,
-                               copier.copy_missing_shards(group_index, dataset, extent));
-      missing_count += count;
+    for (const auto& [group_index, missing_count] : missing_counts) {
+      NEARCUT_RETURN_IF_ERROR(copier.add_absent_shards(group_index, dataset, extent));
     }
     return {};
   };

@@ -1,6 +1,7 @@
 #include "node/data/shard_copier.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/log.h"
 #include "node/data/data_messages.h"
@@ -8,7 +9,9 @@
 namespace nearcut {
 namespace {
 
-constexpr std::size_t kMaxShardsPerRequest = 256;
+constexpr std::size_t kMaxQueuedShardCount = 512;
+/// A busy hard disk must be able to open this many files within kFetchTimeout.
+constexpr std::size_t kMaxShardsPerRequest = 64;
 constexpr std::chrono::seconds kFetchTimeout{10};
 
 }  // namespace
@@ -20,47 +23,32 @@ struct ShardCopier::Piece {
 
 ShardCopier::ShardCopier(DataContext& data, SegmentStore& store,
                          std::shared_ptr<const PlacementMap> map, WriteMeter& meter,
-                         std::stop_token stop_token)
+                         std::stop_token stop_token, MissingShardHandler on_missing_shard)
     : data_(data),
       store_(store),
       map_(std::move(map)),
       meter_(meter),
       stop_token_(std::move(stop_token)),
+      on_missing_shard_(std::move(on_missing_shard)),
       batch_(store) {}
 
-Result<std::int64_t> ShardCopier::copy_missing_shards(std::size_t group_index,
-                                                      const Dataset& dataset,
-                                                      const TimeExtent& extent) {
-  std::int64_t missing_count = 0;
-  std::vector<ShardDescriptor> pending;
-  const auto copy_pending = [&]() -> Status {
-    NEARCUT_ASSIGN_OR_RETURN(const auto count,
-                             copy_shards(group_index, std::exchange(pending, {})));
-    missing_count += count;
-    return {};
-  };
-  NEARCUT_RETURN_IF_ERROR(
-      map_->visit_group_shards(group_index, dataset, extent, [&](const ShardDescriptor& shard) {
-        if (!store_.contains_shard(shard.key)) {
-          pending.push_back(shard);
-        }
-        return pending.size() < kMaxShardsPerRequest ? Status{} : copy_pending();
-      }));
-  NEARCUT_RETURN_IF_ERROR(copy_pending());
-  return missing_count;
+Status ShardCopier::add_absent_shards(std::size_t group_index, const Dataset& dataset,
+                                      const TimeExtent& extent) {
+  NEARCUT_RETURN_IF_ERROR(check_running());
+  return map_->visit_group_shards(group_index, dataset, extent, [&](const ShardDescriptor& shard) {
+    return store_.contains_shard(shard.key) ? Status{} : add_shard(group_index, shard);
+  });
 }
 
-Result<std::int64_t> ShardCopier::copy_shards(std::size_t group_index,
-                                              std::vector<ShardDescriptor> shards) {
-  NEARCUT_RETURN_IF_ERROR(check_running());
-  std::vector<NodeId> sources = map_->groups[group_index].get_holders();
-  std::erase(sources, data_.node.self.id);
-  std::ranges::stable_partition(
-      sources, [this](const NodeId& id) { return !map_->excluded_nodes.contains(id); });
-  for (const NodeId& source : sources) {
-    NEARCUT_ASSIGN_OR_RETURN(shards, copy_from_node(source, shards));
-  }
-  return std::ssize(shards);
+Status ShardCopier::add_shard(std::size_t group_index, const ShardDescriptor& shard) {
+  queue_.push_back({group_index, shard});
+  return queue_.size() < kMaxQueuedShardCount ? Status{} : copy_queued_shards();
+}
+
+Status ShardCopier::commit_copies() {
+  Status status = copy_queued_shards();
+  NEARCUT_RETURN_IF_ERROR(batch_.commit_shards());
+  return status;
 }
 
 Status ShardCopier::check_running() const {
@@ -72,16 +60,45 @@ Status ShardCopier::check_running() const {
   return {};
 }
 
-Result<std::vector<ShardDescriptor>> ShardCopier::copy_from_node(
-    const NodeId& source, std::span<const ShardDescriptor> shards) {
-  std::vector<ShardDescriptor> missing;
+Status ShardCopier::copy_queued_shards() {
+  for (std::size_t source_index = 0; !queue_.empty(); ++source_index) {
+    std::map<NodeId, std::vector<QueuedShard>> shards_by_source;
+    for (QueuedShard& shard : std::exchange(queue_, {})) {
+      const std::vector<NodeId> sources = list_sources(shard.group_index);
+      if (source_index < sources.size()) {
+        shards_by_source[sources[source_index]].push_back(std::move(shard));
+      } else {
+        on_missing_shard_(shard.group_index, shard.descriptor.key);
+      }
+    }
+    // Each node starts after its own id, so nodes that copy together ask different sources.
+    while (!shards_by_source.empty()) {
+      const auto next = shards_by_source.upper_bound(data_.node.self.id);
+      const auto entry = shards_by_source.extract(
+          next == shards_by_source.end() ? shards_by_source.begin() : next);
+      NEARCUT_RETURN_IF_ERROR(copy_from_node(entry.key(), entry.mapped()));
+    }
+  }
+  return {};
+}
+
+std::vector<NodeId> ShardCopier::list_sources(std::size_t group_index) const {
+  std::vector<NodeId> sources = map_->groups[group_index].get_holders();
+  std::erase(sources, data_.node.self.id);
+  std::ranges::stable_partition(
+      sources, [this](const NodeId& id) { return !map_->excluded_nodes.contains(id); });
+  return sources;
+}
+
+Status ShardCopier::copy_from_node(const NodeId& source, std::span<const QueuedShard> shards) {
   while (!shards.empty() && !unreachable_nodes_.contains(source)) {
     // The first piece, and either a later piece or the chunk that is being verified.
     NEARCUT_ASSIGN_OR_RETURN(
         const Reservation reservation,
         data_.node.memory.ingest.reserve_bytes(2 * kShardPieceBytes, kIngestMemoryTimeout));
     NEARCUT_RETURN_IF_ERROR(check_running());
-    const Result<Piece> piece = fetch_piece(source, shards, /*offset=*/0);
+    const Result<Piece> piece = fetch_piece(
+        source, shards.first(std::min(shards.size(), kMaxShardsPerRequest)), /*offset=*/0);
     if (!piece) {
       break;
     }
@@ -93,23 +110,23 @@ Result<std::vector<ShardDescriptor>> ShardCopier::copy_from_node(
         return tl::make_unexpected(status.error());
       }
       if (!status) {
-        missing.push_back(shards.front());
+        queue_.push_back(shards.front());
       }
       bytes = bytes.subspan(first_bytes.size());
       shards = shards.subspan(1);
     }
   }
-  missing.insert(missing.end(), shards.begin(), shards.end());
-  return missing;
+  queue_.insert(queue_.end(), shards.begin(), shards.end());
+  return {};
 }
 
 Result<ShardCopier::Piece> ShardCopier::fetch_piece(const NodeId& source,
-                                                    std::span<const ShardDescriptor> shards,
+                                                    std::span<const QueuedShard> shards,
                                                     std::uint64_t offset) {
   ShardRequest request;
   request.set_offset(offset);
-  for (const ShardDescriptor& shard : shards) {
-    add_shard_key(request, shard.key);
+  for (const QueuedShard& shard : shards) {
+    add_shard_key(request, shard.descriptor.key);
   }
   Result<IncomingMessage> message = data_.node.rpc.call_and_wait(
       source, {.type = kFetchShards, .header = request.SerializeAsString()}, kFetchTimeout);
@@ -128,15 +145,15 @@ Result<ShardCopier::Piece> ShardCopier::fetch_piece(const NodeId& source,
   return Piece{std::move(response), std::move(message->payload)};
 }
 
-Status ShardCopier::store_shard(const NodeId& source, const ShardDescriptor& shard,
-                                std::uint64_t size, ByteSpan first_bytes) {
+Status ShardCopier::store_shard(const NodeId& source, const QueuedShard& shard, std::uint64_t size,
+                                ByteSpan first_bytes) {
   const auto make_unreadable_error = [&source] {
     return make_error(ErrorCode::data_loss, "node '{}' cannot read the shard", source);
   };
-  if (size == 0) {
+  if (size == 0 || size > get_max_shard_bytes(shard.descriptor)) {
     return make_unreadable_error();
   }
-  NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, store_.stage_shard(shard.key));
+  NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, store_.stage_shard(shard.descriptor.key));
   NEARCUT_RETURN_IF_ERROR(staged.write_at(0, first_bytes));
   for (std::uint64_t offset = first_bytes.size(); offset < size;) {
     NEARCUT_RETURN_IF_ERROR(check_running());
@@ -147,7 +164,7 @@ Status ShardCopier::store_shard(const NodeId& source, const ShardDescriptor& sha
     NEARCUT_RETURN_IF_ERROR(staged.write_at(offset, piece.bytes.get_bytes()));
     offset += piece.bytes.size();
   }
-  NEARCUT_RETURN_IF_ERROR(batch_.add_shard(std::move(staged), shard));
+  NEARCUT_RETURN_IF_ERROR(batch_.add_shard(std::move(staged), shard.descriptor));
   ++meter_.shard_count;
   return {};
 }

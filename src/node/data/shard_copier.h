@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <set>
 #include <span>
@@ -26,24 +27,26 @@ struct WriteMeter {
 /// Copies shards to this node from the other holders of their group, and verifies them. A holder
 /// that does not answer is not asked again. Not thread-safe.
 ///
-/// The copy methods return the number of shards that no holder could supply. They return an error
-/// if this node cannot store a shard, and ErrorCode::cancelled once the map's epoch has changed.
+/// Shards are queued, so that one request covers many groups and extents. The methods return an
+/// error if this node cannot store a shard, and ErrorCode::cancelled once the map's epoch has
+/// changed.
 class ShardCopier {
  public:
+  /// Called for each shard that no holder could supply.
+  using MissingShardHandler = std::function<void(std::size_t group_index, const ShardKey& key)>;
+
   ShardCopier(DataContext& data, SegmentStore& store, std::shared_ptr<const PlacementMap> map,
-              WriteMeter& meter, std::stop_token stop_token);
+              WriteMeter& meter, std::stop_token stop_token, MissingShardHandler on_missing_shard);
 
-  /// Copies those shards of `extent` in one group that have no file here.
-  [[nodiscard]] Result<std::int64_t> copy_missing_shards(std::size_t group_index,
-                                                         const Dataset& dataset,
-                                                         const TimeExtent& extent);
+  /// Queues those shards of `extent` in one group that have no file here.
+  [[nodiscard]] Status add_absent_shards(std::size_t group_index, const Dataset& dataset,
+                                         const TimeExtent& extent);
 
-  /// Replaces any local files of `shards`.
-  [[nodiscard]] Result<std::int64_t> copy_shards(std::size_t group_index,
-                                                 std::vector<ShardDescriptor> shards);
+  /// Queues a shard whose copy replaces any local file.
+  [[nodiscard]] Status add_shard(std::size_t group_index, const ShardDescriptor& shard);
 
-  /// Makes the copies visible and durable.
-  [[nodiscard]] Status commit_copies() { return batch_.commit_shards(); }
+  /// Copies the queued shards. Makes all finished copies visible and durable, also after an error.
+  [[nodiscard]] Status commit_copies();
 
   /// Returns ErrorCode::cancelled after a stop request or a change of the epoch.
   [[nodiscard]] Status check_running() const;
@@ -53,14 +56,20 @@ class ShardCopier {
  private:
   struct Piece;
 
-  /// Returns the shards that `source` could not supply.
-  [[nodiscard]] Result<std::vector<ShardDescriptor>> copy_from_node(
-      const NodeId& source, std::span<const ShardDescriptor> shards);
+  struct QueuedShard {
+    std::size_t group_index = 0;
+    ShardDescriptor descriptor;
+  };
+
+  [[nodiscard]] Status copy_queued_shards();
+  /// Returns the other holders of the group, in the order in which they are asked.
+  [[nodiscard]] std::vector<NodeId> list_sources(std::size_t group_index) const;
+  /// Queues the shards that `source` could not supply again.
+  [[nodiscard]] Status copy_from_node(const NodeId& source, std::span<const QueuedShard> shards);
   /// These two return ErrorCode::data_loss if `source` is at fault.
-  [[nodiscard]] Result<Piece> fetch_piece(const NodeId& source,
-                                          std::span<const ShardDescriptor> shards,
+  [[nodiscard]] Result<Piece> fetch_piece(const NodeId& source, std::span<const QueuedShard> shards,
                                           std::uint64_t offset);
-  [[nodiscard]] Status store_shard(const NodeId& source, const ShardDescriptor& shard,
+  [[nodiscard]] Status store_shard(const NodeId& source, const QueuedShard& shard,
                                    std::uint64_t size, ByteSpan first_bytes);
 
   DataContext& data_;
@@ -68,6 +77,8 @@ class ShardCopier {
   const std::shared_ptr<const PlacementMap> map_;
   WriteMeter& meter_;
   const std::stop_token stop_token_;
+  const MissingShardHandler on_missing_shard_;
+  std::vector<QueuedShard> queue_;
   ShardBatch batch_;
   std::set<NodeId> unreachable_nodes_;
 };

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/periodic_task.h"
@@ -40,8 +43,19 @@ class ShardRepairer {
   };
 
   [[nodiscard]] Status repair_shards(const std::stop_token& stop_token);
-  /// Succeeds when the shard is intact or no longer needed here.
-  [[nodiscard]] Status repair_shard(Damage& damage, const std::stop_token& stop_token);
+  /// Returns copies of the next entries of `damages_` after `previous_key`.
+  [[nodiscard]] std::vector<Damage> list_next_batch(
+      const std::optional<ShardKey>& previous_key) const;
+  /// Removes from `damages_` the shards that are then intact or no longer needed here.
+  [[nodiscard]] Status repair_batch(const std::vector<Damage>& batch,
+                                    const std::stop_token& stop_token);
+  /// Returns the dataset of the shard, or null if the shard is intact or no longer needed here.
+  [[nodiscard]] Result<std::shared_ptr<const Dataset>> confirm_damage(
+      const DataSnapshot& snapshot, const Damage& damage, const std::stop_token& stop_token);
+  [[nodiscard]] Status replace_shards(const std::shared_ptr<const PlacementMap>& map,
+                                      const std::vector<Damage>& damages,
+                                      const std::stop_token& stop_token);
+  void log_damage_if_due();
   /// Returns null if no version contains the shard.
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> find_dataset(const DataSnapshot& snapshot,
                                                                     const ShardDescriptor& shard);
@@ -52,6 +66,11 @@ class ShardRepairer {
   const std::function<void()> on_damage_;
   mutable std::mutex mutex_;
   std::map<ShardKey, Damage> damages_;
+
+  /// The remaining members belong to the task's thread.
+  std::int64_t unlogged_damage_count_ = 0;
+  std::string last_damage_description_;
+  std::chrono::steady_clock::time_point next_log_time_;
   PeriodicTask task_;
 };
 

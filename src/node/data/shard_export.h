@@ -1,0 +1,13 @@
+#pragma once
+
+#include "net/rpc.h"
+#include "storage/segment_store.h"
+
+namespace nearcut {
+
+/// Answers a kFetchShards request with a payload of at most kShardPieceBytes, which the receiver
+/// must verify. A size-only request validates the header and index of each shard.
+[[nodiscard]] Result<RpcResponse> serve_shard_request(SegmentStore& store,
+                                                      const IncomingMessage& message);
+
+}  // namespace nearcut
