@@ -8,7 +8,9 @@ namespace {
 
 /// More than the whole plan of a typical query (journal/plan-memory.md).
 constexpr std::size_t kMinHeadroomBytes = kMebibyte;
-constexpr std::chrono::seconds kReservationTimeout{10};
+/// A planner waits in order of arrival, for at most one plan of each other thread. That wait always
+/// ends, but grows with the CPU load, so the timeout must not be reached on a working node.
+constexpr std::chrono::hours kReservationTimeout{1};
 
 }  // namespace
 
