@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import tempfile
 import threading
 import urllib.request
@@ -17,6 +18,8 @@ from harness.cluster import Cluster, JsonObject
 from harness.gateway import FRAME_HEADER, FRAME_TYPES
 
 HEARTBEAT_SECONDS = 0.05
+# With an autotuned buffer, the gateway could finish a job whose stream the proxy holds.
+RECEIVE_BUFFER_BYTES = 128 * 1024
 
 # "close" ends the response, "stall" goes silent, and "hold" sends only heartbeats from then on.
 # "corrupt", "drop" and "repeat" apply to one buffer.
@@ -78,6 +81,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
     def inject_fault(self, response: BinaryIO, fault: Fault, buffer_count: int) -> bool:
         """Returns whether the response continues."""
+        with socket.fromfd(response.fileno(), socket.AF_INET, socket.SOCK_STREAM) as connection:
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         while header := response.read(FRAME_HEADER.size):
             _, frame_type, payload_bytes, _ = FRAME_HEADER.unpack(header)
             frame = header + response.read(payload_bytes)

@@ -121,14 +121,14 @@ and ingests that lost a race.
 | 3 | A scrub request during a pass was dropped, so damaged shards stayed in a `healthy` cluster | Fixed in f5ecf59; all damage in runs 6 and 7 was repaired |
 | 4 | Just after a partition, one new query was refused for a user limit that was not reached. By reading, a query that reconnects while a quota request is in flight uses the new query's grant. | Open at 6462392. The error asks for a retry in 1 s. |
 | 5 | At 80 MiB, one query was admitted and then failed because a task exceeded a storage node's work pool by 3% | Open at 6462392. The error is explicit. |
-| 6 | An empty node took 86 s to restore about 50 MB of small shards from disks that queries saturated at 6 MB/s | Unchanged; see `repair-syncs.md` |
+| 6 | An empty node took 86 s to restore about 50 MB of small shards from disks that queries saturated at 6 MB/s | Ten times faster since; see `repair-syncs.md` |
 | 7 | Three threads whose first `to_xarray` calls overlapped got an `ImportError` inside Dask | Open; probably xarray's lazy import of Dask |
 
 ### Changed tests and benchmarks
 
 | Change | As strict? |
 |---|---|
-| The resume test holds the download in a proxy before the kill | Nearly. The assertions are unchanged, and the scans' coordinator now always dies. The gateway may already have finished the held job. |
+| The resume test holds the download in a proxy before the kill | Nearly. The assertions are unchanged, and the scans' coordinator now always dies. The gateway may already have finished the held job. After this review, the proxy has a fixed receive buffer and the test asserts that the job still runs on the gateway that it kills. |
 | Two directed tests replace `FindsNoViolationInSeedsThatOnceFailed` | Yes. The seeds were probably stale. |
 | Memory tests run under sanitizers without their memory assertion | Yes. They were skipped there before. |
 | The tests of slow shared-scan members and of the link cost expect new rules | Yes, for the changed behaviour |

@@ -10,6 +10,7 @@ import xarray as xr
 
 import nearcut
 from harness.cluster import wait_until
+from harness.gateway import list_gateway_clients
 from harness.partial_output import wait_until_checkpointed
 from harness.reference import assert_bit_identical, assert_matches_reference
 from harness.replicas import damage_shards, list_shards
@@ -98,6 +99,7 @@ def test_query_names_segments_without_a_replica_and_resumes_when_they_return(sou
 
         assert isinstance(record.error, nearcut.UnreadableSegmentsError)
         assert record.error.segment_ids == lost_segment_ids
+        assert record.error.is_segment_list_complete
         assert "segment 200: time 2020-07-19" in str(record.error)
         assert record.buffers
         for path, content in contents.items():
@@ -126,6 +128,9 @@ def test_resume_finishes_the_output_after_client_and_gateway_are_killed(sources,
                 try:
                     wait_until(proxy.fault_injected.is_set, "half of the download is complete")
                     wait_until_checkpointed(output_path)
+                    job_path = f"/v1/jobs/{proxy.requests[0]['job_id']}"
+                    job = list_gateway_clients(cluster)[0].request_json("GET", job_path)
+                    assert (job["state"], job["gateway"]) == ("running", gateway["id"])
                 finally:
                     client.kill()
             cluster.kill_node(gateway)
