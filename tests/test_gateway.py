@@ -178,5 +178,6 @@ def test_failure_lists_every_unreadable_segment_with_coordinates():
         error = json.loads(stream.skip_to_frame("failure"))["error"]
         assert error["code"] == "unreadable_segments"
         assert error["unreadable_segments"] == [[index, index + 1] for index in range(6, 40, 8)]
+        assert error["is_segment_list_complete"]
         assert "(ids 6, 14, 22, 30, 38); segment 6: time 2020-01-01" in error["message"]
         assert "lat 0.5 to 89.5" in error["message"]

@@ -63,6 +63,11 @@ class UnreadableSegmentsError(NearcutError):
         ranges = self.details.get("unreadable_segments", [])
         return [segment_id for begin, end in ranges for segment_id in range(begin, end)]
 
+    @property
+    def is_segment_list_complete(self) -> bool:
+        """False if segments other than `segment_ids` may be unreadable too."""
+        return self.details.get("is_segment_list_complete", False)
+
 
 class FilterError(NearcutError):
     """A registered filter crashed, exceeded a limit or wrote malformed output."""

@@ -173,6 +173,8 @@ struct JobOutcome {
   Status status;
   /// Sorted ids of input segments, with ErrorCode::unreadable_segments.
   std::vector<std::int64_t> unreadable_segment_ids;
+  /// The number of tasks whose input may include further unreadable segments.
+  std::int64_t unchecked_task_count = 0;
   JobStatistics statistics;
 };
 

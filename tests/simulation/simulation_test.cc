@@ -169,6 +169,36 @@ TEST(SchedulerTest, ListsAllSegmentsOfTwoFailedNodes) {
   }
 }
 
+/// Returns the outcome of a job whose first and last segments are corrupt. The cluster reads about
+/// 8 result segments per second.
+JobOutcome run_job_with_corrupt_input(std::int64_t segment_count) {
+  ClusterShape cluster;
+  cluster.options.unreadable_timeout = 1s;
+  World world(cluster, kSeed);
+  JobShape job = make_time_mean(segment_count);
+  job.corrupt_input_ids = {0, segment_count * job.tasks_per_segment - 1};
+  const Client& client = world.add_client(job, {.accepts_any_outcome = true});
+  world.run_clients(60s);
+  EXPECT_EQ(world.get_violation(), std::nullopt);
+  return client.get_outcome().value();
+}
+
+TEST(SchedulerTest, CompletesSurveyThatTakesLongerThanUnreadableTimeout) {
+  const JobOutcome outcome = run_job_with_corrupt_input(/*segment_count=*/120);
+
+  EXPECT_THAT(outcome.unreadable_segment_ids, ElementsAre(0, 959));
+  EXPECT_EQ(outcome.unchecked_task_count, 0);
+}
+
+TEST(SchedulerTest, ReportsUncheckedTasksAtSurveyDeadline) {
+  const JobOutcome outcome = run_job_with_corrupt_input(/*segment_count=*/2000);
+
+  EXPECT_THAT(outcome.unreadable_segment_ids, ElementsAre(0));
+  EXPECT_GT(outcome.unchecked_task_count, 0);
+  ASSERT_FALSE(outcome.status.has_value());
+  EXPECT_THAT(outcome.status.error().message, HasSubstr("more segments may be unreadable"));
+}
+
 TEST(SchedulerTest, ReadsThroughThirdNodeIfGatewayReachesNoReplica) {
   World world({.storage_node_count = 3, .compute_node_count = 1}, kSeed);
   const std::array<std::size_t, 2> replica_indices = {0, 1};

@@ -51,6 +51,7 @@ void read_failure(const Json& document, QueryFailure& failure) {
   for (const Json& range : error.value("unreadable_segments", Json::array())) {
     failure.unreadable_segments.push_back({range.at(0), range.at(1)});
   }
+  failure.is_segment_list_complete = error.value("is_segment_list_complete", false);
   if (error.contains("retry_after_seconds")) {
     failure.retry_after_seconds = error.at("retry_after_seconds").get<double>();
   }
@@ -108,6 +109,9 @@ std::string format_failure(const QueryFailure& failure) {
                 {"message", failure.error.message}};
   for (const IndexRange& range : failure.unreadable_segments) {
     error["unreadable_segments"].push_back({range.begin, range.end});
+  }
+  if (failure.error.code == ErrorCode::unreadable_segments) {
+    error["is_segment_list_complete"] = failure.is_segment_list_complete;
   }
   if (failure.retry_after_seconds) {
     error["retry_after_seconds"] = *failure.retry_after_seconds;

@@ -83,6 +83,8 @@ struct QueryFailure {
   std::vector<IndexRange> unreadable_segments;
   /// Set for a refusal that is temporary.
   std::optional<double> retry_after_seconds;
+  /// True if all input outside `unreadable_segments` that the query still needs was readable.
+  bool is_segment_list_complete = false;
 };
 
 [[nodiscard]] std::string format_progress(const QueryProgress& progress);

@@ -224,6 +224,7 @@ class QueryRun {
     }
     failure_ = describe_unreadable_segments(
         job_->get_plan().sources, outcome.unreadable_segment_ids, outcome.status.error().message);
+    failure_.is_segment_list_complete &= outcome.unchecked_task_count == 0;
     return tl::make_unexpected(failure_.error);
   }
 

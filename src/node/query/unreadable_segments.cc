@@ -80,7 +80,8 @@ QueryFailure describe_unreadable_segments(std::span<const Source> sources,
     message += describe_segments(*sources[source_index].scan.dataset, ids) + "; ";
   }
   return {.error = {ErrorCode::unreadable_segments, fmt::format("{}cause: {}", message, cause)},
-          .unreadable_segments = convert_to_ranges(ids_by_source.begin()->second)};
+          .unreadable_segments = convert_to_ranges(ids_by_source.begin()->second),
+          .is_segment_list_complete = ids_by_source.size() == 1};
 }
 
 }  // namespace nearcut

@@ -530,6 +530,9 @@ components:
               description: Ranges of segment ids, each with an exclusive end
               type: array
               items: &counts {type: array, items: *count}
+            is_segment_list_complete:
+              description: False if segments outside `unreadable_segments` may be unreadable too
+              type: boolean
     Query:
       type: object
       required: [dataset]

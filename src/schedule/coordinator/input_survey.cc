@@ -6,7 +6,12 @@ namespace nearcut::schedule {
 namespace {
 
 /// Keeps one call of advance_survey() short.
-constexpr int kMaxReplicaChecksPerCall = 2048;
+constexpr int kMaxTasksPerCall = 2048;
+/// Probes read as much as the job would, which can take hours, so the survey needs a deadline. A
+/// short unreadable_timeout must not shorten it, since it does not make probes faster.
+constexpr Time kMinSurveyTimeout = std::chrono::seconds(25);
+/// The interval at which the dispatcher's tasks are passed to resolve_without_probe() again.
+constexpr Time kSweepInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -15,7 +20,7 @@ InputSurvey::InputSurvey(JobContext& job, const std::vector<std::int64_t>& open_
     : job_(job),
       dispatcher_(job, *this),
       cause_(std::move(cause)),
-      deadline_(job.node.now + job.node.options.unreadable_timeout / 2),
+      start_time_(job.node.now),
       open_segment_ids_(open_segment_ids.begin(), open_segment_ids.end()),
       next_segment_id_(next_segment_id) {}
 
@@ -27,33 +32,34 @@ void InputSurvey::finish_probe(const Attempt& attempt, const wire::AttemptFinish
 }
 
 void InputSurvey::fail_probe(const Attempt& attempt, const Session* failed_node) {
-  // The survey's deadline precedes the task's timeout.
+  // Probes are retried until the survey's deadline.
   std::ignore = dispatcher_.fail_attempt(attempt, failed_node);
 }
 
 std::optional<JobOutcome> InputSurvey::advance_survey() {
-  if (job_.node.now < deadline_) {
-    do {
-      std::optional<TaskId> task;
-      while (dispatcher_.get_free_capacity() > 0 && (task = take_next_task())) {
+  if (job_.node.now >= next_sweep_time_) {
+    next_sweep_time_ = job_.node.now + kSweepInterval;
+    for (const TaskId task : dispatcher_.list_tasks()) {
+      if (resolve_without_probe(task)) {
+        --probe_count_;
+        dispatcher_.finish_task(task);
+      }
+    }
+  }
+  int task_count = 0;
+  do {
+    std::optional<TaskId> task;
+    while (task_count < kMaxTasksPerCall && dispatcher_.get_free_capacity() > 0 &&
+           (task = take_next_task())) {
+      ++task_count;
+      if (!resolve_without_probe(*task)) {
         ++probe_count_;
         dispatcher_.add_task(*task);
       }
-    } while (dispatcher_.dispatch_tasks());
-    return probe_count_ == 0 ? std::optional(build_outcome()) : std::nullopt;
-  }
-  for (const TaskId task : dispatcher_.list_tasks()) {
-    dispatcher_.finish_task(task);
-    check_replicas(task);
-  }
-  for (int count = 0; count < kMaxReplicaChecksPerCall; ++count) {
-    const std::optional<TaskId> task = take_next_task();
-    if (!task) {
-      return build_outcome();
     }
-    check_replicas(*task);
-  }
-  return std::nullopt;
+  } while (dispatcher_.dispatch_tasks());
+  const bool is_finished = probe_count_ == 0 && task_count < kMaxTasksPerCall;
+  return is_finished ? std::optional(build_outcome()) : std::nullopt;
 }
 
 AttemptId InputSurvey::start_task(TaskId task, const Route& route, std::uint64_t input_bytes) {
@@ -81,34 +87,47 @@ std::optional<TaskId> InputSurvey::take_next_task() {
   return TaskId{remaining_.segment_id, remaining_.begin++};
 }
 
-void InputSurvey::check_replicas(TaskId task) {
-  const auto is_suspected = [&](const std::string& node_id) {
-    return job_.sessions.get_session(node_id).peer->suspected_since.has_value();
+bool InputSurvey::resolve_without_probe(TaskId task) {
+  const Time now = job_.node.now;
+  const Time unreachable_timeout = job_.node.options.unreadable_timeout / 2;
+  // Until then, a third node can show that a replica is unreachable only from the coordinator.
+  if (now - start_time_ < unreachable_timeout) {
+    return false;
+  }
+  const auto is_unreachable = [&](const std::string& node_id) {
+    const std::optional<Time> since = job_.sessions.get_session(node_id).peer->suspected_since;
+    return since && now - *since >= unreachable_timeout;
   };
-  if (std::ranges::all_of(job_.description.locate_task(task).replica_node_ids, is_suspected)) {
+  if (std::ranges::all_of(job_.description.locate_task(task).replica_node_ids, is_unreachable)) {
     const std::vector<std::int64_t> segment_ids = job_.description.list_run_segment_ids(task);
     unreadable_ids_.insert(segment_ids.begin(), segment_ids.end());
-  } else {
-    ++unprobed_count_;
+    return true;
   }
+  if (now - start_time_ < std::max(kMinSurveyTimeout, unreachable_timeout)) {
+    return false;
+  }
+  ++unchecked_task_count_;
+  return true;
 }
 
 JobOutcome InputSurvey::build_outcome() const {
-  if (unreadable_ids_.empty()) {
-    return {tl::make_unexpected(cause_)};
-  }
   const std::string limitation =
-      unprobed_count_ == 0
+      unchecked_task_count_ == 0
           ? ""
-          : fmt::format("; the input of {} more tasks, whose nodes are reachable, was not checked",
-                        unprobed_count_);
-  return {
-      make_error(ErrorCode::unreadable_segments,
-                 "no replica of {} input segment(s) could be read within {:g} s{} (last error: {})",
-                 unreadable_ids_.size(),
-                 std::chrono::duration<double>(job_.node.options.unreadable_timeout).count(),
-                 limitation, cause_.message),
-      {unreadable_ids_.begin(), unreadable_ids_.end()}};
+          : fmt::format("; more segments may be unreadable: the input of {} tasks was not checked",
+                        unchecked_task_count_);
+  if (unreadable_ids_.empty()) {
+    return {.status = make_error(cause_.code, "{}{}", cause_.message, limitation),
+            .unchecked_task_count = unchecked_task_count_};
+  }
+  return {.status = make_error(
+              ErrorCode::unreadable_segments,
+              "no replica of {} input segment(s) could be read within {:g} s (last error: {}){}",
+              unreadable_ids_.size(),
+              std::chrono::duration<double>(job_.node.options.unreadable_timeout).count(),
+              cause_.message, limitation),
+          .unreadable_segment_ids = {unreadable_ids_.begin(), unreadable_ids_.end()},
+          .unchecked_task_count = unchecked_task_count_};
 }
 
 }  // namespace nearcut::schedule

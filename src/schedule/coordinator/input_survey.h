@@ -9,8 +9,8 @@
 namespace nearcut::schedule {
 
 /// Finds all unreadable input of a job that is about to fail, by probing every task of its
-/// undelivered result segments. After half of SchedulerOptions::unreadable_timeout, the remaining
-/// tasks are judged only by whether a replica is reachable.
+/// undelivered result segments. The outcome counts the tasks that were not checked before the
+/// survey's deadline.
 class InputSurvey : private TaskOwner {
  public:
   /// Covers `open_segment_ids` and the segments from `next_segment_id` on.
@@ -29,19 +29,21 @@ class InputSurvey : private TaskOwner {
   bool reserve_hedge(TaskId /*task*/) override { return false; }
 
   [[nodiscard]] std::optional<TaskId> take_next_task();
-  void check_replicas(TaskId task);
+  /// Returns false if the task needs a probe. Otherwise records it as unreadable or unchecked.
+  [[nodiscard]] bool resolve_without_probe(TaskId task);
   [[nodiscard]] JobOutcome build_outcome() const;
 
   JobContext& job_;
   Dispatcher dispatcher_;
   Error cause_;
-  Time deadline_;
+  const Time start_time_;
+  Time next_sweep_time_{};
   std::deque<std::int64_t> open_segment_ids_;
   std::int64_t next_segment_id_;
   /// The remaining tasks of the current segment.
   Subtree remaining_;
   std::int64_t probe_count_ = 0;
-  std::int64_t unprobed_count_ = 0;
+  std::int64_t unchecked_task_count_ = 0;
   std::set<std::int64_t> unreadable_ids_;
 };
 
