@@ -1,6 +1,7 @@
 import uuid
 
 import pytest
+from manual_support import Examples
 
 import nearcut
 from harness.cluster import SAMPLES_DIRECTORY, start_cluster
@@ -31,6 +32,14 @@ def tiled_dataset(cluster):
     """A synthetic dataset of 40 x 90 x 180 cells in 18 segments. Tests must not change it."""
     cluster.run("generate", "tiled", "--days", 40, "--resolution", 2, "--segment-shape", "16,50,64")
     return "tiled"
+
+
+@pytest.fixture
+def examples(request):
+    """The blocks of the manual that the test's mark `examples` names. It must use all of them."""
+    examples = Examples(*request.node.get_closest_marker("examples").args)
+    yield examples
+    assert examples.remaining_blocks == [], "the test did not run these blocks"
 
 
 @pytest.fixture

@@ -74,6 +74,16 @@ def test_select_accepts_the_values_of_common_libraries(dataset, box):
     xr.testing.assert_equal(dataset.select(["sst"], **box).to_xarray(), expected)
 
 
+def test_regrid_accepts_a_dataset_of_the_cluster_as_its_grid(client, dataset):
+    selection = dataset.select("sst")
+
+    assert selection.regrid(grid=dataset).to_dict() == selection.regrid(grid=dataset.name).to_dict()
+    with pytest.raises(nearcut.InvalidQueryError, match="uses the latest"):
+        selection.regrid(grid=client.dataset(dataset.name, version=1))
+    with pytest.raises(nearcut.InvalidQueryError, match="xarray.*nearcut ingest"):
+        selection.regrid(grid=xr.Dataset())
+
+
 def test_errors_have_specific_types(cluster, client, dataset, tmp_path):
     with pytest.raises(nearcut.InvalidQueryError, match="salinity") as raised:
         dataset.select("salinity").to_xarray()

@@ -5,11 +5,12 @@ import json
 import os
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, Literal, Self, TypedDict, Unpack
+from typing import Any, Literal, Protocol, Self, TypedDict, Unpack, runtime_checkable
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from nearcut.errors import InvalidQueryError
 from nearcut.query_values import Bounds, convert_bounds, flatten_names, pack_positions
 
 GroupBy = Literal["calendar_day", "month", "season", "none"]
@@ -36,6 +37,27 @@ class HeatwaveDefinition(Placement, total=False):
     smoothing_days: int
     min_duration_days: int
     max_gap_days: int
+
+
+@runtime_checkable
+class DatasetReference(Protocol):
+    """The part of `nearcut.Dataset` that identifies it."""
+
+    name: str
+    version: int | None
+
+
+def get_grid_name(grid: str | DatasetReference | None) -> str | None:
+    if grid is None or isinstance(grid, str):
+        return grid
+    if not isinstance(grid, DatasetReference):
+        raise InvalidQueryError(
+            f"grid has the type {type(grid).__module__}.{type(grid).__name__}; expected a dataset "
+            "of the cluster or its name. Load another grid with `nearcut ingest` first"
+        )
+    if grid.version is not None:
+        raise InvalidQueryError(f"{grid=} has a version, but regrid uses the latest one")
+    return grid.name
 
 
 def convert_baseline(baseline: Bounds) -> Any:
@@ -126,17 +148,17 @@ class FilterMethods(abc.ABC):
         resolution: float | None = None,
         *,
         method: Literal["conservative", "bilinear", "nearest"] | None = None,
-        grid: str | None = None,
+        grid: str | DatasetReference | None = None,
         crop: bool | None = None,
         min_valid_fraction: float | None = None,
         **options: Unpack[Placement],
     ) -> Self:
-        """Regrids to `resolution` degrees, or to the grid of the dataset named `grid`."""
+        """Regrids to `resolution` degrees, or to the grid of the latest version of `grid`."""
         return self.filter(
             "regrid",
             method=method,
             resolution=resolution,
-            grid=grid,
+            grid=get_grid_name(grid),
             crop=crop,
             min_valid_fraction=min_valid_fraction,
             **options,
