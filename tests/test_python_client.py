@@ -61,6 +61,7 @@ def test_server_accepts_the_parameters_of_the_builder_methods(dataset):
     "box",
     [
         {"time": slice(None, datetime.date(2020, 1, 3)), "lat": slice(80, None)},
+        {"time": (None, "2020-01-03"), "level": slice(None), "lat": (80, 90), "lon": slice(None)},
         {"time": (2020, np.datetime64("2020-01-03")), "lat": np.array([80, 90], np.float32)},
         {
             "time": np.array(["2020", "2020-01-03T23"], "M8[ns]"),

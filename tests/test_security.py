@@ -188,3 +188,10 @@ def test_client_sends_no_token_to_an_unverified_or_unencrypted_server(
         assert expected_message in result.stderr
         with pytest.raises(nearcut.ConfigurationError, match=expected_message):
             nearcut.connect(config_path).list_datasets()
+
+
+def test_python_client_finds_ca_file_in_the_home_directory(tls_cluster, monkeypatch):
+    monkeypatch.setenv("HOME", str(tls_cluster.directory))
+
+    with nearcut.connect("~/cluster.json", ca_file="~/credentials/ca.pem") as client:
+        assert client.list_datasets() == tls_cluster.run_json("dataset", "list")

@@ -1,5 +1,6 @@
 """The entry points: a cluster, its datasets and its jobs."""
 
+import os
 from collections.abc import Mapping, Sequence
 from typing import Any, Self
 from urllib.parse import quote, urlencode
@@ -9,7 +10,13 @@ from nearcut.connection import Connection
 from nearcut.display import render_section
 from nearcut.errors import ConfigurationError, JsonObject
 from nearcut.query import Query
-from nearcut.query_values import Bounds, convert_bounds, flatten_names, omit_absent_values
+from nearcut.query_values import (
+    Bounds,
+    convert_bounds,
+    flatten_names,
+    is_whole_axis,
+    omit_absent_values,
+)
 
 
 class Dataset:
@@ -30,7 +37,11 @@ class Dataset:
     ) -> Query:
         """Starts a query. An axis takes a pair or a slice of inclusive bounds, or one value."""
         axes = omit_absent_values(time=time, level=level, lat=lat, lon=lon)
-        box = {axis_name: convert_bounds(axis_name, bounds) for axis_name, bounds in axes.items()}
+        box = {
+            axis_name: convert_bounds(axis_name, bounds)
+            for axis_name, bounds in axes.items()
+            if not is_whole_axis(bounds)
+        }
         document = omit_absent_values(
             dataset=self.name,
             version=self.version,
@@ -149,5 +160,6 @@ def connect(
         )
     elif config_path is not None:
         raise ConfigurationError("pass either config_path or endpoints, not both")
+    ca_file = ca_file and os.path.expanduser(ca_file)
     urls = (endpoints,) if isinstance(endpoints, str) else tuple(endpoints)
     return Client(ClientConfig(urls, (token or "").strip(), ca_file))

@@ -66,6 +66,10 @@ def convert_to_json(value: Any) -> Any:
         raise InvalidQueryError(f"the query cannot be written as JSON: {error}") from error
 
 
+def is_whole_axis(bounds: Bounds) -> bool:
+    return isinstance(bounds, slice) and bounds.start is bounds.stop is bounds.step is None
+
+
 def convert_bounds(axis_name: str, bounds: Bounds) -> Any:
     if isinstance(bounds, slice):
         if bounds.step is not None:
