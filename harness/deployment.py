@@ -58,7 +58,7 @@ class DeployedCluster(Cluster):
         inventory_path = self.root / "inventory.toml"
         inventory_path.write_text(
             f'config_directory = "{self.root}/etc"\nnearcut_path = "{NEARCUT_BINARY}"\n'
-            + inventory_text.replace("/srv/", "")
+            + inventory_text
         )
         self.run("cluster", "init", inventory_path, "--dir", self.directory)
         shutil.copytree(self.directory / "nodes", self.root / "etc", dirs_exist_ok=True)

@@ -34,3 +34,21 @@ not part of CI, which runs `systemd-analyze verify` on the units.
 - Prometheus with the generated job scraped all five nodes. `promtool check metrics` was silent.
 - A killed node, a killed and rebooted host, a replaced disk, and a replaced etcd member.
 - The recovery from two lost etcd members, through `force-new-cluster`, backup and restore.
+
+## Running every example in CI
+
+The tests ran only some pages, and replaced `https://` in them by `http://`. They now take every fenced block from
+the Markdown and compare its output with NumPy or xarray, and a further test fails for a block without a test.
+
+For the deployment guide, each host is a set of network, mount and process namespaces with overlays on its system
+directories. The example inventory, the generated `install.sh` and the guide's commands therefore run unchanged, and
+nodes run as the user `nearcut`. Four scripts replace `ssh`, `scp`, `sudo` and `systemctl`, so the units' confinement
+is still covered only by the trial above. Booting systemd in CI was not tried: it needs a delegated cgroup.
+
+| Found | Fix |
+|---|---|
+| The curl examples did not name the cluster's certificate authority | `--cacert` |
+| netCDF4-python refused the certificate, although ncdump and CDO accepted it with the same `.dodsrc` | `netCDF4.rc_set` in the example |
+| CDO took 64 s for one day of 12,419. libnetcdf prefetches only small arrays, so CDO requests each `time[i]`, at 200 requests per second. `#smallsizelimit=` and `#fetchlimit=` changed nothing. | Documented: a constraint in the URL, which takes 0.2 s |
+| The zarr-python example had placeholders, and did not say how to find a variable's index | It reads all three from the dataset's description |
+| Python refused `regrid(grid=dataset)`, `lon=slice(None)` and `ca_file="~/..."` | Accepted |

@@ -27,7 +27,7 @@ for directory in /etc /srv /usr/bin /var/lib; do
 done
 for program in nearcut nearcut-filter-host; do
   touch /usr/bin/$program
-  mount --bind -o ro "$0/$program" /usr/bin/$program
+  mount --bind -o ro ../bin/$program /usr/bin/$program
 done
 systemd-sysusers --inline 'u nearcut'
 echo ready
@@ -41,7 +41,7 @@ def boot_host(cleanup, host, directory):
     command = ["unshare", "--mount", "--pid", "--kill-child", "--mount-proc", "sh", "-ec"]
     process = cleanup.enter_context(
         subprocess.Popen(
-            [*host.command_prefix, *command, BOOT_SCRIPT, NEARCUT_BINARY.parent],
+            [*host.command_prefix, *command, BOOT_SCRIPT],
             cwd=directory,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
@@ -57,6 +57,9 @@ class Deployment(Cluster):
     def __init__(self, cleanup, home_directory, addresses):
         super().__init__(home_directory / "deployment", [], {})
         self.hosts_directory = home_directory / "hosts"
+        # The build's own files need not be executable by other users.
+        programs = [NEARCUT_BINARY, f"{NEARCUT_BINARY}-filter-host"]
+        subprocess.run(["install", "-Dt", self.hosts_directory / "bin", *programs], check=True)
         switch = Switch(cleanup)
         for address in addresses:
             boot_host(cleanup, Host(cleanup, switch, address), self.hosts_directory / address)

@@ -116,7 +116,7 @@ def checkout_shell(tmp_path):
     (tmp_path / "build/release/bin").symlink_to(NEARCUT_BINARY.parent)
     (tmp_path / "stubs").mkdir()
     (tmp_path / "stubs/cmake").symlink_to("/bin/true")
-    shell = Shell(tmp_path, os.environ)
+    shell = Shell(tmp_path, os.environ | {"TMPDIR": str(tmp_path)})
     shell.environment.pop("NEARCUT_CONFIG", None)
     shell.prepend_to_path(tmp_path / "stubs")
     yield shell
