@@ -69,8 +69,47 @@ The median gains 10%, but the ranges overlap; only the CPU time is clearly lower
 not kept: its gain is within the noise, and patching shared chunks would need a lock. A box of 4.6 GB
 that starts inside a segment took 6.2 s (0.74 GB/s, one run).
 
+## Boxes that start inside a segment
+
+Their chunks are a quarter as wide as a segment, so a frame becomes pieces of 100 to 260 KB. A small
+program wrote that pattern, 1.2 to 3.3 GB per run with a sync every 250 ms. **All runs of this section
+shared the disk and the 8 cores with other work, at a load of 11 to 25, so only ratios count.**
+
+| Series | Variant | GB/s | Aligned box: GB/s |
+|---|---|---|---|
+| 1 | Direct writes of the pieces, as before | 0.40, 0.42 | 0.93, 0.95 |
+| 1 | The same on four threads | 0.37, 0.37 | |
+| 1 | Linux AIO, waiting per frame or with 16 writes in flight | 0.24 to 0.32 | |
+| 1 | All pieces through the page cache | 0.88, 0.41 | |
+| 2 | Page cache | 0.71, 0.94, 0.82 | 0.81, 0.89, 0.75 |
+| 2 | Page cache, evicting the whole file after each sync | 0.33, 0.32, 0.35 | |
+| 3 | Page cache, 6 s after the previous run | 0.37, 0.40, 0.71 | 0.92, 1.01, 1.04 |
+| 3 | **The same, evicting only completed ranges** | 0.85, 0.86, 0.88 | |
+| 3 | That with chunks half as wide | 0.72, 0.88, 0.90 | |
+
+The guess that the latency of synchronous writes was the limit was wrong: neither threads nor AIO
+helped. The page cache, which joins the pieces into long writes, did. Its rate varied because the first
+access to a free page is slow in this virtual machine: `post_alloc_hook` took 42% of the writing
+thread's samples. Evicting synced ranges makes the kernel reuse their pages. Shared chunks must stay
+cached, or their second writer reads them from the disk.
+
+The real client, 3.2 GB to NetCDF, three alternating runs:
+
+| Variant | GB/s | Peak MiB |
+|---|---|---|
+| Aligned box | 0.90, 0.73, 0.62 | 46 |
+| Unaligned, direct pieces | 0.37, 0.36, 0.34 | 55 |
+| Unaligned, page cache | 0.24, 0.42, 0.32 | 55 |
+| **Unaligned, page cache with eviction** | 0.58, 0.52, 0.53 | 55 |
+
+Zarr uses the page cache without eviction, and rose from 0.29 to 0.35 GB/s to 0.37 to 0.45 GB/s; its
+aligned box reached 0.54 to 0.69. The layout of the files is unchanged. Four NetCDF outputs of 1.6 GB
+were byte-identical to an uninterrupted one after 15 kills at random times.
+
 ## Not yet tried
 
 - Unaligned boxes would be as fast as aligned ones if the planner cut result segments at equal widths.
+  Each task would then read two segments, usually on different nodes, and three columns of stored
+  chunks instead of two. That costs shared disks and links in order to speed up one client.
 - Of the 47 ms of CPU time of a tiny query under load, 28 ms are also spent by `nearcut --help`, which
   loads 59 shared objects.

@@ -1,4 +1,4 @@
-"""A scan from the disk, a plain subset of 10 GB, and queries of one chunk on an idle cluster."""
+"""A scan from the disk, plain subsets of 10 GB, and queries of one chunk on an idle cluster."""
 
 import json
 import os
@@ -21,11 +21,16 @@ from bench.common import (
 )
 from bench.hardware import measure_disk_read_rate, measure_disk_write_rate
 from bench.load import get_answers, run_query
-from bench.verification import MISSING_CODE, MainJobReference
+from bench.verification import MISSING_CODE, MainJobReference, select_cells
 from harness.cluster import Cluster, JsonObject, start_cluster
 
 ROUND_COUNT = 3
 SMALL_QUERY_COUNT = 200
+SUBSET_BOXES: dict[str, JsonObject] = {
+    "subset": {"lat": [-90, 90], "lon": [-180, 180]},
+    # Each edge lies inside a segment and inside a chunk.
+    "unaligned_subset": {"lat": [-88.3, 88.9], "lon": [-176.3, 178.1]},
+}
 
 
 def evict_page_cache(paths: list[Path]) -> None:
@@ -56,24 +61,32 @@ def measure_cold_scan(cluster: Cluster, reference: MainJobReference, day_count: 
     }
 
 
-def verify_subset(path: Path, reference: MainJobReference) -> None:
+def select_codes(reference: MainJobReference, box: JsonObject) -> np.ndarray:
+    spacing = 180 / reference.codes.shape[1]
+    rows, _ = select_cells(-90, spacing, box["lat"])
+    columns, _ = select_cells(-180, spacing, box["lon"])
+    return reference.codes[:, rows[0] : rows[-1] + 1, columns[0] : columns[-1] + 1]
+
+
+def verify_subset(path: Path, reference: MainJobReference, selected_codes: np.ndarray) -> None:
     expected_by_code = reference.kelvin_by_code.astype(np.float32)
     expected_by_code[MISSING_CODE] = np.nan
     with netCDF4.Dataset(path) as file:
         file.set_auto_mask(False)
-        for day, codes in enumerate(reference.codes):
+        for day, codes in enumerate(selected_codes):
             assert file["sst"][day].tobytes() == expected_by_code[codes].tobytes(), (
                 f"day {day} differs"
             )
 
 
-def measure_large_result(cluster: Cluster, reference: MainJobReference) -> JsonObject:
-    query = {"dataset": "sst", "variables": ["sst"], "dtype": "float32"}
+def measure_subset(cluster: Cluster, reference: MainJobReference, box: JsonObject) -> JsonObject:
+    query = {"dataset": "sst", "variables": ["sst"], "box": box, "dtype": "float32"}
     query_path, output_path, memory_path = (
         cluster.directory / name for name in ("query.json", "subset.nc", "memory.txt")
     )
     query_path.write_text(json.dumps(query))
-    gigabytes = reference.codes.size * np.dtype(np.float32).itemsize / 1e9
+    selected_codes = select_codes(reference, box)
+    gigabytes = selected_codes.size * np.dtype(np.float32).itemsize / 1e9
 
     def write_subset() -> None:
         cluster.command_prefix = ["/usr/bin/time", "--format=%M", f"--output={memory_path}"]
@@ -88,16 +101,15 @@ def measure_large_result(cluster: Cluster, reference: MainJobReference) -> JsonO
     for _ in range(ROUND_COUNT):
         file_rates.append(gigabytes / measure_seconds(write_subset))
         peak_mebibytes.append(int(memory_path.read_text()) / 1024)
-        verify_subset(output_path, reference)
+        verify_subset(output_path, reference, selected_codes)
         output_path.unlink()
         stream_rates.append(gigabytes / measure_seconds(count_buffers))
     return {
-        "subset_gigabytes_per_second": statistics.median(file_rates),
-        "subset_client_peak_mebibytes": max(peak_mebibytes),
-        "subset_stream_gigabytes_per_second": statistics.median(stream_rates),
-        "subset_gigabytes": gigabytes,
-        "subset_rounds": {"file": file_rates, "stream": stream_rates},
-        "disk_write_gigabytes_per_second": measure_disk_write_rate([output_path]),
+        "gigabytes_per_second": statistics.median(file_rates),
+        "client_peak_mebibytes": max(peak_mebibytes),
+        "stream_gigabytes_per_second": statistics.median(stream_rates),
+        "gigabytes": gigabytes,
+        "rounds": {"file": file_rates, "stream": stream_rates},
     }
 
 
@@ -125,7 +137,12 @@ def main() -> None:
         generate_dataset(cluster, options.days, options.seed)
         reference = MainJobReference(nearcut.connect(cluster.config_path))
         figures = measure_small_queries(cluster, reference, options.days, options.seed)
-        figures |= measure_large_result(cluster, reference)
+        for name, box in SUBSET_BOXES.items():
+            subset_figures = measure_subset(cluster, reference, box)
+            figures |= {f"{name}_{key}": value for key, value in subset_figures.items()}
+        figures["disk_write_gigabytes_per_second"] = measure_disk_write_rate(
+            [cluster.directory / "written"]
+        )
         figures |= measure_cold_scan(cluster, reference, options.days)
     print_figures(figures)
 

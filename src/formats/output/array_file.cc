@@ -18,6 +18,7 @@ namespace {
 constexpr std::size_t kMaxGapBytes = 4 * kKibibyte;
 constexpr std::size_t kMaxGroupBytes = 2 * kMebibyte;
 constexpr std::size_t kMinDirectResultBytes = 128 * kMebibyte;
+constexpr std::size_t kMinEvictedRangeBytes = 32 * kKibibyte;
 
 /// On these local file systems, preallocation is instant and direct writes have low latency.
 bool is_on_extent_file_system(const File& file) {
@@ -70,39 +71,61 @@ Status ArrayFile::write_extents(std::uint64_t base_offset,
   return {};
 }
 
+Status ArrayFile::sync() const {
+  std::vector<FileRange> ranges;
+  {
+    const std::lock_guard lock(completed_->mutex);
+    ranges.swap(completed_->ranges);
+  }
+  NEARCUT_RETURN_IF_ERROR(file_.sync());
+  // Later writes reuse these pages. In a virtual machine, the first access to other pages is slow.
+  for (const auto& [offset, size] : ranges) {
+    ::posix_fadvise(file_.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                    POSIX_FADV_DONTNEED);
+  }
+  return {};
+}
+
 Status ArrayFile::write_extent_group(std::uint64_t base_offset,
                                      std::span<const FileExtent> extents) const {
   const std::uint64_t offset = base_offset + extents.front().offset;
-  const std::size_t group_bytes = extents.back().get_end_offset() - extents.front().offset;
-  std::size_t gap_bytes = group_bytes;
+  if (const ByteSpan bytes = extents.front().bytes; extents.size() == 1) {
+    return direct_file_ && bytes.size() >= kMinDirectWriteBytes ? write_directly(offset, bytes)
+                                                                : file_.write_at(offset, bytes);
+  }
+
+  // These extents are a part of a buffer that spans several chunks. The page cache joins such parts
+  // into long writes.
+  const Block group(extents.back().get_end_offset() - extents.front().offset);
+  std::size_t gap_bytes = group.size();
   for (const FileExtent& extent : extents) {
     gap_bytes -= extent.bytes.size();
   }
-
-  const bool is_direct = direct_file_ && gap_bytes == 0 && group_bytes >= kMinDirectWriteBytes;
-  const auto write_bytes = [&](ByteSpan bytes) {
-    return is_direct ? write_directly(offset, bytes) : file_.write_at(offset, bytes);
-  };
-  if (const ByteSpan bytes = extents.front().bytes;
-      extents.size() == 1 && (!is_direct || get_direct_write_shift(bytes.data(), offset) == 0)) {
-    return write_bytes(bytes);
-  }
-
-  const Block block(group_bytes + kDirectWriteAlignment);
-  const MutableByteSpan group =
-      block.get_bytes().subspan(get_direct_write_shift(block.data(), offset), group_bytes);
   if (gap_bytes > 0) {
-    NEARCUT_RETURN_IF_ERROR(file_.read_at(offset, group));
+    NEARCUT_RETURN_IF_ERROR(file_.read_at(offset, group.get_bytes()));
   }
   for (const FileExtent& extent : extents) {
-    std::memcpy(&group[extent.offset - extents.front().offset], extent.bytes.data(),
+    std::memcpy(group.data() + (extent.offset - extents.front().offset), extent.bytes.data(),
                 extent.bytes.size());
   }
-  return write_bytes(group);
+  NEARCUT_RETURN_IF_ERROR(file_.write_at(offset, group.get_bytes()));
+  // A range with gaps stays cached for the buffer that fills them.
+  if (direct_file_ && gap_bytes == 0 && group.size() >= kMinEvictedRangeBytes) {
+    const std::lock_guard lock(completed_->mutex);
+    completed_->ranges.push_back({offset, group.size()});
+  }
+  return {};
 }
 
 /// The partial pages at both ends go through the page cache.
 Status ArrayFile::write_directly(std::uint64_t offset, ByteSpan bytes) const {
+  Block aligned_copy;
+  if (get_direct_write_shift(bytes.data(), offset) != 0) {
+    aligned_copy = Block(bytes.size() + kDirectWriteAlignment);
+    std::byte* address = aligned_copy.data() + get_direct_write_shift(aligned_copy.data(), offset);
+    std::memcpy(address, bytes.data(), bytes.size());
+    bytes = {address, bytes.size()};
+  }
   const std::size_t begin = round_up(offset, kDirectWriteAlignment) - offset;
   const std::size_t end = bytes.size() - (offset + bytes.size()) % kDirectWriteAlignment;
   NEARCUT_RETURN_IF_ERROR(

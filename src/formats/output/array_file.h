@@ -2,8 +2,11 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/file.h"
 
@@ -30,9 +33,22 @@ class ArrayFile {
   [[nodiscard]] Status write_extents(std::uint64_t base_offset,
                                      std::span<const FileExtent> extents) const;
 
-  [[nodiscard]] const File& get_file() const { return file_; }
+  /// Makes all earlier writes durable, and evicts the completed ranges of a large result from the
+  /// page cache. May run concurrently with write_extents().
+  [[nodiscard]] Status sync() const;
 
  private:
+  struct FileRange {
+    std::uint64_t offset = 0;
+    std::size_t size = 0;
+  };
+
+  /// The ranges that were written through the page cache without gaps since the last sync().
+  struct CompletedRanges {
+    std::mutex mutex;
+    std::vector<FileRange> ranges;
+  };
+
   explicit ArrayFile(File file) : file_(std::move(file)) {}
 
   [[nodiscard]] Status write_extent_group(std::uint64_t base_offset,
@@ -41,6 +57,7 @@ class ArrayFile {
 
   File file_;
   std::optional<File> direct_file_;
+  std::unique_ptr<CompletedRanges> completed_ = std::make_unique<CompletedRanges>();
 };
 
 }  // namespace nearcut

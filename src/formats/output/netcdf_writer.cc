@@ -33,7 +33,7 @@ class NetcdfWriter final : public ResultWriter {
     return get_chunk_offset(buffer.header.variable_index, position) + offset;
   }
 
-  Status sync() override { return file_.get_file().sync(); }
+  Status sync() override { return file_.sync(); }
 
  private:
   [[nodiscard]] std::uint64_t get_chunk_offset(std::size_t variable_index,

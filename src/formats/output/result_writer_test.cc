@@ -80,6 +80,10 @@ TEST_F(ResultWriterTest, NetcdfLibraryReadsRandomTilings) {
 }
 
 TEST_F(ResultWriterTest, NetcdfLibraryReadsResultLargeEnoughForDirectWrites) {
+  check_netcdf_round_trip({{0, 9, 18}, 0, {0, 301, 700}, {0, 467, 934, 1390}});
+}
+
+TEST_F(ResultWriterTest, NetcdfLibraryReadsLargeResultWhoseSegmentsShareChunks) {
   check_netcdf_round_trip({{0, 9, 18}, 0, {0, 301, 700}, {0, 333, 1133, 1401}});
 }
 

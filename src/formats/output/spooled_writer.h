@@ -17,7 +17,7 @@ class ResultSpool {
                                                 const std::filesystem::path& path, WriterMode mode);
 
   [[nodiscard]] Status write_buffer(const ResultBufferView& buffer) const;
-  [[nodiscard]] Status sync() const { return file_.get_file().sync(); }
+  [[nodiscard]] Status sync() const { return file_.sync(); }
 
   /// Returns the values of `cells`, which are row-major indices, with NaN for missing ones.
   [[nodiscard]] Result<std::vector<double>> read_values(std::size_t variable_index,
