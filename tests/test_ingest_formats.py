@@ -315,6 +315,8 @@ def test_files_with_the_same_time_step_are_refused(cluster, dataset_name, tmp_pa
         (["--part", "3/2"], "--part is '3/2'"),
         (["--memory", "1MiB"], "at least 256"),
         (["--valid-range", "packed"], "stored, unpacked, ignore"),
+        (["--standard-name", "sst"], "expected VARIABLE=NAME"),
+        (["--standard-name", "salinity="], "'salinity'; valid variables: sst, quality, wind"),
     ],
 )
 def test_invalid_argument_is_refused(cluster, dataset_name, tmp_path, arguments, cause):

@@ -85,12 +85,21 @@ def test_full_size_day_reads_back(cluster, dataset_name, samples_directory):
 
 
 @pytest.mark.parametrize(
-    "sample", ["oisst_2deg_zlev.nc", "atlantic_profiles.nc", "ghrsst_l3s_daily", "a1b_360_day.nc"]
+    ("sample", "options"),
+    [
+        ("oisst_2deg_zlev.nc", []),
+        ("atlantic_profiles.nc", []),
+        ("ghrsst_l3s_daily", []),
+        ("a1b_360_day.nc", []),
+        # The standard names of these two are not in the CF table.
+        ("gridmet_unsigned.nc", ["--standard-name", "air_temperature=air_temperature"]),
+        ("seawifs_l3m_chlorophyll.nc", ["--standard-name", "chlor_a="]),
+    ],
 )
 def test_output_of_a_sample_passes_the_cf_checker_and_opens_in_cdo(
-    cluster, dataset_name, samples_directory, tmp_path, sample
+    cluster, dataset_name, samples_directory, tmp_path, sample, options
 ):
-    cluster.run("ingest", dataset_name, samples_directory / sample)
+    cluster.run("ingest", dataset_name, samples_directory / sample, *options)
 
     cluster.run("query", "--dataset", dataset_name, "-o", tmp_path / "out.nc")
 

@@ -53,6 +53,18 @@ def test_append_takes_the_new_steps_of_a_file_that_grew(cluster, dataset_name, t
     assert_dataset_equals(cluster, dataset_name, source)
 
 
+def test_append_keeps_or_corrects_standard_names(cluster, dataset_name, tmp_path):
+    _, paths = write_days(tmp_path, 2)
+    cluster.run("ingest", dataset_name, "--standard-name", "wind=wind_speed,sst=wrong", paths[0])
+
+    correction = ["--standard-name", "SST = sea_surface_temperature"]
+    cluster.run("ingest", dataset_name, paths[1], "--append", *correction)
+
+    result = query_subset(cluster, dataset_name, ["sst", "wind"])
+    assert result.wind.standard_name == "wind_speed"
+    assert result.sst.standard_name == "sea_surface_temperature"
+
+
 def test_append_refuses_other_values_for_an_existing_step(cluster, dataset_name, tmp_path):
     sources, paths = write_days(tmp_path, 3)
     cluster.run("ingest", dataset_name, *paths[:2])

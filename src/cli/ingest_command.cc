@@ -44,6 +44,21 @@ Result<CfOptions> parse_cf_options(const Arguments& arguments) {
   return options;
 }
 
+Status parse_standard_names(const Arguments& arguments, IngestOptions& options) {
+  for (const std::string& list : arguments.get_texts("--standard-name")) {
+    for (const std::string_view text : split_list(list)) {
+      const std::size_t separator_index = text.find('=');
+      if (separator_index == std::string_view::npos) {
+        return make_error(ErrorCode::invalid_argument,
+                          "--standard-name is '{}', expected VARIABLE=NAME", text);
+      }
+      options.standard_names[std::string(trim_whitespace(text.substr(0, separator_index)))] =
+          trim_whitespace(text.substr(separator_index + 1));
+    }
+  }
+  return {};
+}
+
 Status parse_part(const std::string& text, IngestOptions& options) {
   int number = 0;
   int count = 0;
@@ -63,6 +78,7 @@ Result<IngestOptions> parse_options(const Arguments& arguments) {
                         .path_arguments = arguments.get_texts("PATH")};
   NEARCUT_ASSIGN_OR_RETURN(options.mode, parse_mode(arguments));
   NEARCUT_ASSIGN_OR_RETURN(options.cf_options, parse_cf_options(arguments));
+  NEARCUT_RETURN_IF_ERROR(parse_standard_names(arguments, options));
   NEARCUT_ASSIGN_OR_RETURN(options.segment_shape, parse_segment_shape(arguments));
   NEARCUT_ASSIGN_OR_RETURN(options.memory_bytes, parse_byte_size(arguments.get_text("--memory")));
   NEARCUT_RETURN_IF_ERROR(parse_part(arguments.get_text("--part"), options));
@@ -161,6 +177,10 @@ Command make_ingest_command() {
            {.name = "--valid-range",
             .help = "The units of the files' valid ranges; CF specifies stored",
             .value_name = "stored|unpacked|ignore"},
+           {.name = "--standard-name",
+            .help = "Correct the CF standard_name of a variable; an empty NAME removes it",
+            .value_name = "VARIABLE=NAME",
+            .is_repeated = true},
            {.name = "--part",
             .help = "Upload one of N parts, each from any host; the last to finish commits",
             .value_name = "I/N",

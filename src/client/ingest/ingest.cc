@@ -1,6 +1,7 @@
 #include "client/ingest/ingest.h"
 
 #include "base/processors.h"
+#include "base/text.h"
 #include "catalog/dataset_validation.h"
 #include "client/ingest/overlap_check.h"
 #include "client/ingest/segment_upload.h"
@@ -107,6 +108,24 @@ class SourceIngest {
     summary_.new_step_count = get_step_count(series_.dataset) - stored_step_count;
     for (const DatasetVariable& variable : series_.dataset.variables) {
       summary_.variable_names.push_back(variable.name);
+    }
+    return replace_standard_names();
+  }
+
+  Status replace_standard_names() {
+    for (const auto& [variable_name, standard_name] : options_.standard_names) {
+      const std::optional<std::size_t> index = find_name(summary_.variable_names, variable_name);
+      if (!index) {
+        return make_error(ErrorCode::invalid_argument,
+                          "--standard-name has the unknown variable '{}'; valid variables: {}",
+                          variable_name, join_names(summary_.variable_names));
+      }
+      Attributes& attributes = series_.dataset.variables[*index].attributes;
+      if (standard_name.empty()) {
+        attributes.erase("standard_name");
+      } else {
+        attributes["standard_name"] = standard_name;
+      }
     }
     return {};
   }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -29,6 +30,8 @@ struct IngestOptions {
   std::vector<std::string> path_arguments;
   IngestMode mode = IngestMode::create;
   CfOptions cf_options;
+  /// Replaces the attribute standard_name of these variables. An empty value removes it.
+  std::map<std::string, std::string> standard_names;
   std::optional<BlockShape> segment_shape;
   std::size_t memory_bytes = kGibibyte;
   /// The most threads that read at once. The default is one per processor.
