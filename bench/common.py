@@ -70,6 +70,14 @@ def make_main_job(
     }
 
 
+def get_day_slice(query: JsonObject) -> slice:
+    """Returns the time indices that a query of make_main_job selects."""
+    first, last = (
+        (datetime.date.fromisoformat(date) - FIRST_DATE).days for date in query["box"]["time"]
+    )
+    return slice(first, last + 1)
+
+
 def measure_seconds(function: Callable[[], object]) -> float:
     start_time = time.perf_counter()
     function()

@@ -3,14 +3,13 @@
 A task covers a whole spatial tile, so one cell of each tile shows whether every task counted once.
 """
 
-import datetime
 import itertools
 from collections.abc import Sequence
 
 import numpy as np
 
 import nearcut
-from bench.common import FIRST_DATE
+from bench.common import get_day_slice
 from bench.verification import compute_digest
 from harness.cluster import JsonObject
 
@@ -52,11 +51,8 @@ def verify_sampled_cells(client: nearcut.Client, answers: Sequence[tuple[JsonObj
         actual = {name: np.zeros((row_count, 2 * row_count)) for name in ("sst_mean", "sst_count")}
         for buffer in buffers:
             actual[buffer.variable][buffer.index] = buffer.data
-        first, last = (
-            (datetime.date.fromisoformat(date) - FIRST_DATE).days for date in query["box"]["time"]
-        )
         for cell, means in means_by_cell.items():
-            values = np.ma.masked_invalid(means[first : last + 1]).compressed()
+            values = np.ma.masked_invalid(means[get_day_slice(query)]).compressed()
             assert actual["sst_count"][cell] == values.size, f"sst_count of cell={cell} in {query}"
             expected_mean = values.mean() if values.size else np.nan
             np.testing.assert_allclose(actual["sst_mean"][cell], expected_mean, rtol=1e-9)

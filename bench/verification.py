@@ -15,7 +15,7 @@ import numba
 import numpy as np
 
 import nearcut
-from bench.common import CORE_COUNT, FIRST_DATE, log_progress
+from bench.common import CORE_COUNT, FIRST_DATE, get_day_slice, log_progress
 from harness.cluster import JsonObject
 from harness.reference import Axis, assert_values_match, compute_overlaps
 
@@ -107,9 +107,6 @@ class MainJobReference:
     def compute_answer(self, query: JsonObject) -> dict[str, np.ndarray]:
         """`query` is one of bench.common.make_main_job, with any placement."""
         box, (_, mask, regrid, _) = query["box"], query["filters"]
-        first, last = (
-            (datetime.date.fromisoformat(date) - FIRST_DATE).days for date in box["time"]
-        )
         west, east = box["lon"]
         overlaps = []
         for axis_index, bounds in ((1, box["lat"]), (2, [west, east + 360 * (east < west)])):
@@ -117,7 +114,7 @@ class MainJobReference:
             weights, _ = compute_overlaps(axis, regrid["resolution"], is_longitude=axis_index == 2)
             stored_indices = indices[weights.indices] % self.codes.shape[axis_index]
             overlaps.append((weights.indptr, stored_indices.astype(np.uint32), weights.data))
-        days = slice(first, last + 1)
+        days = get_day_slice(query)
         min_quality = int(mask["keep"].split()[-1])
         mean, count = compute_mean_and_count(
             self.codes[days], self.quality[days], self.kelvin_by_code, min_quality, *overlaps

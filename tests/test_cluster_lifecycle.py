@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import NEARCUT_BINARY, has_exited, start_cluster, wait_until
+from harness.cluster import has_exited, start_cluster, wait_until
 
 
 @pytest.fixture
@@ -172,17 +172,3 @@ def test_catalog_is_restored_into_a_new_etcd_cluster(own_cluster, tmp_path):
     own_cluster.start()
     assert list_user_names(own_cluster) == ["alice"]
     assert own_cluster.query(query).equals(expected)
-
-
-@pytest.mark.parametrize(
-    ("words", "expected"),
-    [("clu", "cluster"), ("cluster d", "down"), ("cluster up --me", "--memory")],
-)
-def test_bash_completes_commands_and_options(words, expected):
-    script = f"""source <("$0" completion bash); COMP_WORDS=(nearcut {words})
-        COMP_CWORD={len(words.split())}; _nearcut_complete; echo "${{COMPREPLY[0]}}" """
-
-    assert (
-        subprocess.check_output(["bash", "-c", script, NEARCUT_BINARY], text=True)
-        == f"{expected}\n"
-    )

@@ -82,11 +82,11 @@ def test_generate_refuses_invalid_arguments(cluster, arguments, cause):
     assert cause in process.stderr
 
 
-def test_a_restricted_dataset_is_closed_to_other_users(cluster, dataset_name, tmp_path):
-    member, outsider = f"member-{dataset_name}", f"outsider-{dataset_name}"
-    for user in [member, outsider]:
+def test_a_restricted_dataset_is_denied_to_other_users(cluster, dataset_name, tmp_path):
+    allowed_user, other_user = f"allowed_user-{dataset_name}", f"other_user-{dataset_name}"
+    for user in [allowed_user, other_user]:
         cluster.run("user", "add", user, "--roles", "read,ingest", "-o", tmp_path / user)
-    cluster.run("dataset", "restrict", dataset_name, member.upper())
+    cluster.run("dataset", "restrict", dataset_name, allowed_user.upper())
     commands = [
         ["generate", dataset_name, "--days", 1, "--resolution", 10],
         ["dataset", "show", dataset_name],
@@ -95,13 +95,13 @@ def test_a_restricted_dataset_is_closed_to_other_users(cluster, dataset_name, tm
     ]
 
     for command in commands:
-        assert run_as_user(cluster, tmp_path / member, *command).returncode == 0
+        assert run_as_user(cluster, tmp_path / allowed_user, *command).returncode == 0
     for command in [*commands, ["dataset", "delete", dataset_name]]:
-        assert "restricted" in run_as_user(cluster, tmp_path / outsider, *command).stderr
-    assert dataset_name not in run_as_user(cluster, tmp_path / outsider, "dataset", "list").stdout
+        assert "restricted" in run_as_user(cluster, tmp_path / other_user, *command).stderr
+    assert dataset_name not in run_as_user(cluster, tmp_path / other_user, "dataset", "list").stdout
 
     cluster.run("dataset", "unrestrict", dataset_name)
-    assert run_as_user(cluster, tmp_path / outsider, *commands[1]).returncode == 0
+    assert run_as_user(cluster, tmp_path / other_user, *commands[1]).returncode == 0
 
 
 def test_stored_shards_open_in_zarr(cluster, dataset_name, tmp_path):
@@ -214,7 +214,7 @@ def test_an_expired_ingest_and_a_purged_dataset_are_collected(tmp_path):
         assert_dataset_holds(cluster, paths)
 
 
-def test_an_ingest_writes_around_a_node_that_dies_and_the_node_returns(tmp_path):
+def test_an_ingest_bypasses_a_failed_node_which_catches_up_after_a_restart(tmp_path):
     paths = write_series(tmp_path, file_count=2, steps_per_file=4)
     with start_cluster(compute_count=1, settings=SHORT_INTERVALS) as cluster:
         failed_node, *remaining_nodes = nodes = cluster.get_nodes("storage")
@@ -236,7 +236,7 @@ def test_an_ingest_writes_around_a_node_that_dies_and_the_node_returns(tmp_path)
 
 
 @pytest.mark.parametrize("failing_process", ["client", "gateway"])
-def test_a_commit_outlasts_a_paused_storage_node_and_another_failure(failing_process):
+def test_a_commit_survives_a_paused_storage_node_and_another_failure(failing_process):
     generate = ["generate", "sst", "--days", 8, "--resolution", 4, *SEGMENT_SHAPE]
     query = {"dataset": "sst", "variables": ["sst"]}
     with start_cluster(compute_count=1) as cluster:

@@ -14,6 +14,7 @@ import pytest
 import xarray as xr
 from PIL import Image
 
+from bench.chains import place_filters
 from harness.cf_checker import list_cf_findings
 from harness.cluster import start_cluster, wait_until
 from harness.reference import assert_bit_identical, assert_values_match
@@ -125,20 +126,16 @@ def cluster(tmp_path_factory):
 
 def make_query(case, dataset="tiled", cut_index=None):
     """With `cut_index`, that many filters, `decode` included, run on storage nodes."""
-    filters = CASES[case]
-    if cut_index is not None:
-        filters = [
-            step | {"placement": "storage" if index < cut_index else "compute"}
-            for index, step in enumerate([make_filter("decode"), *filters])
-        ]
+    filters = CASES[case] if cut_index is None else [make_filter("decode"), *CASES[case]]
     box = {"time": ["2020-01-03", "2020-12-31"]}
-    return {
+    query = {
         "dataset": dataset,
         "variables": ["sst"],
         "box": box,
         "filters": filters,
         "dtype": "float64",
     }
+    return place_filters(query, cut_index)
 
 
 @pytest.fixture(scope="module")

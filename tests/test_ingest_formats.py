@@ -310,7 +310,7 @@ def test_files_with_the_same_time_step_are_refused(cluster, dataset_name, tmp_pa
     [
         (["--variables", "sst,salinity"], "salinity; valid variables: sst, quality, wind"),
         (["absent.nc"], "absent.nc"),
-        (["--append"], "dataset_"),
+        (["--append"], "unknown dataset 'dataset_"),
         (["--append", "--replace"], "exclude each other"),
         (["--part", "3/2"], "--part is '3/2'"),
         (["--memory", "1MiB"], "at least 256"),

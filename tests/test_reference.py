@@ -6,6 +6,7 @@ import random
 import numpy as np
 import pytest
 
+from bench.chains import place_filters
 from harness.cluster import start_cluster
 from harness.reference import assert_bit_identical, assert_matches_reference, compute_reference
 from harness.source_files import write_random_series
@@ -89,13 +90,8 @@ def draw_filters(generator, is_whole_circle):
 
 
 def cut_chain(query, cut_index, copy_count):
-    filters = [
-        {**step, "placement": "storage"}
-        if index < cut_index
-        else {**step, "placement": "compute", "copies": copy_count}
-        for index, step in enumerate([{"name": "decode"}, *query["filters"]])
-    ]
-    return {**query, "filters": filters}
+    filters = [{"name": "decode"}, *query["filters"]]
+    return place_filters(query | {"filters": filters}, cut_index, copies=copy_count)
 
 
 def draw_query(series, seed):

@@ -14,6 +14,7 @@ import pytest
 
 import nearcut
 from harness.cluster import start_cluster
+from harness.gateway import add_user
 
 ORDINARY_ROLES = {"read", "ingest", "register"}
 
@@ -50,8 +51,8 @@ def send_request(context, node, path, token=None):
         return exchange_request(connection, path, token)
 
 
-def add_user(cluster, name, *options):
-    return json.loads(cluster.run("user", "add", name, *options).stdout)["token"]
+def issue_token(cluster, name, *options):
+    return add_user(cluster, name, *options)[0].token
 
 
 def receive_challenge(context, node):
@@ -63,12 +64,12 @@ def receive_challenge(context, node):
 def test_every_route_refuses_invalid_credentials(tls_cluster):
     context, root_token = create_tls_context(tls_cluster), tls_cluster.read_config()["token"]
     tokens_without_role = {
-        role: add_user(tls_cluster, f"no-{role}", "--roles", ",".join(ORDINARY_ROLES - {role}))
+        role: issue_token(tls_cluster, f"no-{role}", "--roles", ",".join(ORDINARY_ROLES - {role}))
         for role in [*ORDINARY_ROLES, "admin"]
     }
     invalid_tokens = [None, "", root_token[:-1], f"no-admin.{'0' * 64}", "revoke."]
     for command in ["revoke", "rotate", "delete"]:
-        invalid_tokens.append(add_user(tls_cluster, command, "--roles", "admin"))
+        invalid_tokens.append(issue_token(tls_cluster, command, "--roles", "admin"))
         tls_cluster.run("user", command, command)
 
     for node in tls_cluster.get_nodes("storage", "compute"):
@@ -89,7 +90,7 @@ def test_every_route_refuses_invalid_credentials(tls_cluster):
 
 def test_new_token_and_roles_apply_on_every_node_at_once(tls_cluster):
     context = create_tls_context(tls_cluster)
-    add_user(tls_cluster, "Carol", "--roles", "ingest")
+    issue_token(tls_cluster, "Carol", "--roles", "ingest")
     token = json.loads(tls_cluster.run("user", "rotate", "carol").stdout)["token"]
     tls_cluster.run("user", "update", "CAROL", "--roles", "Read, ingest")
 
@@ -123,7 +124,7 @@ def test_request_rate_is_limited_except_for_the_root_token(tls_cluster):
     def collect_statuses(token):
         return {send_request(context, gateway, "/v1/node", token)[0] for _ in range(100)}
 
-    limited_token = add_user(tls_cluster, "limited", "--max-requests-per-second", 1)
+    limited_token = issue_token(tls_cluster, "limited", "--max-requests-per-second", 1)
     assert collect_statuses(limited_token) == {200, 429}
     assert collect_statuses(tls_cluster.read_config()["token"]) == {200}
 
@@ -157,7 +158,7 @@ def test_processes_listen_only_on_their_two_loopback_addresses(cluster):
 
 
 def test_secrets_are_only_in_owner_only_files_and_user_tokens_in_none(tls_cluster):
-    user_secret = add_user(tls_cluster, "erin").split(".")[1].encode()
+    user_secret = issue_token(tls_cluster, "erin").split(".")[1].encode()
     credentials = tls_cluster.directory / "credentials"
     secrets = [(credentials / name).read_bytes() for name in ["cluster.secret", "root.token"]]
     paths = [Path(f"/proc/{node['pid']}/cmdline") for node in tls_cluster.get_nodes()]

@@ -18,10 +18,10 @@ def test_concurrent_queries_share_chunks_and_match_single_runs():
     settings = {"worker_threads": 1, "disk_read_bytes_per_second": 100_000_000}
     with start_cluster(storage_count=2, compute_count=2, settings=settings) as cluster:
         generate_dataset(cluster, 16, seed=1)
-        run = partial(run_query, nearcut.connect(cluster.config_path))
+        run_on_cluster = partial(run_query, nearcut.connect(cluster.config_path))
         with ThreadPoolExecutor(len(queries)) as executor:
-            concurrent = list(executor.map(run, queries))
-        sequential = list(map(run, queries))
+            concurrent = list(executor.map(run_on_cluster, queries))
+        sequential = list(map(run_on_cluster, queries))
 
     assert [outcome.digest for outcome in concurrent] == [outcome.digest for outcome in sequential]
     assert sum_statistic(sequential, "shared_bytes") == 0

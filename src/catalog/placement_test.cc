@@ -22,7 +22,7 @@ std::vector<StorageNode> make_nodes(int node_count, int rack_count = 0) {
   return nodes;
 }
 
-PlacementMap balance(PlacementMap map, const std::vector<StorageNode>& nodes) {
+PlacementMap balance_map(PlacementMap map, const std::vector<StorageNode>& nodes) {
   EXPECT_TRUE(balance_placement(map, nodes, map.epoch + 1));
   return map;
 }
@@ -48,7 +48,7 @@ int count_new_replicas(const PlacementMap& before, const PlacementMap& after) {
 
 TEST(PlacementTest, GivesEachNodeTwentyGroupsAndManyPartners) {
   for (const int node_count : {2, 3, 4, 7, 400}) {
-    const PlacementMap map = balance({}, make_nodes(node_count));
+    const PlacementMap map = balance_map({}, make_nodes(node_count));
 
     EXPECT_EQ(get_load_range(map), std::pair(20, 20)) << node_count;
     std::map<NodeId, std::set<NodeId>> partners;
@@ -61,7 +61,7 @@ TEST(PlacementTest, GivesEachNodeTwentyGroupsAndManyPartners) {
     for (const auto& [id, node_partners] : partners) {
       ASSERT_GE(std::ssize(node_partners), std::min(node_count - 1, 19)) << id;
     }
-    EXPECT_EQ(balance(map, make_nodes(node_count)), map);
+    EXPECT_EQ(balance_map(map, make_nodes(node_count)), map);
   }
 }
 
@@ -72,7 +72,7 @@ TEST(PlacementTest, PutsReplicasInDifferentRacks) {
       return std::ranges::find(nodes, id, &StorageNode::id)->rack;
     };
 
-    const PlacementMap map = balance(balance({}, make_nodes(node_count)), nodes);
+    const PlacementMap map = balance_map(balance_map({}, make_nodes(node_count)), nodes);
 
     for (const PlacementGroup& group : map.groups) {
       ASSERT_NE(get_rack(group.replicas[0]), get_rack(group.replicas[1]));
@@ -92,29 +92,29 @@ TEST(PlacementTest, RefusesASingleNode) {
 
 TEST(PlacementTest, SpreadsALostNodeWidelyAndReturnsItsGroups) {
   const auto nodes = make_nodes(40);
-  const PlacementMap original = balance({}, nodes);
+  const PlacementMap original = balance_map({}, nodes);
   PlacementMap map = original;
 
   ASSERT_TRUE(exclude_nodes(map, {"node-3"}));
-  map = balance(map, nodes);
+  map = balance_map(map, nodes);
   EXPECT_EQ(count_new_replicas(original, map), 20);
   EXPECT_EQ(get_load_range(map), std::pair(20, 21));
 
   map.excluded_nodes.clear();
-  EXPECT_EQ(count_new_replicas(original, balance(map, nodes)), 0);
+  EXPECT_EQ(count_new_replicas(original, balance_map(map, nodes)), 0);
 }
 
 TEST(PlacementTest, RefusesToExcludeHalfOfTheNodes) {
-  PlacementMap map = balance({}, make_nodes(4));
+  PlacementMap map = balance_map({}, make_nodes(4));
 
   EXPECT_FALSE(exclude_nodes(map, {"node-0", "node-1"}));
   EXPECT_TRUE(map.excluded_nodes.empty());
 }
 
 TEST(PlacementTest, MovesOnlyTheShareOfAnAddedNode) {
-  const PlacementMap original = balance({}, make_nodes(9));
+  const PlacementMap original = balance_map({}, make_nodes(9));
 
-  const PlacementMap map = balance(original, make_nodes(10));
+  const PlacementMap map = balance_map(original, make_nodes(10));
 
   EXPECT_EQ(get_load_range(map), std::pair(18, 18));
   EXPECT_EQ(count_new_replicas(original, map), 18);
@@ -122,9 +122,9 @@ TEST(PlacementTest, MovesOnlyTheShareOfAnAddedNode) {
 
 TEST(PlacementTest, KeepsEverySegmentsHoldersWhenGroupsSplit) {
   const Dataset dataset = make_daily_dataset(2000);
-  const PlacementMap original = balance({}, make_nodes(3));
+  const PlacementMap original = balance_map({}, make_nodes(3));
 
-  const PlacementMap map = balance(original, make_nodes(30));
+  const PlacementMap map = balance_map(original, make_nodes(30));
 
   ASSERT_EQ(map.groups.size(), 240U);
   for (std::int64_t id = 0; id < get_segment_count(dataset); ++id) {
@@ -137,7 +137,7 @@ TEST(PlacementTest, KeepsEverySegmentsHoldersWhenGroupsSplit) {
 
 TEST(PlacementTest, VisitsEachSegmentInItsOwnGroup) {
   const Dataset dataset = make_daily_dataset(1000, {16, 2, 3});
-  const PlacementMap map = balance({}, make_nodes(4));
+  const PlacementMap map = balance_map({}, make_nodes(4));
   std::vector<std::int64_t> visited_ids;
 
   for (std::size_t index = 0; index < map.groups.size(); ++index) {
@@ -157,7 +157,7 @@ TEST(PlacementTest, VisitsEachSegmentInItsOwnGroup) {
 TEST(PlacementTest, KeepsARunTogetherAndSpreadsTheRunsOfATile) {
   Dataset dataset = make_daily_dataset(1);
   dataset.layout.run_length = 4;
-  const PlacementMap map = balance({}, make_nodes(3));
+  const PlacementMap map = balance_map({}, make_nodes(3));
   std::set<std::size_t> group_indices;
 
   for (std::int64_t run = 0; run < 30; ++run) {
@@ -170,7 +170,7 @@ TEST(PlacementTest, KeepsARunTogetherAndSpreadsTheRunsOfATile) {
 }
 
 TEST(PlacementTest, IgnoresAReportFromBeforeTheGroupChanged) {
-  PlacementMap map = balance({}, make_nodes(2));
+  PlacementMap map = balance_map({}, make_nodes(2));
   ReplicaReports reports;
   reports["node-0"].set_placement_epoch(1);
   reports["node-0"].set_group_count(10);

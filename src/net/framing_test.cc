@@ -10,8 +10,8 @@ namespace {
 
 using FrameKind = MessageFramePrefix::Kind;
 
-QueuedMessage make_entry(std::string header, const std::string& payload,
-                         Lane lane = Lane::automatic) {
+QueuedMessage make_queued_message(std::string header, const std::string& payload,
+                                  Lane lane = Lane::automatic) {
   return {{{Channel::data, 7}, std::move(header), copy_to_block(as_byte_span(payload)), lane}};
 }
 
@@ -58,7 +58,8 @@ TEST(FramingTest, RoundTripsPayloadsAroundTheFragmentSizeInAnyReadSize) {
   for (const std::size_t size : {std::size_t{0}, std::size_t{1}, kMaxFragmentBytes - 1,
                                  kMaxFragmentBytes, 2 * kMaxFragmentBytes + 1}) {
     std::ranges::generate(payloads.emplace_back(size, '\0'), random);
-    encoder.push_message(make_entry(std::string(size % 7, 'h'), payloads.back(), Lane::bulk));
+    encoder.push_message(
+        make_queued_message(std::string(size % 7, 'h'), payloads.back(), Lane::bulk));
   }
   const std::string stream = take_bytes(encoder);
 
@@ -75,10 +76,10 @@ TEST(FramingTest, RoundTripsPayloadsAroundTheFragmentSizeInAnyReadSize) {
 
 TEST(FramingTest, EarlierLanesOvertakeAPartlySentPayload) {
   MessageEncoder encoder;
-  encoder.push_message(make_entry("bulk", std::string(3 * kMaxFragmentBytes, 'b')));
+  encoder.push_message(make_queued_message("bulk", std::string(3 * kMaxFragmentBytes, 'b')));
   std::string stream = take_bytes(encoder, 1000);
-  encoder.push_message(make_entry("interactive", "i", Lane::interactive));
-  encoder.push_message(make_entry("control", ""));
+  encoder.push_message(make_queued_message("interactive", "i", Lane::interactive));
+  encoder.push_message(make_queued_message("control", ""));
   stream += take_bytes(encoder);
 
   const auto messages = decode_stream(stream).value();

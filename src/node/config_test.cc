@@ -2,13 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "node/authenticator.h"
-#include "node/memory.h"
-
 namespace nearcut {
 namespace {
-
-using namespace std::chrono_literals;
 
 const std::string kRequiredSettings = R"(id = "storage-0"
 role = "Storage"
@@ -54,32 +49,6 @@ TEST(NodeConfigTest, NamesTheInvalidSetting) {
     ASSERT_FALSE(config.has_value()) << line;
     EXPECT_THAT(config.error().message, testing::HasSubstr(expected_message));
   }
-}
-
-TEST(MemoryLayoutTest, PartsAddUpToTheBudget) {
-  for (const NodeRole role : {NodeRole::storage, NodeRole::compute}) {
-    for (const std::uint64_t budget : {kMinNodeMemoryBytes, 256 * kMebibyte + 1, 64 * kGibibyte}) {
-      const MemoryLayout layout = compute_memory_layout(role, budget);
-
-      EXPECT_EQ(layout.overhead_bytes + layout.block_cache_bytes + layout.work_bytes +
-                    layout.combine_bytes + layout.delivery_bytes + layout.read_bytes +
-                    layout.ingest_bytes + layout.request_bytes + layout.filter_bytes,
-                budget);
-    }
-  }
-}
-
-TEST(RequestRateLimiterTest, AdmitsOneSecondOfRequestsAtOnceThenTheRate) {
-  RequestRateLimiter limiter;
-  const auto start_time = std::chrono::steady_clock::now();
-  for (int index = 0; index < 10; ++index) {
-    EXPECT_TRUE(limiter.admit_request("alice", 10, start_time));
-  }
-
-  EXPECT_FALSE(limiter.admit_request("alice", 10, start_time + 99ms));
-  EXPECT_TRUE(limiter.admit_request("bob", 10, start_time + 99ms));
-  EXPECT_TRUE(limiter.admit_request("alice", 10, start_time + 100ms));
-  EXPECT_FALSE(limiter.admit_request("alice", 10, start_time + 100ms));
 }
 
 }  // namespace

@@ -134,18 +134,20 @@ class SegmentReaderTest : public testing::Test {
 };
 
 Dataset draw_dataset(std::mt19937_64& random) {
-  const auto draw = [&](std::int64_t inclusive_max) {
+  const auto draw_count = [&](std::int64_t inclusive_max) {
     return draw_integer(random, 1, inclusive_max);
   };
-  const BlockShape chunk{draw(3), draw(8), draw(draw(2) == 1 ? 5 : 150)};
-  const BlockShape segment{chunk.time * draw(3), chunk.lat * draw(3), chunk.lon * draw(3)};
-  std::vector<std::int64_t> extent_ends = {draw(segment.time + 1)};
-  for (std::int64_t count = draw(3); count > 1; --count) {
-    extent_ends.push_back(extent_ends.back() + draw(segment.time));
+  const BlockShape chunk{draw_count(3), draw_count(8), draw_count(draw_count(2) == 1 ? 5 : 150)};
+  const BlockShape segment{chunk.time * draw_count(3), chunk.lat * draw_count(3),
+                           chunk.lon * draw_count(3)};
+  std::vector<std::int64_t> extent_ends = {draw_count(segment.time + 1)};
+  for (std::int64_t count = draw_count(3); count > 1; --count) {
+    extent_ends.push_back(extent_ends.back() + draw_count(segment.time));
   }
-  return make_dataset(extent_ends, draw(3 * segment.lat), draw(4 * segment.lon), {segment, chunk},
-                      {static_cast<DataType>(draw(9) - 1), static_cast<DataType>(draw(9) - 1)},
-                      draw(2));
+  return make_dataset(
+      extent_ends, draw_count(3 * segment.lat), draw_count(4 * segment.lon), {segment, chunk},
+      {static_cast<DataType>(draw_count(9) - 1), static_cast<DataType>(draw_count(9) - 1)},
+      draw_count(2));
 }
 
 IndexRange draw_range(std::mt19937_64& random, IndexRange bounds) {

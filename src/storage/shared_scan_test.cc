@@ -174,7 +174,7 @@ TEST_F(SharedScanTest, DeliversRandomRegionsWhileMembersBlock) {
   }
 }
 
-TEST_F(SharedScanTest, DoesNotLendChunksThatConstraintExcludes) {
+TEST_F(SharedScanTest, DoesNotShareChunksThatConstraintExcludes) {
   load_dataset();
   Reading& constrained = add_reading(tile);
   constrained.constraints = {{0, 1e6, 2e6}};

@@ -6,28 +6,17 @@
 #include <cstring>
 #include <filesystem>
 #include <random>
-#include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "base/hash.h"
+#include "base/result_test_support.h"
 #include "storage/segment_store.h"
 #include "storage/shard_writer.h"
 #include "storage/test_shard_output.h"
 #include "storage/zarr_metadata.h"
 
 namespace nearcut::storage_test {
-
-/// Returns the value, or fails the test with the error's message.
-template <typename T>
-T get_value(Result<T> result) {
-  if (!result) {
-    throw std::runtime_error(result.error().message);
-  }
-  if constexpr (!std::is_void_v<T>) {
-    return *std::move(result);
-  }
-}
 
 MATCHER_P2(FailsWith, code, message_part, "") {
   *result_listener << (arg ? "which succeeded" : arg.error().message);

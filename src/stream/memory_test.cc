@@ -27,9 +27,9 @@ TEST(MemoryBudgetTest, RequestAboveTheLimitDoesNotWait) {
 TEST(MemoryBudgetTest, ReleaseGrantsEveryWaitingRequest) {
   MemoryBudget budget("work", /*limit_bytes=*/100);
   auto held = budget.reserve_bytes(100);
-  const auto reserve = [&] { return budget.reserve_bytes(50, std::chrono::hours(24)); };
-  auto first = std::async(std::launch::async, reserve);
-  auto second = std::async(std::launch::async, reserve);
+  const auto reserve_half = [&] { return budget.reserve_bytes(50, std::chrono::hours(24)); };
+  auto first = std::async(std::launch::async, reserve_half);
+  auto second = std::async(std::launch::async, reserve_half);
 
   held->shrink_to(0);
 

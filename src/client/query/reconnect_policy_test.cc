@@ -28,7 +28,7 @@ TEST(ReconnectPolicyTest, LeavesStalledGatewayAtOnceAndWaitsLongerForTheNext) {
   EXPECT_EQ(policy.get_stall_timeout(), 2s);
 }
 
-TEST(ReconnectPolicyTest, GivesUpEarlyOnlyIfNoGatewayWasEverReached) {
+TEST(ReconnectPolicyTest, StopsRetryingEarlyOnlyIfNoGatewayWasEverReached) {
   EXPECT_EQ(simulate_failures({}), ReconnectPolicy::kFirstConnectionTimeout);
   EXPECT_EQ(simulate_failures({.has_reached_gateway = true}), ReconnectPolicy::kReconnectTimeout);
 }
@@ -43,7 +43,7 @@ TEST(ReconnectPolicyTest, ContinuesWhenGatewayStopsAfterLongWait) {
       {.cause = unavailable, .duration = 1h, .streaming_duration = 1h}));
 }
 
-TEST(ReconnectPolicyTest, GivesUpOnRepeatedCorruptionOrServerFailure) {
+TEST(ReconnectPolicyTest, StopsRetryingOnRepeatedCorruptionOrServerFailure) {
   EXPECT_LT(simulate_failures({.cause = corrupt}), 1s);
   EXPECT_LT(simulate_failures({.cause = unavailable, .duration = 20s, .streaming_duration = 20s}),
             2min);

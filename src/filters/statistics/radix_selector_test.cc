@@ -6,7 +6,7 @@
 #include <functional>
 #include <random>
 
-#include "base/simd_target.h"
+#include "base/simd_test_support.h"
 #include "filters/common/deterministic_math.h"
 
 namespace nearcut {
@@ -79,15 +79,14 @@ TEST(RadixSelectorTest, MatchesSortingForAnyDistributionAndInstructionSet) {
       [](double x) { return x < 0 ? x : 1e9 + x; },
       [](double x) { return x * 99 * kSmallestValue; },
       [](double x) { return std::abs(x) > 2 ? x * kInfinity : x * 20 * kSmallestValue; }};
-  for (const SimdTarget target : kSimdTargets) {
-    set_simd_target_limit(target);
+  for_each_simd_target([&] {
     for (std::size_t index = 0; index < transforms.size(); ++index) {
       SCOPED_TRACE(index);
       for (const std::size_t count : {1, 2, 3, 44, 100, 1001, 6000}) {
         expect_percentiles_of_sorted_samples(transform_normal_samples(count, transforms[index]));
       }
     }
-  }
+  });
 }
 
 TEST(RadixSelectorTest, NeedsThreePassesForPackedValuesOfBothSignsAtAnyLength) {

@@ -8,7 +8,7 @@
 #include <numeric>
 #include <random>
 
-#include "base/simd_target.h"
+#include "base/result_test_support.h"
 #include "filters/common/columns.h"
 #include "filters/registry.h"
 #include "grid/axis_factory.h"
@@ -24,16 +24,6 @@ std::int64_t get_cell_index(const Grid& grid, std::int64_t time, std::int64_t le
                             std::int64_t lat, std::int64_t lon) {
   return ((time * grid.level->size() + level) * grid.lat->size() + lat) * grid.lon->size() +
          wrap_index(lon, grid.lon->size());
-}
-
-template <typename T>
-T get_value_or_throw(Result<T> result) {
-  if (!result) {
-    throw std::runtime_error(result.error().message);
-  }
-  if constexpr (!std::is_void_v<T>) {
-    return *std::move(result);
-  }
 }
 
 struct MemorySource final : BufferSource {
@@ -285,7 +275,7 @@ Result<TestChain> TestChain::create_chain(const TestDataset& data, const std::st
 }
 
 const StreamVariable& TestChain::get_variable(const std::string& name) const {
-  return get_schema().variables[get_value_or_throw(find_variable(get_schema(), name))];
+  return get_schema().variables[get_value(find_variable(get_schema(), name))];
 }
 
 TestResult TestChain::run(const TestDivision& division) const {
@@ -295,9 +285,9 @@ TestResult TestChain::run(const TestDivision& division) const {
   for (const Region& region : divide_grid(get_schema().grid, division)) {
     const Pipeline pipeline{.stages = stages_, .output_region = region};
     CollectingSink sink(get_schema(), region, result);
-    get_value_or_throw(get_last_plan().get_merge_axes().time
-                           ? run_in_partials(pipeline, division.steps_per_partial, source, sink)
-                           : pipeline.run(source, sink));
+    get_value(get_last_plan().get_merge_axes().time
+                  ? run_in_partials(pipeline, division.steps_per_partial, source, sink)
+                  : pipeline.run(source, sink));
     EXPECT_EQ(sink.row_count, region.time.size() * region.lat.size());
   }
   return result;
@@ -305,7 +295,7 @@ TestResult TestChain::run(const TestDivision& division) const {
 
 TestChain plan_chain(const TestDataset& data, const std::string& filters, const Box& box,
                      const TestDataset* other) {
-  return get_value_or_throw(TestChain::create_chain(data, filters, box, other));
+  return get_value(TestChain::create_chain(data, filters, box, other));
 }
 
 std::string get_plan_error(const TestDataset& data, const std::string& filters) {

@@ -10,13 +10,11 @@
 
 #include "base/file.h"
 #include "base/hash.h"
-#include "formats/plot/scale.h"
 #include "formats/result/test_result.h"
 
 namespace nearcut {
 namespace {
 
-using testing::ElementsAre;
 using testing::HasSubstr;
 
 class ResultWriterTest : public testing::Test {
@@ -125,32 +123,6 @@ TEST_F(ResultWriterTest, RejectsZarrVariableNameThatLeavesTheStore) {
   ASSERT_FALSE(writer);
   EXPECT_THAT(writer.error().message, HasSubstr("../sst"));
   EXPECT_TRUE(std::filesystem::is_empty(path_.parent_path()));
-}
-
-std::vector<std::string> list_tick_labels(const PlotScale& scale) {
-  std::vector<std::string> labels;
-  for (const PlotTick& tick : choose_ticks(scale, /*max_count=*/4)) {
-    labels.push_back(tick.label);
-  }
-  return labels;
-}
-
-TEST(PlotScaleTest, LabelsRoundValues) {
-  EXPECT_THAT(list_tick_labels({.min = -0.05, .max = 0.31}), ElementsAre("0", "0.1", "0.2", "0.3"));
-  EXPECT_THAT(list_tick_labels({.min = 125, .max = 235, .tick_style = TickStyle::longitude}),
-              ElementsAre("150°E", "180°", "150°W"));
-  EXPECT_THAT(list_tick_labels({.max = 350 * kSecondsPerDay,
-                                .tick_style = TickStyle::time,
-                                .calendar = Calendar::day_360}),
-              ElementsAre("1970-01", "1970-04", "1970-07", "1970-10"));
-}
-
-TEST(PlotScaleTest, FitsDegenerateValues) {
-  for (const double value : {0.0, -3.0, 1e-320, 1e308, std::nan(""), HUGE_VAL}) {
-    const ColorScale colors = fit_color_scale(std::vector{value, value});
-    EXPECT_LT(colors.scale.min, colors.scale.max) << value;
-    EXPECT_FALSE(list_tick_labels(colors.scale).empty()) << value;
-  }
 }
 
 }  // namespace

@@ -1,0 +1,66 @@
+#include "storage/segment_layout.h"
+
+#include "storage/test_support.h"
+
+namespace nearcut::storage_test {
+namespace {
+
+Result<SegmentLayout> choose_layout(std::int64_t lat_count, std::int64_t lon_count, double spacing,
+                                    std::optional<BlockShape> shape = std::nullopt) {
+  Dataset dataset = make_dataset({1}, 1, 1, {}, {DataType::int16, DataType::int8});
+  dataset.grid.lat = make_regular_axis(lat_count, spacing);
+  dataset.grid.lon = make_regular_axis(lon_count, spacing);
+  NEARCUT_ASSIGN_OR_RETURN(dataset.layout,
+                           choose_segment_layout(dataset.grid, dataset.variables, shape));
+  get_value(validate_shard_descriptor(describe_shard(dataset, 0, {}, dataset.extents[0])));
+  return dataset.layout;
+}
+
+TEST(SegmentLayoutTest, GivesOneDayOfAGlobalGridDeepSegmentsOnRoundDegrees) {
+  for (const std::int64_t cells_per_degree : {4, 10, 12, 20, 24, 50, 100}) {
+    const auto [segment, chunk, run_length] =
+        get_value(choose_layout(180 * cells_per_degree, 360 * cells_per_degree,
+                                1.0 / static_cast<double>(cells_per_degree)));
+    SCOPED_TRACE(cells_per_degree);
+    EXPECT_EQ(segment.time, 64);
+    EXPECT_EQ(chunk.time, 1);
+    EXPECT_EQ(run_length, 4);
+    EXPECT_NEAR(get_cell_count(segment) * 3, 64e6, 16e6);
+    EXPECT_NEAR(get_cell_count(chunk), 30000, 10000);
+    EXPECT_EQ(chunk.lat % cells_per_degree, 0);
+    EXPECT_EQ(chunk.lon % cells_per_degree, 0);
+  }
+}
+
+TEST(SegmentLayoutTest, GivesAnyGridChunksOfAUsefulSize) {
+  std::mt19937_64 random(2);
+  for (int iteration = 0; iteration < 500; ++iteration) {
+    const std::int64_t lat_count = draw_integer(random, 1, 2 << iteration % 13);
+    const std::int64_t lon_count = draw_integer(random, 1, 2 << iteration % 14);
+    const SegmentLayout layout = get_value(choose_layout(lat_count, lon_count, 0.0371));
+    EXPECT_GE(get_cell_count(layout.chunk_shape),
+              std::min<std::int64_t>(lat_count * lon_count, 8000))
+        << lat_count << " x " << lon_count;
+  }
+}
+
+TEST(SegmentLayoutTest, KeepsTheUsersShapeWithinTheGrid) {
+  for (const BlockShape shape :
+       {BlockShape{1, 1, 1}, {7, 13, 31}, {61, 599, 601}, {100003, 1, 1}}) {
+    EXPECT_EQ(get_value(choose_layout(720, 1440, 0.25, shape)).segment_shape, shape);
+  }
+  EXPECT_EQ(get_value(choose_layout(720, 1440, 0.25, {{1000, 99999, INT64_MAX}})).segment_shape,
+            (BlockShape{1000, 720, 1440}));
+}
+
+TEST(SegmentLayoutTest, RefusesShapesBeyondTheLimits) {
+  EXPECT_THAT(choose_layout(720, 1440, 0.25, {{4, 0, 4}}),
+              FailsWith(ErrorCode::invalid_argument, "4,0,4"));
+  EXPECT_THAT(choose_layout(720, 1440, 0.25, {{100000, 720, 1440}}),
+              FailsWith(ErrorCode::invalid_argument, "100000,720,1440"));
+  EXPECT_THAT(choose_layout(720, 1440, 0.25, {{INT64_MAX, 1, 1}}),
+              FailsWith(ErrorCode::invalid_argument, "time steps"));
+}
+
+}  // namespace
+}  // namespace nearcut::storage_test
