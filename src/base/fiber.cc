@@ -2,9 +2,11 @@
 
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
-#include <ucontext.h>
 
+#include <boost/context/detail/fcontext.hpp>
+#include <mutex>
 #include <new>
+#include <vector>
 
 #include "base/bytes.h"
 
@@ -12,77 +14,106 @@
 #include <sanitizer/tsan_interface.h>
 #endif
 
-// Debian builds Boost.Context without the variant that the sanitizers can follow.
+// Debian's boost::context::fiber does not inform the sanitizers, so this uses the layer below it.
 
 namespace nearcut {
 namespace {
 
+using boost::context::detail::fcontext_t;
+using boost::context::detail::transfer_t;
+
 constexpr std::size_t kStackBytes = kMebibyte;
 constexpr std::size_t kGuardBytes = 64 * kKibibyte;
+/// The top of a free stack stays resident, as the stack of an idle thread does.
+constexpr std::size_t kResidentStackBytes = 32 * kKibibyte;
+
+/// Mapping a stack for each fiber stalls the event loop (journal/small-query-latency.md).
+class StackPool {
+ public:
+  std::byte* take_stack() {
+    if (const std::scoped_lock lock(mutex_); !stacks_.empty()) {
+      std::byte* stack = stacks_.back();
+      stacks_.pop_back();
+      return stack;
+    }
+    void* stack = mmap(nullptr, kStackBytes, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+    if (stack == MAP_FAILED || mprotect(stack, kGuardBytes, PROT_NONE) != 0) {
+      throw std::bad_alloc();
+    }
+    return static_cast<std::byte*>(stack);
+  }
+
+  void return_stack(std::byte* stack) {
+    ASAN_UNPOISON_MEMORY_REGION(stack, kStackBytes);
+    madvise(stack + kGuardBytes, kStackBytes - kGuardBytes - kResidentStackBytes, MADV_DONTNEED);
+    const std::scoped_lock lock(mutex_);
+    stacks_.push_back(stack);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::byte*> stacks_;
+};
+
+StackPool& get_stack_pool() {
+  // Never destroyed, since fibers may end while the process exits.
+  static auto* pool = new StackPool();
+  return *pool;
+}
 
 /// One side of a switch. All members but `registers` serve the sanitizers.
 struct Context {
-  ucontext_t registers{};
+  fcontext_t registers = nullptr;
   const void* stack = nullptr;
   std::size_t stack_bytes = 0;
   void* fake_stack = nullptr;
   void* sanitizer_fiber = nullptr;
 };
 
-void finish_switch([[maybe_unused]] Context& current, [[maybe_unused]] Context& previous) {
+void finish_switch([[maybe_unused]] Context& current, Context& previous, transfer_t transfer) {
 #ifdef __SANITIZE_ADDRESS__
   __sanitizer_finish_switch_fiber(current.fake_stack, &previous.stack, &previous.stack_bytes);
 #endif
-}
-
-void switch_context(Context& current, Context& next, [[maybe_unused]] bool is_final) {
-#ifdef __SANITIZE_ADDRESS__
-  __sanitizer_start_switch_fiber(is_final ? nullptr : &current.fake_stack, next.stack,
-                                 next.stack_bytes);
-#endif
-#ifdef __SANITIZE_THREAD__
-  current.sanitizer_fiber = __tsan_get_current_fiber();
-  __tsan_switch_to_fiber(next.sanitizer_fiber, 0);
-#endif
-  swapcontext(&current.registers, &next.registers);
-  finish_switch(current, next);
+  previous.registers = transfer.fctx;
 }
 
 }  // namespace
 
 struct Fiber::State {
-  static void run_function() {
-    State& state = *resumed_state;
-    finish_switch(state.callee, state.caller);
+  static void run_function(transfer_t transfer) {
+    State& state = *static_cast<State*>(transfer.data);
+    finish_switch(state.callee, state.caller, transfer);
     state.function();
     state.is_finished = true;
-    switch_context(state.callee, state.caller, /*is_final=*/true);
+    state.switch_context(state.callee, state.caller);
   }
 
-  /// makecontext() passes only arguments of type int.
-  static inline thread_local State* resumed_state = nullptr;
+  void switch_context(Context& current, Context& next) {
+#ifdef __SANITIZE_ADDRESS__
+    __sanitizer_start_switch_fiber(is_finished ? nullptr : &current.fake_stack, next.stack,
+                                   next.stack_bytes);
+#endif
+#ifdef __SANITIZE_THREAD__
+    current.sanitizer_fiber = __tsan_get_current_fiber();
+    __tsan_switch_to_fiber(next.sanitizer_fiber, 0);
+#endif
+    finish_switch(current, next, boost::context::detail::jump_fcontext(next.registers, this));
+  }
 
   std::function<void()> function;
-  void* stack = nullptr;
+  std::byte* stack = get_stack_pool().take_stack();
   Context caller;
-  Context callee;
+  Context callee{
+      boost::context::detail::make_fcontext(stack + kStackBytes, kStackBytes, run_function), stack,
+      kStackBytes};
   bool is_finished = false;
 };
 
 Fiber::Fiber(std::function<void()> function) : state_(std::make_unique<State>()) {
   state_->function = std::move(function);
-  state_->stack = mmap(nullptr, kStackBytes, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
-  if (state_->stack == MAP_FAILED || mprotect(state_->stack, kGuardBytes, PROT_NONE) != 0) {
-    throw std::bad_alloc();
-  }
-  Context& callee = state_->callee;
-  getcontext(&callee.registers);
-  callee.stack = callee.registers.uc_stack.ss_sp = state_->stack;
-  callee.stack_bytes = callee.registers.uc_stack.ss_size = kStackBytes;
-  makecontext(&callee.registers, State::run_function, 0);
 #ifdef __SANITIZE_THREAD__
-  callee.sanitizer_fiber = __tsan_create_fiber(0);
+  state_->callee.sanitizer_fiber = __tsan_create_fiber(0);
 #endif
 }
 
@@ -90,16 +121,12 @@ Fiber::~Fiber() {
 #ifdef __SANITIZE_THREAD__
   __tsan_destroy_fiber(state_->callee.sanitizer_fiber);
 #endif
-  ASAN_UNPOISON_MEMORY_REGION(state_->stack, kStackBytes);
-  munmap(state_->stack, kStackBytes);
+  get_stack_pool().return_stack(state_->stack);
 }
 
-void Fiber::resume() {
-  State::resumed_state = state_.get();
-  switch_context(state_->caller, state_->callee, /*is_final=*/false);
-}
+void Fiber::resume() { state_->switch_context(state_->caller, state_->callee); }
 
-void Fiber::suspend() { switch_context(state_->callee, state_->caller, /*is_final=*/false); }
+void Fiber::suspend() { state_->switch_context(state_->callee, state_->caller); }
 
 bool Fiber::is_finished() const { return state_->is_finished; }
 

@@ -38,9 +38,6 @@ class Block {
 /// Returns the fixed size class that serves `size`, at most 25% above it.
 [[nodiscard]] std::size_t get_block_capacity(std::size_t size);
 
-/// Bounds the free blocks that the pool keeps resident; others return to the operating system.
-void set_block_cache_limit(std::size_t limit_bytes);
-
 /// Returns the total capacity of the live blocks.
 [[nodiscard]] std::size_t get_live_block_bytes();
 

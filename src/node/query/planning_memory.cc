@@ -2,6 +2,7 @@
 
 #include "node/memory.h"
 #include "node/query/capacity.h"
+#include "stream/mapping_pool.h"
 
 namespace nearcut {
 namespace {
@@ -76,7 +77,7 @@ Result<std::shared_ptr<const QueryPlan>> PlanningMemory::run_planner(
 
 void PlanningMemory::resize_block_cache() {
   const std::scoped_lock lock(resize_mutex_);
-  set_block_cache_limit(budget_.get_available_bytes());
+  get_mapping_pool().set_cache_limit(budget_.get_available_bytes());
 }
 
 }  // namespace nearcut
