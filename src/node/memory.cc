@@ -97,8 +97,6 @@ std::vector<std::pair<std::string, const MemoryBudget*>> NodeMemory::list_pools(
 
 void configure_allocators(const MemoryLayout& layout) {
   get_mapping_pool().set_cache_limit(layout.block_cache_bytes);
-  // The other half of the work pool covers stacks and blocks on the heap.
-  get_mapping_pool().set_shared_limit(layout.combine_bytes + layout.work_bytes / 2);
   // Each arena keeps its own free memory, and glibc raises unset thresholds to 32 MiB and more.
   mallopt(M_ARENA_MAX, static_cast<int>(layout.overhead_bytes / (16 * kMebibyte)));
   mallopt(M_MMAP_THRESHOLD, kMebibyte);

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxRetainedCapacity = 8 * kMebibyte;
 std::byte* create_mapping(std::size_t capacity) {
   void* data = mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (data == MAP_FAILED) {
-    return nullptr;
+    throw std::bad_alloc();
   }
   // A huge page would make evicted neighbors resident again.
   if (capacity <= kMaxRetainedCapacity) {
@@ -53,16 +53,9 @@ MutableByteSpan MappingPool::take_mapping(std::size_t capacity) {
     data = addresses.back();
     addresses.pop_back();
   }
-  used_bytes_ += capacity;
-  evict_mappings(lock);
   lock.unlock();
   if (data == nullptr) {
     data = create_mapping(capacity);
-  }
-  if (data == nullptr) {
-    lock.lock();
-    used_bytes_ -= capacity;
-    throw std::bad_alloc();
   }
   ASAN_UNPOISON_MEMORY_REGION(data, capacity);
   return {data, capacity};
@@ -73,33 +66,17 @@ void MappingPool::return_mapping(MutableByteSpan mapping) {
   std::unique_lock lock(mutex_);
   resident_mappings_.push_back(mapping);
   resident_bytes_ += mapping.size();
-  used_bytes_ -= mapping.size();
   evict_mappings(lock);
 }
 
-void MappingPool::set_cache_limit(std::size_t cache_bytes) {
+void MappingPool::set_cache_limit(std::size_t limit_bytes) {
   std::unique_lock lock(mutex_);
-  cache_limit_bytes_ = cache_bytes;
+  cache_limit_bytes_ = limit_bytes;
   evict_mappings(lock);
-}
-
-void MappingPool::set_shared_limit(std::size_t shared_bytes) {
-  std::unique_lock lock(mutex_);
-  shared_limit_bytes_ = shared_bytes;
-  evict_mappings(lock);
-}
-
-void MappingPool::add_external_bytes(std::ptrdiff_t change) {
-  if (change != 0) {
-    std::unique_lock lock(mutex_);
-    used_bytes_ += change;
-    evict_mappings(lock);
-  }
 }
 
 void MappingPool::evict_mappings(std::unique_lock<std::mutex>& lock) {
-  while (resident_bytes_ >
-         cache_limit_bytes_ + shared_limit_bytes_ - std::min(shared_limit_bytes_, used_bytes_)) {
+  while (resident_bytes_ > cache_limit_bytes_) {
     const MutableByteSpan mapping = resident_mappings_.front();
     resident_mappings_.pop_front();
     resident_bytes_ -= mapping.size();

@@ -32,30 +32,18 @@ TEST(MappingPoolTest, EvictsTheOldestMappingAndReusesItsAddress) {
   EXPECT_EQ(pool.take_mapping(kMebibyte).data(), oldest.data());
 }
 
-TEST(MappingPoolTest, MappingsInUseEvictFreeOnesFromTheSharedLimit) {
+TEST(MappingPoolTest, LowerLimitEvictsMappingsOfAnySize) {
   MappingPool pool;
+  const MutableByteSpan small_mapping = take_touched_mapping(pool, kMebibyte);
+  const MutableByteSpan large_mapping = take_touched_mapping(pool, 16 * kMebibyte);
+  pool.return_mapping(small_mapping);
+  pool.return_mapping(large_mapping);
+  ASSERT_TRUE(is_resident(small_mapping) && is_resident(large_mapping));
+
   pool.set_cache_limit(0);
-  pool.set_shared_limit(3 * kMebibyte);
-  const MutableByteSpan free_mapping = take_touched_mapping(pool, kMebibyte);
-  pool.return_mapping(free_mapping);
 
-  take_touched_mapping(pool, 2 * kMebibyte);
-  EXPECT_TRUE(is_resident(free_mapping));
-  take_touched_mapping(pool, 64 * kKibibyte);
-  EXPECT_FALSE(is_resident(free_mapping));
-}
-
-TEST(MappingPoolTest, ExternalMemoryEvictsFreeMappings) {
-  MappingPool pool;
-  pool.set_cache_limit(0);
-  pool.set_shared_limit(kMebibyte);
-  const MutableByteSpan mapping = take_touched_mapping(pool, kMebibyte);
-  pool.return_mapping(mapping);
-  ASSERT_TRUE(is_resident(mapping));
-
-  pool.add_external_bytes(1);
-
-  EXPECT_FALSE(is_resident(mapping));
+  EXPECT_FALSE(is_resident(small_mapping));
+  EXPECT_FALSE(is_resident(large_mapping));
 }
 
 }  // namespace

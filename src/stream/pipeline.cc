@@ -4,8 +4,6 @@
 #include <chrono>
 #include <deque>
 
-#include "stream/mapping_pool.h"
-
 namespace nearcut {
 namespace {
 
@@ -59,14 +57,6 @@ std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline) {
                   }
                 });
   return filters;
-}
-
-std::size_t get_external_memory_bytes(const Pipeline& pipeline) {
-  std::size_t memory_bytes = 0;
-  for (const Stage& stage : pipeline.stages) {
-    memory_bytes += stage.plan->get_external_memory_bytes();
-  }
-  return memory_bytes;
 }
 
 /// The filters and scratch memory of one run of a pipeline.
@@ -224,7 +214,6 @@ class Driver {
   }
 
   const Pipeline& pipeline_;
-  const ExternalMemory external_memory_{get_external_memory_bytes(pipeline_)};
   BufferSource* source_;
   BufferSink* sink_;
   OutputSink output_sink_{*this};
@@ -249,7 +238,10 @@ std::size_t Pipeline::get_memory_bytes() const {
   for (const MeasuredFilter& measured : create_filters(*this)) {
     memory_bytes += get_block_capacity(measured.scratch_bytes);
   }
-  return memory_bytes + get_external_memory_bytes(*this);
+  for (const Stage& stage : stages) {
+    memory_bytes += stage.plan->get_external_memory_bytes();
+  }
+  return memory_bytes;
 }
 
 Status Pipeline::run(BufferSource& source, BufferSink& sink) const {
