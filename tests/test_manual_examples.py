@@ -3,8 +3,6 @@
 import json
 import os
 import site
-import subprocess
-import sys
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -16,6 +14,7 @@ from PIL import Image
 
 import nearcut
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, Cluster, start_cluster
+from harness.python_package import install_python_client
 from harness.reference import assert_matches_reference, compute_reference
 from harness.source_files import write_source_file
 
@@ -253,10 +252,7 @@ def test_expressions_equal_their_numpy_forms(examples, example_cluster, source):
 def test_python_client_queries_streams_and_indexes(
     examples, shell, source, query_reference, tmp_path
 ):
-    # xarray finds the engine only in an installed package.
-    options = ["--quiet", "--no-deps", "--no-build-isolation", "--target", tmp_path / "packages"]
-    command = [sys.executable, "-m", "pip", "install", *options, REPOSITORY_DIRECTORY / "python"]
-    subprocess.run(command, check=True)
+    install_python_client(tmp_path / "packages")
     shell.environment["PYTHONPATH"] = str(tmp_path / "packages")
 
     output = shell.run_python(

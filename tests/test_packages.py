@@ -11,6 +11,7 @@ import pytest
 import xarray as xr
 
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster
+from harness.python_package import install_python_client
 from harness.reference import assert_matches_reference, compute_reference
 from harness.registered_filters import EXAMPLE_SOURCES, register_filter
 from harness.source_files import write_random_series
@@ -87,8 +88,7 @@ def test_installed_python_client_runs_the_main_job(
     requirement = (
         wheel if origin == "wheel" else f"git+file://{REPOSITORY_DIRECTORY}#subdirectory=python"
     )
-    options = ["--quiet", "--no-deps", "--no-build-isolation", "--target", tmp_path]
-    subprocess.run([sys.executable, "-m", "pip", "install", *options, requirement], check=True)
+    install_python_client(tmp_path, requirement)
     cluster.run("ingest", dataset_name, *source_paths)
     query = json.dumps(MAIN_JOB | {"dataset": dataset_name})
 

@@ -13,6 +13,7 @@ import xarray as xr
 import nearcut
 from harness.cluster import REPOSITORY_DIRECTORY
 from harness.gateway import add_user
+from harness.python_package import install_python_client
 from nearcut.xarray_backend import NearcutBackend
 
 
@@ -218,16 +219,7 @@ def test_backend_indexes_real_grids(cluster, client, dataset_name, samples_direc
 
 
 def test_installed_wheel_registers_the_xarray_engine(cluster, tiled_dataset, tmp_path):
-    install = [
-        sys.executable,
-        "-m",
-        "pip",
-        "install",
-        "--no-index",
-        "--no-deps",
-        "--no-build-isolation",
-    ]
-    subprocess.run([*install, "--target", tmp_path, REPOSITORY_DIRECTORY / "python"], check=True)
+    install_python_client(tmp_path)
     script = (
         "import xarray\n"
         f"dataset = xarray.open_dataset('nearcut://{tiled_dataset}', engine='nearcut')\n"

@@ -197,7 +197,7 @@ def assert_equal_values(reader_name: str, actual: np.ndarray, expected: np.ndarr
         assert is_equal.all(), f"{reader_name} differs from the source file"
 
 
-def measure_seconds(
+def measure_median_seconds(
     readers: dict[str, Reader], output_directory: Path, subsets: list[Subset], expected: np.ndarray
 ) -> dict[str, float]:
     """Returns each reader's median. The readers alternate, and the first subset warms up."""
@@ -227,7 +227,7 @@ def measure_cluster(
             for suffix, options in OPENDAP_OPTIONS.items():
                 readers[f"opendap_replay{suffix}"] = open_opendap_reader(url + options)
         small_seconds, large_seconds = (
-            measure_seconds(
+            measure_median_seconds(
                 readers,
                 interfaces.output_directory,
                 [draw_subset(shape, expected, generator) for _ in range(count + 1)],
