@@ -106,6 +106,13 @@ Zarr uses the page cache without eviction, and rose from 0.29 to 0.35 GB/s to 0.
 aligned box reached 0.54 to 0.69. The layout of the files is unchanged. Four NetCDF outputs of 1.6 GB
 were byte-identical to an uninterrupted one after 15 kills at random times.
 
+A later series of the same kind:
+
+| Output | Aligned: GB/s | Unaligned, direct pieces | Unaligned, final code |
+|---|---|---|---|
+| NetCDF | 0.77, 0.88, 0.74 | 0.38, 0.37, 0.43 | 0.62, 0.57, 0.84 |
+| Zarr | 0.47, 0.59, 0.76 | 0.16, 0.21, 0.32 | 0.13, 0.60, 0.56 |
+
 ## Not yet tried
 
 - Unaligned boxes would be as fast as aligned ones if the planner cut result segments at equal widths.
