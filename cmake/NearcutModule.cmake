@@ -29,7 +29,13 @@ function(add_nearcut_module name)
   if(test_sources)
     add_executable(${name}_test EXCLUDE_FROM_ALL ${test_sources})
     target_link_libraries(${name}_test PRIVATE nearcut_${name} GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    # GoogleTest shards run in parallel, since one program takes minutes under a sanitizer.
+    foreach(shard_index RANGE 3)
+      add_test(NAME ${name}_test.${shard_index} COMMAND ${name}_test
+               WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+      set_tests_properties(${name}_test.${shard_index} PROPERTIES
+                           ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard_index}")
+    endforeach()
     add_dependencies(unit_tests ${name}_test)
   endif()
 endfunction()

@@ -134,7 +134,7 @@ def test_a_segment_without_readable_replica_is_named_and_recovers_from_one_file(
         )
 
         assert process.returncode != 0
-        assert "27" in process.stderr
+        assert "segment 27" in process.stderr
         assert not (tmp_path / "a.nc").exists()
         wait_until(lambda: get_replication(cluster)["state"] == "degraded", "the loss is reported")
         paths[0].write_bytes(contents)

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
+from bench.chains import place_filters
 from harness.cluster import REPOSITORY_DIRECTORY, has_exited, start_cluster, wait_until
 from harness.faults import enter_network_namespace
 from harness.network import can_create_namespaces
@@ -60,12 +61,8 @@ APPENDED_QUERY = {"dataset": "appended", "variables": ["sst"], "dtype": "float64
 def make_scan_query(name, cut_index=None):
     """With `cut_index`, that many filters run on storage nodes and the others on compute nodes."""
     dataset, variables, filters = SCANS[name]
-    if cut_index is not None:
-        filters = [
-            step | {"placement": "storage" if index < cut_index else "compute"}
-            for index, step in enumerate(filters)
-        ]
-    return {"dataset": dataset, "variables": variables, "filters": filters, "dtype": "float64"}
+    query = {"dataset": dataset, "variables": variables, "filters": filters, "dtype": "float64"}
+    return place_filters(query, cut_index)
 
 
 def write_sparse_source(path):
