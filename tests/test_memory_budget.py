@@ -1,6 +1,9 @@
 """Peak resident memory, as the operating system reports it, and buffers behind a slow copy."""
 
+import itertools
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 import nearcut
 from bench.chains import place_filters
@@ -97,3 +100,25 @@ def test_buffers_before_slow_copy_are_bounded_by_credit():
         assert statistics["network_bytes"] > 150e6
         # The copy has three work slots, each with a window of 3 MiB at both ends of its stream.
         assert max(cluster.read_query_gauge("peak_buffered_bytes")) < 50e6
+
+
+def test_query_near_work_pool_limit_completes_or_is_refused_before_admission():
+    with start_cluster(storage_count=2, compute_count=1, memory="64MiB") as cluster:
+        cluster.run("generate", "sst", "--days=8", "--resolution=0.1")
+        client = nearcut.connect(cluster.config_path)
+        outcomes = set()
+        for width, placement, window in itertools.product(
+            (2, 5, 10, 20, 40), ({}, {"placement": "storage"}, {"placement": "compute"}), (3, 5, 7)
+        ):
+            filters = [{"name": "decode"}, {"name": "rolling_mean", "window": window} | placement]
+            box = {"lat": [0, width], "lon": [0, width]}
+            query = client.query({"dataset": "sst", "box": box, "filters": filters})
+            fits_in_memory = query.explain()["fits_in_memory"]
+            outcomes.add(fits_in_memory)
+            if fits_in_memory:
+                assert sum(buffer.data.size for buffer in query.stream()) > 0
+            else:
+                with pytest.raises(nearcut.ResourceExhaustedError, match="never fit"):
+                    list(query.stream())
+
+    assert outcomes == {False, True}

@@ -137,6 +137,28 @@ def test_user_with_six_queries_gets_one_share_of_client_link(cluster):
     assert 0.4 < sum(received_bytes[1:]) / received_bytes[0] < 2.5
 
 
+def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluster):
+    frequent_user, other_user = add_user(cluster, "frequent-user"), add_user(cluster, "other-user")
+    # Queries of 8 days are small.
+    downloads = [(other_user, 50)] + [(frequent_user, 8)] * 4 + [(frequent_user, 20)] * 2
+    received_bytes = [0] * len(downloads)
+
+    def download_results(index):
+        user, day_count = downloads[index]
+        query = remove_time_reduction(make_main_job(range(day_count)))
+        while received_bytes[0] < 100e6:
+            for buffer in connect_user(user, index).query(query).stream():
+                received_bytes[index] += buffer.data.nbytes if received_bytes[0] < 100e6 else 0
+
+    cluster.get_host(STORAGE_ADDRESS).limit_link(100e6)
+    with ThreadPoolExecutor(len(downloads)) as executor:
+        list(executor.map(download_results, range(len(downloads))))
+
+    if IS_SANITIZER_BUILD:
+        pytest.skip("the queries completed, but under a sanitizer the link is not the bottleneck")
+    assert 0.5 < sum(received_bytes[1:]) / received_bytes[0] < 2
+
+
 def test_statistics_list_tasks_of_each_copy(cluster):
     query = place_filters(make_main_job(range(10)), cut_index=2, copies=1)
 

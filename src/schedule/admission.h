@@ -60,10 +60,6 @@ class AdmissionController {
   [[nodiscard]] const AdmissionStatus& get_status(QueryId query_id) const {
     return queries_.at(query_id).status;
   }
-  /// Returns the running queries of the query's user on other gateways. Requires a running query.
-  [[nodiscard]] std::int64_t get_remote_running_count(QueryId query_id) const {
-    return users_.at(queries_.at(query_id).request.user_name).last_grant.remote_running_count;
-  }
   [[nodiscard]] AdmissionCapacity get_capacity() const { return capacity_; }
   [[nodiscard]] std::int64_t get_running_count() const { return running_count_; }
   [[nodiscard]] std::int64_t get_waiting_count() const;

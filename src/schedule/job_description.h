@@ -38,6 +38,12 @@ struct ChainProfile {
   /// The CPU time of reading and decompressing, and of each stage of the chain.
   double read_nanoseconds = 0;
   std::vector<double> stage_nanoseconds;
+
+  /// Returns true if the stages after the merge stage may run behind the link while a task does
+  /// not.
+  [[nodiscard]] bool can_separate_root() const {
+    return stage_nanoseconds.size() > task_stage_count && max_cut_index == task_stage_count;
+  }
 };
 
 /// The stored bytes of tasks, per byte of their input.

@@ -19,6 +19,7 @@ class Scheduler::Implementation {
   Implementation(SchedulerOptions options, SchedulerHost& host)
       : context_(std::move(options), host),
         result_pool_{schedule::MemoryPool(context_.options.result_pool_bytes)},
+        link_queue_(context_),
         worker_(context_) {}
 
   /// Reads the clock for one input.
@@ -36,7 +37,8 @@ class Scheduler::Implementation {
 
   void start_job(JobRequest request) {
     const CoordinatorId coordinator_id = request.coordinator_id;
-    coordinators_.try_emplace(coordinator_id, context_, std::move(request), result_pool_);
+    coordinators_.try_emplace(coordinator_id, context_, std::move(request), result_pool_,
+                              link_queue_);
   }
 
   void stop_job(CoordinatorId coordinator_id, StopMode mode) {
@@ -58,10 +60,13 @@ class Scheduler::Implementation {
       worker_.handle_ping(node_id, milliseconds(envelope.ping_interval_milliseconds()));
       wire::Envelope reply;
       *reply.mutable_pong() = worker_.get_load();
+      link_queue_.read_tags(node_id, envelope);
+      link_queue_.write_relayed_tags(node_id, reply);
       context_.send_envelope(node_id, std::move(reply));
     } else if (envelope.has_pong()) {
       context_.peers.record_pong(node_id, context_.now);
       record_load(node_id, envelope.pong());
+      link_queue_.read_tags(node_id, envelope);
     } else if (envelope.has_relayed_ping()) {
       handle_relayed_ping(envelope);
     } else if (envelope.has_commands()) {
@@ -94,12 +99,17 @@ class Scheduler::Implementation {
     for (const std::string& node_id : context_.peers.handle_tick(context_.now)) {
       wire::Envelope envelope;
       envelope.set_ping_interval_milliseconds(context_.peers.get_ping_interval() / milliseconds(1));
+      link_queue_.write_own_tags(envelope);
       context_.send_envelope(node_id, std::move(envelope));
     }
     worker_.handle_tick();
     context_.link.handle_tick(context_.now);
     record_load(context_.options.node_id, worker_.get_load());
+    const bool has_contention_begun = link_queue_.handle_tick();
     for (auto& [coordinator_id, coordinator] : coordinators_) {
+      if (has_contention_begun) {
+        coordinator.handle_link_contention();
+      }
       coordinator.handle_tick();
     }
   }
@@ -164,6 +174,11 @@ class Scheduler::Implementation {
         requesting_jobs.push_back(&coordinator.get_context());
       }
     }
+    while (const std::optional<CoordinatorId> coordinator_id = link_queue_.take_next_job()) {
+      Coordinator& coordinator = coordinators_.at(*coordinator_id);
+      coordinator.handle_link_available();
+      coordinator.advance_job();
+    }
     // When the result pool is full, the jobs take turns.
     std::ranges::stable_sort(requesting_jobs, {}, [](const schedule::JobContext* job) {
       return std::pair(!job->request.identity.is_small, job->results.get_grant_time());
@@ -178,6 +193,7 @@ class Scheduler::Implementation {
 
   schedule::NodeContext context_;
   schedule::ResultPool result_pool_;
+  schedule::LinkQueue link_queue_;
   schedule::Worker worker_;
   std::map<CoordinatorId, Coordinator> coordinators_;
   /// True if the worker may have had input since its last flush.
@@ -204,12 +220,6 @@ void Scheduler::discard_jobs(const std::function<bool(const JobIdentity&)>& is_s
 void Scheduler::handle_result_frame_released(CoordinatorId coordinator_id) {
   if (Coordinator* coordinator = implementation_->find_coordinator(coordinator_id)) {
     coordinator->handle_result_frame_released();
-  }
-}
-
-void Scheduler::set_remote_job_count(CoordinatorId coordinator_id, std::int64_t job_count) {
-  if (Coordinator* coordinator = implementation_->find_coordinator(coordinator_id)) {
-    coordinator->get_context().results.set_remote_job_count(job_count);
   }
 }
 

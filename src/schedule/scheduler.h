@@ -277,9 +277,6 @@ class Scheduler {
   /// Frees this node's partials and orphans of the selected jobs, which need no coordinator for it.
   void discard_jobs(const std::function<bool(const JobIdentity&)>& is_selected);
   void handle_result_frame_released(CoordinatorId coordinator_id);
-  /// States how many large jobs of the same user other gateways coordinate. The user's share of a
-  /// saturated link is divided between them and this gateway's.
-  void set_remote_job_count(CoordinatorId coordinator_id, std::int64_t job_count);
 
   /// Ignores a malformed `message`. `payload` is empty unless it came from send_payload().
   void handle_message(const std::string& node_id, std::string_view message, Block payload);

@@ -128,26 +128,10 @@ void Client::close_connection(StopMode mode, Time delay) {
   connection_.reset();
 }
 
-void Client::report_remote_jobs() const {
-  if (job_->get_shape().is_small) {
-    return;
-  }
-  const auto job_count = std::ranges::count_if(world_.clients, [&](const auto& other) {
-    const JobShape& shape = other->job_->get_shape();
-    return other->connection_ && other->connection_->gateway != connection_->gateway &&
-           !shape.is_small && shape.user == job_->get_shape().user;
-  });
-  connection_->gateway->post_input(
-      [job_count, id = connection_->coordinator_id](Scheduler& scheduler) {
-        scheduler.set_remote_job_count(id, job_count);
-      });
-}
-
 void Client::check_heartbeat() {
   const Time now = world_.events.get_time();
   if (connection_->gateway->is_responsive()) {
     connection_->heartbeat_time = now;
-    report_remote_jobs();
   }
   if (now - connection_->heartbeat_time >= kHeartbeatTimeout) {
     reconnect_job();

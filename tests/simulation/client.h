@@ -62,8 +62,6 @@ class Client {
   /// The gateway notices after `delay`.
   void close_connection(StopMode mode, Time delay);
   void check_heartbeat();
-  /// Does what admission does on a real gateway.
-  void report_remote_jobs() const;
   void read_next_item();
   void receive_first_frame();
   void check_frame(const Symbol& frame);

@@ -7,6 +7,26 @@ namespace {
 
 constexpr std::uint64_t kSeed = 1;
 constexpr Time kDeadline = 3600s;
+constexpr double kSlowLinkBytesPerSecond = 5e7;
+
+/// Has the pools of nodes with 256 MiB.
+ClusterShape make_small_memory_cluster() {
+  return {.shared_link_bytes_per_second = kSlowLinkBytesPerSecond,
+          .options = {.work_pool_bytes = 80 * kMebibyte,
+                      .result_pool_bytes = 30 * kMebibyte,
+                      .max_large_job_count = 20}};
+}
+
+/// Each task puts about 4 MB on the link with either `cut_index`.
+JobShape make_download(std::int64_t segment_count, std::size_t cut_index) {
+  return {.segment_count = segment_count,
+          .task_input_bytes = 12'000'000,
+          .stages = {{0.36, 0.5}},
+          .partial_bytes = 0,
+          .result_frame_count = 16,
+          .result_frame_bytes = 260'000,
+          .cut_index = cut_index};
+}
 
 /// Returns the fraction of tasks that overflow from one-core storage nodes while earlier jobs of
 /// the same gateway load the link.
@@ -41,18 +61,8 @@ TEST(LinkTest, ExpensiveChainStaysBehindVerySlowLink) {
 
 TEST(LinkTest, SendsEachFrameOnceWhenMemoryIsShortBehindSlowLink) {
   constexpr int kJobCount = 57;
-  World world({.shared_link_bytes_per_second = 5e7,
-               .options = {.work_pool_bytes = 80 * kMebibyte,
-                           .result_pool_bytes = 30 * kMebibyte,
-                           .max_large_job_count = 20}},
-              kSeed);
-  JobShape job{.segment_count = 8,
-               .task_input_bytes = 12'000'000,
-               .stages = {{0.36, 0.5}},
-               .partial_bytes = 0,
-               .result_frame_count = 16,
-               .result_frame_bytes = 260'000,
-               .cut_index = 1};
+  World world(make_small_memory_cluster(), kSeed);
+  JobShape job = make_download(/*segment_count=*/8, /*cut_index=*/1);
   for (int index = 0; index < kJobCount; ++index) {
     job.user = fmt::format("user-{}", index);
     world.add_client(job);
@@ -63,7 +73,7 @@ TEST(LinkTest, SendsEachFrameOnceWhenMemoryIsShortBehindSlowLink) {
   ASSERT_EQ(world.get_violation(), std::nullopt);
   const double result_bytes = kJobCount * job.get_result_bytes();
   EXPECT_LT(world.network.get_shared_link_bytes() / result_bytes, 1.05);
-  EXPECT_LT(to_seconds(world.events.get_time()), 1.1 * result_bytes / 5e7);
+  EXPECT_LT(to_seconds(world.events.get_time()), 1.1 * result_bytes / kSlowLinkBytesPerSecond);
 }
 
 TEST(LinkTest, UserWithJobsOnAllGatewaysGetsOneShareOfSaturatedLink) {
@@ -90,6 +100,75 @@ TEST(LinkTest, UserWithJobsOnAllGatewaysGetsOneShareOfSaturatedLink) {
         to_seconds(world.clients.front()->get_elapsed_time()) / to_seconds(world.events.get_time()),
         7.0 / 12, 0.05)
         << cut_index;
+  }
+}
+
+TEST(LinkTest, UsersGetEqualSharesOfSaturatedLinkWhenMemoryIsShortAndGatewaysAreUneven) {
+  constexpr int kJobCount = 36;
+  for (const std::size_t cut_index : {0, 1}) {
+    World world(make_small_memory_cluster(), kSeed);
+    JobShape job = make_download(/*segment_count=*/32, cut_index);
+    // One user has all 12 jobs of the first gateway, and 24 users have one job each.
+    for (int index = 0; index < kJobCount; ++index) {
+      job.user = fmt::format("user-{}", index % 3 == 0 ? 0 : index);
+      world.add_client(job);
+    }
+
+    world.run_clients(kDeadline);
+
+    ASSERT_EQ(world.get_violation(), std::nullopt);
+    const double total_seconds = to_seconds(world.events.get_time());
+    EXPECT_LT(total_seconds, 1.1 * kJobCount * job.get_result_bytes() / kSlowLinkBytesPerSecond);
+    for (const auto& client : world.clients) {
+      if (const std::string& user = client->get_job()->get_shape().user; user != "user-0") {
+        EXPECT_NEAR(to_seconds(client->get_elapsed_time()) / total_seconds, 25.0 / kJobCount, 0.06)
+            << user << " cut_index=" << cut_index;
+      }
+    }
+  }
+}
+
+TEST(LinkTest, StalledClientsLeaveSaturatedLinkToOtherUsers) {
+  constexpr int kStalledCount = 9;
+  constexpr int kReadingCount = 6;
+  World world({.shared_link_bytes_per_second = kSlowLinkBytesPerSecond}, kSeed);
+  JobShape job = make_download(/*segment_count=*/128, /*cut_index=*/1);
+  for (int index = 0; index < kStalledCount + kReadingCount; ++index) {
+    job.user = fmt::format("user-{}", index);
+    Client& client = world.add_client(job);
+    if (index < kStalledCount) {
+      world.events.schedule_after(2s, [&client] { client.stall_reading(200s); });
+    }
+  }
+  double link_bytes = 0;
+  world.events.schedule_after(60s, [&] { link_bytes = world.network.get_shared_link_bytes(); });
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_GT(link_bytes, 0.9 * 60 * kSlowLinkBytesPerSecond);
+}
+
+TEST(LinkTest, SmallResultDoesNotWaitForItsUsersTurn) {
+  World world(make_small_memory_cluster(), kSeed);
+  JobShape job = make_download(/*segment_count=*/16, /*cut_index=*/1);
+  for (int index = 0; index < 57; ++index) {
+    job.user = fmt::format("user-{}", index);
+    world.add_client(job);
+  }
+  std::vector<const Client*> small_clients;
+  for (Time start_time = 30s; start_time < 39s; start_time += 500ms) {
+    small_clients.push_back(&world.add_client(
+        {.user = "user-0", .is_small = true, .task_input_bytes = 8'000'000, .partial_bytes = 0},
+        {.start_time = start_time}));
+  }
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  // A turn takes 4.7 s. The simulated link has no priority lane, and holds about 0.8 s of frames.
+  for (const Client* client : small_clients) {
+    EXPECT_LT(to_seconds(client->get_elapsed_time()), 1.5);
   }
 }
 

@@ -48,11 +48,6 @@ AdmissionStatus AdmissionService::Registration::get_status() const {
   return service_.controller_.get_status(query_id_);
 }
 
-std::int64_t AdmissionService::Registration::get_remote_running_count() const {
-  const std::scoped_lock lock(service_.mutex_);
-  return service_.controller_.get_remote_running_count(query_id_);
-}
-
 bool AdmissionService::Registration::should_move() const {
   const std::scoped_lock lock(service_.mutex_);
   const Observer& observer = service_.observers_.at(query_id_);

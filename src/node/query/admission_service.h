@@ -31,7 +31,6 @@ class AdmissionService {
     ~Registration();
 
     [[nodiscard]] AdmissionStatus get_status() const;
-    [[nodiscard]] std::int64_t get_remote_running_count() const;
     /// Returns true if the query waits for a slot while another gateway has a free one.
     [[nodiscard]] bool should_move() const;
 

@@ -7,6 +7,7 @@
 #include "base/mix_bits.h"
 #include "node/memory.h"
 #include "schedule/node_context.h"
+#include "schedule/work_memory.h"
 
 namespace nearcut {
 namespace {
@@ -24,6 +25,11 @@ constexpr std::int64_t kMinSmallSlotCount = 16;
 constexpr std::int64_t kMaxSmallSlotCount = 64;
 constexpr std::int64_t kMinSmallQueueLength = 32;
 constexpr std::int64_t kSmallQueueLengthPerSlot = 8;
+
+/// QueryPlan::max_work_memory_bytes is that of one uncut task. Tasks are examined individually
+/// unless a pool has this multiple of it (journal/admission.md).
+constexpr std::size_t kMaxWorkOverEstimate = 3;
+constexpr std::int64_t kMaxExaminedTaskCount = 256;
 
 constexpr std::size_t kVariableBytes = 4 * kKibibyte;
 /// A filter that changes an axis keeps tables, such as regrid weights, for its input and output.
@@ -53,15 +59,40 @@ std::size_t get_schema_bytes(const Schema& schema) {
                              schema.lon_boundaries.size());
 }
 
-/// Returns what the first task reserves on a compute node, apart from a partial.
-std::size_t get_copy_memory_bytes(const PlannedJob& job, std::size_t cut_index) {
-  const bool writes_result = job.get_task_count(0) == 1;
-  const Work work{{},
-                  cut_index == 0 ? WorkInput::segments : WorkInput::cut_stream,
-                  writes_result ? WorkOutput::result : WorkOutput::partial,
-                  cut_index};
-  const std::size_t window_count = (cut_index > 0 ? 1 : 0) + (writes_result ? 1 : 0);
-  return job.get_work_memory_bytes(work) + window_count * schedule::kStreamWindowBytes;
+/// Compares `required_bytes` with the smallest `pool` of the nodes with `role`, or of all nodes.
+MemoryDemand make_demand(const Membership& membership, std::string_view pool_name,
+                         std::size_t QueryPools::* pool, std::size_t required_bytes,
+                         std::optional<NodeRole> role = std::nullopt) {
+  MemoryDemand demand{pool_name, required_bytes, SIZE_MAX};
+  const auto members = membership.get_members();
+  for (const Member& member : *members) {
+    const std::size_t limit_bytes = compute_query_pools(member).*pool;
+    if (member.role == role.value_or(member.role) && limit_bytes < demand.limit_bytes) {
+      demand.limit_bytes = limit_bytes;
+      demand.node_id = member.id;
+    }
+  }
+  return demand;
+}
+
+MemoryDemand make_work_demand(const PlannedJob& job, const Membership& membership) {
+  // Work holds its plan if the plan pool has no room for it.
+  const std::size_t plan_bytes = estimate_plan_memory_bytes(job.get_plan());
+  const auto make_role_demand = [&](std::size_t work_bytes, std::optional<NodeRole> role) {
+    return make_demand(membership, "work", &QueryPools::work_bytes, work_bytes + plan_bytes, role);
+  };
+  MemoryDemand estimate = make_role_demand(
+      job.get_plan().max_work_memory_bytes + schedule::kStreamWindowBytes, std::nullopt);
+  if (estimate.required_bytes <= estimate.limit_bytes / kMaxWorkOverEstimate) {
+    return estimate;
+  }
+  const WorkMemory memory = compute_max_work_memory(job, kMaxExaminedTaskCount);
+  return std::ranges::max(make_role_demand(memory.storage_bytes, NodeRole::storage),
+                          make_role_demand(memory.compute_bytes, NodeRole::compute), {},
+                          [](const MemoryDemand& demand) {
+                            return static_cast<double>(demand.required_bytes) /
+                                   static_cast<double>(demand.limit_bytes);
+                          });
 }
 
 std::int64_t get_max_slot_count(const NodeConfig& config) {
@@ -84,35 +115,15 @@ QueryPools compute_query_pools(const NodeRecord& node) {
 
 std::vector<MemoryDemand> list_memory_demands(const PlannedJob& job, const Membership& membership) {
   const QueryPlan& plan = job.get_plan();
-  const auto members = membership.get_members();
-  const auto make_demand = [&](std::string_view pool_name, std::size_t required_bytes,
-                               std::size_t QueryPools::* pool) {
-    MemoryDemand demand{pool_name, required_bytes, SIZE_MAX};
-    for (const Member& member : *members) {
-      if (const std::size_t limit = compute_query_pools(member).*pool; limit < demand.limit_bytes) {
-        demand.limit_bytes = limit;
-        demand.node_id = member.id;
-      }
-    }
-    return demand;
-  };
   std::size_t plan_bytes = estimate_plan_memory_bytes(plan);
   for (const auto& dataset : plan.datasets) {
     plan_bytes += 2 * estimate_metadata_memory_bytes(*dataset);
   }
   const PlacementPrediction prediction = predict_placement(job, {});
-  std::size_t work_bytes = plan.max_work_memory_bytes;
-  // A query that demands a compute node may take any of its cuts there.
-  if (const ChainProfile& profile = job.get_chain_profile();
-      profile.max_cut_index < profile.task_stage_count) {
-    for (std::size_t cut_index = profile.min_cut_index; cut_index <= profile.max_cut_index;
-         ++cut_index) {
-      work_bytes = std::max(work_bytes, get_copy_memory_bytes(job, cut_index));
-    }
-  }
-  return {make_demand("work", work_bytes, &QueryPools::work_bytes),
-          make_demand("combine", prediction.combine_memory_bytes, &QueryPools::combine_bytes),
-          make_demand("plan", plan_bytes, &QueryPools::plan_bytes)};
+  return {make_work_demand(job, membership),
+          make_demand(membership, "combine", &QueryPools::combine_bytes,
+                      prediction.combine_memory_bytes),
+          make_demand(membership, "plan", &QueryPools::plan_bytes, plan_bytes)};
 }
 
 bool needs_storage_node_memory(const QueryPlan& plan, const Membership& membership) {

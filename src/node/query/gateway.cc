@@ -243,10 +243,6 @@ class QueryRun {
 
   Status send_heartbeat() {
     if (coordinator_id_ != 0) {
-      if (report_.is_large) {
-        gateway_.scheduler.set_remote_job_count(coordinator_id_,
-                                                admission_->get_remote_running_count());
-      }
       statistics_ = gateway_.scheduler.get_job_statistics(coordinator_id_);
     }
     publish_report();

@@ -71,11 +71,6 @@ void NodeScheduler::release_result_frame(CoordinatorId coordinator_id) {
   });
 }
 
-void NodeScheduler::set_remote_job_count(CoordinatorId coordinator_id, std::int64_t job_count) {
-  scheduler_.post_input(
-      [=](Scheduler& scheduler) { scheduler.set_remote_job_count(coordinator_id, job_count); });
-}
-
 JobStatistics NodeScheduler::get_job_statistics(CoordinatorId coordinator_id) const {
   std::optional<JobStatistics> statistics;
   context_.loop.run_and_wait(

@@ -26,7 +26,6 @@ class NodeScheduler final : private SchedulerHost {
   void start_job(JobRequest request, std::shared_ptr<JobChannel> channel);
   /// Reports that the oldest unreleased frame has been freed.
   void release_result_frame(CoordinatorId coordinator_id);
-  void set_remote_job_count(CoordinatorId coordinator_id, std::int64_t job_count);
   [[nodiscard]] JobStatistics get_job_statistics(CoordinatorId coordinator_id) const;
   /// Must follow each start_job(). Frees the frames that are still in the channel.
   void stop_job(CoordinatorId coordinator_id, StopMode mode);

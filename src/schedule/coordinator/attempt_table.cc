@@ -71,7 +71,6 @@ AttemptId AttemptTable::start_attempt(Attempt attempt, const PartialDestination&
     attempt.source_command = make_source_command(attempt, command);
     command.set_source_node_id(route.source->node_id);
   }
-  command.set_extra_slot_charge(route.extra_slot_charge);
   command.set_action(get_action(attempt.kind));
   command.set_input(static_cast<unsigned>(get_input(attempt)));
   command.set_output(
@@ -87,6 +86,7 @@ AttemptId AttemptTable::start_attempt(Attempt attempt, const PartialDestination&
 
   ++route.node->attempt_count;
   count_queued(attempt, 1);
+  link_.add_attempt(attempt.link_bytes);
   attempts_.emplace(last_attempt_id_, std::move(attempt));
   return last_attempt_id_;
 }
@@ -159,6 +159,7 @@ void AttemptTable::count_queued(const Attempt& attempt, int change) {
 
 void AttemptTable::erase_attempt(const Attempt& attempt) {
   count_queued(attempt, -1);
+  link_.remove_attempt(attempt.link_bytes, attempt.is_started);
   --attempt.route.node->attempt_count;
   if (attempt.route.source != nullptr) {
     --attempt.route.source->attempt_count;

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "schedule/coordinator/link_queue.h"
 #include "schedule/coordinator/result_receiver.h"
 #include "schedule/coordinator/session_table.h"
 
@@ -17,9 +18,6 @@ struct Route {
   /// The node that sends to `node` once that has reserved its memory, or nullptr.
   Session* source = nullptr;
   std::size_t cut_index = 0;
-  /// The slots that the user is charged on `node` beyond the one that the attempt takes. They stand
-  /// for the user's work on other gateways.
-  float extra_slot_charge = 0;
 };
 
 /// Where a partial goes. Without a combiner, a task writes result frames.
@@ -46,6 +44,8 @@ struct Attempt {
   Subtree subtree;
   Route route;
   std::uint64_t input_bytes = 0;
+  /// The estimated payload between storage and compute nodes.
+  std::int64_t link_bytes = 0;
   bool writes_result = false;
   /// The time of dispatch, then of the start.
   Time start_time{};
@@ -61,10 +61,11 @@ struct Attempt {
 /// Starts and ends the attempts of one coordinator, and counts them for each node.
 class AttemptTable {
  public:
-  AttemptTable(NodeContext& context, SessionTable& sessions, ResultReceiver& results)
-      : context_(context), sessions_(sessions), results_(results) {}
+  AttemptTable(NodeContext& context, SessionTable& sessions, ResultReceiver& results,
+               LinkAccount& link)
+      : context_(context), sessions_(sessions), results_(results), link_(link) {}
 
-  /// `attempt` needs its kind, subtree, route and input bytes. `first_frame_index` applies if it
+  /// `attempt` needs its kind, subtree, route and byte counts. `first_frame_index` applies if it
   /// writes result frames.
   AttemptId start_attempt(Attempt attempt, const PartialDestination& destination = {},
                           std::int64_t first_frame_index = 0);
@@ -85,6 +86,7 @@ class AttemptTable {
   NodeContext& context_;
   SessionTable& sessions_;
   ResultReceiver& results_;
+  LinkAccount& link_;
   std::unordered_map<AttemptId, Attempt> attempts_;
   AttemptId last_attempt_id_ = 0;
 };

@@ -19,8 +19,9 @@ bool is_retriable(ErrorCode code) {
 
 }  // namespace
 
-Coordinator::Coordinator(NodeContext& context, JobRequest request, ResultPool& result_pool)
-    : job_(context, std::move(request), result_pool), segments_(job_) {
+Coordinator::Coordinator(NodeContext& context, JobRequest request, ResultPool& result_pool,
+                         LinkQueue& link_queue)
+    : job_(context, std::move(request), result_pool, link_queue), segments_(job_) {
   const ChainProfile& profile = job_.description.get_chain_profile();
   job_.statistics.stages.resize(profile.stage_nanoseconds.size());
   job_.statistics.task_counts_by_cut.resize(profile.task_stage_count + 1);
@@ -112,6 +113,17 @@ void Coordinator::handle_tick() {
     segments_.handle_tick();
     probe_suspected_nodes();
   }
+}
+
+void Coordinator::handle_link_contention() {
+  if (phase_ == Phase::running) {
+    get_dispatcher().recall_queued_tasks(/*min_link_bytes=*/1);
+  }
+}
+
+void Coordinator::handle_link_available() {
+  has_input_ = true;
+  get_dispatcher().mark_all_dispatchable();
 }
 
 void Coordinator::advance_job() {

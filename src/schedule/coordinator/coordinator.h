@@ -12,13 +12,18 @@ namespace nearcut::schedule {
 /// that fail, and ends the job.
 class Coordinator {
  public:
-  Coordinator(NodeContext& context, JobRequest request, ResultPool& result_pool);
+  Coordinator(NodeContext& context, JobRequest request, ResultPool& result_pool,
+              LinkQueue& link_queue);
 
   void handle_report(const std::string& node_id, const wire::Report& report);
   void handle_result_frame(const std::string& node_id, const wire::Frame& header, Block frame);
   void handle_result_frame_released();
   void handle_disconnect(const std::string& node_id);
   void handle_tick();
+  /// Returns the job's unstarted attempts to the LinkQueue.
+  void handle_link_contention();
+  /// Follows LinkQueue::take_next_job().
+  void handle_link_available();
   /// Acts on the inputs since the last call. The commands wait for SessionTable::flush().
   void advance_job();
   void close_sessions(StopMode mode);

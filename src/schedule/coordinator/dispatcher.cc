@@ -174,10 +174,14 @@ void Dispatcher::handle_demand(Session& node) {
 }
 
 void Dispatcher::handle_tick() {
+  mark_all_dispatchable();
+  should_rebalance_ = true;
+}
+
+void Dispatcher::mark_all_dispatchable() {
   for (auto& [node_id, node] : job_.sessions.get_sessions()) {
     mark_dispatchable(node);
   }
-  should_rebalance_ = true;
 }
 
 bool Dispatcher::dispatch_tasks() {
@@ -349,10 +353,11 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
       shares_scans_on(*task.replicas.front())
           ? find_shared_scan_route(task)
           : job_.router.find_route(task.id, task.replicas, std::cref(accepts));
-  if (route) {
-    start_attempt(task, *route);
+  if (!route || !owner_.request_link(task.id, *route, task.input_bytes)) {
+    return false;
   }
-  return route.has_value();
+  start_attempt(task, *route);
+  return true;
 }
 
 void Dispatcher::record_duration(const Attempt& attempt) {
@@ -375,10 +380,13 @@ Time Dispatcher::get_expected_duration(const Task& task, const Session& node) co
   return Time(static_cast<Time::rep>(rate * static_cast<double>(task.input_bytes)));
 }
 
-void Dispatcher::recall_queued_tasks() {
+void Dispatcher::recall_queued_tasks(std::int64_t min_link_bytes) {
   for (auto& [task_id, task] : tasks_) {
-    if (task.attempt_ids.size() == 1 && task.is_movable() &&
-        !job_.attempts.find_attempt(task.attempt_ids.front())->is_started) {
+    if (task.attempt_ids.size() != 1 || !task.is_movable()) {
+      continue;
+    }
+    const Attempt& attempt = *job_.attempts.find_attempt(task.attempt_ids.front());
+    if (!attempt.is_started && attempt.link_bytes >= min_link_bytes) {
       release_attempts(task);
       enqueue_task(task);
     }
@@ -422,8 +430,9 @@ void Dispatcher::hedge_running_task(Task& task, const Attempt& attempt) {
   if (duration < silence_timeout || (attempt.writes_result && job_.results.has_requests())) {
     return;
   }
-  // The duration of a task in a shared scan depends on the number of members.
-  const bool has_budget = !attempt.has_output && !shares_scans_on(*attempt.route.node) &&
+  const bool depends_on_other_jobs =
+      shares_scans_on(*attempt.route.node) || (attempt.link_bytes > 0 && job_.link.is_contended());
+  const bool has_budget = !attempt.has_output && !depends_on_other_jobs &&
                           job_.statistics.hedged_task_count <
                               kMinHedgeBudget + finished_count_ / kFinishedTasksPerHedge;
   if (!has_budget && age < kOverdueFactor * silence_timeout) {

@@ -13,6 +13,11 @@ namespace nearcut::schedule {
 class TaskOwner {
  public:
   virtual ~TaskOwner() = default;
+  /// Returns false if the task's first attempt must wait in the LinkQueue.
+  [[nodiscard]] virtual bool request_link(TaskId /*task*/, const Route& /*route*/,
+                                          std::uint64_t /*input_bytes*/) {
+    return true;
+  }
   [[nodiscard]] virtual AttemptId start_task(TaskId task, const Route& route,
                                              std::uint64_t input_bytes) = 0;
   /// Returns true if the destination has memory for the output of a second attempt.
@@ -48,6 +53,10 @@ class Dispatcher {
   /// Notes that the node's queue or load has changed.
   void handle_demand(Session& node);
   void handle_tick();
+  /// Makes dispatch_tasks() examine the waiting tasks of every node.
+  void mark_all_dispatchable();
+  /// Takes back the unstarted tasks whose Attempt::link_bytes is at least `min_link_bytes`.
+  void recall_queued_tasks(std::int64_t min_link_bytes = 0);
   /// Returns true if it dispatched a task.
   bool dispatch_tasks();
 
@@ -88,8 +97,6 @@ class Dispatcher {
   [[nodiscard]] bool dispatch_first_task(Session& storage_node);
   void record_duration(const Attempt& attempt);
   [[nodiscard]] Time get_expected_duration(const Task& task, const Session& node) const;
-  /// Takes back the tasks that have not started, since their placement is out of date.
-  void recall_queued_tasks();
   void rebalance_tasks();
   void move_queued_task(Task& task, const Attempt& attempt);
   void hedge_running_task(Task& task, const Attempt& attempt);

@@ -7,15 +7,17 @@ namespace nearcut::schedule {
 
 /// The parts of a coordinator that its components share.
 struct JobContext {
-  JobContext(NodeContext& node_context, JobRequest job_request, ResultPool& result_pool)
+  JobContext(NodeContext& node_context, JobRequest job_request, ResultPool& result_pool,
+             LinkQueue& link_queue)
       : node(node_context),
         request(std::move(job_request)),
         description(*request.description),
         sessions(node, request),
         results(node, request, sessions, result_pool),
-        attempts(node, sessions, results),
+        link(link_queue, request),
+        attempts(node, sessions, results, link),
         model(description, request.stored_ratios, node.link.get_estimate()),
-        router(node, request, sessions, model, results) {}
+        router(node, request, sessions, model) {}
 
   /// Returns nothing if the client's cursor holds the whole result segment.
   [[nodiscard]] std::optional<std::int64_t> find_first_missing_frame(
@@ -28,6 +30,7 @@ struct JobContext {
   const JobDescription& description;
   SessionTable sessions;
   ResultReceiver results;
+  LinkAccount link;
   AttemptTable attempts;
   PlacementModel model;
   Router router;

@@ -126,6 +126,13 @@ double PlacementModel::get_link_bytes(std::size_t cut_index) const {
              : std::min(partial_bytes_, get_result_bytes());
 }
 
+double PlacementModel::get_task_link_bytes(TaskId task, std::size_t cut_index) const {
+  const auto entry = stored_ratios_.find(task);
+  return cut_index == 0 && entry != stored_ratios_.end()
+             ? entry->second * stored_ratio_correction_.get_value_or(1)
+             : get_link_bytes(cut_index);
+}
+
 double PlacementModel::get_result_bytes() const {
   return result_bytes_.get_value_or(profile_.result_bytes / profile_.input_bytes);
 }
@@ -155,9 +162,8 @@ double PlacementModel::get_saved_nanoseconds(std::size_t preferred_cut,
 }
 
 CutChoice PlacementModel::choose_task_cuts(TaskId task) const {
-  const auto entry = stored_ratios_.find(task);
-  return has_independent_tasks_ && entry != stored_ratios_.end()
-             ? choose_cuts(entry->second * stored_ratio_correction_.get_value_or(1))
+  return has_independent_tasks_ && stored_ratios_.contains(task)
+             ? choose_cuts(get_task_link_bytes(task, /*cut_index=*/0))
              : cuts_;
 }
 

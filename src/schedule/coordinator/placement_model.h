@@ -47,6 +47,8 @@ class PlacementModel {
   [[nodiscard]] bool is_expanding(std::size_t cut_index) const;
 
   [[nodiscard]] double get_link_bytes(std::size_t cut_index) const;
+  /// The same for one task, whose stored size may be known.
+  [[nodiscard]] double get_task_link_bytes(TaskId task, std::size_t cut_index) const;
 
  private:
   /// A ratio of sums in which recent samples weigh most.

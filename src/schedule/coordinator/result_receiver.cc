@@ -11,9 +11,6 @@ constexpr std::size_t kLargeShareDivisor = 2;
 constexpr std::size_t kSmallShareDivisor = 8;
 /// The frames per result segment that an initial credit covers even if they are tiny.
 constexpr std::size_t kInitialFrameCount = 4;
-/// What each user may have in flight on a saturated link, over all gateways. Equal windows give
-/// equal rates.
-constexpr std::size_t kUserWindowBytes = 3 * kMaxFrameBytes;
 
 }  // namespace
 
@@ -23,8 +20,8 @@ ResultReceiver::ResultReceiver(NodeContext& context, const JobRequest& request,
       request_(request),
       sessions_(sessions),
       pool_(pool),
-      user_(pool.jobs_by_user[request.identity.user]) {
-  ++user_.local_count;
+      user_job_count_(pool.job_counts_by_user[request.identity.user]) {
+  ++user_job_count_;
 }
 
 ResultReceiver::~ResultReceiver() {
@@ -32,8 +29,8 @@ ResultReceiver::~ResultReceiver() {
     close_stream(streams_.begin()->first);
   }
   release_bytes(reserved_bytes_);
-  if (--user_.local_count == 0) {
-    pool_.jobs_by_user.erase(request_.identity.user);
+  if (--user_job_count_ == 0) {
+    pool_.job_counts_by_user.erase(request_.identity.user);
   }
 }
 
@@ -58,7 +55,6 @@ void ResultReceiver::close_stream(AttemptId attempt_id) {
   if (const auto node = streams_.extract(attempt_id)) {
     const std::size_t unused_bytes = node.mapped().granted_bytes - node.mapped().received_bytes;
     release_bytes(unused_bytes);
-    count_in_flight_bytes(-static_cast<std::int64_t>(unused_bytes));
     initial_bytes_ -= node.mapped().initial_bytes;
     requests_.erase(requests_.lower_bound({attempt_id, 0}),
                     requests_.lower_bound({attempt_id + 1, 0}));
@@ -80,7 +76,6 @@ bool ResultReceiver::receive_frame(AttemptId attempt_id, Block frame, bool is_du
     return false;
   }
   stream->second.received_bytes += byte_count;
-  count_in_flight_bytes(-static_cast<std::int64_t>(byte_count));
   if (is_duplicate) {
     release_bytes(byte_count);
   } else {
@@ -104,7 +99,6 @@ void ResultReceiver::grant_credit() {
       return;
     }
     reserve_bytes(total_bytes - stream.granted_bytes);
-    count_in_flight_bytes(static_cast<std::int64_t>(total_bytes - stream.granted_bytes));
     stream.granted_bytes = total_bytes;
     grant_time_ = context_.now;
     requests_.erase(requests_.begin());
@@ -112,19 +106,6 @@ void ResultReceiver::grant_credit() {
     credit.set_attempt_id(attempt_id);
     credit.set_total_bytes(total_bytes);
   }
-}
-
-std::optional<double> ResultReceiver::find_link_share() const {
-  if (request_.identity.is_small || !context_.link.get_estimate().is_saturated ||
-      pool_.jobs_by_user.size() < 2) {
-    return std::nullopt;
-  }
-  return static_cast<double>(user_.local_count) /
-         static_cast<double>(user_.local_count + user_.remote_count);
-}
-
-void ResultReceiver::count_in_flight_bytes(std::int64_t change) {
-  user_.in_flight_bytes += request_.identity.is_small ? 0 : change;
 }
 
 bool ResultReceiver::can_grant(std::size_t byte_count) const {
@@ -136,16 +117,7 @@ bool ResultReceiver::can_grant(std::size_t byte_count) const {
       request_.identity.is_small
           ? available_bytes / kSmallShareDivisor
           : (limit_bytes - std::min(limit_bytes, claimed_bytes)) / kLargeShareDivisor;
-  if (const std::optional<double> share = find_link_share(); share && user_.in_flight_bytes > 0) {
-    // A user with one job must be able to fill the window. Counting half of the frame rounds the
-    // window to the nearest number of frames.
-    const std::size_t window_bytes = std::min(kUserWindowBytes, kMaxFrameBytes + user_bytes);
-    const std::size_t rounded_bytes = user_.in_flight_bytes + byte_count / 2;
-    if (static_cast<double>(rounded_bytes) > *share * static_cast<double>(window_bytes)) {
-      return false;
-    }
-  }
-  const std::size_t share_bytes = std::min(kMaxUserBytes, user_bytes) / user_.local_count;
+  const std::size_t share_bytes = std::min(kMaxUserBytes, user_bytes) / user_job_count_;
   const std::size_t requested_bytes = reserved_bytes_ - std::min(reserved_bytes_, initial_bytes_);
   return byte_count <= available_bytes &&
          requested_bytes + byte_count <= kMaxFrameBytes + share_bytes;

@@ -11,20 +11,12 @@
 
 namespace nearcut::schedule {
 
-/// One user's jobs, as a gateway sees them.
-struct UserJobs {
-  std::size_t local_count = 0;
-  std::size_t remote_count = 0;
-  /// The credit of local large jobs for frames that have not arrived.
-  std::size_t in_flight_bytes = 0;
-};
-
 /// The result memory of a gateway, shared by its coordinators.
 struct ResultPool {
   MemoryPool memory;
   /// What large jobs hold beyond the kMaxFrameBytes that each is guaranteed.
   std::size_t extra_bytes = 0;
-  std::map<std::string, UserJobs> jobs_by_user;
+  std::map<std::string, std::size_t> job_counts_by_user;
 };
 
 /// Grants credit for the result frames of one job. Senders announce each frame, and the credit is
@@ -49,11 +41,6 @@ class ResultReceiver {
   /// Serves the requests of the oldest attempts first, within the job's share of the pool.
   void grant_credit();
 
-  void set_remote_job_count(std::size_t job_count) { user_.remote_count = job_count; }
-  /// Returns the part of the user's share of the link to storage nodes that belongs to this
-  /// gateway, or nothing unless users compete for that link.
-  [[nodiscard]] std::optional<double> find_link_share() const;
-
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
   /// Returns true if no frame waits for the client.
   [[nodiscard]] bool is_drained() const {
@@ -75,7 +62,6 @@ class ResultReceiver {
 
   [[nodiscard]] bool can_grant(std::size_t byte_count) const;
   [[nodiscard]] std::size_t get_extra_bytes() const;
-  void count_in_flight_bytes(std::int64_t change);
   void reserve_bytes(std::size_t byte_count);
   void release_bytes(std::size_t byte_count);
 
@@ -83,7 +69,7 @@ class ResultReceiver {
   const JobRequest& request_;
   SessionTable& sessions_;
   ResultPool& pool_;
-  UserJobs& user_;
+  std::size_t& user_job_count_;
   std::map<AttemptId, Stream> streams_;
   std::set<std::pair<AttemptId, std::uint64_t>> requests_;
   std::deque<std::size_t> delivered_frame_bytes_;

@@ -20,12 +20,11 @@ std::size_t find_index(const std::vector<std::string>& node_ids, const std::stri
 }  // namespace
 
 Router::Router(const NodeContext& context, const JobRequest& request, SessionTable& sessions,
-               const PlacementModel& model, const ResultReceiver& results)
+               const PlacementModel& model)
     : request_(request),
       profile_(request.description->get_chain_profile()),
       sessions_(sessions),
       model_(model),
-      results_(results),
       gateway_(&sessions.get_session(context.options.node_id)),
       job_hash_(compute_crc32c(as_byte_span(request.identity.job_id))) {}
 
@@ -161,9 +160,7 @@ std::optional<Route> Router::find_cut_route(std::size_t cut_index, Replicas repl
   for (Session* source : sources) {
     const Replicas hosts = uses_gateway_only ? Replicas(&gateway_, 1) : get_copy_hosts(*source);
     if (Session* host = select_least_loaded(hosts, accepts)) {
-      const double share = uses_gateway_only ? results_.find_link_share().value_or(1) : 1;
-      return Route{host, cut_index == 0 ? nullptr : source, cut_index,
-                   static_cast<float>(1 / share - 1)};
+      return Route{host, cut_index == 0 ? nullptr : source, cut_index};
     }
   }
   return std::nullopt;

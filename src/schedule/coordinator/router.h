@@ -18,7 +18,7 @@ class Router {
   using Replicas = std::span<Session* const>;
 
   Router(const NodeContext& context, const JobRequest& request, SessionTable& sessions,
-         const PlacementModel& model, const ResultReceiver& results);
+         const PlacementModel& model);
 
   /// Returns a route of the preferred cut, or of an overflow cut if CPUs are saturated. Among the
   /// accepted nodes it takes those with the least backlog. `avoided_source` is the last choice.
@@ -54,7 +54,6 @@ class Router {
   const ChainProfile& profile_;
   SessionTable& sessions_;
   const PlacementModel& model_;
-  const ResultReceiver& results_;
   Session* gateway_;
   /// Spreads the combiners of different jobs.
   std::size_t job_hash_;

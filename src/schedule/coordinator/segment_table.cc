@@ -234,11 +234,17 @@ double SegmentTable::get_partial_progress() const {
   return progress;
 }
 
+bool SegmentTable::request_link(TaskId task, const Route& route, std::uint64_t input_bytes) {
+  return job_.link.request_start(estimate_link_bytes(task, route, input_bytes));
+}
+
 AttemptId SegmentTable::start_task(TaskId task, const Route& route, std::uint64_t input_bytes) {
   const Segment& segment = segments_.at(task.segment_id);
-  return job_.attempts.start_attempt(
-      {.subtree = make_leaf(task), .route = route, .input_bytes = input_bytes}, segment.destination,
-      segment.next_frame_index);
+  return job_.attempts.start_attempt({.subtree = make_leaf(task),
+                                      .route = route,
+                                      .input_bytes = input_bytes,
+                                      .link_bytes = estimate_link_bytes(task, route, input_bytes)},
+                                     segment.destination, segment.next_frame_index);
 }
 
 bool SegmentTable::reserve_hedge(TaskId task) {
@@ -255,6 +261,16 @@ SegmentTable::Segment* SegmentTable::find_segment(std::int64_t segment_id,
   const bool is_current = entry != segments_.end() && segment_epoch != 0 &&
                           entry->second.destination.segment_epoch == segment_epoch;
   return is_current ? &entry->second : nullptr;
+}
+
+std::int64_t SegmentTable::estimate_link_bytes(TaskId task, const Route& route,
+                                               std::uint64_t input_bytes) const {
+  const Session* combiner = segments_.at(task.segment_id).destination.combiner;
+  if (!route.node->is_compute_node && combiner != nullptr && !combiner->is_compute_node) {
+    return 0;
+  }
+  return static_cast<std::int64_t>(job_.model.get_task_link_bytes(task, route.cut_index) *
+                                   static_cast<double>(input_bytes));
 }
 
 bool SegmentTable::can_open_segment() const {
@@ -280,10 +296,8 @@ void SegmentTable::open_next_segment() {
                                .task_count = job_.description.get_task_count(segment_id),
                                .next_frame_index = *first_frame_index};
   // A single task needs a combiner only to run the stages after the merge behind the link.
-  const ChainProfile& profile = job_.description.get_chain_profile();
-  const bool has_remote_root = profile.stage_nanoseconds.size() > profile.task_stage_count &&
-                               profile.max_cut_index == profile.task_stage_count &&
-                               job_.model.combines_on_compute();
+  const bool has_remote_root =
+      job_.description.get_chain_profile().can_separate_root() && job_.model.combines_on_compute();
   if (segment.task_count > 1 || has_remote_root) {
     request_slots(segment);
   } else {
@@ -376,9 +390,19 @@ void SegmentTable::release_restorations(Segment& segment, const Subtree& subtree
 }
 
 void SegmentTable::start_finalization(Segment& segment) {
+  Session* combiner = segment.destination.combiner;
+  const auto link_bytes = static_cast<std::int64_t>(
+      combiner->is_compute_node ? 0
+                                : job_.description.get_chain_profile().result_bytes /
+                                      static_cast<double>(job_.description.get_segment_count()));
+  if (!job_.link.request_start(link_bytes)) {
+    unfinalized_segment_ids_.insert(segment.id);
+    return;
+  }
   segment.finalization_id = job_.attempts.start_attempt({.kind = AttemptKind::finalization,
                                                          .subtree = segment.get_root(),
-                                                         .route = {segment.destination.combiner}},
+                                                         .route = {combiner},
+                                                         .link_bytes = link_bytes},
                                                         {}, segment.next_frame_index);
 }
 

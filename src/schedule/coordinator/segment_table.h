@@ -73,10 +73,13 @@ class SegmentTable : private TaskOwner {
     }
   };
 
+  bool request_link(TaskId task, const Route& route, std::uint64_t input_bytes) override;
   AttemptId start_task(TaskId task, const Route& route, std::uint64_t input_bytes) override;
   bool reserve_hedge(TaskId task) override;
 
   [[nodiscard]] Segment* find_segment(std::int64_t segment_id, std::uint64_t segment_epoch);
+  [[nodiscard]] std::int64_t estimate_link_bytes(TaskId task, const Route& route,
+                                                 std::uint64_t input_bytes) const;
   [[nodiscard]] bool can_open_segment() const;
   void open_next_segment();
   void request_slots(Segment& segment);
@@ -86,6 +89,7 @@ class SegmentTable : private TaskOwner {
   void activate_task(Segment& segment, std::int64_t task_index);
   void start_restoration(Segment& segment, const RetainedPartial& partial);
   void release_restorations(Segment& segment, const Subtree& subtree);
+  /// Leaves the segment unfinalized if it must wait in the LinkQueue.
   void start_finalization(Segment& segment);
   void start_checkpoints(Segment& segment, std::int64_t min_task_count);
   /// Ends the segment's attempts and unassigns its combiner. Running tasks become orphans.

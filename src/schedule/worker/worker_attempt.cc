@@ -1,6 +1,20 @@
 #include "schedule/worker/worker_attempt.h"
 
 namespace nearcut::schedule {
+namespace {
+
+std::size_t get_output_bytes(const JobDescription& job, const Work& work) {
+  return work.output == WorkOutput::partial
+             ? job.get_partial_memory_bytes(work.task.segment_id) + 2 * kMinFrameCreditBytes
+             : kStreamWindowBytes;
+}
+
+}  // namespace
+
+std::size_t compute_required_bytes(const JobDescription& job, const Work& work) {
+  const std::size_t input_bytes = work.input == WorkInput::cut_stream ? kStreamWindowBytes : 0;
+  return input_bytes + job.get_work_memory_bytes(work) + get_output_bytes(job, work);
+}
 
 WorkerAttempt::WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> job, WorkId work_id,
                              const wire::StartAttempt& command)
@@ -15,7 +29,8 @@ WorkerAttempt::WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> jo
   }
   work_.is_on_replica =
       work_.input == WorkInput::segments && command.cut_index() > 0 && !is_probe();
-  required_bytes_ = compute_required_bytes();
+  required_bytes_ = is_transfer() ? get_output_bytes(*job_->description, work_)
+                                  : compute_required_bytes(*job_->description, work_);
   const ChainProfile& profile = job_->description->get_chain_profile();
   if (profile.can_share_scans && !job_->is_small() &&
       command.action() == wire::StartAttempt::RUN_WORK && work_.input == WorkInput::segments &&
@@ -205,19 +220,6 @@ void WorkerAttempt::send_frames() {
     is_blocked_ = false;
     context_.host.resume_work(work_id_);
   }
-}
-
-std::size_t WorkerAttempt::compute_required_bytes() const {
-  const JobDescription& description = *job_->description;
-  const std::size_t output_bytes =
-      work_.output == WorkOutput::partial
-          ? description.get_partial_memory_bytes(work_.task.segment_id) + 2 * kMinFrameCreditBytes
-          : kStreamWindowBytes;
-  if (is_transfer()) {
-    return output_bytes;
-  }
-  const std::size_t input_bytes = work_.input == WorkInput::cut_stream ? kStreamWindowBytes : 0;
-  return input_bytes + description.get_work_memory_bytes(work_) + output_bytes;
 }
 
 Block WorkerAttempt::take_partial() {

@@ -7,6 +7,9 @@
 
 namespace nearcut::schedule {
 
+/// Returns what `work` and its streams reserve of a node's work pool.
+[[nodiscard]] std::size_t compute_required_bytes(const JobDescription& job, const Work& work);
+
 /// What an attempt holds of its node.
 struct AttemptUsage {
   std::size_t memory_bytes = 0;
@@ -48,7 +51,7 @@ class WorkerAttempt {
   /// Returns the slots that its user is charged while the work runs. Reading is about 2/3 of the
   /// work, so with this weight a byte costs the same in a shared scan of any size.
   [[nodiscard]] double get_slot_charge() const {
-    return 3 / static_cast<double>(member_count_ + 2) + extra_slot_charge_;
+    return 3 / static_cast<double>(member_count_ + 2);
   }
   /// Returns the memory that the attempt needs to start.
   [[nodiscard]] std::size_t get_required_bytes() const { return required_bytes_; }
@@ -89,7 +92,6 @@ class WorkerAttempt {
   [[nodiscard]] Block take_partial();
 
  private:
-  [[nodiscard]] std::size_t compute_required_bytes() const;
   [[nodiscard]] bool retains_partial() const;
   [[nodiscard]] bool is_probe() const {
     return command_.action() == wire::StartAttempt::PROBE_INPUT;
@@ -106,7 +108,6 @@ class WorkerAttempt {
   std::shared_ptr<WorkerJob> job_;
   WorkId work_id_;
   wire::StartAttempt command_;
-  const double extra_slot_charge_ = command_.extra_slot_charge();
   Work work_;
   std::size_t required_bytes_;
   std::optional<std::uint64_t> scan_key_;
