@@ -6,6 +6,7 @@ while a storage node is killed.
 """
 
 import itertools
+import math
 import multiprocessing
 import os
 import random
@@ -139,7 +140,8 @@ def run_networked_phases(
     seed: int, workload: MixedWorkload, large_queries: list[JsonObject]
 ) -> JsonObject:
     # The threads that `nearcut cluster up` chooses for four storage nodes.
-    settings = {"memory": f"{MEMORY_MEBIBYTES}MiB", "worker_threads": max(2, CORE_COUNT // 2)}
+    thread_count = max(2, math.ceil(3 * CORE_COUNT / 8))
+    settings = {"memory": f"{MEMORY_MEBIBYTES}MiB", "worker_threads": thread_count}
     with start_networked_cluster([settings] * 4, [settings] * 3) as cluster:
         generate_dataset(cluster, DAY_COUNT, seed)
         storage_host = cluster.get_host(STORAGE_ADDRESS)

@@ -14,6 +14,10 @@ namespace nearcut {
 
 namespace asio = boost::asio;
 
+/// A reply passes through several posted functions. Polling between them would put bulk transfers
+/// ahead of each one (journal/small-query-latency.md).
+constexpr int kMaxBatchesPerTurn = 4;
+
 /// Posted functions have their own queue, because asio::post() wakes the loop while it holds the
 /// loop's mutex. The loop then preempts a background thread, and blocks until that runs again.
 struct EventLoop::State {
@@ -23,6 +27,9 @@ struct EventLoop::State {
   std::mutex mutex;
   std::vector<std::function<void()>> functions;
   bool is_stopping = false;
+  /// Only the loop thread uses these two.
+  bool is_running_batch = false;
+  bool is_turn_scheduled = false;
   std::thread thread;
   std::atomic<bool> is_finished = false;
 
@@ -37,7 +44,7 @@ struct EventLoop::State {
     const bool is_first = functions.size() == 1;
     lock.unlock();
     if (is_first && context.get_executor().running_in_this_thread()) {
-      asio::post(context, [this] { run_functions(); });
+      schedule_functions();
     } else if (is_first) {
       eventfd_write(wakeup_event.native_handle(), 1);
     }
@@ -45,11 +52,28 @@ struct EventLoop::State {
   }
 
   void run_functions() {
-    std::unique_lock lock(mutex);
-    std::vector<std::function<void()>> batch = std::exchange(functions, {});
-    lock.unlock();
-    for (std::function<void()>& function : batch) {
-      std::exchange(function, {})();
+    for (int batch_index = 0; batch_index < kMaxBatchesPerTurn; ++batch_index) {
+      std::unique_lock lock(mutex);
+      std::vector<std::function<void()>> batch = std::exchange(functions, {});
+      lock.unlock();
+      is_running_batch = true;
+      for (std::function<void()>& function : batch) {
+        std::exchange(function, {})();
+      }
+      is_running_batch = false;
+      if (const std::scoped_lock next_lock(mutex); functions.empty()) {
+        return;
+      }
+    }
+    schedule_functions();
+  }
+
+  void schedule_functions() {
+    if (!is_running_batch && !std::exchange(is_turn_scheduled, true)) {
+      asio::post(context, [this] {
+        is_turn_scheduled = false;
+        run_functions();
+      });
     }
   }
 
@@ -158,6 +182,7 @@ struct DescriptorWatcher::State {
   asio::posix::stream_descriptor descriptor;
   std::function<void()> on_ready;
   int watched_events = 0;
+  bool is_deferred = false;
 };
 
 DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor,
@@ -167,6 +192,18 @@ DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor,
 }
 
 DescriptorWatcher::~DescriptorWatcher() { state_->descriptor.release(); }
+
+void DescriptorWatcher::defer_callback() {
+  if (std::exchange(state_->is_deferred, true)) {
+    return;
+  }
+  asio::post(state_->descriptor.get_executor(), [weak_state = std::weak_ptr(state_)] {
+    if (const auto state = weak_state.lock()) {
+      state->is_deferred = false;
+      state->on_ready();
+    }
+  });
+}
 
 void DescriptorWatcher::watch_events(int poll_events) {
   using Descriptor = asio::posix::stream_descriptor;

@@ -74,6 +74,9 @@ class DescriptorWatcher {
   /// Requests one call of `on_ready` for each of POLLIN and POLLOUT in `poll_events`.
   void watch_events(int poll_events);
 
+  /// Calls `on_ready` once, after the loop has served the other ready descriptors.
+  void defer_callback();
+
  private:
   struct State;
 

@@ -8,8 +8,10 @@
 namespace nearcut {
 namespace {
 
-/// After this many bytes in one direction, the loop serves its other sockets.
-constexpr std::size_t kMaxBytesPerTurn = 512 * kKibibyte;
+/// After this many bytes in one direction, the loop serves its other sockets. Between busy loops,
+/// the smaller limit keeps the backlog at the sender, where urgent messages can pass it.
+constexpr std::size_t kMaxReadBytesPerTurn = 512 * kKibibyte;
+constexpr std::size_t kMaxWrittenBytesPerTurn = kMaxFragmentBytes;
 
 /// Small frames are read together into a buffer of this size; large ones directly.
 constexpr std::size_t kReadBufferBytes = 4 * kKibibyte;
@@ -47,9 +49,9 @@ void MessageSocket::transfer_bytes(bool should_read) {
 
 Status MessageSocket::read_messages() {
   for (std::size_t total_bytes = 0; watcher_;) {
-    if (total_bytes >= kMaxBytesPerTurn) {
+    if (total_bytes >= kMaxReadBytesPerTurn) {
       // The descriptor would not report the bytes that TLS has already buffered.
-      loop_.post([self = shared_from_this()] { self->transfer_bytes(/*should_read=*/true); });
+      watcher_->defer_callback();
       break;
     }
     NEARCUT_ASSIGN_OR_RETURN(const Transfer transfer, read_and_decode());
@@ -100,7 +102,7 @@ Status MessageSocket::write_messages() {
     for (QueuedMessage& entry : encoder_.commit_bytes(transfer.byte_count)) {
       handle_sent_message(entry);
     }
-    if (watcher_ && (transfer.awaited_events != 0 || total_bytes >= kMaxBytesPerTurn)) {
+    if (watcher_ && (transfer.awaited_events != 0 || total_bytes >= kMaxWrittenBytesPerTurn)) {
       watcher_->watch_events(transfer.awaited_events != 0 ? transfer.awaited_events : POLLOUT);
       break;
     }

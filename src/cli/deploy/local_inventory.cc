@@ -72,12 +72,13 @@ Status add_nodes(std::string_view role, std::optional<std::int64_t> requested_co
   return {};
 }
 
-/// The nodes share this host. Half of the storage nodes can still use all its processors.
+/// The nodes share this host. Two thirds of the storage nodes can still use all its processors.
+/// More threads delay small queries (journal/small-query-latency.md).
 std::int64_t choose_thread_count(const Inventory& inventory) {
   const std::int64_t storage_count =
       std::ranges::count(inventory.nodes, kStorageRole, &InventoryNode::role);
-  return std::max<std::int64_t>(2,
-                                divide_rounding_up(2 * count_usable_processors(), storage_count));
+  return std::max<std::int64_t>(
+      2, divide_rounding_up(3 * count_usable_processors(), 2 * storage_count));
 }
 
 }  // namespace
