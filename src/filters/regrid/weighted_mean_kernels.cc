@@ -69,15 +69,14 @@ HWY_INLINE void replace_occupied_groups(const RowSums& sums, std::size_t word_in
 template <typename T, std::size_t kRowCount>
 class RowPass {
  public:
-  HWY_INLINE RowPass(const SourceRows& source, std::size_t row_word_count)
+  HWY_INLINE RowPass(const SourceRows& source, const Tap* taps, std::size_t row_word_count)
       : row_word_count_(row_word_count) {
 #pragma GCC unroll 8
     for (std::size_t row = 0; row < kRowCount; ++row) {
-      const std::size_t word =
-          (source.taps[row].source_index - source.first_index) * row_word_count;
+      const std::size_t word = (taps[row].source_index - source.first_index) * row_word_count;
       values_[row] = static_cast<const T*>(source.column.values) + word * kCellsPerValidityWord;
       validity_[row] = source.column.validity + word;
-      weights_[row] = hn::Set(kDoubles, source.taps[row].weight);
+      weights_[row] = hn::Set(kDoubles, taps[row].weight);
     }
   }
 
@@ -135,10 +134,14 @@ class RowPass {
   std::size_t row_word_count_;
 };
 
-/// Adds the first `kRowCount` rows of `source` to `sums`.
+/// Adds `kRowCount` rows of `source`, from `tap_index` on, to `output`.
 template <typename T, std::size_t kRowCount, bool kIsContinued>
-HWY_NOINLINE void accumulate_pass(const SourceRows& source, const RowSums sums) {
-  const RowPass<T, kRowCount> pass(source, get_row_word_count(sums.source_width));
+HWY_NOINLINE void accumulate_pass(const SourceRows& source, std::size_t tap_index,
+                                  const RowSums& output) {
+  // A copy of the whole structure would wait for the stores of its members.
+  const RowSums sums{output.values, output.weights, output.occupied_groups, output.source_width};
+  const RowPass<T, kRowCount> pass(source, &source.taps[tap_index],
+                                   get_row_word_count(sums.source_width));
   for (std::int64_t word = 0; word + 1 < get_group_word_count(sums.source_width); ++word) {
     std::uint64_t groups = pass.find_occupied_groups(word);
     if constexpr (kIsContinued) {
@@ -153,13 +156,15 @@ HWY_NOINLINE void accumulate_pass(const SourceRows& source, const RowSums sums) 
 }
 
 template <typename T, std::size_t kRowCount = kMaxPassRowCount>
-void accumulate_typed_rows(SourceRows source, RowSums sums, bool is_continued) {
-  for (; source.taps.size() >= kRowCount; source.taps = source.taps.subspan(kRowCount)) {
-    std::exchange(is_continued, true) ? accumulate_pass<T, kRowCount, true>(source, sums)
-                                      : accumulate_pass<T, kRowCount, false>(source, sums);
+void accumulate_typed_rows(const SourceRows& source, const RowSums& sums, bool is_continued,
+                           std::size_t tap_index = 0) {
+  for (; tap_index + kRowCount <= source.taps.size(); tap_index += kRowCount) {
+    std::exchange(is_continued, true)
+        ? accumulate_pass<T, kRowCount, true>(source, tap_index, sums)
+        : accumulate_pass<T, kRowCount, false>(source, tap_index, sums);
   }
   if constexpr (kRowCount > 1) {
-    accumulate_typed_rows<T, kRowCount - 1>(source, sums, is_continued);
+    accumulate_typed_rows<T, kRowCount - 1>(source, sums, is_continued, tap_index);
   } else if (!is_continued) {
     for (std::int64_t word = 0; word < get_group_word_count(sums.source_width); ++word) {
       replace_occupied_groups(sums, word, 0);
@@ -287,7 +292,7 @@ auto select_mean_kernel(std::size_t block_count) {
 
 }  // namespace
 
-void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_continued) {
+void accumulate_source_rows(const SourceRows& source, const RowSums& sums, bool is_continued) {
   visit_data_type(source.column.type,
                   [&]<typename T>(T) { accumulate_typed_rows<T>(source, sums, is_continued); });
 }
@@ -306,7 +311,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearcut {
 
-void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_continued) {
+void accumulate_source_rows(const SourceRows& source, const RowSums& sums, bool is_continued) {
   NEARCUT_DISPATCH(accumulate_source_rows)(source, sums, is_continued);
 }
 

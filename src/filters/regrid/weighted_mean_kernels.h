@@ -38,7 +38,7 @@ struct SourceRows {
 };
 
 /// Adds `source` to `sums`, which start from zero unless `is_continued`.
-void accumulate_source_rows(const SourceRows& source, RowSums sums, bool is_continued);
+void accumulate_source_rows(const SourceRows& source, const RowSums& sums, bool is_continued);
 
 /// The source groups that one target group reads.
 struct GroupWindow {
