@@ -60,3 +60,18 @@ version, on one of four planning threads: 33 round trips in a row on a saturated
 query arrived is as current as its own would be, so queries now share them. The next run gave 0.61 s, with a
 median of 0.50 s; other changes lie between the two runs. The time includes the Python clients' threads and TLS
 handshakes on the same 8 cores.
+
+## A query that was admitted and then exceeded a work pool
+
+Admission compared the planner's estimate with the pool, but a worker also reserves 3 MiB for each stream end, its
+thread and, if the plan pool is full, the plan. Both now use one function, and each kind of node is compared with the work
+that it can get. The estimate covers one uncut task, so tasks and cuts are examined individually near the limit. In 700
+random queries, the largest demand was 2.06 times the estimate plus one window; hence the threshold of a third.
+
+| 700 queries on 64 MiB nodes | Completed | Refused | Admitted, then failed |
+|---|---|---|---|
+| Before | 551 | 124 | 25 |
+| After | 547 | 153 | 0 |
+
+Four queries that had completed are now refused: they exceed the pool with their plan, or with a cut that they may
+take. At 80 MiB, the same 643 complete before and after.

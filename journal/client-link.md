@@ -64,3 +64,27 @@ the interval.
 The three tests of link bytes still skip that check under sanitizers. With a link of 50 Mb/s that the manual placements
 had just saturated, two passed under TSan, but the reducing chain moved wholly behind the link. A slower link would not
 make them reliable: a low rate restricts overflow for only 10 s, so the outcome would depend on the machine's load.
+
+## A fair queue for the storage link
+
+The credit window governed only the result frames of large queries. In the benchmark, half of the queries are small and
+get their credit with the task, a quarter of the tasks read chunks remotely, and a user's other gateways were known
+only for large queries. Every job also queued up to ten tasks at once, far more than the work pools hold. The objection
+to limiting dispatch, that tasks are too coarse, applies to rate feedback but not to an order. Gateways now use start-time
+fair queueing of tasks (`link_queue.cc`), and the credit window and the slot charge are gone.
+
+These are single runs of the benchmark's last phase, on 8 cores at a load average of 13 to 20.
+
+| Version | Jain's index | First user's shares | Smallest share | Result bytes over link capacity |
+|---|---|---|---|---|
+| Credit window | 0.59 | 4.6 | 0.17 | 0.74 |
+| Fair queue; shares from admission's count of large queries; small tasks not recalled | 0.76 | 3.8 | 0.65 | 0.96 |
+| Active users exchanged in pings; all unstarted tasks recalled; started tasks charged at the onset | 0.94 | 2.2 | 0.74 | 0.96 |
+
+- A window of 1 s failed the simulation's test with tasks of 0.6 MB: all jobs reached their queue limit on the worker
+  before the window was full, so nothing waited in the fair queue. It is now 0.25 s, and a task counts at least 1 MiB.
+- In `test_placement.py`, a user with six queries got 5.8 times the bytes of a user with one. The queue gave 1.5, probably
+  because the single query has no task to start near its end. Catching up by four windows instead of one, with tags
+  that are kept between queries, gave 1.1.
+- Hedging within the budget is off for tasks on a contended link, since the queue makes every node look idle.
+- The other constants were not swept.

@@ -120,7 +120,7 @@ and ingests that lost a race.
 | 2 | At 80 MiB, automatic placement sent tasks to compute nodes whose work pool they exceeded | Fixed in 6462392; the reproduction passes |
 | 3 | A scrub request during a pass was dropped, so damaged shards stayed in a `healthy` cluster | Fixed in f5ecf59; all damage in runs 6 and 7 was repaired |
 | 4 | Just after a partition, one new query was refused for a user limit that was not reached. By reading, a query that reconnects while a quota request is in flight uses the new query's grant. | Open at 6462392. The error asks for a retry in 1 s. |
-| 5 | At 80 MiB, one query was admitted and then failed because a task exceeded a storage node's work pool by 3% | Open at 6462392. The error is explicit. |
+| 5 | At 80 MiB, one query was admitted and then failed because a task exceeded a storage node's work pool by 3% | Fixed in 976f53c; see `admission.md` |
 | 6 | An empty node took 86 s to restore about 50 MB of small shards from disks that queries saturated at 6 MB/s | Ten times faster since; see `repair-syncs.md` |
 | 7 | Three threads whose first `to_xarray` calls overlapped got an `ImportError` inside Dask | Open; probably xarray's lazy import of Dask |
 

@@ -14,22 +14,64 @@ constexpr double kIncreaseFactor = 1.25;
 constexpr double kMaxLimitOverRate = 2;
 /// Clients leave a gateway that sends nothing for a second.
 constexpr double kMinConnectionBytesPerSecond = 64e3;
+/// Connections in one queue have nearly the same round-trip time.
+constexpr double kMaxSharedRoundTripRatio = 1.2;
+constexpr std::size_t kMinSharingUserCount = 4;
+/// Above 1, so that the limits of all users together do not empty the queue.
+constexpr double kMaxRateOverMean = 1.2;
+
+/// Each rate is its own weight, so users on slow links barely lower the mean.
+class WeightedMeanRate {
+ public:
+  void add_rate(double bytes_per_second) {
+    sum_ += bytes_per_second;
+    square_sum_ += bytes_per_second * bytes_per_second;
+  }
+
+  /// Returns nothing if all rates are 0.
+  [[nodiscard]] std::optional<double> find_multiple(double factor) const {
+    return sum_ > 0 ? std::optional(factor * square_sum_ / sum_) : std::nullopt;
+  }
+
+ private:
+  double sum_ = 0;
+  double square_sum_ = 0;
+};
 
 /// Returns the mean rate of the users who may share the bottleneck of `user`, or nothing if none of
-/// them has fewer connections. It is weighted by rate, so users on slow links barely lower it.
+/// them has fewer connections.
 std::optional<double> compute_fair_rate(const UserTraffic& user, const TrafficByUser& users) {
-  double sum = 0;
-  double square_sum = 0;
+  WeightedMeanRate mean;
   bool has_advantage = false;
   for (const auto& [name, other] : users) {
     // A shared queue would delay both users.
     if (other.is_congested() && other.queueing_delay <= 2 * user.round_trip_time) {
-      sum += other.bytes_per_second;
-      square_sum += other.bytes_per_second * other.bytes_per_second;
+      mean.add_rate(other.bytes_per_second);
       has_advantage |= other.backlogged_count < user.backlogged_count;
     }
   }
-  return has_advantage && sum > 0 ? std::optional(square_sum / sum) : std::nullopt;
+  return has_advantage ? mean.find_multiple(1) : std::nullopt;
+}
+
+/// Congestion control alone can give one connection twice the rate of the others in its queue.
+/// Returns a limit for `user` if most congested users evidently share its queue.
+std::optional<double> compute_shared_queue_limit(const UserTraffic& user,
+                                                 const TrafficByUser& users) {
+  std::size_t congested_count = 0;
+  std::size_t sharing_count = 0;
+  WeightedMeanRate mean;
+  for (const auto& [name, other] : users) {
+    const auto [min_time, max_time] = std::minmax(user.round_trip_time, other.round_trip_time);
+    congested_count += other.is_congested() ? 1 : 0;
+    if (other.is_congested() && max_time <= kMaxSharedRoundTripRatio * min_time) {
+      ++sharing_count;
+      mean.add_rate(other.bytes_per_second);
+    }
+  }
+  if (sharing_count < kMinSharingUserCount || 2 * sharing_count <= congested_count) {
+    return std::nullopt;
+  }
+  return mean.find_multiple(kMaxRateOverMean);
 }
 
 }  // namespace
@@ -64,6 +106,9 @@ void ClientLinkAllocator::update_limits(Time now) {
   for (const auto& [name, user] : users) {
     std::optional<double> rate =
         user.is_congested() ? compute_fair_rate(user, users) : std::nullopt;
+    if (!rate && user.is_congested()) {
+      rate = compute_shared_queue_limit(user, users);
+    }
     const auto previous = limits_by_user_.find(name);
     if (!rate && previous != limits_by_user_.end() &&
         previous->second.bytes_per_second < kMaxLimitOverRate * user.bytes_per_second) {

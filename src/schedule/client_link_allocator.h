@@ -27,9 +27,9 @@ using TrafficByUser = std::map<std::string, UserTraffic>;
 inline constexpr std::chrono::milliseconds kTrafficReportInterval{100};
 
 /// TCP divides a congested link between connections. This class limits the users who have more
-/// connections than others to the rate of an average user. It knows no topology: a limit is lifted
-/// when it leaves the user's own path uncongested. The state is soft. Performs no I/O; not
-/// thread-safe.
+/// connections than others to the rate of an average user, and the other users of a shared queue to
+/// a little more. It knows no topology: a limit is lifted when it leaves the user's own path
+/// uncongested. The state is soft. Performs no I/O; not thread-safe.
 class ClientLinkAllocator {
  public:
   using Time = std::chrono::steady_clock::time_point;

@@ -81,6 +81,20 @@ TEST_F(ClientLinkAllocatorTest, BarelySlowsUserOnSeparateLink) {
   }
 }
 
+TEST_F(ClientLinkAllocatorTest, LimitsFastConnectionOnlyIfItSharesQueueOfOtherUsers) {
+  TrafficByUser users = {{"sharing", {6e6, /*backlogged_count=*/1, 21ms, 2ms}},
+                         {"separate", {6e6, /*backlogged_count=*/1, 30ms, 20ms}}};
+  for (int index = 0; index < 20; ++index) {
+    users[std::to_string(index)] = {3e6, /*backlogged_count=*/1, 20ms, 19ms};
+  }
+
+  allocator_.record_traffic("gateway", users, now_);
+  allocator_.update_limits(now_);
+
+  EXPECT_NEAR(allocator_.find_connection_limit("sharing").value(), 4e6, 0.2e6);
+  EXPECT_EQ(allocator_.find_connection_limit("separate"), std::nullopt);
+}
+
 TEST_F(ClientLinkAllocatorTest, RemovesLimitWhenOtherUserLeaves) {
   measure_rates({{120e6, {"a", "a", "a", "b"}}});
   ASSERT_NE(allocator_.find_connection_limit("a"), std::nullopt);
