@@ -87,4 +87,14 @@ These are single runs of the benchmark's last phase, on 8 cores at a load averag
   because the single query has no task to start near its end. Catching up by four windows instead of one, with tags
   that are kept between queries, gave 1.1.
 - Hedging within the budget is off for tasks on a contended link, since the queue makes every node look idle.
+- In simulation, the attempts of 18 slow clients filled the windows, and the link was 90% used. Jobs that wait for their
+  client now leave the window and the queue, which gives over 95%.
 - The other constants were not swept.
+
+## Unequal rates of single connections
+
+With one connection per user, two runs gave an index of 0.88 and 0.91, and five others 0.95 to 0.97. Single users had up
+to 2.3 shares and were not paced, since they had no more connections than others. Presumably BBR favours a connection
+that starts behind a standing queue; this was not examined. Pacing every congested user would slow those on fast
+links of their own, so only users whose round-trip time matches that of the majority are paced, to 1.2 times their
+mean. Three runs then gave 0.992 to 0.998, with a utilization of 0.92, 0.95 and 0.95, at a load average of 20 to 50.

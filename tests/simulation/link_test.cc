@@ -128,25 +128,34 @@ TEST(LinkTest, UsersGetEqualSharesOfSaturatedLinkWhenMemoryIsShortAndGatewaysAre
   }
 }
 
-TEST(LinkTest, StalledClientsLeaveSaturatedLinkToOtherUsers) {
-  constexpr int kStalledCount = 9;
-  constexpr int kReadingCount = 6;
-  World world({.shared_link_bytes_per_second = kSlowLinkBytesPerSecond}, kSeed);
-  JobShape job = make_download(/*segment_count=*/128, /*cut_index=*/1);
-  for (int index = 0; index < kStalledCount + kReadingCount; ++index) {
-    job.user = fmt::format("user-{}", index);
-    Client& client = world.add_client(job);
-    if (index < kStalledCount) {
-      world.events.schedule_after(2s, [&client] { client.stall_reading(200s); });
+TEST(LinkTest, SlowClientsLeaveSaturatedLinkToOtherUsers) {
+  constexpr int kSlowCount = 18;
+  constexpr int kFastCount = 6;
+  for (const double slow_bytes_per_second : {2e4, 5e5}) {
+    ClusterShape cluster{.shared_link_bytes_per_second = kSlowLinkBytesPerSecond};
+    cluster.options.result_pool_bytes = 30 * kMebibyte;
+    cluster.options.max_large_job_count = 10;
+    World world(cluster, kSeed);
+    JobShape fast_job = make_download(/*segment_count=*/128, /*cut_index=*/1);
+    JobShape slow_job = fast_job;
+    slow_job.result_frame_count = 1;
+    for (int index = 0; index < kSlowCount; ++index) {
+      slow_job.user = fmt::format("slow-{}", index);
+      Client& client = world.add_client(slow_job, {.bytes_per_second = slow_bytes_per_second});
+      world.events.schedule_after(50s, [&client] { client.cancel_job(); });
     }
+    for (int index = 0; index < kFastCount; ++index) {
+      fast_job.user = fmt::format("fast-{}", index);
+      world.add_client(fast_job);
+    }
+    double link_bytes = 0;
+    world.events.schedule_after(50s, [&] { link_bytes = world.network.get_shared_link_bytes(); });
+
+    world.run_clients(kDeadline);
+
+    ASSERT_EQ(world.get_violation(), std::nullopt);
+    EXPECT_GT(link_bytes / (50 * kSlowLinkBytesPerSecond), 0.95) << slow_bytes_per_second;
   }
-  double link_bytes = 0;
-  world.events.schedule_after(60s, [&] { link_bytes = world.network.get_shared_link_bytes(); });
-
-  world.run_clients(kDeadline);
-
-  ASSERT_EQ(world.get_violation(), std::nullopt);
-  EXPECT_GT(link_bytes, 0.9 * 60 * kSlowLinkBytesPerSecond);
 }
 
 TEST(LinkTest, SmallResultDoesNotWaitForItsUsersTurn) {

@@ -205,6 +205,7 @@ void Node::resume_work(WorkId work_id) {
 }
 
 void Node::start_merge(MergeRequest request) {
+  ++figures.merge_count;
   Symbol left = decode_symbol(request.left);
   Symbol right = decode_symbol(request.right);
   if (world_.shape.defect == Defect::merge_order_swapped) {

@@ -21,6 +21,7 @@ struct NodeFigures {
   /// Sent and received.
   std::size_t control_message_count = 0;
   std::size_t peak_memory_bytes = 0;
+  std::size_t merge_count = 0;
 };
 
 /// A machine with a disk, CPUs and a process that hosts a Scheduler. It measures the memory that

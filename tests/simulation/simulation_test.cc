@@ -225,6 +225,22 @@ TEST(SchedulerTest, ResumesSmallQueryWithoutContactingEveryNode) {
   EXPECT_LE(world.nodes.back()->figures.peer_count, 2U);
 }
 
+TEST(SchedulerTest, SlowCopyMergesFewerPartials) {
+  World world({}, kSeed);
+  Node& slow_node = *world.nodes.back();
+  const Node& fast_node = *world.nodes[world.shape.storage_node_count];
+  slow_node.cpu_slowdown = 5;
+  JobShape job{
+      .segment_count = 100, .tasks_per_segment = 50, .task_input_bytes = 8'000'000, .cut_index = 2};
+  job.stages[2].nanoseconds = 20;
+  world.add_client(job);
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_LT(3 * slow_node.figures.merge_count, fast_node.figures.merge_count);
+}
+
 TEST(SchedulerTest, BatchesMessagesOnLargeClusterWithoutSlowingJob) {
   const auto measure_messages_and_seconds = [](std::size_t min_batching_node_count) {
     ClusterShape cluster{.storage_node_count = 40};

@@ -104,6 +104,7 @@ void Coordinator::handle_tick() {
     }
   }
   job_.sessions.handle_tick();
+  job_.link.set_client_limited(job_.results.is_client_limited());
   if (phase_ == Phase::surveying) {
     survey_->get_dispatcher().handle_tick();
   } else if (phase_ == Phase::running && check_isolation()) {

@@ -155,12 +155,12 @@ bool LinkQueue::has_room(const User& user) const {
   std::int64_t slow_job_bytes = 0;
   std::int64_t user_bytes = 0;
   for (const LinkAccount* account : accounts_) {
-    const std::int64_t byte_count = account->in_flight_bytes_;
+    const std::int64_t byte_count = account->is_client_limited_ ? 0 : account->in_flight_bytes_;
     total_bytes += byte_count;
     slow_job_bytes += context_.now - account->attempt_time_ > slow_job_age ? byte_count : 0;
     user_bytes += &account->user_ == &user ? byte_count : 0;
   }
-  // Long attempts and stalled clients must leave each user one stream.
+  // Long or hung attempts must leave each user one stream.
   const std::int64_t used_bytes = total_bytes - (user_bytes == 0 ? slow_job_bytes : 0);
   const std::int64_t min_remote_tag = get_start_tag(user) - window_bytes_ / kLeadDivisor;
   return used_bytes < window_bytes_ &&
@@ -229,6 +229,9 @@ bool LinkAccount::request_start(std::int64_t link_bytes) {
   if (link_bytes == 0 || !queue_.is_contended_) {
     return true;
   }
+  if (is_client_limited_) {
+    return false;
+  }
   const std::int64_t start_tag = queue_.get_start_tag(user_);
   if (!is_waiting_ && queue_.find_first_account(this) == this && queue_.has_room(user_)) {
     queue_.clock_ = std::max(queue_.clock_, start_tag);
@@ -263,6 +266,11 @@ void LinkAccount::remove_attempt(std::int64_t link_bytes, bool was_started) {
   if (!was_started) {
     charge_bytes(-link_bytes);
   }
+}
+
+void LinkAccount::set_client_limited(bool is_client_limited) {
+  is_client_limited_ = is_client_limited;
+  is_waiting_ &= !is_client_limited;
 }
 
 std::int64_t LinkAccount::get_job_start_tag() const {

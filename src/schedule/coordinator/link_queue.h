@@ -92,13 +92,16 @@ class LinkAccount {
   LinkAccount(const LinkAccount&) = delete;
   ~LinkAccount();
 
-  /// Returns true if the attempt may start. Otherwise the job waits for LinkQueue::take_next_job().
+  /// Returns true if the attempt may start. Otherwise the job waits for its client or for
+  /// LinkQueue::take_next_job().
   [[nodiscard]] bool request_start(std::int64_t link_bytes);
   /// Charges the user. A retry may be added without request_start().
   void add_attempt(std::int64_t link_bytes);
   /// Refunds the charge unless the attempt `was_started`.
   void remove_attempt(std::int64_t link_bytes, bool was_started);
 
+  /// A job that waits for its client leaves the window and the queue to others.
+  void set_client_limited(bool is_client_limited);
   [[nodiscard]] bool is_contended() const { return queue_.is_contended_; }
 
  private:
@@ -115,6 +118,7 @@ class LinkAccount {
   std::int64_t in_flight_bytes_ = 0;
   Time attempt_time_{};
   bool is_waiting_ = false;
+  bool is_client_limited_ = false;
 };
 
 }  // namespace nearcut::schedule

@@ -42,6 +42,10 @@ class ResultReceiver {
   void grant_credit();
 
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
+  /// Returns true if frames lack credit while the client has not taken earlier ones.
+  [[nodiscard]] bool is_client_limited() const {
+    return has_requests() && !delivered_frame_bytes_.empty();
+  }
   /// Returns true if no frame waits for the client.
   [[nodiscard]] bool is_drained() const {
     return requests_.empty() && delivered_frame_bytes_.empty();

@@ -12,9 +12,22 @@ constexpr std::size_t kMinCopyHostCount = 8;
 /// A job uses a combiner for this many storage nodes, which bounds the connections between them.
 constexpr std::size_t kStorageNodesPerCombiner = 16;
 constexpr std::size_t kMinCombinerCount = 32;
+/// Smaller differences between the task durations of two nodes may be noise.
+constexpr double kSlowNodeFactor = 2;
 
 std::size_t find_index(const std::vector<std::string>& node_ids, const std::string& node_id) {
   return std::ranges::lower_bound(node_ids, node_id) - node_ids.begin();
+}
+
+/// The partials of faster nodes would accumulate on a slow combiner.
+bool is_better_combiner(const Session& node, const Session& other) {
+  const auto [min_duration, max_duration] =
+      std::minmax(node.nanoseconds_per_byte, other.nanoseconds_per_byte);
+  if (node.is_compute_node && min_duration > 0 && max_duration > kSlowNodeFactor * min_duration) {
+    return static_cast<double>(node.combined_segment_count + 1) * node.nanoseconds_per_byte <
+           static_cast<double>(other.combined_segment_count + 1) * other.nanoseconds_per_byte;
+  }
+  return node.combined_segment_count < other.combined_segment_count;
 }
 
 }  // namespace
@@ -98,7 +111,7 @@ Session* Router::select_combiner(std::int64_t segment_id) {
   Session* selected = nullptr;
   for (std::size_t offset = 0; offset < std::min(count, node_ids.size()); ++offset) {
     Session* node = sessions_.find_usable(node_ids, first_index + offset);
-    if (selected == nullptr || node->combined_segment_count < selected->combined_segment_count) {
+    if (selected == nullptr || is_better_combiner(*node, *selected)) {
       selected = node;
     }
   }
