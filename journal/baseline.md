@@ -63,9 +63,8 @@ A further call ran the baseline once and `62f1ba297ba7` three times, in that ord
 | `small_p50_ms` | 47 | 32, 33, 29 |
 | `small_p99_ms` | 193 | 237, 267, 241 |
 
-So the p99 on 32 cores has regressed since `86698ba5decd`, while it is 30 to 42 ms on 8 cores. It has not been
-bisected. Candidates are the larger shared scans, `SCHED_BATCH` threads that hold allocator locks, and
-the reservation of planning memory.
+So the p99 on 32 cores has regressed since `86698ba5decd`, while it is 30 to 42 ms on 8 cores.
+[small-query-latency.md](small-query-latency.md) has the cause.
 
 ## Verifying benchmark answers
 

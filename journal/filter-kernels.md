@@ -181,3 +181,8 @@ The reader now compares the bit planes with the bounds directly, and copies the 
 rows. In profiles of a local cluster with AVX-512, those steps fell from 0.34 to 0.11 of the time of
 LZ4. The planner allows it where a range test is the only use of a one-byte variable. Tests of
 single bits could work the same way, but constraints do not describe them.
+
+## Arguments by reference
+
+The function that divides a target row's source rows into passes took 1.6% of the main job. It copied its
+80-byte argument five times, and each load of a member waited for the wider store. With references it takes 0.3%.

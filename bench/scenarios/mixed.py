@@ -7,12 +7,10 @@ while a storage node is killed.
 
 import itertools
 import math
-import multiprocessing
 import os
 import random
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 import psutil
@@ -57,12 +55,11 @@ def run_mixed_load(
         for index in range(CLIENT_COUNT)
     ]
     load_time = time.monotonic() + PROCESS_START_SECONDS
-    start_time = load_time + WARM_UP_SECONDS
-    end_time = start_time + MEASURED_SECONDS
-    arrivals = workload.draw_small_arrivals(start_time, end_time)
-    with ProcessPoolExecutor(
-        CLIENT_PROCESS_COUNT + 1, multiprocessing.get_context("spawn")
-    ) as pool:
+    with start_client_processes(CLIENT_PROCESS_COUNT + 1) as pool:
+        load_time = max(load_time, time.monotonic())
+        start_time = load_time + WARM_UP_SECONDS
+        end_time = start_time + MEASURED_SECONDS
+        arrivals = workload.draw_small_arrivals(start_time, end_time)
         futures = [
             pool.submit(run_closed_loops, loops[index::CLIENT_PROCESS_COUNT], load_time, end_time)
             for index in range(CLIENT_PROCESS_COUNT)
