@@ -81,6 +81,9 @@ These are single runs of the benchmark's last phase, on 8 cores at a load averag
 | Fair queue; shares from admission's count of large queries; small tasks not recalled | 0.76 | 3.8 | 0.65 | 0.96 |
 | Active users exchanged in pings; all unstarted tasks recalled; started tasks charged at the onset | 0.94 | 2.2 | 0.74 | 0.96 |
 
+The whole benchmark gave 0.94 with the last row's code and 0.96 at 9106f27. The first user's excess is probably the
+tasks that started before the link counted as saturated.
+
 - A window of 1 s failed the simulation's test with tasks of 0.6 MB: all jobs reached their queue limit on the worker
   before the window was full, so nothing waited in the fair queue. It is now 0.25 s, and a task counts at least 1 MiB.
 - In `test_placement.py`, a user with six queries got 5.8 times the bytes of a user with one. The queue gave 1.5, probably

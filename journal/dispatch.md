@@ -82,6 +82,17 @@ producers bounded, it is 720,896 bytes in every run. Shorter queues on slow copi
 together with that. A compute node's peak still varies: 0.30 to 0.41 MB for the short query, and 0.42 to 0.60 MB for
 the long one, whose merge trees are ten times as large.
 
+### Combiners on the slow copy
+
+The slow copy's peak grew most. It combined as many open segments as the others, and partials keep arriving while it
+sleeps. A node whose tasks take over twice as long now gets proportionally fewer segments. Each run is one short and one
+long query, on 8 cores at a load average of 14 to 50, where the times say nothing (1.26 to 2.0 times the ideal).
+
+| Combiner choice | Slow copy's peak in the long query, KiB | Buffered bytes over the short query |
+|---|---|---|
+| Fewest open segments | 610, 598, 583 | 1.10, 1.07, 1.06 |
+| Weighted by task duration | 379, 405 | 1.01, 1.03 |
+
 ## Fairness with shared scans
 
 At b795b71, the user with ten times the queries got 1.85 shares in `mixed` (index 0.94). With more users than slots, a
