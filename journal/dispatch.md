@@ -86,12 +86,12 @@ the long one, whose merge trees are ten times as large.
 
 The slow copy's peak grew most. It combined as many open segments as the others, and partials keep arriving while it
 sleeps. A node whose tasks take over twice as long now gets proportionally fewer segments. Each run is one short and one
-long query, on 8 cores at a load average of 14 to 50, where the times say nothing (1.26 to 2.0 times the ideal).
+long query, on 8 cores at a load average of 14 to 50, where the times say nothing (1.17 to 2.0 times the ideal).
 
 | Combiner choice | Slow copy's peak in the long query, KiB | Buffered bytes over the short query |
 |---|---|---|
 | Fewest open segments | 610, 598, 583 | 1.10, 1.07, 1.06 |
-| Weighted by task duration | 379, 405 | 1.01, 1.03 |
+| Weighted by task duration | 379, 405, 399 | 1.01, 1.03, 1.02 |
 
 ## Fairness with shared scans
 
