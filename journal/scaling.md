@@ -145,3 +145,13 @@ refusal there, but small queries of 1 to 6 s, and 25 reconnections of large quer
 - Reading the reference would have kept 600 machines waiting, so the checksums were saved and verified on one
   machine with the same dataset and binary. Those of the 7 KB segments were not verified.
 - The restart after a power loss was not run at this size.
+
+## Third round: questions, written before the runs
+
+The event loop, the reuse of memory and the syncs of repairs have changed since the second round.
+
+| Question | Why a smaller setup cannot answer it | Smallest setup |
+|---|---|---|
+| 10. Do the figures of 600 processes still hold? | As for question 1 | One 32-core machine |
+| 11. Is the disk-bound and the cached throughput per storage node at 128 nodes still what it was, against 8 nodes? | As for question 4 | 128 storage machines, with gateways and a client |
+| 12. Do an acknowledged ingest and filter registration still survive a power loss? | As for question 2 | 8 storage, 3 compute and 1 client machine |
