@@ -16,11 +16,15 @@ constexpr milliseconds kPollInterval{25};
 constexpr milliseconds kProbeInterval{100};
 constexpr milliseconds kProbeResponseLimit{150};
 constexpr milliseconds kProbeTimeout{2000};
-/// A peer that answers probes is hedged after kSlowResponseLimit and then avoided for a while.
-constexpr milliseconds kSlowResponseLimit{2000};
+/// A peer that answers probes is hedged after this multiple of the mean response time of all peers,
+/// within these limits, and then avoided for a while.
+constexpr int kSlowResponseFactor = 3;
+constexpr milliseconds kMinSlowResponseLimit{2000};
+constexpr milliseconds kMaxSlowResponseLimit{20000};
+constexpr int kResponseTimeSampleCount = 8;
 constexpr milliseconds kSlowPeerAvoidance{10000};
-/// With no replica left, these bound the wait for an unresponsive peer and for a responsive one.
-constexpr milliseconds kUnresponsiveTimeout{3000};
+/// With no replica left, these bound the silence of a peer, and the wait for a responsive one.
+constexpr milliseconds kSilenceTimeout{3000};
 constexpr milliseconds kRequestTimeout{30000};
 
 }  // namespace
@@ -77,7 +81,7 @@ Result<IncomingMessage> HedgedCaller::call_any(std::vector<NodeId> peers, Messag
     const Clock::duration elapsed = Clock::now() - send_time;
     const auto is_slow = [&](const NodeId& peer) { return detect_slow_peer(peer, elapsed); };
     const auto is_lost = [&](const NodeId& peer) {
-      return elapsed > kUnresponsiveTimeout && is_unresponsive(peer);
+      return elapsed > kProbeInterval + kProbeResponseLimit && is_silent(peer);
     };
     if (std::ranges::count_if(pending, is_slow) < std::ssize(pending)) {
       continue;
@@ -99,16 +103,34 @@ void HedgedCaller::send_request(const std::shared_ptr<Call>& call, const NodeId&
     const std::lock_guard lock(call->mutex);
     call->pending_peers.insert(peer);
   }
-  rpc_.call(peer, std::move(request), kRequestTimeout, [call, peer](Result<IncomingMessage> reply) {
-    const std::lock_guard lock(call->mutex);
-    call->pending_peers.erase(peer);
-    if (!reply) {
-      call->add_error(peer, reply.error().message);
-    } else if (!call->response) {
-      call->response = *std::move(reply);
-    }
-    call->changed.notify_one();
-  });
+  rpc_.call(peer, std::move(request), kRequestTimeout,
+            [this, call, peer, send_time = Clock::now()](Result<IncomingMessage> reply) {
+              if (reply) {
+                record_response(peer, Clock::now() - send_time);
+              }
+              const std::lock_guard lock(call->mutex);
+              call->pending_peers.erase(peer);
+              if (!reply) {
+                call->add_error(peer, reply.error().message);
+              } else if (!call->response) {
+                call->response = *std::move(reply);
+              }
+              call->changed.notify_one();
+            });
+}
+
+void HedgedCaller::record_response(const NodeId& peer, Clock::duration response_time) {
+  const std::lock_guard lock(mutex_);
+  peers_[peer].silent_since.reset();
+  // One response of a node that was paused must not delay the hedging of others.
+  mean_response_time_ +=
+      (std::min(response_time, get_slow_response_limit()) - mean_response_time_) /
+      kResponseTimeSampleCount;
+}
+
+HedgedCaller::Clock::duration HedgedCaller::get_slow_response_limit() const {
+  return std::clamp<Clock::duration>(kSlowResponseFactor * mean_response_time_,
+                                     kMinSlowResponseLimit, kMaxSlowResponseLimit);
 }
 
 void HedgedCaller::send_probe(const NodeId& peer) {
@@ -118,6 +140,10 @@ void HedgedCaller::send_probe(const NodeId& peer) {
     if (state.is_probing || Clock::now() - state.probe_time < kProbeInterval) {
       return;
     }
+    // A gap between probes is no evidence of silence.
+    if (!state.silent_since || Clock::now() - state.probe_time > kProbeTimeout + kSilenceTimeout) {
+      state.silent_since = Clock::now();
+    }
     state.is_probing = true;
     state.probe_time = Clock::now();
   }
@@ -126,6 +152,9 @@ void HedgedCaller::send_probe(const NodeId& peer) {
               const std::lock_guard lock(mutex_);
               peers_[peer].is_probing = false;
               peers_[peer].has_failed_probe = !reply;
+              if (reply) {
+                peers_[peer].silent_since.reset();
+              }
             });
 }
 
@@ -134,6 +163,12 @@ bool HedgedCaller::is_unresponsive(const NodeId& peer) {
   const PeerState& state = peers_[peer];
   return state.has_failed_probe ||
          (state.is_probing && Clock::now() - state.probe_time >= kProbeResponseLimit);
+}
+
+bool HedgedCaller::is_silent(const NodeId& peer) {
+  const std::lock_guard lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  return now - peers_[peer].silent_since.value_or(now) > kSilenceTimeout;
 }
 
 bool HedgedCaller::is_preferred(const NodeId& peer) {
@@ -150,12 +185,11 @@ bool HedgedCaller::detect_slow_peer(const NodeId& peer, Clock::duration elapsed)
     return false;
   }
   send_probe(peer);
-  if (elapsed < kSlowResponseLimit) {
-    return is_unresponsive(peer);
+  if (const std::lock_guard lock(mutex_); elapsed >= get_slow_response_limit()) {
+    peers_[peer].slow_until = Clock::now() + kSlowPeerAvoidance;
+    return true;
   }
-  const std::lock_guard lock(mutex_);
-  peers_[peer].slow_until = Clock::now() + kSlowPeerAvoidance;
-  return true;
+  return is_unresponsive(peer);
 }
 
 }  // namespace nearcut

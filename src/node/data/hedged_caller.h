@@ -4,6 +4,7 @@
 #include <chrono>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,14 +36,20 @@ class HedgedCaller {
 
   struct PeerState {
     Clock::time_point probe_time;
+    /// The time of the first probe after which the peer has answered nothing.
+    std::optional<Clock::time_point> silent_since;
     Clock::time_point slow_until;
     bool is_probing = false;
     bool has_failed_probe = false;
   };
 
   void send_request(const std::shared_ptr<Call>& call, const NodeId& peer, OutgoingMessage request);
+  void record_response(const NodeId& peer, Clock::duration response_time);
+  /// Requires `mutex_`.
+  [[nodiscard]] Clock::duration get_slow_response_limit() const;
   void send_probe(const NodeId& peer);
   [[nodiscard]] bool is_unresponsive(const NodeId& peer);
+  [[nodiscard]] bool is_silent(const NodeId& peer);
   [[nodiscard]] bool is_preferred(const NodeId& peer);
   /// Returns whether a request that `peer` has not answered for `elapsed` should be hedged.
   [[nodiscard]] bool detect_slow_peer(const NodeId& peer, Clock::duration elapsed);
@@ -50,6 +57,7 @@ class HedgedCaller {
   Rpc& rpc_;
   std::mutex mutex_;
   std::map<NodeId, PeerState> peers_;
+  Clock::duration mean_response_time_{};
   std::atomic<std::uint64_t> hedge_count_ = 0;
 };
 

@@ -90,6 +90,21 @@ TEST_F(HedgedCallerTest, HedgesAPausedPeerOnceAndReturnsToItLater) {
   }
 }
 
+TEST_F(HedgedCallerTest, FailsOnlyWhileAllPeersAreSilent) {
+  {
+    const std::promise<void> first_pause = first_.pause_loop();
+    const std::promise<void> second_pause = second_.pause_loop();
+    const Result<IncomingMessage> response = read_chunks();
+    ASSERT_FALSE(response);
+    EXPECT_THAT(response.error().message, testing::ContainsRegex("'first': no .*'second': no "));
+  }
+  for (const char* peer : {"first", "second"}) {
+    ASSERT_TRUE(reader_.rpc.call_and_wait(peer, {kProbeReplica}, std::chrono::minutes(1)));
+  }
+
+  EXPECT_TRUE(read_chunks());
+}
+
 TEST_F(HedgedCallerTest, CancellationEndsABlockedRead) {
   const auto pause = second_.pause_loop();
   first_.rpc.set_handler(kReadChunks,
