@@ -42,10 +42,10 @@ class ReconnectPolicy:
 
         A query that `was_accepted` once also waits for a temporary refusal to end.
         """
-        if isinstance(error, NearcutError) and not (
-            isinstance(error, UnavailableError)
-            or is_corruption(error)
-            or (was_accepted and error.retry_after_seconds is not None)
+        if was_accepted and getattr(error, "retry_after_seconds", None) is not None:
+            self._progress_time = time.monotonic()
+        elif isinstance(error, NearcutError) and not (
+            isinstance(error, UnavailableError) or is_corruption(error)
         ):
             raise error
         self._record_failure(error, attempt)

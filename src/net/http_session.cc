@@ -145,10 +145,17 @@ Result<std::string> HttpSession::read_text(std::size_t max_bytes) {
 }
 
 Status HttpSession::reserve_request_memory(std::size_t byte_count) {
-  if (options_.body_memory != nullptr && byte_count > kMaxUnreservedBytes) {
-    NEARCUT_ASSIGN_OR_RETURN(exchange_.reservations.emplace_back(),
-                             options_.body_memory->reserve_bytes(byte_count, kBodyMemoryTimeout));
+  if (options_.body_memory == nullptr || byte_count <= kMaxUnreservedBytes) {
+    return {};
   }
+  Result<Reservation> reservation =
+      options_.body_memory->reserve_bytes(byte_count, kBodyMemoryTimeout);
+  exchange_.required_bytes += byte_count;
+  if (!reservation && exchange_.required_bytes <= options_.body_memory->get_limit_bytes()) {
+    set_header("Retry-After", "1");
+    reservation.error().message += "; other requests fill the pool, retry later";
+  }
+  NEARCUT_ASSIGN_OR_RETURN(exchange_.reservations.emplace_back(), std::move(reservation));
   return {};
 }
 

@@ -73,6 +73,8 @@ class HttpSession final : public HttpExchange {
     User user;
     PathParameters path_parameters;
     std::vector<Reservation> reservations;
+    /// The sum of `reservations` and of a refused one.
+    std::size_t required_bytes = 0;
 
     HttpHeaders response_headers;
     std::optional<int> error_status;

@@ -97,9 +97,9 @@ class QueryAttempt final : private ResultConsumer {
 
   /// A query that was accepted once waits for a temporary refusal to end.
   tl::unexpected<Error> classify_server_failure(const QueryFailure& failure) {
-    outcome_.cause = Cause::unavailable;
-    is_retryable_ = failure.error.code == ErrorCode::unavailable ||
-                    (was_accepted_before_ && failure.retry_after_seconds);
+    const bool must_wait = was_accepted_before_ && failure.retry_after_seconds;
+    outcome_.cause = must_wait ? Cause::refused : Cause::unavailable;
+    is_retryable_ = must_wait || failure.error.code == ErrorCode::unavailable;
     return tl::unexpected<Error>(failure.error);
   }
 

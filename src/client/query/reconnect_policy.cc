@@ -31,6 +31,9 @@ std::optional<milliseconds> ReconnectPolicy::record_failure(const FailedAttempt&
     failure_count_ = 0;
     corruption_count_ = 0;
   }
+  if (attempt.cause == refused) {
+    failing_duration_ = {};
+  }
   has_connected_ = has_connected_ || attempt.has_reached_gateway || attempt.cause != disconnected;
   corruption_count_ += attempt.cause == corrupt ? 1 : 0;
   if (corruption_count_ > kMaxCorruptionCount ||

@@ -16,6 +16,8 @@ struct FailedAttempt {
     stalled,
     /// The gateway answered that it cannot serve now.
     unavailable,
+    /// The gateway is busy with other queries, and this one was accepted before.
+    refused,
     corrupt,
   };
 

@@ -38,6 +38,10 @@ TEST(ReconnectPolicyTest, ContinuesWhileAttemptsMakeProgress) {
   EXPECT_EQ(simulate_failures({.duration = 20s, .streaming_duration = 20s}), 1h);
 }
 
+TEST(ReconnectPolicyTest, ContinuesWhileGatewaysAreBusy) {
+  EXPECT_EQ(simulate_failures({.cause = refused, .duration = 500ms}), 1h);
+}
+
 TEST(ReconnectPolicyTest, ContinuesWhenGatewayStopsAfterLongWait) {
   EXPECT_TRUE(ReconnectPolicy(2).record_failure(
       {.cause = unavailable, .duration = 1h, .streaming_duration = 1h}));

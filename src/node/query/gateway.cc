@@ -85,6 +85,12 @@ class QueryRun {
   Status run_phases() {
     NEARCUT_RETURN_IF_ERROR(
         create_plan(request_.cursor ? request_.cursor->pinned_versions : PinnedVersions{}));
+    if (!job_) {
+      failure_.retry_after_seconds = 1;
+      return make_plan_pool_error(gateway_.context.self.id);
+    }
+    report_.dataset_name = get_dataset().name;
+    report_.selected_bytes = job_->get_plan().selected_bytes;
     NEARCUT_RETURN_IF_ERROR(check_job_fits(*job_, gateway_.context.membership));
     NEARCUT_RETURN_IF_ERROR(sink_.accept_plan(
         job_->get_plan(), [channel = channel_] { return channel->check_interruption(); }));
@@ -99,8 +105,6 @@ class QueryRun {
         [channel = channel_](PlanService::PlanResult job) { channel->push_event(std::move(job)); });
     NEARCUT_ASSIGN_OR_RETURN(const JobEvent event, wait_for_event());
     NEARCUT_ASSIGN_OR_RETURN(job_, std::get<PlanService::PlanResult>(event));
-    report_.dataset_name = get_dataset().name;
-    report_.selected_bytes = job_->get_plan().selected_bytes;
     return {};
   }
 
@@ -137,7 +141,7 @@ class QueryRun {
     while (true) {
       queued_seconds_ = get_elapsed_seconds();
       NEARCUT_RETURN_IF_ERROR(create_plan(pinned_versions));
-      if (!job_->is_temporary) {
+      if (job_ && !job_->is_temporary) {
         return {};
       }
       job_.reset();

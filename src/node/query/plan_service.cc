@@ -40,6 +40,12 @@ query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
 
 }  // namespace
 
+tl::unexpected<Error> make_plan_pool_error(const NodeId& node_id) {
+  return make_error(ErrorCode::unavailable,
+                    "other queries fill the plan and request pools of gateway '{}'; retry later",
+                    node_id);
+}
+
 PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver resolve_filter)
     : context_(context),
       data_(data),
@@ -113,9 +119,12 @@ PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
   }
   const std::shared_ptr<PreparedJob> job = make_job(plan, specification);
   if (job->is_temporary) {
-    NEARCUT_ASSIGN_OR_RETURN(job->reservation,
-                             reserve_request_memory(specification.memory_bytes() +
-                                                    estimate_description_memory_bytes(*plan)));
+    Result<Reservation> reservation = reserve_request_memory(
+        specification.memory_bytes() + estimate_description_memory_bytes(*plan));
+    if (!reservation) {
+      return nullptr;
+    }
+    job->reservation = *std::move(reservation);
   }
   return job;
 }

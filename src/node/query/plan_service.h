@@ -31,6 +31,7 @@ class PlanService {
   PlanService(NodeContext& context, DataService& data, FilterResolver resolve_filter);
 
   /// Checks that `user` may read every dataset that the query mentions.
+  /// The job is null while other queries leave no memory for it.
   void create_plan(User user, std::string query_text, PinnedVersions pinned_versions,
                    std::function<void(PlanResult)> on_planned);
 
@@ -81,5 +82,8 @@ class PlanService {
   /// These never wait for another node, so nodes that fetch from each other cannot deadlock.
   ThreadPool serving_threads_;
 };
+
+/// Returns the error for a null job of PlanService::create_plan().
+[[nodiscard]] tl::unexpected<Error> make_plan_pool_error(const NodeId& node_id);
 
 }  // namespace nearcut

@@ -87,6 +87,9 @@ Status serve_explanation(Gateway& gateway, HttpExchange& exchange) {
                               promise->set_value(std::move(job));
                             });
   NEARCUT_ASSIGN_OR_RETURN(const auto job, future.get());
+  if (!job) {
+    return make_plan_pool_error(gateway.context.self.id);
+  }
   const PlanMeasurements measurements{
       gateway.scheduler.get_metrics().link,
       gateway.client_links.find_measured_rate(exchange.get_user().name),

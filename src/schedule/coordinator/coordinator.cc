@@ -298,12 +298,17 @@ void Coordinator::drop_session(Session& session) {
 
 bool Coordinator::check_isolation() {
   const Time now = job_.node.now;
+  const SchedulerOptions& options = job_.node.options;
+  // Packet loss can silence several nodes briefly. That must not end a job that cannot move.
+  const Time timeout = job_.request.can_reconnect ? options.silence_timeout
+                                                  : std::max<Time>(options.silence_timeout,
+                                                                   options.unreadable_timeout / 2);
   // Indexed by Session::is_compute_node.
   std::array<std::size_t, 2> reachable_counts{};
   std::size_t unreachable_count = 0;
   std::size_t lost_count = 0;
   for (const auto& [node_id, session] : job_.sessions.get_sessions()) {
-    if (now - session.peer->suspected_since.value_or(now) < job_.node.options.silence_timeout) {
+    if (now - session.peer->suspected_since.value_or(now) < timeout) {
       ++reachable_counts[session.is_compute_node];
     } else {
       ++unreachable_count;

@@ -1,0 +1,110 @@
+"""An accepted query survives a gateway that has no free memory or briefly reaches no storage."""
+
+import itertools
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import nearcut
+from harness.cluster import start_cluster, wait_until
+from harness.gateway import list_gateway_clients
+from nearcut.reconnect import RECONNECT_TIMEOUT_SECONDS, Attempt, ReconnectPolicy
+
+DAY_COUNT = 16
+QUERY = {"dataset": "sst", "variables": ["sst"]}
+
+
+@pytest.fixture
+def cluster():
+    with start_cluster(2, 2, "128MiB", {"client_stall_timeout_seconds": 600}) as cluster:
+        cluster.run(
+            "generate", "sst", "--days", DAY_COUNT, "--resolution=0.25", "--segment-shape=4,90,360"
+        )
+        yield cluster
+
+
+def make_query_with_large_body(index):
+    ring = [[-170 + step / 10, -80] for step in range(3000)] + [[index, 80], [-170, -80]]
+    geometry = {"type": "Polygon", "coordinates": [ring]}
+    return {**QUERY, "filters": [{"name": "polygon", "geometry": geometry}]}
+
+
+def make_query_with_large_plan(index):
+    filters = [{"name": "regrid", "resolution": 0.01}]
+    return {**QUERY, "box": {"lat": [index, index + 0.2]}, "filters": filters}
+
+
+@pytest.mark.parametrize(
+    ("make_query", "expected_status"),
+    [(make_query_with_large_body, 429), (make_query_with_large_plan, 503)],
+)
+def test_moved_query_waits_for_memory(cluster, make_query, expected_status, monkeypatch):
+    refusals = []
+    wait_for_retry = ReconnectPolicy.wait_for_retry
+
+    def record_refusal(policy, error, *arguments, **options):
+        refusals.append(error)
+        wait_for_retry(policy, error, *arguments, **options)
+
+    gateways = list_gateway_clients(cluster)
+    first, second = (
+        nearcut.connect(endpoints=[gateway.url], token=gateway.token).query(make_query(0))
+        for gateway in gateways
+    )
+    expected_cell_count = sum(buffer.data.size for buffer in first.stream())
+    stream = first.stream()
+    first_buffer = next(stream)
+    cluster.kill_node(cluster.get_nodes("compute")[0])
+    stalled_responses = []
+    for index in itertools.count(1):
+        response = gateways[1].send_request("POST", "/v1/query", make_query(index))
+        if response.status != 200:
+            break
+        stalled_responses.append(response)
+    assert (response.status, response.headers["Retry-After"]) == (expected_status, "1")
+    monkeypatch.setattr(ReconnectPolicy, "wait_for_retry", record_refusal)
+
+    with ThreadPoolExecutor(1) as executor:
+        remaining_cell_count = executor.submit(
+            lambda: sum(buffer.data.size for buffer in second.stream(cursor=first_buffer.cursor))
+        )
+        wait_until(
+            lambda: refusals or remaining_cell_count.done(),
+            "the second gateway has refused the query",
+        )
+        for response in stalled_responses:
+            response.close()
+
+        assert first_buffer.data.size + remaining_cell_count.result() == expected_cell_count
+    assert refusals
+
+
+def test_refusals_of_accepted_query_have_no_time_limit(monkeypatch):
+    clock = itertools.count(step=RECONNECT_TIMEOUT_SECONDS / 4)
+    refusal = nearcut.ResourceExhaustedError("busy", {"retry_after_seconds": 1})
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda: next(clock))
+        policy = ReconnectPolicy(gateway_count=100)
+
+        for _ in range(20):
+            policy.wait_for_retry(refusal, Attempt(), was_accepted=True)
+
+    assert policy.failure_count == 20
+
+
+def test_query_without_job_id_survives_brief_silence_of_all_storage_nodes(cluster):
+    gateway = list_gateway_clients(cluster)[0]
+    query = {**QUERY, "filters": [{"name": "decode", "placement": "storage"}]}
+    without_id, with_id = gateway.start_query(query), gateway.start_query(query, "movable")
+    # After a quarter of the result, both storage nodes take part in each job.
+    for stream in (without_id, with_id) * 32:
+        stream.skip_to_frame("buffer")
+    first_node, second_node = cluster.get_nodes("storage")
+
+    with cluster.pause_node(first_node), cluster.pause_node(second_node):
+        failure = json.loads(with_id.skip_to_frame("failure"))
+
+    assert "cannot reach several other nodes" in failure["error"]["message"]
+    assert without_id.read_statistics()["result_bytes"] == DAY_COUNT * 720 * 1440 * 4
