@@ -75,3 +75,16 @@ random queries, the largest demand was 2.06 times the estimate plus one window; 
 
 Four queries that had completed are now refused: they exceed the pool with their plan, or with a cut that they may
 take. At 80 MiB, the same 643 complete before and after.
+
+## A moved query at a full gateway
+
+The independent check killed one of two 64 MiB gateways under six running queries of 3,000 points each. Two failed:
+the other gateway's `request` pool was full, and its 429 had no retry time, which clients take as final. A plan that
+fitted neither the plan pool nor that pool got 503, which clients give up after 60 s.
+
+Both refusals now carry a retry time, and a query that was accepted before waits without a limit, as it would in a queue.
+All six then completed. Releasing the parsed body's reservation early was rejected, because a queued query is planned again
+from its text.
+
+A job without an id, such as an OPeNDAP read, cannot move to another gateway. It used to end, like the others, when two nodes were
+silent for half a second, which packet loss alone caused in 2 of 14 reads. It now waits for half of the unreadable timeout.

@@ -21,3 +21,17 @@ wakes, take 291 ms in all and send one hedge.
 A reply holds its memory until the socket takes it, so a paused reader could hold the whole read
 pool until the transport's timeout. Each peer has a bounded number of requests in service, sized to
 about a third of the pool, and its other requests wait without a reservation.
+
+## Congested links and two silent replicas
+
+The independent check found two faults in the rule for giving up, which was 3 s of waiting and one probe that was
+150 ms late.
+
+- On a 25 Mb/s link with 12% loss, slow reads met that rule although both replicas worked. Each read slower than 2 s
+  was also sent twice, and abandoned replies still crossed the link: 527 MB for 65 MB of results. Ten of 54
+  queries failed with segments reported as unreadable.
+- With two paused nodes, every read from them held a work slot for 3 s. Eight queries with an
+  `unreadable_timeout_seconds` of 4 took up to 99 s to fail.
+
+A read now fails once its peers have answered nothing for 3 s, counted across reads. A responsive peer is hedged after
+three times the mean response time of all peers, and at least 2 s. [final-check.md](final-check.md) has the repeated runs.
