@@ -10,6 +10,7 @@
 #include "plan/work_regions.h"
 #include "storage/synthetic_dataset.h"
 #include "stream/buffer_storage.h"
+#include "stream/mapping_pool.h"
 
 namespace nearcut {
 namespace {
@@ -155,7 +156,7 @@ std::string run_scenario(const SyntheticCells& cells, const Scenario& scenario) 
 }  // namespace nearcut
 
 int main(int argument_count, char** arguments) {
-  nearcut::set_block_cache_limit(64 * nearcut::kMebibyte);
+  nearcut::get_mapping_pool().set_cache_limit(64 * nearcut::kMebibyte);
   nearcut::SyntheticCells cells;
   generate_synthetic_cells(nearcut::kField, nearcut::kGeneratedRegion, cells.sst.data(),
                            cells.quality_level.data());
