@@ -94,6 +94,16 @@ tasks that started before the link counted as saturated.
   client now leave the window and the queue, which gives over 95%.
 - The other constants were not swept.
 
+### The first user's excess
+
+Later runs gave 0.68 to 0.93 over the benchmark's 20 s. Two runs of the last phase alone, for 60 s and with bytes counted
+per 10 s, show that the excess arises at the start and is repaid:
+
+| Run | First user's shares in each 10 s | Index of the first 20 s | Index of all 60 s | Smallest share of 60 s |
+|---|---|---|---|---|
+| 1 | 4.4, 0.5, 0.3, 0.3, 0.3, 0.4 | 0.94 | 0.998 | 0.85 |
+| 2 | 4.2, 0.1, 0.4, 0.3, 0.3, 0.3 | 0.96 | 0.998 | 0.87 |
+
 ## Unequal rates of single connections
 
 With one connection per user, two runs gave an index of 0.88 and 0.91, and five others 0.95 to 0.97. Single users had up

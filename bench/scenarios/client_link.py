@@ -4,6 +4,7 @@ First each user runs one query at a time. Then some users run several, spread ov
 Last, that load runs with the link between storage and compute nodes as the bottleneck instead.
 """
 
+import argparse
 import itertools
 import random
 import time
@@ -43,7 +44,6 @@ DAY_COUNT = 64
 # One day of the result has 1 MB.
 QUERY_DAY_COUNTS = (2, 3, 4, 6, 8, 12, 16, 24, 32, 64)
 WARM_UP_SECONDS = 2
-MEASURED_SECONDS = 20
 MEMORY_MEBIBYTES = 256
 
 
@@ -55,12 +55,13 @@ class Download:
     client: nearcut.Client
     queries: list[JsonObject]
     start_time: float
+    end_time: float
     result_bytes: int = 0
     answers: list[tuple[JsonObject, int]] = field(default_factory=list)
 
     def run_queries(self) -> "Download":
         queries = itertools.cycle(self.queries)
-        while time.monotonic() < self.start_time + MEASURED_SECONDS:
+        while time.monotonic() < self.end_time:
             query = next(queries)
             digest = compute_digest(self._count_bytes(self.client.query(query).stream()))
             self.answers.append((query, digest))
@@ -70,7 +71,7 @@ class Download:
         self, buffers: Iterable[nearcut.ResultBuffer]
     ) -> Iterator[nearcut.ResultBuffer]:
         for buffer in buffers:
-            if 0 <= time.monotonic() - self.start_time < MEASURED_SECONDS:
+            if self.start_time <= time.monotonic() < self.end_time:
                 self.result_bytes += buffer.data.nbytes
             yield buffer
 
@@ -85,9 +86,10 @@ def run_phase(
     client_host: Host,
     users: list[ClientConfig],
     query_counts: list[int],
-    generator: random.Random,
+    options: argparse.Namespace,
 ) -> tuple[list[Download], JsonObject]:
     queries = [remove_time_reduction(make_main_job(range(count))) for count in QUERY_DAY_COUNTS]
+    generator = random.Random(options.seed)
     user_indices = [index for index, count in enumerate(query_counts) for _ in range(count)]
     start_time = time.monotonic() + WARM_UP_SECONDS
     downloads = [
@@ -96,6 +98,7 @@ def run_phase(
             connect_user(users[user_index], gateway_index),
             generator.sample(queries, len(queries)),
             start_time,
+            start_time + options.seconds,
         )
         for gateway_index, user_index in enumerate(user_indices)
     ]
@@ -105,7 +108,7 @@ def run_phase(
     ]
     sleep_until(start_time)
     start_link_bytes = client_host.read_link_bytes()
-    sleep_until(start_time + MEASURED_SECONDS)
+    sleep_until(start_time + options.seconds)
     link_bytes = client_host.read_link_bytes() - start_link_bytes
     downloads = [download for future in futures for download in future.result()]
 
@@ -113,7 +116,7 @@ def run_phase(
     for download in downloads:
         shares[download.user_index] += download.result_bytes
     return downloads, {
-        "link_utilization": sum(shares) / (LINK_BITS_PER_SECOND / 8 * MEASURED_SECONDS),
+        "link_utilization": sum(shares) / (LINK_BITS_PER_SECOND / 8 * options.seconds),
         "fairness_index": compute_fairness_index(shares),
         "link_bytes_over_result_bytes": link_bytes / sum(shares),
         "min_over_mean_share": min(shares) * len(users) / sum(shares),
@@ -123,29 +126,29 @@ def run_phase(
 
 
 def main() -> None:
-    seed = create_argument_parser(__doc__).parse_args().seed
+    parser = create_argument_parser(__doc__)
+    parser.add_argument("--seconds", type=int, default=20, help="measured time of each phase")
+    options = parser.parse_args()
     settings = {"memory": f"{MEMORY_MEBIBYTES}MiB", "worker_threads": 2}
     phases, answers = {}, []
     with (
         start_networked_cluster([settings] * 4, [settings] * 3) as cluster,
         start_client_processes() as pool,
     ):
-        generate_dataset(cluster, DAY_COUNT, seed, 0.25, "16,360,720")
+        generate_dataset(cluster, DAY_COUNT, options.seed, 0.25, "16,360,720")
         users = add_users(cluster, USER_COUNT)
         reference = ChainReference(connect_user(users[0]))
         client_host = cluster.get_host(CLIENT_ADDRESS)
         client_host.limit_link(LINK_BITS_PER_SECOND)
         for name, query_counts in QUERY_COUNTS_BY_PHASE.items():
             log_progress(f"Running the {name} load")
-            downloads, phases[name] = run_phase(
-                pool, client_host, users, query_counts, random.Random(seed)
-            )
+            downloads, phases[name] = run_phase(pool, client_host, users, query_counts, options)
             answers += [answer for download in downloads for answer in download.answers]
         log_progress("Running the uneven load behind a slow storage link")
         storage_host = cluster.get_host(STORAGE_ADDRESS)
         storage_host.limit_link(STORAGE_LINK_BITS_PER_SECOND)
         downloads, storage_figures = run_phase(
-            pool, client_host, users, QUERY_COUNTS_BY_PHASE["uneven"], random.Random(seed)
+            pool, client_host, users, QUERY_COUNTS_BY_PHASE["uneven"], options
         )
         answers += [answer for download in downloads for answer in download.answers]
         peak_memory = cluster.get_peak_memory()
