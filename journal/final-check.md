@@ -2,7 +2,7 @@
 
 A model that wrote none of the code reviewed the changed tests, recorded clients under faults, and ran
 every command of the interface. The machine had 8 cores and a load average of 25 to 50.
-A [second check](#the-second-check) covers the changes after 95c3d04.
+A [second check](#the-second-check) covers the changes after 95c3d04, and a [third](#the-third-check) those after 79519b0.
 
 ## Tests that were changed after they failed
 
@@ -141,3 +141,71 @@ The other changes to existing tests and benchmarks add checks, rename, or speed 
 Not checked: power loss, clock jumps, hanging or full disks, TLS, slow links, two failures at once,
 OPeNDAP, the console, Zarr sources, outputs other than NetCDF, repeated work after a fault, and all speeds.
 No node came near its memory budget, so these runs say little about overload.
+
+## The third check
+
+A third model that wrote none of the code checked the changes from 79519b0 to 66a7e51, on 8 cores at a
+load average of up to 45. Its scripts are not in the repository. It found no wrong value, no lost data and
+no exceeded budget. It found queries that failed although at most one node had failed.
+
+### Method
+
+Clients ran on 4 storage and 3 compute nodes, always with TLS: Python, the command line (NetCDF, Zarr and
+CSV), file downloads, OPeNDAP in netCDF4-python, and an HTTP client written from `docs/result-stream.md`.
+One node at a time was killed, paused, partitioned, restarted with an empty disk, or given a full disk or
+damaged shards; or etcd lost its quorum. A separate program checked the record. It detected 240 of 240
+perturbations of ten kinds, such as one changed cell, a repeated buffer or an omitted segment id.
+
+| Promise | Check of the record at 66a7e51 |
+|---|---|
+| G1 | 4,409 results equal NumPy on the source files. Equal queries on equal segment shapes have equal bits. |
+| G1 without a replica | With both replicas damaged, killed or paused, 35 errors name exactly those segments, and 5 OPeNDAP reads fail. No output appears, and all 25 resumes succeed later. |
+| G2 | 52,352 buffers are in sequence and cover each cell once. Outputs are correct after 332 client kills, also unaligned subsets of over 128 MiB. |
+| G3 | The kernel's peak resident size of each node, and its sum with the filter hosts about every 0.3 s, are within the budget |
+| G4, admission | Every accepted query completes, except for finding 6. 571 shared a scan, and 513 ran a registered filter. |
+| G5, repair | 99 reads see all acknowledged appends. After each repair, every shard has two replicas with its original checksum. |
+| Full disk | An ingest names the full node, and succeeds later. 8 outputs on a full tmpfs or ext4 fail explicitly, and complete once there is space. |
+
+| Run at 66a7e51 | Query clients | Faults | Verified results | Peak and budget, MiB |
+|---|---|---|---|---|
+| Overload, 400 idle connections | 90 | 6 | 930 | 45, 64 |
+| Overload, 600 idle connections | 200 | 3 | 735 | 58, 80 |
+| Small shards, repairs, full disks | 30 | 5 | 919 | 54, 96 |
+| Shared scans | 58 | 5 | 1,364 | 62, 128 |
+| Links of 100 Mb/s, full disks | 28 | 4 | 273 | 56, 128 |
+| Links of 25 Mb/s, two runs | 14 | 0 and 6 | 141 | 69, 192 |
+| Large outputs, unreadable segments | 2 to 8 | 5 | 47 | 60, 192 |
+
+Overload filled the work pools and the queues, but no node used more than 72% of its budget.
+Documented failures are not counted: 311 temporary refusals, 266 queries that can never fit, and 3 OPeNDAP
+reads from the failed gateway. Only the HTTP client can tell whether a refused query had been accepted.
+
+### Findings
+
+Each reproduction was repeated once on 66a7e51, and that of finding 4 twice.
+
+| No. | Finding | At 66a7e51 |
+|---|---|---|
+| 1 | With a full plan pool, a plan larger than the `request` pool got 503 instead of being queued | Documented. A new query still gives up after 60 s. |
+| 2 | On a saturated link of 100 Mb/s that drops packets at the sender, gateways suspected working nodes, and 2 of 14 OPeNDAP reads failed. With drops after the sender, as in a router, none failed. | No such failure. False suspicions remain, and streams reconnect. |
+| 3 | With two paused storage nodes and a timeout of 4 s, `unreadable_segments` took 43 to 99 s | 9 to 25 s |
+| 4 | After a gateway was killed, 2 of 6 running queries with bodies of 44 KB failed at 64 MiB. A full `request` pool answered 429 without `Retry-After`. This violated G4. | 6 of 6 complete |
+| 5 | At 25 Mb/s without any fault, 10 of 54 queries failed with a false `unreadable_segments`. Slow remote reads were hedged, abandoned and retried. | 54 of 54 complete |
+| 6 | One `nearcut resume` ended with a temporary refusal instead of waiting. By reading, its client was killed before it saved a cursor, so the query counted as new. | Open. The error says to resume again. |
+
+### Changed tests and benchmarks
+
+No existing test became less strict between 79519b0 and fa05517.
+
+| Change | As strict, and justified? |
+|---|---|
+| `mixed` uses 1.5 instead of 2 worker threads per processor | Yes, it follows the new default of `cluster up`. That default was chosen on this benchmark, so part of the lower latency is configuration. |
+| `mixed` waits until its client processes have started | Yes. The load and the measured time are unchanged. |
+| The simulated client no longer reports remote jobs | Yes. The product lost that call, and the fairness test is unchanged. |
+| `SlowClientsLeaveSaturatedLinkToOtherUsers` replaces a new test of stalled clients | The limit rose from 0.90 to 0.95, but its slowest clients read 20 KB/s instead of nothing. |
+| The deployment and manual tests run the manual's own commands | Stricter, although `ssh` and `systemctl` are fakes |
+
+The other changes add assertions, rename or move tests, or share helpers.
+
+Not checked: power loss, clock jumps, hanging disks, link delay, more than four storage nodes, fairness shares,
+repeated work after a fault, revocation and roles, registrations during faults, PNG, the console, and all speeds.
