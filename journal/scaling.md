@@ -155,3 +155,70 @@ The event loop, the reuse of memory and the syncs of repairs have changed since 
 | 10. Do the figures of 600 processes still hold? | As for question 1 | One 32-core machine |
 | 11. Is the disk-bound and the cached throughput per storage node at 128 nodes still what it was, against 8 nodes? | As for question 4 | 128 storage machines, with gateways and a client |
 | 12. Do an acknowledged ingest and filter registration still survive a power loss? | As for question 2 | 8 storage, 3 compute and 1 client machine |
+
+## Third round: one 32-core machine
+
+Four benchmarks ran at a time, each on 8 cores. A is commit 25bd592. B is 66a7e51, which followed during the runs and
+changed the hedging of remote reads and the gateway's refusals. This is every run, in order; none failed or gave a
+wrong answer. Stolen time is a share of all the time of those cores, idle time included.
+
+| Benchmark | Commits | Stolen, % | Results |
+|---|---|---|---|
+| `faults` | A, A, A, B, B | 15.6, 0.2, 0.6, 2.0, 4.3 | Re-read 0.043, 0.026, 0.044, 0.042, 0.042; extra seconds 1.47, 1.26, 1.18, 1.45, 1.90 |
+| `client-link` | A, A, A, B | 10.9, 0.2, 0.1, 1.1 | Utilization 0.943, 0.953, 0.952, 0.953; index 0.998, 0.999, 0.999, 1.000; memory 0.45, 0.48, 0.48, 0.48 |
+| Its storage link | | | Index 0.92, 0.68, 0.93, 0.91; first user's shares 2.1, 4.0, 2.4, 2.6; smallest share 0.17, 0.22, 0.36, 0.54 |
+| `overload` | A, A, A, B | 0.1, 0.2, 1.2, 1.9 | Completed 360, 360, 355, 360; slowest decision 0.76, 0.88, 0.79, 0.81 s; memory 0.34, 0.35, 0.35, 0.34; always 60 running |
+| `placement` | A, B | 0.2, 2.5 | Automatic over best manual 1.053, 1.002; link bytes 1.13, 1.13 |
+| Its reducing chain at 10 Gb/s | A, B | 0.3, 3.8 | 1.41 against 1.95 s; 1.89 against 2.41 s |
+| `catalog` | A | 2.3 | Plans of 31, 22 and 27 ms (before: 18 to 23); 12 MB; etcd 50 MB; first answer after 0.42 s |
+| `simulation` | A | 0.0 | At least 0.938 of the limit |
+| With `--full-size` | A | | 0.998 on 600 nodes. `full-load` on 1,000 was stopped after 20 minutes to release the machine. |
+| 100,000 seeds | A, B | 6.1, 0.1 | No violation |
+| `many-nodes`, alone | B | 1.8 | See below |
+
+`straggler` missed its target of 1.10 in three of five runs. The last two were decided on after the first, and had
+only two simulation processes beside them.
+
+| Commit | Stolen, % | `time_over_ideal` | By the query's own task times | By each copy alone | Buffered bytes over the short query |
+|---|---|---|---|---|---|
+| A | 4.4 | 1.199 | 1.199, 1.196, 1.160 | 0.90, 1.18, 1.01 | 1.03 |
+| A | 0.2 | 1.089 | 1.089, 1.084, 1.085 | 0.91, 0.86, 0.84 | 1.04 |
+| A | 0.1 | 1.099 | 1.098, 1.099, 1.095 | 0.94, 0.91, 0.96 | 1.03 |
+| B | 0.1 | 1.169 | 1.103, 1.101, 1.098 | 0.85, 1.02, 1.17 | 1.02 |
+| B | 0.4 | 1.107 | 1.098, 1.099, 1.107 | 0.90, 1.03, 1.04 | 1.02 |
+
+The guess that the other benchmarks caused the miss was wrong. The ratio by the query's own task times had been 1.04
+to 1.06 on another machine, while the buffers missed their target with 1.12. Whether the code or the machine makes
+that difference was not examined.
+
+Question 10: with 600 processes, memory (0.64), repair (36 s), refusals (none) and answers held, but the times did not.
+The scan took 4.4 s instead of 2.8, and 3.2 s with the kill; the coordinator used 35 µs per task instead of 24. Small
+queries took 177 and 1,205 ms (median and p99) instead of 92 and 770, and 156 and 1,244 ms with faults. The idle
+cluster used 6.9 cores instead of 5, which suggests a slower machine, but the old build was not run on it.
+
+## Third round: separate machines
+
+All runs are at 66a7e51, after a trial of the scripts on two storage machines. Every node had a budget of 1 GiB.
+The three 8-node clusters used 24 of the 128 machines and the same gateway machines; their cold rounds ran at the
+same time, and their warm rounds in turn. In cold rounds, each storage machine dropped its page cache every second.
+Warm rounds began right after `generate`, and none was discarded.
+
+| Cache | Storage nodes, queries | Rounds | GB/s: median (range) | Per node, over 8 nodes | Stolen, % | Idle, % |
+|---|---|---|---|---|---|---|
+| Cold | 8, 1 | 3 × 3 | 1.106 (1.069 to 1.132) | | 0.4 to 0.6 | 87 |
+| | 128, 1 | 5 | 16.95 (16.82 to 17.13) | 96% | 0.8 | 88 |
+| | 128, 16 | 5 | 16.29 (15.76 to 16.64) | 92% | 0.8 | 87 |
+| Warm | 8, 1 | 3 × 10 | 16.6 (12.8 to 18.5) | | 6 to 9 | 16 to 22 |
+| | 128, 1 | 30 | 186.5 (84 to 235) | 70% | 3.9 | 47 |
+| | 128, 16 | 30 | 196.4 (159 to 217) | 74% | 5.6 | 37 |
+
+Question 11: the disk-bound figures hold, and the cached ones still miss 85%, by more than before (77 to 81%).
+The first five rounds of the single query gave 84, 144, 121, 204 and 127 GB/s, but the last ten had a median of
+only 189, so the slow start does not explain the miss.
+
+Question 12: yes. All machines lost power 0.6 to 0.7 s after an ingest of 96 shards was acknowledged, which had followed
+a filter registration, and again as long after a registration that had followed an ingest. An unsynced control file
+was empty on all 11 machines both times. Before the restart, each new shard and each blob had two replicas with equal
+SHA-256. After it, all cells equalled the source file, and both filters gave the result of `nearcut filter try`.
+At the second restart, the first two nodes to start warned that a dataset's metadata was unreadable, because they
+had no connection to its holders yet. They reported complete replicas one second later.
