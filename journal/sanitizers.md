@@ -18,7 +18,7 @@ release build never showed it, but a change in register pressure could have.
 
 One leak of 98 bytes is inside libhdf5, and is suppressed.
 
-## Sanitizer runs
+## Partial sanitizer runs
 
 These ran ctest and pytest with the environment of `./run asan` and `./run tsan`, in several parts and not
 through those commands, on 8 cores at a load average of 35 to 110. No run gave a sanitizer report. The
@@ -37,11 +37,22 @@ fault tests and the tests that measure memory are included; only their memory as
 | An example of the manual | ASan | The test's grid lacked the example's position | Passes with the later test |
 | The console's filter catalog | First TSan run | The console offered a parameter that the filter lacked | Passes in later commits |
 | Overload | Last TSan run, twice | The timeout of 600 s. In the second run, 266 of 303 queries had completed shortly before, at about one per second. The first TSan run took 578 s. | Sanitizer runs have a timeout of 3,000 s. It passes in 172 s on an otherwise lightly loaded machine. |
-| `test_explanation_uses_measured_link_rates` | Both builds, in a rerun of `test_placement.py` | `explain` names `client_link` instead of `link`. Perhaps the slow nodes never saturate the link; not examined. | Open |
-| A plan that exceeds its pool | Last TSan run | A request waited over 10 s for planning memory, at a load average of about 100 | Unchanged. It passed at 45, so it depends on load. |
+| `test_explanation_uses_measured_link_rates` | Both builds, in a rerun of `test_placement.py` | `explain` names `client_link` instead of `link`. A burst of a slow query was recorded as the rate of the client link. | Fixed in 89f2007; see `client-link.md` |
+| A plan that exceeds its pool | Last TSan run | A request waited over 10 s for planning memory, at a load average of about 100 | Only other planners hold that memory, so the wait always ends. Since 39eb15e, a planner waits for its turn. |
 
 The shared-scan test once shared nothing under TSan, because a member left a scan after a fixed processor
 time per byte (`shared-scans.md`). It passes in all three runs.
+
+## The input survey under load
+
+`test_failure_lists_every_unreadable_segment_with_coordinates` failed once in a release build under load.
+Its output was not kept, so the cause is inferred: the survey ended after half of `unreadable_timeout`, which
+is 0.5 s in that test. Only the message, not the list of ids, showed that a survey was incomplete.
+
+| Option | Outcome |
+|---|---|
+| Restart the deadline after each finished probe | Not built. Probes read as much as the job would, so a scan of hours would fail only after hours, while the target is 60 s. A stall of 0.5 s would still end the survey. |
+| A deadline of at least 25 s, and `is_segment_list_complete` in the error | Chosen. Tasks of unreachable nodes are listed without a probe, so they neither delay the failure nor block other probes. Two simulation tests cover both sides of the deadline. |
 
 ## Fuzzer runs
 
