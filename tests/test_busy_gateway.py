@@ -9,7 +9,7 @@ import pytest
 
 import nearcut
 from harness.cluster import start_cluster, wait_until
-from harness.gateway import list_gateway_clients
+from harness.gateway import ResultStream, list_gateway_clients
 from nearcut.reconnect import RECONNECT_TIMEOUT_SECONDS, Attempt, ReconnectPolicy
 
 DAY_COUNT = 16
@@ -36,6 +36,27 @@ def make_query_with_large_plan(index):
     return {**QUERY, "box": {"lat": [index, index + 0.2]}, "filters": filters}
 
 
+def start_queries_until_refused(gateway, make_query, expected_status):
+    """Returns the streams of the accepted queries."""
+    streams = []
+    while True:
+        response = gateway.send_request("POST", "/v1/query", make_query(len(streams) + 1))
+        if response.status != 200:
+            assert (response.status, response.headers["Retry-After"]) == (expected_status, "1")
+            return streams
+        stream = ResultStream(response)
+        frame_type = "progress"
+        while frame_type == "progress":
+            frame_type, payload = stream.read_frame()
+        # A heartbeat during slow planning starts the response, so the refusal is a frame.
+        if frame_type == "failure":
+            error = json.loads(payload)["error"]
+            assert expected_status == 503
+            assert (error["code"], error["retry_after_seconds"]) == ("unavailable", 1)
+            return streams
+        streams.append(stream)
+
+
 @pytest.mark.parametrize(
     ("make_query", "expected_status"),
     [(make_query_with_large_body, 429), (make_query_with_large_plan, 503)],
@@ -57,13 +78,7 @@ def test_moved_query_waits_for_memory(cluster, make_query, expected_status, monk
     stream = first.stream()
     first_buffer = next(stream)
     cluster.kill_node(cluster.get_nodes("compute")[0])
-    stalled_responses = []
-    for index in itertools.count(1):
-        response = gateways[1].send_request("POST", "/v1/query", make_query(index))
-        if response.status != 200:
-            break
-        stalled_responses.append(response)
-    assert (response.status, response.headers["Retry-After"]) == (expected_status, "1")
+    stalled_streams = start_queries_until_refused(gateways[1], make_query, expected_status)
     monkeypatch.setattr(ReconnectPolicy, "wait_for_retry", record_refusal)
 
     with ThreadPoolExecutor(1) as executor:
@@ -74,8 +89,8 @@ def test_moved_query_waits_for_memory(cluster, make_query, expected_status, monk
             lambda: refusals or remaining_cell_count.done(),
             "the second gateway has refused the query",
         )
-        for response in stalled_responses:
-            response.close()
+        for stalled_stream in stalled_streams:
+            stalled_stream.close()
 
         assert first_buffer.data.size + remaining_cell_count.result() == expected_cell_count
     assert refusals
