@@ -93,6 +93,21 @@ long query, on 8 cores at a load average of 14 to 50, where the times say nothin
 | Fewest open segments | 610, 598, 583 | 1.10, 1.07, 1.06 |
 | Weighted by task duration | 379, 405, 399 | 1.01, 1.03, 1.02 |
 
+### Merges that start before the task yields
+
+On a Zen 5 machine the ratio by the query's own task times was 1.08 to 1.11, above the 1.04 to 1.06 of the first table.
+Three builds then ran side by side on 8 cores each, with two long queries in each of three rotations. The host withheld much
+CPU time during these runs.
+
+| Build | Time over ideal |
+|---|---|
+| 6462392, which had given 1.04 to 1.06 | 1.097, 1.092; 1.169, 1.212; 1.115, 1.092 |
+| 66a7e51 | 1.102, 1.100; 1.183, 1.232; 1.131, 1.102 |
+| Urgent work takes its permit before the preempted task has yielded (kept) | 1.087, 1.085; 1.147, 1.199; 1.109, 1.089 |
+
+So the machine explains most of the rise, and the code about 0.01. A task here lasts 1.4 ms. The rest of the excess is
+probably the wake-up of the next task's thread on an idle virtual processor; that was not measured.
+
 ## Fairness with shared scans
 
 At b795b71, the user with ten times the queries got 1.85 shares in `mixed` (index 0.94). With more users than slots, a
