@@ -76,3 +76,46 @@ and that answer must match both the reference and every digest.
 The reference reads its input from the cluster as plain subsets. A fault in the codec that altered
 both paths alike would not show here; the tests that compare with source files and with zarr-python
 cover that.
+
+## Third comparison on 32 cores
+
+The baseline and commit `25bd592b733e` alternated three times on one machine of family 25, model 1. Each
+invocation verified its answers before the next one started, and no query was refused.
+
+| Figure | Baseline | `25bd592b733e` | Ratio of medians |
+|---|---|---|---|
+| `scan` `gigabytes_per_cpu_second` | 1.96, 1.95, 1.85 | 2.43, 2.30, 2.47 | 1.25 |
+| `scan` `gigabytes_per_second` | 41.6, 41.3, 39.4 | 48.9, 46.6, 51.6 | 1.18 |
+| `mixed` `gigabytes_per_second` | 45.6, 44.0, 42.3 | 84.0, 71.2, 72.0 | 1.64 |
+| `mixed` `small_p50_ms` | 36.9, 37.0, 39.1 | 14.4, 16.3, 17.3 | 0.44 |
+| `mixed` `small_p99_ms` | 160, 144, 155 | 53, 53, 49 | 0.34 |
+| `mixed` `cpu_utilization` | | 0.92, 0.90, 0.90 | |
+| `mixed` highest peak memory of a node, MB | 149, 151, 145 | 172, 172, 164 | 1.15 |
+| CPU seconds that the host withheld during `mixed` | 3, 23, 14 | 4, 33, 31 | |
+
+## Final runs
+
+Commit `b6648b22dd12` ran on another machine of that type, in this order. The runs marked * ran side by side.
+Steal time covers the whole machine. A first attempt ended in the build, because the kernel benchmark no longer compiled.
+
+| Benchmark | Cores | Seconds; steal | Figures |
+|---|---|---|---|
+| `peers --seed 21` | 8 | 339; 0 | [peer-comparison.md](peer-comparison.md) |
+| `scan` | 8 | 29; 0 | 16.8 GB/s, 2.39 GB per CPU second (20.3 and 2.85 at 75d5e9e, on another machine) |
+| `mixed --main-only` | 8 | 76; 0 | 22.3 GB/s, p50 14.9 ms, p99 31.6 ms |
+| `roofline` | 8 | 22; 0 | Per core: reader 4.38, filters 8.96, both 2.94; both on one core 3.49 |
+| `scan` | 32 | 25; 0 | 47.3 GB/s, 2.31 GB per CPU second |
+| `limits` | 8 | 279; 148 | **p50 14.4 ms**, p99 31.9; subset **0.70, 1.15**, 1.42 GB/s; unaligned 1.42, 1.47, 1.38; cold scan 145% of the disk |
+| `roofline` | 32 | 27; 2 | Per core: reader 4.08, filters 5.23, both 2.29; both on one core 3.14 |
+| `operations`* | 16 | 554; 96 | Lowest speed-ups 5.15 and 1.27; growth **1.12**; ingest 4.02; registered filters **0.74, 0.60** |
+| `shared-scan`* | 8 | 127; 23 | Decompressed 0.204, 0.191, 0.195; throughput 1.73, 1.87, 1.57 |
+| `append`* | 8 | 64; 41 | 121, 120 and 139 ms (71, 73 and 79 at 4566a44); write amplification 2.08 |
+| `interfaces`* | 8 | 98; 18 | Python over CLI **0.65**: since 7d1a09e, the CLI to Zarr rose from 419 to 574 MB/s and Python from 370 to 375 |
+| `mixed`* | 8 | 294; 78 | Loopback 14.3 GB/s, p99 77 ms; TLS 22.1, 40 ms; node killed 16.1, 43 ms; fairness 0.983 |
+| `mixed` | 32 | 508; 80 | Loopback 66.7 GB/s, p99 59 ms; TLS 80.5, 46 ms; node killed 64.5, 34 ms; fairness 0.985 |
+| `peers --peers numba dask --seed 22` | 8 | 166; 0 | [peer-comparison.md](peer-comparison.md) |
+| `operations --parts registered` | 8 | 30; 0 | **0.79, 0.62** |
+| `mixed --main-only` | 8 | 104; 152 | None: the deadline of the series ended it |
+
+Throughput per core on 32 over 8 cores is **75%** for `mixed` and **70%** for `scan` on this machine. The third
+comparison's medians would give 81% and 73%, but that compares different machines.

@@ -2,8 +2,8 @@
 
 ## Problem
 
-The goals were 25 times xarray with Dask and twice a fused Numba loop, each at its best. **The first is
-missed, at 24.4, and the second is not established.**
+The goals were 25 times xarray with Dask and twice a fused Numba loop, each at its best. **Both are
+missed: the final runs give 20 and 1.6.**
 
 ## Runs
 
@@ -69,3 +69,17 @@ The checksum was not fused with decoding, since it is 3% of the profile. Asynchr
 At commit 62f1ba2 with seed 11, nearcut read 15.9, 17.3 and 17.8 GB/s, Numba 10.1, 11.2 and 10.7, and Numba on
 uncompressed chunks 16.8, 16.6 and 18.1. The ratio of 1.62 is barely above the 1.57 from before masks ran on
 bit planes, although profiles predicted 10%. The hosts differed, and the two commits were not timed alternately.
+
+## Final runs
+
+Commit b6648b2 on 8 Zen 3 cores of an otherwise idle machine, without `--tune`. Steal time was below 1 s.
+
+| Seed, input | nearcut | Numba, lz4hc | Numba, uncompressed | Dask | CDO | Of the bare loop |
+|---|---|---|---|---|---|---|
+| 21 | 18.1, 16.6, 19.8 | 11.4, 10.9, 11.4 (1.59) | 20.1, 17.4, 20.5 (0.90) | 0.91, 0.84, 0.99 (19.9) | 0.47, 0.46, 0.51 (38) | 53% |
+| 22 | 20.6, 20.7, 17.7 | 12.6, 13.2, 12.5 (1.64) | | 0.90, 1.05, 1.02 (20.2) | | 71% |
+| 21, real sample | 1.6, 2.1, 2.4 | 3.2, 3.8, 3.4 | 2.9, 3.3, 3.6 | 0.33, 0.36, 0.33 | 0.05 each | |
+| 22, real sample | 2.1, 2.4, 2.2 | 3.5, 3.5, 5.5 | | 0.39, 0.36, 0.36 | | |
+
+The 24.4 of 4566a44 was not reproduced; the two commits were not timed alternately. The bare loop is measured
+once, minutes before the rounds. It gave 34 and 29 GB/s, which explains half of the last column's spread.
