@@ -119,3 +119,8 @@ Steal time covers the whole machine. A first attempt ended in the build, because
 
 Throughput per core on 32 over 8 cores is **75%** for `mixed` and **70%** for `scan` on this machine. The third
 comparison's medians would give 81% and 73%, but that compares different machines.
+
+To separate steal time from a regression, `limits --days 64` then ran on 8 cores of a third machine, with no steal
+time: p50 4.1 ms, p99 6.7 ms, and a cold scan at 136% of the disk. Its subsets of only 1.7 and 1.6 GB reached 1.07, 1.33
+and 1.25 GB/s, and 1.24, 1.21 and 1.26 unaligned. A repeat of `interfaces` ended without figures at its timeout of 44 s,
+with `NetCDF: I/O failure`, presumably from the interrupt.
