@@ -103,10 +103,14 @@ CPU time during these runs.
 |---|---|
 | 6462392, which had given 1.04 to 1.06 | 1.097, 1.092; 1.169, 1.212; 1.115, 1.092 |
 | 66a7e51 | 1.102, 1.100; 1.183, 1.232; 1.131, 1.102 |
-| Urgent work takes its permit before the preempted task has yielded (kept) | 1.087, 1.085; 1.147, 1.199; 1.109, 1.089 |
+| Urgent work takes its permit before the preempted task has yielded (commit 435f081) | 1.087, 1.085; 1.147, 1.199; 1.109, 1.089 |
 
 So the machine explains most of the rise, and the code about 0.01. A task here lasts 1.4 ms. The rest of the excess is
 probably the wake-up of the next task's thread on an idle virtual processor; that was not measured.
+
+The change was removed again, because it delays small queries. In three alternating runs of the `mixed` load on 32 Zen 5
+cores, it raised throughput from 114, 114 and 119 GB/s to 119, 116 and 126. It also raised the median from 22 to 25 ms,
+and the p99 from 85, 95 and 102 ms to 102, 100 and 103, where the limit is 100.
 
 ## Fairness with shared scans
 

@@ -222,3 +222,9 @@ was empty on all 11 machines both times. Before the restart, each new shard and 
 SHA-256. After it, all cells equalled the source file, and both filters gave the result of `nearcut filter try`.
 At the second restart, the first two nodes to start warned that a dataset's metadata was unreadable, because they
 had no connection to its holders yet. They reported complete replicas one second later.
+
+## 600 processes: an older build on the same machine
+
+The slower `many-nodes` figures at 66a7e51 suggested a regression. One further run each of 66a7e51 and 6462392, on one
+32-core machine, gave scans of 3.5 and 3.2 s, and with a node killed 3.0 and 2.8 s. The p99 of small queries was 1,007 and 822 ms,
+and with faults 508 and 555 ms. Most of the difference is therefore the machine's; a regression of up to 10% is not excluded.

@@ -142,9 +142,8 @@ void CpuScheduler::preempt_for(CpuPermit& permit) {
   }
   preempted->should_yield_ = true;
   // On a saturated host the preempted thread can take a scheduling period of the operating system
-  // to reach its next yield, so a small query starts before that. So does urgent work, which often
-  // ends sooner than two handovers of the permit would.
-  if ((permit.owner_.is_small && !preempted->owner_.is_small) || permit.sequence_number_ == 0) {
+  // to reach its next yield, so a small query starts before that.
+  if (permit.owner_.is_small && !preempted->owner_.is_small) {
     grant_permit(permit);
   }
 }

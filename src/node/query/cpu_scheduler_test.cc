@@ -101,20 +101,6 @@ TEST_F(CpuSchedulerTest, StartsFurtherSmallQueryWhileLargeHolderHasNotYielded) {
   large.release();
 }
 
-TEST_F(CpuSchedulerTest, StartsUrgentWorkBeforeHolderYields) {
-  CpuPermit task(scheduler_, {"ada", "1"});
-  CpuPermit merge(scheduler_, {"ada", "1"}, /*is_urgent=*/true);
-  task.acquire();
-
-  merge.acquire();
-  merge.release();
-  task.yield_if_requested();
-
-  EXPECT_TRUE(scheduler_.is_saturated());
-  task.release();
-  EXPECT_FALSE(scheduler_.is_saturated());
-}
-
 TEST_F(CpuSchedulerTest, ReleasesPermitInsideBlockingScope) {
   CpuPermit blocked(scheduler_, {"ada", "1"});
   CpuPermit other(scheduler_, {"ada", "1"});
