@@ -14,6 +14,12 @@ namespace {
 constexpr std::uint64_t kBaseCpuSeconds = 5;
 /// A tenth of the rate of the slowest common filter, bzip2.
 constexpr std::uint64_t kMinBytesPerCpuSecond = kMebibyte;
+#ifdef __SANITIZE_THREAD__
+/// ThreadSanitizer defers SIGXCPU until the next libc call, which a looping library may never make.
+constexpr int kTimeoutSignal = SIGSYS;
+#else
+constexpr int kTimeoutSignal = SIGXCPU;
+#endif
 
 thread_local const LibraryCallGuard* volatile active_guard = nullptr;
 std::array<struct sigaction, NSIG> previous_actions;
@@ -24,7 +30,7 @@ void install_signal_handler(void (*handler)(int)) {
   struct sigaction action = {};
   action.sa_handler = handler;
   action.sa_flags = SA_ONSTACK;
-  for (const int signal_number : {SIGXCPU, SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) {
+  for (const int signal_number : {kTimeoutSignal, SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) {
     ::sigaction(signal_number, &action, &previous_actions[signal_number]);
   }
 }
@@ -52,7 +58,7 @@ LibraryCallGuard::LibraryCallGuard(const std::filesystem::path& path, std::uint6
 
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
-  event.sigev_signo = SIGXCPU;
+  event.sigev_signo = kTimeoutSignal;
   event._sigev_un._tid = ::gettid();
   if (timer_t timer = nullptr; ::timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer) == 0) {
     timer_ = timer;
@@ -77,7 +83,7 @@ void LibraryCallGuard::handle_signal(int signal_number) {
     return;
   }
   const std::string& message =
-      signal_number == SIGXCPU ? guard->timeout_message_ : guard->crash_message_;
+      signal_number == kTimeoutSignal ? guard->timeout_message_ : guard->crash_message_;
   std::ignore = ::write(STDERR_FILENO, message.data(), message.size());
   ::_exit(1);
 }
