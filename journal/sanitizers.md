@@ -18,6 +18,27 @@ release build never showed it, but a change in register pressure could have.
 
 One leak of 98 bytes is inside libhdf5, and is suppressed.
 
+## Whole commands
+
+Two commands ran side by side on 8 cores, at a load average of 25 to 83, in up to 26 GB of memory. No run gave
+a sanitizer report. A first pair, at 25bd592, was stopped after 5 minutes to wait for a product change.
+
+| Command | Commit | Exit status | Unit test shards | Cluster tests: passed, skipped, failed | Seconds: ctest, pytest |
+|---|---|---|---|---|---|
+| `./run asan` | fa13dbe | 1 | 52 of 52 | 1,153, 4, 1 | 223, 1,976 |
+| `./run tsan` | fa13dbe | 1 | 52 of 52 | 1,152, 4, 2 | 628, 2,883 |
+| `./run asan` | 3c1e4ab | 0 | 52 of 52 | 1,154, 4, 0 | 251, 1,339 |
+
+`./run tsan` was not repeated after the fixes below; both tests pass alone under TSan. The four skipped tests,
+in `test_placement.py`, run their queries and skip only the check of link bytes or shares.
+
+| Failed test | Build | Cause | Fix |
+|---|---|---|---|
+| `test_moved_query_waits_for_memory` | Both | Slow planning lets a heartbeat start the response, so the refusal is an error frame. The test took status 200 for an accepted query. | 3c1e4ab checks the refusal in either form |
+| `test_file_that_hangs_or_crashes_hdf5_is_refused_by_name` | TSan | TSan defers SIGXCPU until the next libc call, which the loop in HDF5 never makes. The process was killed after 43 minutes. | 0ad41aa uses SIGSYS in TSan builds only |
+
+The hang went unnoticed for 40 minutes, because the other workers kept passing tests.
+
 ## Partial sanitizer runs
 
 These ran ctest and pytest with the environment of `./run asan` and `./run tsan`, in several parts and not
