@@ -209,3 +209,11 @@ The other changes add assertions, rename or move tests, or share helpers.
 
 Not checked: power loss, clock jumps, hanging disks, link delay, more than four storage nodes, fairness shares,
 repeated work after a fault, revocation and roles, registrations during faults, PNG, the console, and all speeds.
+
+### Repetition at 435f081
+
+One overload run at 435f081 (90 query clients; a kill, a pause and a partition of both a storage and a compute node)
+had no violation in 811 results and 10,136 buffers, with a peak of 48 of 64 MiB; 15 temporary refusals and 206 queries
+that can never fit are not counted. By reading, the early CPU permit for urgent work adds no wait that could deadlock,
+and still requires precedence over the preempted holder. Each early grant asks one more holder to yield, so
+`permit_count` bounds the other holders, but not those that have yet to reach their yield point.
