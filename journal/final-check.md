@@ -217,3 +217,4 @@ had no violation in 811 results and 10,136 buffers, with a peak of 48 of 64 MiB;
 that can never fit are not counted. By reading, the early CPU permit for urgent work adds no wait that could deadlock,
 and still requires precedence over the preempted holder. Each early grant asks one more holder to yield, so
 `permit_count` bounds the other holders, but not those that have yet to reach their yield point.
+That change was [removed again](dispatch.md) in bd52a3b, so the check of 66a7e51 covers the release build.
