@@ -26,7 +26,8 @@ include(cmake/EmbedFiles.cmake)
 include(cmake/NearcutModule.cmake)
 
 # A module depends only on the modules before it.
-foreach(module base grid stream filters storage formats net catalog plan schedule node client cli)
+foreach(module base grid stream filters disk storage formats net catalog plan schedule service replica
+               ingest worker gateway node client cli)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tests/simulation EXCLUDE_FROM_ALL)

@@ -47,7 +47,7 @@ function(link_pkg_config_packages name)
 endfunction()
 
 # Compiles .proto files, given relative to the current directory, into nearcut_<name>. They need
-# `option optimize_for = LITE_RUNTIME;`. Imports and includes start at src/: "node/data/x.pb.h".
+# `option optimize_for = LITE_RUNTIME;`. Imports and includes start at src/: "replica/x.pb.h".
 function(add_protobuf_sources name)
   foreach(proto ${ARGN})
     string(REGEX REPLACE "\\.proto$" ".pb" stem ${CMAKE_CURRENT_BINARY_DIR}/${proto})

@@ -11,8 +11,8 @@
 #include "catalog/data_transactions.h"
 #include "catalog/dataset_codec.h"
 #include "catalog/placement_balancer.h"
-#include "node/config.h"
 #include "schedule/test_support.h"
+#include "service/config.h"
 #include "storage/synthetic_dataset.h"
 
 namespace nearcut {

@@ -2,7 +2,7 @@
 #include "catalog/etcd_members.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "node/config.h"
+#include "service/config.h"
 
 namespace nearcut {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "catalog/catalog_cache.h"
 #include "net/user.h"
-#include "node/access_lease.h"
-#include "node/config.h"
+#include "service/access_lease.h"
+#include "service/config.h"
 
 namespace nearcut {
 

@@ -5,12 +5,12 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "catalog/registration.h"
-#include "node/access_lease.h"
+#include "disk/data_directories.h"
 #include "node/authenticator.h"
-#include "node/data_directories.h"
 #include "node/services.h"
 #include "node/status_service.h"
 #include "node/user_service.h"
+#include "service/access_lease.h"
 
 namespace nearcut {
 namespace {
@@ -187,7 +187,8 @@ Status run_node(const NodeConfig& config) {
   raise_open_file_limit();
   const MemoryLayout layout = compute_memory_layout(config.role, config.memory_bytes);
   configure_allocators(layout);
-  NEARCUT_ASSIGN_OR_RETURN(const DataDirectoryLocks locks, lock_data_directories(config));
+  NEARCUT_ASSIGN_OR_RETURN(const DataDirectoryLocks locks,
+                           lock_data_directories(config.data_directories, config.id));
   return Node(config, layout, locks.disk_id).serve_until_signal(signals);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "node/config.h"
+#include "service/config.h"
 
 namespace nearcut {
 

@@ -1,15 +1,15 @@
 #include "node/services.h"
 
-#include "node/data/data_service.h"
-#include "node/filter_service.h"
-#include "node/opendap/opendap_service.h"
-#include "node/query/query_service.h"
-#include "node/web/static_files.h"
+#include "gateway/filter_service.h"
+#include "gateway/opendap/opendap_service.h"
+#include "gateway/web/static_files.h"
+#include "node/node_data_service.h"
+#include "node/query_service.h"
 
 namespace nearcut {
 
 Status create_services(NodeContext& context, ServiceList& services) {
-  NEARCUT_ASSIGN_OR_RETURN(auto data_service, DataService::create(context));
+  NEARCUT_ASSIGN_OR_RETURN(auto data_service, create_data_service(context));
   DataService& data = *data_service;
   services.push_back(std::move(data_service));
   auto filter_service = std::make_unique<FilterService>(context, data);

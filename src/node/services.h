@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "node/context.h"
+#include "service/context.h"
 
 namespace nearcut {
 

@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "catalog/users.h"
-#include "node/access_lease.h"
+#include "service/access_lease.h"
 
 namespace nearcut {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "node/context.h"
+#include "service/context.h"
 
 namespace nearcut {
 

@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "formats/result/stream_encoder.h"
-#include "node/data/replica_completion.h"
+#include "ingest/replica_completion.h"
 #include "plan/executor.h"
 
 namespace nearcut {

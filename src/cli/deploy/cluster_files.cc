@@ -9,7 +9,7 @@
 #include "base/text.h"
 #include "catalog/users.h"
 #include "cli/deploy/systemd_unit.h"
-#include "node/config.h"
+#include "service/config.h"
 
 namespace nearcut {
 namespace {

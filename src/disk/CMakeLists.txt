@@ -1,0 +1,1 @@
+add_nearcut_module(disk nearcut_stream)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "schedule/client_link_allocator.h"
+#include "service/context.h"
+
+namespace nearcut {
+
+/// Measures a gateway's HTTP connections and paces them, so that users share congested links
+/// equally. One gateway runs the ClientLinkAllocator of the cluster. Nothing waits for it: while it
+/// does not answer, connections are not paced. Thread-safe.
+class ClientLinkService {
+ public:
+  explicit ClientLinkService(NodeContext& context);
+
+  void start_ticks();
+  void stop_ticks() { timer_.cancel(); }
+
+  /// Returns the bytes per second that the user received from this gateway when the network last
+  /// limited them.
+  [[nodiscard]] std::optional<double> find_measured_rate(const std::string& user_name) const;
+
+ private:
+  struct TrafficSample {
+    TrafficByUser users;
+    /// The users with a connection that was transferring for the whole interval. The rate of the
+    /// others is that of their queries, however congested the link is during each burst.
+    std::set<std::string> continuous_user_names;
+  };
+
+  void handle_tick();
+  [[nodiscard]] TrafficSample sample_traffic();
+  void record_measured_rates(const TrafficSample& sample);
+  void apply_limits(const Result<IncomingMessage>& response);
+  [[nodiscard]] Result<RpcResponse> serve_traffic_report(const IncomingMessage& message);
+
+  NodeContext& context_;
+  // Only the loop's thread uses these three.
+  ClientLinkAllocator allocator_;
+  std::chrono::steady_clock::time_point sample_time_;
+  bool has_limits_ = false;
+
+  mutable std::mutex mutex_;
+  std::map<std::string, double> measured_rates_by_user_;
+  Timer timer_;
+};
+
+}  // namespace nearcut

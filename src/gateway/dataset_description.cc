@@ -1,0 +1,118 @@
+#include "gateway/dataset_description.h"
+
+#include <nlohmann/json.hpp>
+
+#include "formats/result/description.h"
+#include "storage/segment_store.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::array<const char*, 4> kAxisNames{"time", "level", "lat", "lon"};
+
+std::array<const Axis*, 4> list_axes(const Grid& grid) {
+  return {grid.time.get(), grid.level.get(), grid.lat.get(), grid.lon.get()};
+}
+
+Json describe_coordinate(const Grid& grid, const Axis& axis, std::int64_t index) {
+  const double value = axis.values[index];
+  return &axis == grid.time.get() ? Json(format_time_value(grid.calendar, value)) : Json(value);
+}
+
+Json describe_axis(const Grid& grid, const Axis& axis, bool has_coordinates) {
+  Json description{{"size", axis.size()},
+                   {"first", describe_coordinate(grid, axis, 0)},
+                   {"last", describe_coordinate(grid, axis, axis.size() - 1)},
+                   {"stored_dtype", get_data_type_name(axis.stored_type)},
+                   {"is_periodic", axis.is_periodic},
+                   {"attributes", convert_attributes_to_json(axis.attributes)}};
+  if (has_coordinates) {
+    description["values"] = axis.values;
+    description["lower_bounds"] = axis.lower_bounds;
+    description["upper_bounds"] = axis.upper_bounds;
+  }
+  return description;
+}
+
+Json describe_shape(const BlockShape& shape) { return {shape.time, shape.lat, shape.lon}; }
+
+}  // namespace
+
+Json summarize_version(const VersionRecord& version) {
+  Json shape = Json::object();
+  for (int index = 0; index < std::min<int>(version.shape_size(), kAxisNames.size()); ++index) {
+    if (version.shape(index) > 0) {
+      shape[kAxisNames[index]] = version.shape(index);
+    }
+  }
+  const auto commit_time = static_cast<double>(version.commit_time());
+  return {{"name", version.name()},
+          {"version", version.version()},
+          {"uuid", version.uuid()},
+          {"commit_time", format_time_value(Calendar::standard, commit_time)},
+          {"shape", shape},
+          {"variable_names", version.variable_names()},
+          {"uncompressed_bytes", version.uncompressed_bytes()}};
+}
+
+Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version,
+                      const Dataset& dataset, bool has_coordinates) {
+  Json description = summarize_version(version);
+  description["calendar"] = get_calendar_name(dataset.grid.calendar);
+  for (const Axis* axis : list_axes(dataset.grid)) {
+    if (axis->is_dimension) {
+      description["axes"][axis->name] = describe_axis(dataset.grid, *axis, has_coordinates);
+    }
+  }
+  for (const DatasetVariable& variable : dataset.variables) {
+    description["variables"][variable.name] = {
+        {"stored_dtype", get_data_type_name(variable.stored_type)},
+        {"is_flag", variable.is_flag},
+        {"attributes", convert_attributes_to_json(variable.attributes)}};
+  }
+  description["attributes"] = convert_attributes_to_json(dataset.attributes);
+  description["segment_shape"] = describe_shape(dataset.layout.segment_shape);
+  description["chunk_shape"] = describe_shape(dataset.layout.chunk_shape);
+  description["run_length"] = dataset.layout.run_length;
+  description["segment_count"] = get_segment_count(dataset);
+  for (const TimeExtent& extent : dataset.extents) {
+    description["extents"].push_back({{"time_begin", extent.time.begin},
+                                      {"time_end", extent.time.end},
+                                      {"generation", extent.generation}});
+  }
+  std::set<std::int64_t> readable_versions{version.version()};
+  for (const VersionRecord* other : snapshot.list_versions()) {
+    if (other->name() == dataset.name) {
+      readable_versions.insert(other->version());
+    }
+  }
+  description["readable_versions"] = readable_versions;
+  description["allowed_users"] = snapshot.get_dataset(dataset.name).allowed_users();
+  return description;
+}
+
+Json describe_segment(const PlacementMap& map, const Dataset& dataset, std::int64_t segment_id) {
+  const SegmentPosition position = get_segment_position(dataset, segment_id);
+  const Region region = get_segment_region(dataset, position);
+  Json description{{"segment_id", segment_id},
+                   {"nodes", map.get_segment_holders(dataset, position)}};
+  const std::array ranges{region.time, IndexRange{region.level_index, region.level_index + 1},
+                          region.lat, region.lon};
+  for (std::size_t index = 0; const Axis* axis : list_axes(dataset.grid)) {
+    const IndexRange range = ranges[index++];
+    if (axis->is_dimension) {
+      description[axis->name] =
+          Json::array({describe_coordinate(dataset.grid, *axis, range.begin),
+                       describe_coordinate(dataset.grid, *axis, range.end - 1)});
+    }
+  }
+  for (const TimeExtent& extent : find_extents(dataset, region.time)) {
+    for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
+      description["files"].push_back(
+          format_shard_path({dataset.uuid, extent.generation, index, position}));
+    }
+  }
+  return description;
+}
+
+}  // namespace nearcut

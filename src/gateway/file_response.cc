@@ -1,0 +1,201 @@
+#include "gateway/file_response.h"
+
+#include <fcntl.h>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "base/text.h"
+#include "formats/output/result_writer.h"
+#include "formats/plot/plot_file.h"
+#include "gateway/routes.h"
+#include "worker/capacity.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxDiskBytes = 4 * kGibibyte;
+constexpr std::size_t kSendBufferBytes = 32 * kKibibyte;
+constexpr std::chrono::seconds kWriterMemoryTimeout{60};
+
+struct FileFormat {
+  std::string_view name;
+  std::string_view extension;
+  OutputFormat output_format;
+  std::string_view content_type;
+  std::uint64_t max_result_bytes;
+  /// Bounds the size of all temporary files relative to that of the result.
+  std::uint64_t disk_factor;
+  std::size_t writer_memory_bytes;
+};
+
+constexpr auto kFileFormats = std::to_array<FileFormat>({
+    {"netcdf", "nc", OutputFormat::netcdf, "application/x-netcdf", 64 * kMebibyte, 2,
+     4 * kMebibyte},
+    {"csv", "csv", OutputFormat::csv, "text/csv; charset=utf-8", 4 * kMebibyte, 64, 4 * kMebibyte},
+    {"png", "png", OutputFormat::png, "image/png", 64 * kMebibyte, 2, 8 * kMebibyte},
+});
+
+Result<FileFormat> find_file_format(std::string_view name) {
+  const std::string lower_case_name = to_lower_case(name);
+  std::vector<std::string> names;
+  for (const FileFormat& format : kFileFormats) {
+    if (lower_case_name == format.name || lower_case_name == format.extension) {
+      return format;
+    }
+    names.emplace_back(format.name);
+  }
+  return make_error(ErrorCode::invalid_argument, "unknown format '{}'; valid formats: {}", name,
+                    join_names(names));
+}
+
+/// Appends frames to a spool file, so that a writer's memory is needed only after the query.
+class FileSink final : public ResultSink {
+ public:
+  FileSink(FileFormat format, std::filesystem::path directory, MemoryBudget& disk_budget,
+           HttpExchange& exchange)
+      : format_(format),
+        directory_(std::move(directory)),
+        output_path_(directory_ / fmt::format("result.{}", format.extension)),
+        disk_budget_(disk_budget),
+        exchange_(exchange) {}
+
+  ~FileSink() override {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(directory_, ignored_error);
+  }
+
+  Status accept_plan(const QueryPlan& plan,
+                     std::function<Status()> /*check_interruption*/) override {
+    if (plan.stream_bytes.back() > format_.max_result_bytes) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the result has {}, above the limit of {} for format={}; use `nearcut "
+                        "query` or the Python client",
+                        format_byte_size(plan.stream_bytes.back()),
+                        format_byte_size(format_.max_result_bytes), format_.name);
+    }
+    return {};
+  }
+
+  Status accept_description(ResultDescription description) override {
+    if (format_.output_format == OutputFormat::png) {
+      NEARCUT_RETURN_IF_ERROR(check_plot_shape(description));
+    }
+    NEARCUT_ASSIGN_OR_RETURN(
+        disk_reservation_,
+        disk_budget_.reserve_bytes(description.get_result_bytes() * format_.disk_factor));
+    exchange_.set_header("Nearcut-Job-Id", description.origin.job_id);
+    std::error_code ignored_error;
+    std::filesystem::create_directories(directory_, ignored_error);
+    NEARCUT_ASSIGN_OR_RETURN(spool_,
+                             File::open(directory_ / "frames", O_RDWR | O_CREAT, kOwnerOnlyMode));
+    return accept_frame(as_byte_span(serialize_description(description)));
+  }
+
+  Status accept_progress(const QueryProgress& /*progress*/) override {
+    return check_client_connection(exchange_);
+  }
+
+  Status accept_frame(ByteSpan frame) override {
+    NEARCUT_RETURN_IF_ERROR(spool_->write_at(frame_offsets_.back(), frame));
+    frame_offsets_.push_back(frame_offsets_.back() + frame.size());
+    return {};
+  }
+
+  Status write_output(MemoryBudget& memory) const {
+    NEARCUT_ASSIGN_OR_RETURN(
+        const Reservation reservation,
+        memory.reserve_bytes(format_.writer_memory_bytes, kWriterMemoryTimeout));
+    NEARCUT_ASSIGN_OR_RETURN(const Block first_frame, read_frame(0));
+    NEARCUT_ASSIGN_OR_RETURN(const auto description, parse_description(first_frame.get_bytes()));
+    NEARCUT_ASSIGN_OR_RETURN(
+        const auto writer,
+        open_result_writer(format_.output_format, description, output_path_, WriterMode::create));
+    std::uint64_t value_bytes = 0;
+    for (std::size_t index = 1; index + 1 < frame_offsets_.size(); ++index) {
+      NEARCUT_ASSIGN_OR_RETURN(const Block frame, read_frame(index));
+      NEARCUT_ASSIGN_OR_RETURN(const auto buffer, parse_result_buffer(frame.get_bytes()));
+      NEARCUT_RETURN_IF_ERROR(check_result_buffer(buffer, description));
+      NEARCUT_RETURN_IF_ERROR(writer->write_buffer(buffer));
+      value_bytes += buffer.values.size();
+    }
+    if (value_bytes != description.get_result_bytes()) {
+      return make_error(ErrorCode::internal, "the job delivered {} of {} result bytes", value_bytes,
+                        description.get_result_bytes());
+    }
+    return writer->finish();
+  }
+
+  Status send_output() const {
+    NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(output_path_, O_RDONLY));
+    NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+    exchange_.set_header("Content-Disposition",
+                         "attachment; filename=" + output_path_.filename().string());
+    NEARCUT_RETURN_IF_ERROR(exchange_.begin_stream(format_.content_type, size));
+    return send_file_range(exchange_, file, 0, size);
+  }
+
+ private:
+  Result<Block> read_frame(std::size_t index) const {
+    Block frame(frame_offsets_[index + 1] - frame_offsets_[index]);
+    NEARCUT_RETURN_IF_ERROR(spool_->read_at(frame_offsets_[index], frame.get_bytes()));
+    return frame;
+  }
+
+  const FileFormat format_;
+  const std::filesystem::path directory_;
+  const std::filesystem::path output_path_;
+  MemoryBudget& disk_budget_;
+  HttpExchange& exchange_;
+  Reservation disk_reservation_;
+  /// The description, then the result frames.
+  std::optional<File> spool_;
+  std::vector<std::uint64_t> frame_offsets_ = {0};
+};
+
+}  // namespace
+
+Status check_client_connection(const HttpExchange& exchange) {
+  if (!exchange.is_client_connected()) {
+    return make_error(ErrorCode::cancelled, "lost the connection to the client");
+  }
+  return {};
+}
+
+Status send_file_range(HttpExchange& exchange, const File& file, std::uint64_t begin,
+                       std::uint64_t end) {
+  std::vector<std::byte> buffer;
+  for (std::uint64_t offset = begin; offset < end; offset += buffer.size()) {
+    buffer.resize(std::min(kSendBufferBytes, end - offset));
+    NEARCUT_RETURN_IF_ERROR(file.read_at(offset, buffer));
+    NEARCUT_RETURN_IF_ERROR(exchange.write_stream({buffer}));
+  }
+  return {};
+}
+
+FileResponder::FileResponder(Gateway& gateway)
+    : gateway_(gateway),
+      directory_(gateway.context.config.data_directories.front() / "downloads"),
+      disk_budget_("download files", kMaxDiskBytes) {
+  std::error_code ignored_error;
+  std::filesystem::remove_all(directory_, ignored_error);
+}
+
+Status FileResponder::serve_query(const QueryRequest& request, std::string_view format_name,
+                                  HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const FileFormat format, find_file_format(format_name));
+  if (request.cursor) {
+    return make_error(ErrorCode::invalid_argument, "a request with format={} cannot have a cursor",
+                      format.name);
+  }
+  MemoryBudget& memory = gateway_.context.memory.request;
+  NEARCUT_RETURN_IF_ERROR(check_memory_demand(
+      {"request", format.writer_memory_bytes, memory.get_limit_bytes(), gateway_.context.self.id}));
+  FileSink sink(format, directory_ / generate_random_hex(16), disk_budget_, exchange);
+  if (const auto outcome = run_query(gateway_, exchange.get_user(), request, sink); !outcome) {
+    return send_failure(exchange, outcome.error());
+  }
+  NEARCUT_RETURN_IF_ERROR(sink.write_output(memory));
+  return sink.send_output();
+}
+
+}  // namespace nearcut

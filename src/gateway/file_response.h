@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "base/file.h"
+#include "gateway/gateway.h"
+
+namespace nearcut {
+
+/// Returns ErrorCode::cancelled once the client has disconnected.
+[[nodiscard]] Status check_client_connection(const HttpExchange& exchange);
+
+/// Appends the bytes of `file` from `begin` to `end` to a response that has started.
+[[nodiscard]] Status send_file_range(HttpExchange& exchange, const File& file, std::uint64_t begin,
+                                     std::uint64_t end);
+
+/// Answers queries with whole NetCDF, CSV or PNG files. A file is complete on disk before its
+/// response starts, so every failure is an HTTP error or a body shorter than its Content-Length.
+/// Thread-safe.
+class FileResponder {
+ public:
+  /// Removes the files that an earlier process left.
+  explicit FileResponder(Gateway& gateway);
+
+  [[nodiscard]] Status serve_query(const QueryRequest& request, std::string_view format_name,
+                                   HttpExchange& exchange);
+
+ private:
+  Gateway& gateway_;
+  const std::filesystem::path directory_;
+  MemoryBudget disk_budget_;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,342 @@
+#include "gateway/gateway.h"
+
+#include "base/hash.h"
+#include "base/log.h"
+#include "gateway/query_reports.h"
+#include "gateway/stored_sizes.h"
+#include "worker/capacity.h"
+#include "worker/exceptions.h"
+#include "worker/node_scheduler.h"
+#include "worker/unreadable_segments.h"
+
+namespace nearcut {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t kNodeBytesPerHistoryByte = 256;
+constexpr std::size_t kMaxReportedTextBytes = 4 * kKibibyte;
+constexpr std::size_t kJobIdBytes = 8;
+/// A description up to this size counts as part of its connection's memory.
+constexpr std::size_t kMaxUnreservedDescriptionBytes = 16 * kKibibyte;
+
+JobState get_final_state(const QueryFailure& failure) {
+  switch (failure.error.code) {
+    case ErrorCode::cancelled:
+      return JobState::cancelled;
+    case ErrorCode::unavailable:
+      return JobState::disconnected;
+    case ErrorCode::resource_exhausted:
+      return JobState::refused;
+    default:
+      return JobState::failed;
+  }
+}
+
+/// One call of run_query().
+class QueryRun {
+ public:
+  QueryRun(Gateway& gateway, const User& user, const QueryRequest& request, ResultSink& sink)
+      : gateway_(gateway),
+        user_(user),
+        request_(request),
+        sink_(sink),
+        report_{
+            .user_name = user.name,
+            .job_id = request.job_id.empty() ? generate_random_hex(kJobIdBytes) : request.job_id,
+            .submit_time = std::chrono::system_clock::now(),
+            .query_text =
+                request.query_text.size() <= kMaxReportedTextBytes ? request.query_text : ""},
+        handle_(gateway.jobs.add_job(report_, channel_)) {}
+
+  QueryOutcome run_to_end() {
+    const Status status = convert_exceptions([this] { return run_phases(); });
+    if (status) {
+      report_.state = JobState::completed;
+      gateway_.completed_selected_bytes += report_.selected_bytes;
+    } else {
+      record_error(status.error());
+    }
+    if (coordinator_id_ != 0) {
+      if (!status) {
+        statistics_ = gateway_.scheduler.get_job_statistics(coordinator_id_);
+      }
+      gateway_.scheduler.stop_job(coordinator_id_, report_.state == JobState::disconnected
+                                                       ? StopMode::keep_partials
+                                                       : StopMode::discard_partials);
+    }
+    admission_.reset();
+    publish_report();
+    // A cancellation may have arrived between the disconnection and its report.
+    if (const Status interruption = channel_->check_interruption();
+        report_.state == JobState::disconnected && !interruption &&
+        interruption.error().code == ErrorCode::cancelled) {
+      gateway_.cancel_job(user_.name, report_.job_id);
+    }
+    log_info("job_id={} user={} state={} dataset={} selected_bytes={} elapsed_seconds={:.3f}{}{}",
+             report_.job_id, user_.name, get_job_state_name(report_.state), report_.dataset_name,
+             report_.selected_bytes, report_.elapsed_seconds, status ? "" : ": ",
+             report_.error_message);
+    return status ? QueryOutcome(std::move(report_.statistics_text))
+                  : tl::make_unexpected(std::move(failure_));
+  }
+
+ private:
+  Status run_phases() {
+    NEARCUT_RETURN_IF_ERROR(
+        create_plan(request_.cursor ? request_.cursor->pinned_versions : PinnedVersions{}));
+    if (!job_) {
+      failure_.retry_after_seconds = 1;
+      return make_plan_pool_error(gateway_.context.self.id);
+    }
+    report_.dataset_name = get_dataset().name;
+    report_.selected_bytes = job_->get_plan().selected_bytes;
+    NEARCUT_RETURN_IF_ERROR(check_job_fits(*job_, gateway_.context.membership));
+    NEARCUT_RETURN_IF_ERROR(sink_.accept_plan(
+        job_->get_plan(), [channel = channel_] { return channel->check_interruption(); }));
+    NEARCUT_RETURN_IF_ERROR(wait_for_admission());
+    start_coordinator();
+    return deliver_result();
+  }
+
+  Status create_plan(PinnedVersions pinned_versions) {
+    gateway_.plans.create_plan(
+        user_, request_.query_text, std::move(pinned_versions),
+        [channel = channel_](PlanService::PlanResult job) { channel->push_event(std::move(job)); });
+    NEARCUT_ASSIGN_OR_RETURN(const JobEvent event, wait_for_event());
+    NEARCUT_ASSIGN_OR_RETURN(job_, std::get<PlanService::PlanResult>(event));
+    return {};
+  }
+
+  Status wait_for_admission() {
+    const bool is_small = is_small_query(job_->get_plan());
+    admission_.emplace(is_small ? gateway_.small_admission : gateway_.large_admission, user_,
+                       /*is_reconnect=*/request_.cursor.has_value(),
+                       [this](AdmissionState state) { channel_->push_event(state); });
+    NEARCUT_ASSIGN_OR_RETURN(const JobEvent decision, wait_for_event());
+    const AdmissionState state = std::get<AdmissionState>(decision);
+    if (state == AdmissionState::refused) {
+      const AdmissionStatus status = admission_->get_status();
+      failure_.retry_after_seconds = status.retry_after.count();
+      // A query that was accepted before must keep trying, also at other gateways.
+      return make_error(request_.cursor ? ErrorCode::unavailable : ErrorCode::resource_exhausted,
+                        "the {} query was refused: {}; retry in {} s", is_small ? "small" : "large",
+                        status.refusal_reason, status.retry_after.count());
+    }
+    report_.is_large = !is_small;
+    NEARCUT_RETURN_IF_ERROR(send_description());
+    return state == AdmissionState::running && !job_->is_temporary ? Status{}
+                                                                   : wait_for_slot(state);
+  }
+
+  /// A waiting query holds no plan, so the length of the queue does not affect the plan pool.
+  Status wait_for_slot(AdmissionState state) {
+    const PinnedVersions pinned_versions = job_->get_plan().pinned_versions;
+    job_.reset();
+    report_.state = JobState::queued;
+    if (state == AdmissionState::queued) {
+      NEARCUT_RETURN_IF_ERROR(send_heartbeat());
+      NEARCUT_RETURN_IF_ERROR(wait_for_event());
+    }
+    while (true) {
+      queued_seconds_ = get_elapsed_seconds();
+      NEARCUT_RETURN_IF_ERROR(create_plan(pinned_versions));
+      if (job_ && !job_->is_temporary) {
+        return {};
+      }
+      job_.reset();
+      NEARCUT_RETURN_IF_ERROR(channel_->wait_for_event(next_heartbeat_time_));
+    }
+  }
+
+  Result<Reservation> reserve_description_memory() {
+    const std::size_t byte_count = estimate_description_memory_bytes(job_->get_plan());
+    if (job_->is_temporary || byte_count <= kMaxUnreservedDescriptionBytes) {
+      return Reservation();
+    }
+    MemoryBudget& budget = gateway_.context.memory.request;
+    NEARCUT_RETURN_IF_ERROR(check_memory_demand(
+        {"request", byte_count, budget.get_limit_bytes(), gateway_.context.self.id}));
+    while (true) {
+      if (auto reservation = budget.reserve_bytes(byte_count, kResultHeartbeatInterval)) {
+        return reservation;
+      }
+      NEARCUT_RETURN_IF_ERROR(channel_->check_interruption());
+      NEARCUT_RETURN_IF_ERROR(send_heartbeat());
+    }
+  }
+
+  Status send_description() {
+    NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation, reserve_description_memory());
+    const QueryPlan& plan = job_->get_plan();
+    const Dataset& dataset = get_dataset();
+    const Tiling& tiling = plan.result_tiling;
+    NEARCUT_ASSIGN_OR_RETURN(
+        ResultDescription description,
+        describe_result({report_.job_id, plan.computation_id, plan.pinned_versions, plan.query_text,
+                         dataset.name, dataset.uuid, dataset.version},
+                        plan.result_schema, tiling.time_edges, tiling.lat_edges, tiling.lon_edges));
+    return sink_.accept_description(std::move(description));
+  }
+
+  void start_coordinator() {
+    // Clients choose job ids, so the suffix keeps the partials of users and computations apart.
+    const std::string scope = job_->get_plan().computation_id + user_.name;
+    const Membership& membership = gateway_.context.membership;
+    JobRequest request{
+        .coordinator_id = std::stoull(generate_random_hex(sizeof(CoordinatorId)), nullptr, 16) | 1U,
+        .identity = {fmt::format("{}.{:.32}", report_.job_id, compute_sha256(as_byte_span(scope))),
+                     user_.name, !report_.is_large, job_->specification},
+        .description = job_,
+        .stored_ratios = fetch_stored_ratios(gateway_.context.rpc, *job_),
+        .storage_node_ids = list_node_ids(membership, NodeRole::storage),
+        .compute_node_ids = list_node_ids(membership, NodeRole::compute),
+        .is_resumed = request_.cursor.has_value(),
+        .can_reconnect = !request_.job_id.empty()};
+    if (request_.cursor) {
+      // The sink verifies the delivered part of a segment, so it needs all of the segment's frames.
+      request.find_first_missing_frame = [cursor = *request_.cursor](std::int64_t segment_id) {
+        return cursor.is_segment_complete(segment_id) ? std::nullopt
+                                                      : std::optional<std::int64_t>(0);
+      };
+    }
+    coordinator_id_ = request.coordinator_id;
+    gateway_.scheduler.start_job(std::move(request), channel_);
+    report_.state = JobState::running;
+    publish_report();
+  }
+
+  Status deliver_result() {
+    while (true) {
+      NEARCUT_ASSIGN_OR_RETURN(JobEvent event, wait_for_event());
+      if (auto* outcome = std::get_if<JobOutcome>(&event)) {
+        return apply_outcome(std::move(*outcome));
+      }
+      Block& frame = std::get<Block>(event);
+      NEARCUT_RETURN_IF_ERROR(sink_.accept_frame(frame.get_bytes()));
+      result_bytes_ += frame.size() - sizeof(ResultBufferHeader);
+      gateway_.delivered_bytes += frame.size();
+      frame = {};
+      gateway_.scheduler.release_result_frame(coordinator_id_);
+    }
+  }
+
+  Status apply_outcome(JobOutcome outcome) {
+    statistics_ = std::move(outcome.statistics);
+    if (outcome.status || outcome.unreadable_segment_ids.empty()) {
+      return outcome.status;
+    }
+    failure_ = describe_unreadable_segments(
+        job_->get_plan().sources, outcome.unreadable_segment_ids, outcome.status.error().message);
+    failure_.is_segment_list_complete &= outcome.unchecked_task_count == 0;
+    return tl::make_unexpected(failure_.error);
+  }
+
+  /// Sends heartbeats while it waits.
+  Result<JobEvent> wait_for_event() {
+    while (true) {
+      if (Clock::now() >= next_heartbeat_time_) {
+        NEARCUT_RETURN_IF_ERROR(send_heartbeat());
+      }
+      NEARCUT_ASSIGN_OR_RETURN(auto event, channel_->wait_for_event(next_heartbeat_time_));
+      if (event) {
+        return *std::move(event);
+      }
+    }
+  }
+
+  Status send_heartbeat() {
+    if (coordinator_id_ != 0) {
+      statistics_ = gateway_.scheduler.get_job_statistics(coordinator_id_);
+    }
+    publish_report();
+    next_heartbeat_time_ = Clock::now() + kResultHeartbeatInterval;
+    return sink_.accept_progress(report_.progress);
+  }
+
+  void publish_report() {
+    report_.elapsed_seconds = get_elapsed_seconds();
+    report_.progress = {.queue_position = admission_ ? admission_->get_status().queue_position : 0,
+                        .read_bytes = statistics_.read_bytes,
+                        .network_bytes = statistics_.network_bytes,
+                        .should_move = admission_ && admission_->should_move()};
+    if (coordinator_id_ != 0) {
+      report_.progress.completed_fraction = get_completed_fraction();
+      report_.statistics_text = format_job_statistics(
+          job_->get_plan(), statistics_,
+          {report_.job_id, result_bytes_, report_.elapsed_seconds, queued_seconds_});
+    }
+    gateway_.jobs.update_job(handle_, report_);
+  }
+
+  double get_completed_fraction() const {
+    const auto segment_count = static_cast<double>(job_->get_segment_count());
+    const auto resumed_count =
+        static_cast<double>(request_.cursor ? request_.cursor->get_complete_segment_count() : 0);
+    const double scanned_fraction = static_cast<double>(statistics_.completed_input_bytes) /
+                                    job_->get_chain_profile().input_bytes;
+    return std::min(
+        1.0, std::max(resumed_count / segment_count + scanned_fraction,
+                      static_cast<double>(statistics_.completed_segment_count) / segment_count));
+  }
+
+  void record_error(const Error& error) {
+    const Status interruption = channel_->check_interruption();
+    failure_.error = interruption ? error : interruption.error();
+    // Clients do not reconnect after `cancelled`, so it must not report a lost connection.
+    if (interruption && error.code == ErrorCode::cancelled) {
+      failure_.error.code = ErrorCode::unavailable;
+    }
+    report_.state = get_final_state(failure_);
+    report_.error_message = failure_.error.message.substr(0, kMaxReportedTextBytes);
+  }
+
+  const Dataset& get_dataset() const { return *job_->get_plan().sources.front().scan.dataset; }
+
+  double get_elapsed_seconds() const {
+    return std::chrono::duration<double>(Clock::now() - start_time_).count();
+  }
+
+  Gateway& gateway_;
+  const User& user_;
+  const QueryRequest& request_;
+  ResultSink& sink_;
+  const Clock::time_point start_time_ = Clock::now();
+  Clock::time_point next_heartbeat_time_ = start_time_ + kResultHeartbeatInterval;
+  const std::shared_ptr<JobChannel> channel_ = std::make_shared<JobChannel>();
+  JobReport report_;
+  const JobRegistry::Handle handle_;
+
+  std::shared_ptr<const PreparedJob> job_;
+  std::optional<AdmissionService::Registration> admission_;
+  /// 0 until the job runs.
+  CoordinatorId coordinator_id_ = 0;
+  JobStatistics statistics_;
+  std::uint64_t result_bytes_ = 0;
+  double queued_seconds_ = 0;
+  QueryFailure failure_;
+};
+
+}  // namespace
+
+Gateway::Gateway(NodeContext& context, PlanService& plans, NodeScheduler& scheduler)
+    : context(context),
+      plans(plans),
+      scheduler(scheduler),
+      small_admission(context, /*is_small=*/true),
+      large_admission(context, /*is_small=*/false),
+      client_links(context),
+      jobs(context.config.memory_bytes / kNodeBytesPerHistoryByte) {}
+
+void Gateway::cancel_job(const std::string& user_name, const std::string& job_id) {
+  if (jobs.cancel_job(user_name, job_id)) {
+    scheduler.broadcast_discard(user_name, job_id);
+  }
+}
+
+QueryOutcome run_query(Gateway& gateway, const User& user, const QueryRequest& request,
+                       ResultSink& sink) {
+  return QueryRun(gateway, user, request, sink).run_to_end();
+}
+
+}  // namespace nearcut

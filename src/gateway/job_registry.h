@@ -1,0 +1,112 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <deque>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "formats/result/messages.h"
+#include "worker/job_channel.h"
+
+namespace nearcut {
+
+/// A `disconnected` job has lost its client or its coordinator, and can be resumed.
+enum class JobState : std::uint8_t {
+  planning,
+  queued,
+  running,
+  completed,
+  failed,
+  refused,
+  cancelled,
+  disconnected,
+};
+
+inline constexpr std::array kFinalJobStates = {JobState::completed, JobState::failed,
+                                               JobState::refused, JobState::cancelled,
+                                               JobState::disconnected};
+
+[[nodiscard]] std::string_view get_job_state_name(JobState state);
+
+/// One connection of a job to one gateway. The user and the job id identify the job.
+struct JobReport {
+  std::string user_name;
+  std::string job_id;
+  JobState state = JobState::planning;
+  std::chrono::system_clock::time_point submit_time;
+  double elapsed_seconds = 0;
+  /// Empty for a query that is too long to keep.
+  std::string query_text;
+  /// Empty until the query is planned.
+  std::string dataset_name;
+  std::uint64_t selected_bytes = 0;
+  /// True once the query has been accepted as a large one.
+  bool is_large = false;
+  QueryProgress progress;
+  /// A JSON object, or empty if the job has not run.
+  std::string statistics_text;
+  std::string error_message;
+
+  [[nodiscard]] bool is_active() const { return state < JobState::completed; }
+};
+
+/// A gateway's active jobs and its most recent finished ones. Thread-safe.
+class JobRegistry {
+ public:
+  struct ActiveJob {
+    JobReport report;
+    std::shared_ptr<JobChannel> channel;
+  };
+  using Handle = std::list<ActiveJob>::iterator;
+
+  /// Large jobs have half of `history_bytes`, so that frequent small ones do not displace them.
+  explicit JobRegistry(std::size_t history_bytes) : history_bytes_(history_bytes) {}
+
+  /// Interrupts `channel` if the job was cancelled, and else any earlier connection of the job.
+  [[nodiscard]] Handle add_job(JobReport report, std::shared_ptr<JobChannel> channel);
+  /// A report in a final state invalidates `handle`.
+  void update_job(Handle handle, JobReport report);
+
+  /// Interrupts the job and its reconnections. The job need not be on this gateway. Returns true if
+  /// it was disconnected from this one, so that nodes may still keep its work.
+  [[nodiscard]] bool cancel_job(const std::string& user_name, const std::string& job_id);
+  /// Interrupts every job, including later ones, with ErrorCode::unavailable.
+  void stop_jobs();
+
+  /// An empty `user_name` or `job_id` matches all.
+  [[nodiscard]] std::vector<JobReport> list_jobs(std::string_view user_name,
+                                                 std::string_view job_id,
+                                                 std::size_t max_finished_count) const;
+
+  /// Returns the number of jobs that have ended in `state` since the node started.
+  [[nodiscard]] std::uint64_t get_finished_count(JobState state) const;
+
+ private:
+  struct History {
+    /// The newest is first.
+    std::deque<JobReport> reports;
+    std::size_t memory_bytes = 0;
+  };
+
+  struct Cancellation {
+    std::string user_name;
+    std::string job_id;
+    std::chrono::steady_clock::time_point expiry_time;
+  };
+
+  const std::size_t history_bytes_;
+  mutable std::mutex mutex_;
+  std::list<ActiveJob> active_jobs_;
+  /// Indexed by JobReport::is_large.
+  std::array<History, 2> histories_;
+  std::deque<Cancellation> cancellations_;
+  std::map<JobState, std::uint64_t> finished_counts_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace nearcut

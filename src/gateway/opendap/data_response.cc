@@ -1,0 +1,191 @@
+#include "gateway/opendap/data_response.h"
+
+#include <fcntl.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/hash.h"
+#include "gateway/file_response.h"
+#include "gateway/opendap/documents.h"
+#include "gateway/opendap/xdr.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::uint64_t kMaxResponseBytes = kGibibyte;
+/// An array starts with two copies of its element count.
+constexpr std::size_t kArrayPrefixBytes = 2 * sizeof(std::int32_t);
+
+/// libnetcdf first searches the whole response, values included, for a marker that ends in CRLF.
+/// That takes a third of its time and can match the values. Other clients accept only LF.
+std::string_view get_data_marker(const HttpExchange& exchange) {
+  const std::string agent = exchange.find_header("user-agent").value_or("");
+  return agent.starts_with("oc4") ? "Data:\r\n" : "Data:\n";
+}
+
+/// A coordinate has an optional axis dimension and an optional bounds dimension.
+Status write_coordinate(const File& file, std::uint64_t offset, const DapArray& array) {
+  const bool is_bounds = array.coordinate->is_bounds;
+  const DapSlice rows = array.slices.size() > (is_bounds ? 1 : 0) ? array.slices[0] : DapSlice{};
+  const DapSlice columns = is_bounds ? array.slices.back() : DapSlice{};
+  return visit_data_type(array.variable->type, [&]<typename T>(T) {
+    std::vector<XdrWord<T>> words;
+    for (std::int64_t row = 0; row < rows.count; ++row) {
+      for (std::int64_t column = 0; column < columns.count; ++column) {
+        const auto index = rows.get_index(row) * (is_bounds ? 2 : 1) + columns.get_index(column);
+        words.push_back(encode_xdr(static_cast<T>(array.coordinate->values[index])));
+      }
+    }
+    return file.write_at(offset, std::as_bytes(std::span(words)));
+  });
+}
+
+std::string format_hyperslab_query(const Dataset& dataset, const DapArray& array) {
+  const Grid& grid = dataset.grid;
+  Json query = {{"dataset", dataset.name},
+                {"version", dataset.version},
+                {"variables", Json::array({array.variable->name})}};
+  Json stride_filter = {{"name", "stride"}};
+  auto slice = array.slices.begin();
+  for (const auto& axis : {grid.time, grid.level, grid.lat, grid.lon}) {
+    if (!axis->is_dimension) {
+      continue;
+    }
+    for (const std::int64_t index : {slice->first, slice->get_index(slice->count - 1)}) {
+      const double value = axis->values[index];
+      query["box"][axis->name].push_back(
+          axis == grid.time ? Json(format_time_value(grid.calendar, value)) : Json(value));
+    }
+    if (slice->stride > 1) {
+      stride_filter[axis->name] = slice->stride;
+    }
+    ++slice;
+  }
+  if (stride_filter.size() > 1) {
+    query["filters"].push_back(stride_filter);
+  }
+  return format_json(query);
+}
+
+std::uint64_t get_array_bytes(const DapArray& array) {
+  return (array.slices.empty() ? 0 : kArrayPrefixBytes) +
+         array.get_element_count() * get_xdr_bytes(array.variable->type);
+}
+
+Status add_array(const Dataset& dataset, const DapArray& array, std::uint64_t offset,
+                 DapResponse& response) {
+  const std::uint64_t end_offset = offset + get_array_bytes(array);
+  if (!array.slices.empty()) {
+    const auto count = encode_xdr(static_cast<std::int32_t>(array.get_element_count()));
+    const std::array prefix{count, count};
+    NEARCUT_RETURN_IF_ERROR(response.file.write_at(offset, std::as_bytes(std::span(prefix))));
+    offset += kArrayPrefixBytes;
+  }
+  if (array.coordinate != nullptr) {
+    return write_coordinate(response.file, offset, array);
+  }
+  response.reads.push_back({format_hyperslab_query(dataset, array), dataset.uuid,
+                            array.get_element_count(), offset, end_offset});
+  return {};
+}
+
+/// Writes the result of a read to its spool.
+class ArraySink final : public ResultSink {
+ public:
+  ArraySink(const File& file, DapRead& read, const HttpExchange& exchange)
+      : file_(file), read_(read), exchange_(exchange) {}
+
+  Status accept_plan(const QueryPlan& plan,
+                     std::function<Status()> /*check_interruption*/) override {
+    const Dataset& dataset = *plan.datasets.front();
+    if (dataset.uuid != read_.dataset_uuid) {
+      return make_error(ErrorCode::not_found, "dataset '{}' was replaced", dataset.name);
+    }
+    return {};
+  }
+
+  Status accept_description(ResultDescription description) override {
+    NEARCUT_RETURN_IF_ERROR(check_element_count(description.get_cell_count()));
+    read_.spool = std::make_unique<ArraySpool>(file_, read_.begin_offset, std::move(description));
+    return {};
+  }
+
+  Status accept_progress(const QueryProgress& /*progress*/) override {
+    return check_client_connection(exchange_);
+  }
+
+  Status accept_frame(ByteSpan frame) override { return read_.spool->write_frame(frame); }
+
+  Status check_completeness() const {
+    return check_element_count(read_.spool->get_written_cell_count());
+  }
+
+ private:
+  Status check_element_count(std::uint64_t count) const {
+    if (count != read_.element_count) {
+      return make_error(ErrorCode::internal, "the query {} gave {} values; expected {}",
+                        read_.query_text, count, read_.element_count);
+    }
+    return {};
+  }
+
+  const File& file_;
+  DapRead& read_;
+  const HttpExchange& exchange_;
+};
+
+}  // namespace
+
+Result<DapResponse> prepare_dap_response(const Dataset& dataset,
+                                         const std::vector<DapArray>& arrays,
+                                         const std::filesystem::path& directory,
+                                         MemoryBudget& disk_budget, const HttpExchange& exchange) {
+  const std::string header = format_dds(arrays, dataset.name).append(get_data_marker(exchange));
+  std::vector<std::uint64_t> offsets = {header.size()};
+  for (const DapArray& array : arrays) {
+    offsets.push_back(offsets.back() + get_array_bytes(array));
+    if (offsets.back() > kMaxResponseBytes) {
+      return make_error(ErrorCode::invalid_argument,
+                        "with '{}', the response has {}, above the limit of {}; request smaller "
+                        "hyperslabs, or use `nearcut query` or the Python client",
+                        array.variable->name, format_byte_size(offsets.back()),
+                        format_byte_size(kMaxResponseBytes));
+    }
+  }
+  NEARCUT_ASSIGN_OR_RETURN(Reservation reservation, disk_budget.reserve_bytes(offsets.back()));
+  const std::filesystem::path path = directory / ("opendap-" + generate_random_hex(16));
+  NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path, O_RDWR | O_CREAT | O_EXCL, kOwnerOnlyMode));
+  std::filesystem::remove(path);
+
+  DapResponse response{std::move(reservation), std::move(file), offsets.back()};
+  NEARCUT_RETURN_IF_ERROR(response.file.write_at(0, as_byte_span(header)));
+  for (std::size_t index = 0; index < arrays.size(); ++index) {
+    NEARCUT_RETURN_IF_ERROR(add_array(dataset, arrays[index], offsets[index], response));
+  }
+  return response;
+}
+
+tl::expected<void, QueryFailure> run_dap_reads(Gateway& gateway, DapResponse& response,
+                                               const HttpExchange& exchange) {
+  for (DapRead& read : response.reads) {
+    ArraySink sink(response.file, read, exchange);
+    NEARCUT_RETURN_IF_ERROR(run_query(gateway, exchange.get_user(), {read.query_text}, sink));
+    if (const Status status = sink.check_completeness(); !status) {
+      return tl::make_unexpected(QueryFailure{status.error()});
+    }
+  }
+  return {};
+}
+
+Status send_dap_response(const DapResponse& response, HttpExchange& exchange) {
+  NEARCUT_RETURN_IF_ERROR(exchange.begin_stream(kBinaryContentType, response.body_bytes));
+  std::uint64_t offset = 0;
+  for (const DapRead& read : response.reads) {
+    NEARCUT_RETURN_IF_ERROR(send_file_range(exchange, response.file, offset, read.begin_offset));
+    NEARCUT_RETURN_IF_ERROR(read.spool->send_values(exchange));
+    offset = read.end_offset;
+  }
+  return send_file_range(exchange, response.file, offset, response.body_bytes);
+}
+
+}  // namespace nearcut

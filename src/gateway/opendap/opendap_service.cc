@@ -1,0 +1,164 @@
+#include "gateway/opendap/opendap_service.h"
+
+#include <thread>
+
+#include "gateway/opendap/data_response.h"
+#include "gateway/opendap/documents.h"
+#include "gateway/routes.h"
+#include "service/path_parameters.h"
+#include "worker/capacity.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxDiskBytes = 4 * kGibibyte;
+constexpr std::chrono::seconds kMemoryTimeout{10};
+constexpr std::string_view kTextContentType = "text/plain; charset=utf-8";
+
+/// A dataset with the variables that a query without a box or filters returns.
+struct DatasetView {
+  std::shared_ptr<const Dataset> dataset;
+  Reservation memory_reservation;
+  ResultDescription description;
+};
+
+/// libnetcdf returns zeros and success if a response ends inside its last array, but fails if an
+/// array is absent. Every data response therefore ends with this index of the bounds dimension.
+ResultCoordinate make_end_marker() {
+  const std::string name(kBoundsDimension);
+  return {.variable = {.name = name,
+                       .type = DataType::int32,
+                       .dimensions = {name},
+                       .attributes = {{"long_name", "index of the cell bound"}}},
+          .values = {0, 1}};
+}
+
+std::vector<DapArray> list_served_arrays(const ResultDescription& description) {
+  static const ResultCoordinate end_marker = make_end_marker();
+  std::vector<DapArray> arrays = list_dap_arrays(description);
+  arrays.push_back({&end_marker.variable, &end_marker, {{.count = std::ssize(end_marker.values)}}});
+  return arrays;
+}
+
+Status send_dap_failure(HttpExchange& exchange, const QueryFailure& failure) {
+  set_retry_header(exchange, failure);
+  exchange.set_header("Content-Description", "dods_error");
+  return exchange.send_response(kTextContentType, format_dap_error(failure.error),
+                                get_http_status(failure.error.code));
+}
+
+class OpendapService final : public Service {
+ public:
+  OpendapService(Gateway& gateway, DataService& data) : gateway_(gateway), data_(data) {
+    add_route("/opendap/{resource}", /*has_version=*/false);
+    add_route("/opendap/versions/{version}/{resource}", /*has_version=*/true);
+  }
+
+ private:
+  void add_route(std::string_view pattern, bool has_version) {
+    gateway_.context.http_server.add_route(
+        "GET", pattern, Role::read, [this, has_version](HttpExchange& exchange) {
+          const auto start_time = std::chrono::steady_clock::now();
+          exchange.set_header("XDODS-Server", "dods/3.2");
+          exchange.set_header("XDAP", "2.0");
+          Status status = serve_request(exchange, has_version);
+          if (!status) {
+            status = send_dap_failure(exchange, {status.error()});
+          }
+          // ncdump sends a request per row and never retries, so each connection is slowed to the
+          // user's request rate instead of reaching the limit.
+          std::this_thread::sleep_until(start_time + get_request_interval(exchange.get_user()));
+          return status;
+        });
+  }
+
+  std::chrono::nanoseconds get_request_interval(const User& user) const {
+    return std::chrono::nanoseconds(std::chrono::seconds(user.is_unlimited ? 0 : 1)) /
+           user.limits.max_requests_per_second.value_or(
+               gateway_.context.config.user_requests_per_second);
+  }
+
+  Status serve_request(HttpExchange& exchange, bool has_version) {
+    const std::string& resource = exchange.get_path_parameter("resource");
+    const std::string name = resource.substr(0, resource.rfind('.'));
+    const std::string suffix = resource.substr(name.size());
+    if (suffix != ".dds" && suffix != ".das" && suffix != ".dods") {
+      return make_error(ErrorCode::invalid_argument,
+                        "open '{}' with an OPeNDAP client, or append .dds, .das or .dods",
+                        resource);
+    }
+    std::optional<std::int64_t> version;
+    if (has_version) {
+      NEARCUT_ASSIGN_OR_RETURN(version, get_path_index(exchange, "version"));
+    }
+    NEARCUT_ASSIGN_OR_RETURN(auto view, open_dataset(name, version, exchange.get_user()));
+    const std::vector<DapArray> all_arrays = list_served_arrays(view->description);
+    NEARCUT_ASSIGN_OR_RETURN(
+        auto arrays,
+        apply_constraint(all_arrays, decode_url_component(exchange.get_query_string())));
+    if (suffix != ".dods") {
+      const std::string text = suffix == ".dds"
+                                   ? format_dds(arrays, name)
+                                   : format_das(all_arrays, view->description.attributes);
+      view.reset();
+      exchange.set_header("Content-Description", "dods_" + suffix.substr(1));
+      return exchange.send_response(kTextContentType, text);
+    }
+    if (arrays.back().variable != all_arrays.back().variable) {
+      arrays.push_back(all_arrays.back());
+    }
+    NEARCUT_ASSIGN_OR_RETURN(DapResponse response,
+                             prepare_dap_response(*view->dataset, arrays,
+                                                  gateway_.context.config.data_directories.front(),
+                                                  disk_budget_, exchange));
+    view.reset();
+    return send_data(response, exchange);
+  }
+
+  Status send_data(DapResponse& response, HttpExchange& exchange) {
+    if (const auto outcome = run_dap_reads(gateway_, response, exchange); !outcome) {
+      return send_dap_failure(exchange, outcome.error());
+    }
+    exchange.set_stall_timeout(gateway_.context.config.client_stall_timeout);
+    exchange.set_header("Content-Description", "dods_data");
+    return send_dap_response(response, exchange);
+  }
+
+  /// The caller releases the view, and thus its memory, before it waits for a job or the client.
+  Result<std::unique_ptr<DatasetView>> open_dataset(const std::string& name,
+                                                    std::optional<std::int64_t> version,
+                                                    const User& user) {
+    auto view = std::make_unique<DatasetView>();
+    const auto resolved_dataset = data_.resolve_dataset(name, version);
+    NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(name, user));
+    NEARCUT_ASSIGN_OR_RETURN(view->dataset, resolved_dataset);
+    const PlanCatalog catalog{[&](const auto&...) { return resolved_dataset; }};
+    NEARCUT_ASSIGN_OR_RETURN(const auto plan, plan_query(R"({"dataset": "resolved"})", catalog));
+    NEARCUT_ASSIGN_OR_RETURN(view->memory_reservation,
+                             gateway_.context.memory.request.reserve_bytes(
+                                 estimate_description_memory_bytes(*plan), kMemoryTimeout));
+    const Tiling& tiling = plan->result_tiling;
+    NEARCUT_ASSIGN_OR_RETURN(view->description,
+                             describe_result({}, plan->result_schema, tiling.time_edges,
+                                             tiling.lat_edges, tiling.lon_edges));
+    Attributes& attributes = view->description.attributes;
+    std::erase_if(attributes, [](const auto& entry) { return entry.first != "Conventions"; });
+    attributes["nearcut_dataset"] = view->dataset->name;
+    attributes["nearcut_dataset_version"] =
+        std::vector{static_cast<double>(view->dataset->version)};
+    attributes.insert(view->dataset->attributes.begin(), view->dataset->attributes.end());
+    return view;
+  }
+
+  Gateway& gateway_;
+  DataService& data_;
+  MemoryBudget disk_budget_{"OPeNDAP response files", kMaxDiskBytes};
+};
+
+}  // namespace
+
+std::unique_ptr<Service> create_opendap_service(Gateway& gateway, DataService& data) {
+  return std::make_unique<OpendapService>(gateway, data);
+}
+
+}  // namespace nearcut

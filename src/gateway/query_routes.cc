@@ -1,0 +1,124 @@
+#include <cmath>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "formats/result/stream_encoder.h"
+#include "gateway/file_response.h"
+#include "gateway/query_reports.h"
+#include "gateway/routes.h"
+#include "gateway/stored_sizes.h"
+#include "plan/query.h"
+#include "worker/node_scheduler.h"
+
+namespace nearcut {
+namespace {
+
+/// Leaves room for a cursor.
+constexpr std::size_t kMaxRequestBytes = kMaxQueryBytes + kMebibyte;
+
+/// Writes the result stream. The response starts with the first frame, so that an early failure can
+/// still be an HTTP error.
+class StreamSink final : public ResultSink {
+ public:
+  StreamSink(HttpExchange& exchange, const std::optional<Cursor>& cursor)
+      : exchange_(exchange), cursor_(cursor) {}
+
+  Status accept_plan(const QueryPlan& /*plan*/,
+                     std::function<Status()> check_interruption) override {
+    exchange_.set_interruption_check(std::move(check_interruption));
+    return {};
+  }
+  Status accept_description(ResultDescription description) override {
+    return encoder_.write_description(description, cursor_);
+  }
+  Status accept_progress(const QueryProgress& progress) override {
+    return encoder_.write_progress(progress);
+  }
+  Status accept_frame(ByteSpan frame) override { return encoder_.write_buffer(frame); }
+
+  [[nodiscard]] bool has_started() const { return has_started_; }
+
+  Status end_stream(const QueryOutcome& outcome) {
+    if (!outcome) {
+      return encoder_.write_failure(outcome.error());
+    }
+    const Status status = encoder_.write_manifest(Json::parse(*outcome));
+    return status ? status : encoder_.write_failure({status.error()});
+  }
+
+ private:
+  Status write_bytes(std::initializer_list<ByteSpan> parts) {
+    if (!std::exchange(has_started_, true)) {
+      NEARCUT_RETURN_IF_ERROR(exchange_.begin_stream(kResultStreamContentType));
+    }
+    return exchange_.write_stream(parts);
+  }
+
+  HttpExchange& exchange_;
+  const std::optional<Cursor>& cursor_;
+  bool has_started_ = false;
+  ResultStreamEncoder encoder_{std::bind_front(&StreamSink::write_bytes, this)};
+};
+
+Result<QueryRequest> read_query_request(HttpExchange& exchange) {
+  // read_json() reserves the memory of a parsed document, which the planner needs as well.
+  return exchange.read_json(kMaxRequestBytes).and_then(convert_query_request);
+}
+
+Status serve_query(Gateway& gateway, const std::shared_ptr<FileResponder>& files,
+                   HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const QueryRequest request, read_query_request(exchange));
+  exchange.set_stall_timeout(gateway.context.config.client_stall_timeout);
+  if (const auto format_name = exchange.find_query_parameter("format")) {
+    return files->serve_query(request, *format_name, exchange);
+  }
+  StreamSink sink(exchange, request.cursor);
+  const QueryOutcome outcome = run_query(gateway, exchange.get_user(), request, sink);
+  return outcome || sink.has_started() ? sink.end_stream(outcome)
+                                       : send_failure(exchange, outcome.error());
+}
+
+Status serve_explanation(Gateway& gateway, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, read_query_request(exchange));
+  auto promise = std::make_shared<std::promise<PlanService::PlanResult>>();
+  auto future = promise->get_future();
+  gateway.plans.create_plan(exchange.get_user(), std::move(request.query_text), {},
+                            [promise = std::move(promise)](PlanService::PlanResult job) {
+                              promise->set_value(std::move(job));
+                            });
+  NEARCUT_ASSIGN_OR_RETURN(const auto job, future.get());
+  if (!job) {
+    return make_plan_pool_error(gateway.context.self.id);
+  }
+  const PlanMeasurements measurements{
+      gateway.scheduler.get_metrics().link,
+      gateway.client_links.find_measured_rate(exchange.get_user().name),
+      fetch_stored_ratios(gateway.context.rpc, *job)};
+  return exchange.send_response(kJsonContentType,
+                                format_explanation(*job, gateway.context.membership, measurements));
+}
+
+}  // namespace
+
+void set_retry_header(HttpExchange& exchange, const QueryFailure& failure) {
+  if (failure.retry_after_seconds) {
+    exchange.set_header("Retry-After", std::to_string(std::lround(*failure.retry_after_seconds)));
+  }
+}
+
+Status send_failure(HttpExchange& exchange, const QueryFailure& failure) {
+  set_retry_header(exchange, failure);
+  return exchange.send_response(kJsonContentType, format_failure(failure),
+                                get_http_status(failure.error.code));
+}
+
+void add_query_routes(Gateway& gateway) {
+  HttpServer& server = gateway.context.http_server;
+  server.add_route(
+      "POST", "/v1/query", Role::read,
+      std::bind_front(serve_query, std::ref(gateway), std::make_shared<FileResponder>(gateway)));
+  server.add_route("POST", "/v1/explain", Role::read,
+                   std::bind_front(serve_explanation, std::ref(gateway)));
+}
+
+}  // namespace nearcut

@@ -1,0 +1,162 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "catalog/placement_transactions.h"
+#include "gateway/data_routes.h"
+#include "replica/data_messages.h"
+
+namespace nearcut {
+namespace {
+
+struct NodeGroupCounts {
+  std::int64_t assigned = 0;
+  std::int64_t incomplete = 0;
+  /// Groups that have moved away from the node, and whose replicas may still need its files.
+  std::int64_t outgoing = 0;
+};
+
+std::string_view get_node_state(const PlacementMap& map, const Member& member,
+                                const NodeGroupCounts& counts) {
+  if (map.draining_nodes.contains(member.id)) {
+    return counts.assigned + counts.outgoing == 0 ? "drained" : "draining";
+  }
+  if (map.excluded_nodes.contains(member.id)) {
+    return "excluded";
+  }
+  if (!member.is_live) {
+    return "down";
+  }
+  return counts.incomplete > 0 ? "repairing" : "complete";
+}
+
+Json describe_nodes(const PlacementMap& map, const std::vector<Member>& members,
+                    const ReplicaReports& reports, std::map<NodeId, NodeGroupCounts>& counts) {
+  Json nodes = Json::array();
+  for (const Member& member : members) {
+    if (member.role != NodeRole::storage) {
+      continue;
+    }
+    const auto report = reports.find(member.id);
+    nodes.push_back({{"id", member.id},
+                     {"state", get_node_state(map, member, counts[member.id])},
+                     {"group_count", counts[member.id].assigned},
+                     {"incomplete_group_count", counts[member.id].incomplete},
+                     {"outgoing_group_count", counts[member.id].outgoing},
+                     {"missing_file_count",
+                      report == reports.end() ? 0 : report->second.missing_file_count()}});
+  }
+  return nodes;
+}
+
+Result<Json> describe_replication(DataContext& data) {
+  data.node.catalog.try_refresh(kCatalogPrefix);
+  if (!data.node.catalog.is_synchronized()) {
+    return make_error(ErrorCode::unavailable, "the replication state needs etcd");
+  }
+  const auto snapshot = data.catalog.get_snapshot();
+  NEARCUT_ASSIGN_OR_RETURN(const ReplicaReports reports,
+                           read_replica_reports(data.node.etcd, data.node.membership));
+  const PlacementMap& map = *snapshot->placement;
+  std::map<NodeId, NodeGroupCounts> counts;
+  std::int64_t degraded_count = 0;
+  for (std::size_t index = 0; index < map.groups.size(); ++index) {
+    bool is_degraded = false;
+    for (const NodeId& id : map.groups[index].get_holders()) {
+      const bool is_replica = map.groups[index].has_replica(id);
+      ++(is_replica ? counts[id].assigned : counts[id].outgoing);
+      if (is_replica && !is_replica_complete(map, index, id, reports)) {
+        ++counts[id].incomplete;
+        is_degraded = true;
+      }
+    }
+    degraded_count += is_degraded ? 1 : 0;
+  }
+  const auto moving_count = std::ranges::count_if(map.groups, &PlacementGroup::is_moving);
+  return Json{
+      {"state", degraded_count > 0 ? "degraded" : (moving_count > 0 ? "moving" : "healthy")},
+      {"placement_epoch", map.epoch},
+      {"group_count", map.groups.size()},
+      {"degraded_group_count", degraded_count},
+      {"moving_group_count", moving_count},
+      {"open_ingest_count", snapshot->ingests.size()},
+      {"nodes", describe_nodes(map, *data.node.membership.get_members(), reports, counts)}};
+}
+
+Status show_replication(DataContext& data, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json description, describe_replication(data));
+  return exchange.send_json(description);
+}
+
+Status set_draining(DataContext& data, HttpExchange& exchange, bool is_draining) {
+  const NodeId& id = exchange.get_path_parameter("node");
+  const auto edit = [&](PlacementMap& map) -> Status {
+    const auto member = data.node.membership.find_member(id);
+    if (!member || member->role != NodeRole::storage) {
+      return make_error(ErrorCode::not_found, "'{}' is not a storage node of this cluster", id);
+    }
+    if (is_draining) {
+      map.draining_nodes.insert(id);
+    } else {
+      map.draining_nodes.erase(id);
+    }
+    return {};
+  };
+  NEARCUT_RETURN_IF_ERROR(update_placement(data.catalog, data.node.membership, edit));
+  log_info("user '{}' set draining={} on node '{}'", exchange.get_user().name, is_draining, id);
+  return show_replication(data, exchange);
+}
+
+Status start_draining(DataContext& data, HttpExchange& exchange) {
+  return set_draining(data, exchange, /*is_draining=*/true);
+}
+
+Status stop_draining(DataContext& data, HttpExchange& exchange) {
+  return set_draining(data, exchange, /*is_draining=*/false);
+}
+
+Status remove_node(DataContext& data, HttpExchange& exchange) {
+  const NodeId& id = exchange.get_path_parameter("node");
+  NEARCUT_RETURN_IF_ERROR(data.catalog.read_snapshot());
+  if (!data.node.membership.find_member(id)) {
+    return make_error(ErrorCode::not_found, "'{}' is not a storage or compute node of this cluster",
+                      id);
+  }
+  const auto remove_if_unused = [&](const DataSnapshot& snapshot) -> Result<Transaction> {
+    const auto group_count =
+        std::ranges::count_if(snapshot.placement->groups,
+                              [&](const PlacementGroup& group) { return group.has_holder(id); });
+    if (group_count > 0) {
+      return make_error(
+          ErrorCode::failed_precondition,
+          "node '{0}' holds {1} placement groups; run `nearcut cluster drain {0} --wait` first", id,
+          group_count);
+    }
+    if (data.node.rpc.call_and_wait(id, {.type = kProbeReplica}, kWriteRequestTimeout)) {
+      return make_error(ErrorCode::failed_precondition, "node '{}' is running; stop it first", id);
+    }
+    return Transaction{.conditions = {snapshot.require_unchanged(get_placement_key())},
+                       .deleted_keys = {get_node_record_key(id), get_node_liveness_key(id)}};
+  };
+  NEARCUT_RETURN_IF_ERROR(data.catalog.update_records(remove_if_unused));
+  log_info("user '{}' removed node '{}'", exchange.get_user().name, id);
+  return {};
+}
+
+}  // namespace
+
+void add_replication_status(DataContext& data, Json& cluster) {
+  const Result<Json> replication = describe_replication(data);
+  cluster["replication"] =
+      replication ? *replication
+                  : Json{{"state", "unknown"}, {"reason", replication.error().message}};
+}
+
+void add_replication_routes(DataContext& data) {
+  data.add_route("GET", "/v1/replication", Role::read, show_replication);
+  data.add_route("PUT", "/v1/replication/draining/{node}", Role::admin, start_draining);
+  data.add_route("DELETE", "/v1/replication/draining/{node}", Role::admin, stop_draining);
+  data.add_route("DELETE", "/v1/cluster/nodes/{node}", Role::admin, remove_node);
+}
+
+}  // namespace nearcut

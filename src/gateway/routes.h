@@ -1,0 +1,19 @@
+#pragma once
+
+#include "gateway/gateway.h"
+
+namespace nearcut {
+
+/// Sends `failure` as an HTTP error, with Retry-After if it is temporary.
+[[nodiscard]] Status send_failure(HttpExchange& exchange, const QueryFailure& failure);
+
+/// Adds POST /v1/query and POST /v1/explain.
+void add_query_routes(Gateway& gateway);
+
+/// Adds the routes below /v1/jobs, and the requests with which they reach the other gateways.
+void add_job_routes(Gateway& gateway);
+
+/// Sets Retry-After if `failure` is temporary.
+void set_retry_header(HttpExchange& exchange, const QueryFailure& failure);
+
+}  // namespace nearcut

@@ -1,0 +1,122 @@
+#include "ingest/commit_jobs.h"
+
+#include <optional>
+
+#include "ingest/replica_completion.h"
+#include "ingest/segment_synthesis.h"
+#include "replica/data_messages.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::chrono::milliseconds kPollDuration{500};
+
+}  // namespace
+
+struct CommitJobs::Job {
+  CommitJobRequest request;
+  WriteMeter meter{/*bytes_per_second=*/0};
+  std::stop_source stop_source;
+  /// Set once this node's records are as new as the request.
+  std::atomic<bool> has_read_records = false;
+  /// The remaining members belong to the event loop. The result is the count of missing shards.
+  std::optional<Result<std::int64_t>> result;
+  bool is_failure_reported = false;
+  std::vector<Rpc::Responder> polls;
+};
+
+CommitJobs::CommitJobs(DataContext& data, SegmentStore& store)
+    : data_(data), store_(store), timer_(data.node.loop) {
+  data.node.rpc.set_handler(kRunCommitJob, std::bind_front(&CommitJobs::poll_job, this));
+  timer_.run_every(kPollDuration, [this] {
+    for (const auto& [key, job] : jobs_) {
+      answer_polls(*job);
+    }
+    remove_obsolete_jobs();
+  });
+}
+
+void CommitJobs::stop() {
+  timer_.cancel();
+  data_.node.loop.run_and_wait([this] {
+    for (const auto& [key, job] : jobs_) {
+      job->stop_source.request_stop();
+    }
+  });
+  pool_.stop();
+}
+
+Result<std::int64_t> CommitJobs::run_job(Job& job) {
+  const CommitJobRequest& request = job.request;
+  const auto attempt = load_ingest_attempt(data_, request.generation(), request.placement_epoch());
+  job.has_read_records = true;
+  NEARCUT_RETURN_IF_ERROR(attempt);
+  if (attempt->snapshot->placement->epoch != request.placement_epoch()) {
+    return make_error(ErrorCode::cancelled, "placement_epoch={} is outdated",
+                      request.placement_epoch());
+  }
+  const std::stop_token stop_token = job.stop_source.get_token();
+  if (!request.is_synthesis()) {
+    return complete_replicas(data_, store_, *attempt, job.meter, stop_token);
+  }
+  NEARCUT_RETURN_IF_ERROR(synthesize_segments(data_.node, store_, *attempt, job.meter, stop_token));
+  return 0;
+}
+
+void CommitJobs::poll_job(const IncomingMessage& message, Rpc::Responder respond) {
+  auto request = parse_header<CommitJobRequest>(message);
+  if (!request) {
+    respond(tl::make_unexpected(request.error()));
+    return;
+  }
+  std::shared_ptr<Job>& job = jobs_[message.header];
+  if (!job || job->is_failure_reported) {
+    job = std::make_shared<Job>();
+    job->request = *std::move(request);
+    pool_.post([this, job] {
+      data_.node.loop.post([this, job, result = run_job(*job)] {
+        job->result = result;
+        answer_polls(*job);
+      });
+    });
+  }
+  job->polls.push_back(std::move(respond));
+  if (job->result) {
+    answer_polls(*job);
+  }
+}
+
+void CommitJobs::answer_polls(Job& job) {
+  CommitJobResponse response;
+  response.set_written_shard_count(job.meter.shard_count);
+  if (!job.result) {
+    response.set_is_running(true);
+  } else if (const Result<std::int64_t>& result = *job.result) {
+    response.set_missing_shard_count(*result);
+  } else if (!job.polls.empty()) {
+    response.set_error_code(std::string(get_error_code_name(result.error().code)));
+    response.set_error_message(result.error().message);
+    job.is_failure_reported = true;
+  }
+  for (const Rpc::Responder& respond : std::exchange(job.polls, {})) {
+    respond(RpcResponse{response.SerializeAsString()});
+  }
+}
+
+void CommitJobs::remove_obsolete_jobs() {
+  std::erase_if(jobs_, [this](const auto& entry) {
+    Job& job = *entry.second;
+    if (!job.has_read_records) {
+      return false;
+    }
+    const auto snapshot = data_.catalog.get_snapshot();
+    if (snapshot->find_ingest(job.request.generation()) &&
+        snapshot->placement->epoch <= job.request.placement_epoch()) {
+      return false;
+    }
+    job.stop_source.request_stop();
+    return true;
+  });
+}
+
+}  // namespace nearcut

@@ -1,0 +1,90 @@
+#include "ingest/segment_synthesis.h"
+
+#include <algorithm>
+
+#include "base/thread.h"
+#include "replica/data_messages.h"
+#include "storage/synthetic_dataset.h"
+
+namespace nearcut {
+namespace {
+
+struct Synthesis {
+  NodeContext& node;
+  SegmentStore& store;
+  const IngestAttempt& attempt;
+  WriteMeter& meter;
+  std::stop_token stop_token;
+  std::atomic<std::int64_t> next_index = 0;
+  std::atomic<bool> has_failed = false;
+
+  Status write_segment(const SegmentPosition& position, ShardBatch& batch) {
+    const Dataset& dataset = *attempt.dataset;
+    const ShardDescriptor sst = describe_shard(dataset, 0, position, attempt.extent);
+    const ShardDescriptor quality = describe_shard(dataset, 1, position, attempt.extent);
+    if (store.contains_shard(sst.key) && store.contains_shard(quality.key)) {
+      return {};
+    }
+    const std::size_t memory_bytes =
+        kMebibyte + get_writer_memory_bytes(sst) + get_writer_memory_bytes(quality);
+    NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
+                             node.memory.ingest.reserve_bytes(memory_bytes, kIngestMemoryTimeout));
+    NEARCUT_ASSIGN_OR_RETURN(StagedShard sst_file, store.stage_shard(sst.key));
+    NEARCUT_ASSIGN_OR_RETURN(StagedShard quality_file, store.stage_shard(quality.key));
+    NEARCUT_ASSIGN_OR_RETURN(auto sst_writer, ShardWriter::create(sst, sst_file.get_output()));
+    NEARCUT_ASSIGN_OR_RETURN(auto quality_writer,
+                             ShardWriter::create(quality, quality_file.get_output()));
+    const SyntheticField field{attempt.record.synthetic_seed(), dataset.grid.lat->size()};
+    NEARCUT_RETURN_IF_ERROR(write_synthetic_segment(field, sst_writer, quality_writer));
+    meter.shard_count += 2;
+    NEARCUT_RETURN_IF_ERROR(batch.add_shard(std::move(sst_file), sst));
+    return batch.add_shard(std::move(quality_file), quality);
+  }
+
+  /// Every thread enumerates all of the node's segments, and writes those whose index it claims.
+  Status write_claimed_segments() {
+    const PlacementMap& map = *attempt.snapshot->placement;
+    ShardBatch batch(store);
+    std::int64_t index = 0;
+    std::int64_t claimed_index = next_index++;
+    for (const std::size_t group_index : map.list_node_groups(node.self.id)) {
+      const auto write_if_claimed = [&](const SegmentPosition& position) -> Status {
+        if (stop_token.stop_requested()) {
+          return make_error(ErrorCode::cancelled, "generation was stopped");
+        }
+        const NodeId& writer = map.groups[group_index].replicas[choose_replica_index(position)];
+        if (writer == node.self.id && index++ == claimed_index && !has_failed) {
+          NEARCUT_RETURN_IF_ERROR(write_segment(position, batch));
+          claimed_index = next_index++;
+        }
+        return {};
+      };
+      NEARCUT_RETURN_IF_ERROR(map.visit_group_segments(group_index, *attempt.dataset,
+                                                       attempt.extent.time, write_if_claimed));
+    }
+    return batch.commit_shards();
+  }
+};
+
+}  // namespace
+
+Status synthesize_segments(NodeContext& node, SegmentStore& store, const IngestAttempt& attempt,
+                           WriteMeter& meter, const std::stop_token& stop_token) {
+  Synthesis synthesis{node, store, attempt, meter, stop_token};
+  Status first_failure;
+  const auto write_segments = [&] {
+    const Status status = synthesis.write_claimed_segments();
+    if (!status && !synthesis.has_failed.exchange(true)) {
+      first_failure = status;
+    }
+  };
+  std::vector<std::optional<std::jthread>> threads;
+  for (std::int64_t index = 1; index < node.config.worker_threads; ++index) {
+    threads.push_back(try_start_thread(write_segments));
+  }
+  write_segments();
+  threads.clear();
+  return first_failure;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/thread.h"
+#include "catalog/data_catalog.h"
+#include "replica/blob_store.h"
+#include "replica/hedged_caller.h"
+#include "service/context.h"
+
+namespace nearcut {
+
+/// Reads and writes the cluster's content-addressed blobs, and serves those of this node.
+/// Thread-safe.
+class BlobService {
+ public:
+  BlobService(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller);
+
+  /// See DataService::store_blob() and DataService::load_blob().
+  [[nodiscard]] Result<std::string> store_blob(std::string_view bytes);
+  [[nodiscard]] Result<std::string> load_blob(const std::string& blob_id);
+
+  /// Writes each blob to its replicas, and returns those of them that were unreachable. After
+  /// success, each blob is durable on at least one node.
+  [[nodiscard]] Result<std::set<NodeId>> send_blobs(const PlacementMap& map,
+                                                    const std::vector<std::string_view>& blobs);
+
+  /// Copies the blobs that are not intact on this node. If some cannot be read, it copies the
+  /// others and returns the last error.
+  [[nodiscard]] Status replicate_blobs(const std::set<std::string>& blob_ids);
+
+  /// Makes the local store a copy of all committed blobs. Gateways keep one, so that planning does
+  /// not depend on any pair of storage nodes.
+  [[nodiscard]] Status mirror_blobs();
+
+  [[nodiscard]] BlobStore& get_local_store() { return store_; }
+
+  void stop() { pool_.stop(); }
+
+ private:
+  NodeContext& node_;
+  DataCatalog& catalog_;
+  HedgedCaller& caller_;
+  BlobStore store_;
+  ThreadPool pool_{"blobs", 4};
+};
+
+}  // namespace nearcut

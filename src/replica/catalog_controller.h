@@ -1,0 +1,46 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <set>
+
+#include "base/periodic_task.h"
+#include "catalog/placement_transactions.h"
+#include "replica/data_context.h"
+
+namespace nearcut {
+
+/// Makes the changes of the catalog that no request triggers. It moves groups away from nodes that
+/// stay down and to new or returned nodes, ends completed moves, and expires ingest attempts and
+/// retired versions.
+///
+/// The live storage node with the lowest id acts. Every change is conditional, so two controllers
+/// at once are harmless.
+class CatalogController {
+ public:
+  explicit CatalogController(DataContext& data) : data_(data) {}
+
+  void start();
+  void stop() { task_.stop(); }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Transitions {
+    std::set<NodeId> lost_nodes;
+    std::set<NodeId> returned_nodes;
+  };
+
+  [[nodiscard]] Status control_catalog();
+  [[nodiscard]] Status expire_records();
+  [[nodiscard]] Status control_placement();
+  /// Returns the nodes whose liveness has contradicted `map` for long enough.
+  [[nodiscard]] Transitions observe_liveness(const PlacementMap& map);
+
+  DataContext& data_;
+  /// When each contradiction began, keyed by node id and liveness.
+  std::map<std::pair<NodeId, bool>, Clock::time_point> contradiction_times_;
+  PeriodicTask task_;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "base/thread.h"
+#include "service/context.h"
+#include "storage/read_service.h"
+#include "storage/segment_store.h"
+
+namespace nearcut {
+
+/// Serves chunks and whole shards to other nodes, on its own threads and from the read pool, so
+/// that a read never waits for a task.
+///
+/// A reply holds its memory until it is sent. Each peer may therefore have only a few requests in
+/// service, or a paused peer would take the whole pool.
+class ReadServer {
+ public:
+  ReadServer(NodeContext& node, SegmentStore& store, BadShardHandler report_bad_shard);
+
+  void stop() { pool_.stop(); }
+
+ private:
+  struct Request {
+    IncomingMessage message;
+    Rpc::Responder respond;
+  };
+
+  struct PeerQueue {
+    std::deque<Request> requests;
+    std::size_t active_count = 0;
+  };
+
+  /// These two and `queues_` belong to the event loop.
+  void dispatch_requests(const NodeId& peer);
+  void finish_request(const NodeId& peer);
+
+  void serve_request(const Request& request);
+  [[nodiscard]] Result<RpcResponse> build_response(const IncomingMessage& message,
+                                                   Reservation& reservation);
+
+  NodeContext& node_;
+  SegmentStore& store_;
+  const BadShardHandler report_bad_shard_;
+  const std::size_t max_active_count_per_peer_;
+  std::map<NodeId, PeerQueue> queues_;
+  ThreadPool pool_;
+};
+
+}  // namespace nearcut

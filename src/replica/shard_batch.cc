@@ -1,0 +1,27 @@
+#include "replica/shard_batch.h"
+
+namespace nearcut {
+namespace {
+
+/// These bound the memory of a batch and the work that a crash loses.
+constexpr std::size_t kMaxBatchShardCount = 1024;
+constexpr std::int64_t kMaxBatchCellCount = 100'000'000;
+
+}  // namespace
+
+Status ShardBatch::add_shard(StagedShard shard, const ShardDescriptor& expected) {
+  NEARCUT_ASSIGN_OR_RETURN(const ShardDescriptor actual, shard.seal());
+  NEARCUT_RETURN_IF_ERROR(check_shard_identity(actual, expected));
+  shards_.push_back(std::move(shard));
+  cell_count_ += expected.region.get_cell_count();
+  const bool is_full = shards_.size() >= kMaxBatchShardCount || cell_count_ >= kMaxBatchCellCount;
+  return is_full ? commit_shards() : Status{};
+}
+
+Status ShardBatch::commit_shards() {
+  std::vector<StagedShard> shards = std::exchange(shards_, {});
+  cell_count_ = 0;
+  return shards.empty() ? Status{} : store_.commit_shards(shards);
+}
+
+}  // namespace nearcut

@@ -1,0 +1,172 @@
+#include "replica/shard_copier.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/log.h"
+#include "replica/data_messages.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxQueuedShardCount = 512;
+/// A busy hard disk must be able to open this many files within kFetchTimeout.
+constexpr std::size_t kMaxShardsPerRequest = 64;
+constexpr std::chrono::seconds kFetchTimeout{10};
+
+}  // namespace
+
+struct ShardCopier::Piece {
+  ShardResponse response;
+  Block bytes;
+};
+
+ShardCopier::ShardCopier(DataContext& data, SegmentStore& store,
+                         std::shared_ptr<const PlacementMap> map, WriteMeter& meter,
+                         std::stop_token stop_token, MissingShardHandler on_missing_shard)
+    : data_(data),
+      store_(store),
+      map_(std::move(map)),
+      meter_(meter),
+      stop_token_(std::move(stop_token)),
+      on_missing_shard_(std::move(on_missing_shard)),
+      batch_(store) {}
+
+Status ShardCopier::add_absent_shards(std::size_t group_index, const Dataset& dataset,
+                                      const TimeExtent& extent) {
+  NEARCUT_RETURN_IF_ERROR(check_running());
+  return map_->visit_group_shards(group_index, dataset, extent, [&](const ShardDescriptor& shard) {
+    return store_.contains_shard(shard.key) ? Status{} : add_shard(group_index, shard);
+  });
+}
+
+Status ShardCopier::add_shard(std::size_t group_index, const ShardDescriptor& shard) {
+  queue_.push_back({group_index, shard});
+  return queue_.size() < kMaxQueuedShardCount ? Status{} : copy_queued_shards();
+}
+
+Status ShardCopier::commit_copies() {
+  Status status = copy_queued_shards();
+  NEARCUT_RETURN_IF_ERROR(batch_.commit_shards());
+  return status;
+}
+
+Status ShardCopier::check_running() const {
+  if (stop_token_.stop_requested() ||
+      data_.catalog.get_snapshot()->placement->epoch != map_->epoch) {
+    return make_error(ErrorCode::cancelled, "copying for placement_epoch={} was stopped",
+                      map_->epoch);
+  }
+  return {};
+}
+
+Status ShardCopier::copy_queued_shards() {
+  for (std::size_t source_index = 0; !queue_.empty(); ++source_index) {
+    std::map<NodeId, std::vector<QueuedShard>> shards_by_source;
+    for (QueuedShard& shard : std::exchange(queue_, {})) {
+      const std::vector<NodeId> sources = list_sources(shard.group_index);
+      if (source_index < sources.size()) {
+        shards_by_source[sources[source_index]].push_back(std::move(shard));
+      } else {
+        on_missing_shard_(shard.group_index, shard.descriptor.key);
+      }
+    }
+    // Each node starts after its own id, so nodes that copy together ask different sources.
+    while (!shards_by_source.empty()) {
+      const auto next = shards_by_source.upper_bound(data_.node.self.id);
+      const auto entry = shards_by_source.extract(
+          next == shards_by_source.end() ? shards_by_source.begin() : next);
+      NEARCUT_RETURN_IF_ERROR(copy_from_node(entry.key(), entry.mapped()));
+    }
+  }
+  return {};
+}
+
+std::vector<NodeId> ShardCopier::list_sources(std::size_t group_index) const {
+  std::vector<NodeId> sources = map_->groups[group_index].get_holders();
+  std::erase(sources, data_.node.self.id);
+  std::ranges::stable_partition(
+      sources, [this](const NodeId& id) { return !map_->excluded_nodes.contains(id); });
+  return sources;
+}
+
+Status ShardCopier::copy_from_node(const NodeId& source, std::span<const QueuedShard> shards) {
+  while (!shards.empty() && !unreachable_nodes_.contains(source)) {
+    // The first piece, and either a later piece or the chunk that is being verified.
+    NEARCUT_ASSIGN_OR_RETURN(
+        const Reservation reservation,
+        data_.node.memory.ingest.reserve_bytes(2 * kShardPieceBytes, kIngestMemoryTimeout));
+    NEARCUT_RETURN_IF_ERROR(check_running());
+    const Result<Piece> piece = fetch_piece(
+        source, shards.first(std::min(shards.size(), kMaxShardsPerRequest)), /*offset=*/0);
+    if (!piece) {
+      break;
+    }
+    ByteSpan bytes = piece->bytes.get_bytes();
+    for (const std::uint64_t size : piece->response.sizes()) {
+      const ByteSpan first_bytes = bytes.first(std::min(size, bytes.size()));
+      const Status status = store_shard(source, shards.front(), size, first_bytes);
+      if (!status && status.error().code != ErrorCode::data_loss) {
+        return tl::make_unexpected(status.error());
+      }
+      if (!status) {
+        queue_.push_back(shards.front());
+      }
+      bytes = bytes.subspan(first_bytes.size());
+      shards = shards.subspan(1);
+    }
+  }
+  queue_.insert(queue_.end(), shards.begin(), shards.end());
+  return {};
+}
+
+Result<ShardCopier::Piece> ShardCopier::fetch_piece(const NodeId& source,
+                                                    std::span<const QueuedShard> shards,
+                                                    std::uint64_t offset) {
+  ShardRequest request;
+  request.set_offset(offset);
+  for (const QueuedShard& shard : shards) {
+    add_shard_key(request, shard.descriptor.key);
+  }
+  Result<IncomingMessage> message = data_.node.rpc.call_and_wait(
+      source, {.type = kFetchShards, .header = request.SerializeAsString()}, kFetchTimeout);
+  if (!message) {
+    log_warning("cannot copy shards from node '{}': {}", source, message.error().message);
+    unreachable_nodes_.insert(source);
+    return make_error(ErrorCode::data_loss, "{}", message.error().message);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(auto response, parse_header<ShardResponse>(*message));
+  if (response.sizes().empty() || response.sizes_size() > std::ssize(shards)) {
+    return make_error(ErrorCode::data_loss, "node '{}' sent {} sizes for {} shards", source,
+                      response.sizes_size(), shards.size());
+  }
+  sleep_unless_stopped(
+      stop_token_, meter_.bytes.schedule_read(message->payload.size(), ReadMeter::Clock::now()));
+  return Piece{std::move(response), std::move(message->payload)};
+}
+
+Status ShardCopier::store_shard(const NodeId& source, const QueuedShard& shard, std::uint64_t size,
+                                ByteSpan first_bytes) {
+  const auto make_unreadable_error = [&source] {
+    return make_error(ErrorCode::data_loss, "node '{}' cannot read the shard", source);
+  };
+  if (size == 0 || size > get_max_shard_bytes(shard.descriptor)) {
+    return make_unreadable_error();
+  }
+  NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, store_.stage_shard(shard.descriptor.key));
+  NEARCUT_RETURN_IF_ERROR(staged.write_at(0, first_bytes));
+  for (std::uint64_t offset = first_bytes.size(); offset < size;) {
+    NEARCUT_RETURN_IF_ERROR(check_running());
+    NEARCUT_ASSIGN_OR_RETURN(const Piece piece, fetch_piece(source, {&shard, 1}, offset));
+    if (piece.bytes.empty()) {
+      return make_unreadable_error();
+    }
+    NEARCUT_RETURN_IF_ERROR(staged.write_at(offset, piece.bytes.get_bytes()));
+    offset += piece.bytes.size();
+  }
+  NEARCUT_RETURN_IF_ERROR(batch_.add_shard(std::move(staged), shard.descriptor));
+  ++meter_.shard_count;
+  return {};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <set>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "replica/data_context.h"
+#include "replica/shard_batch.h"
+#include "storage/read_meter.h"
+
+namespace nearcut {
+
+/// Counts and paces the shards that one activity writes. Thread-safe.
+struct WriteMeter {
+  /// A `bytes_per_second` of 0 is unlimited.
+  explicit WriteMeter(std::uint64_t bytes_per_second) : bytes(bytes_per_second) {}
+
+  ReadMeter bytes;
+  std::atomic<std::int64_t> shard_count = 0;
+};
+
+/// Copies shards to this node from the other holders of their group, and verifies them. A holder
+/// that does not answer is not asked again. Not thread-safe.
+///
+/// Shards are queued, so that one request covers many groups and extents. The methods return an
+/// error if this node cannot store a shard, and ErrorCode::cancelled once the map's epoch has
+/// changed.
+class ShardCopier {
+ public:
+  /// Called for each shard that no holder could supply.
+  using MissingShardHandler = std::function<void(std::size_t group_index, const ShardKey& key)>;
+
+  ShardCopier(DataContext& data, SegmentStore& store, std::shared_ptr<const PlacementMap> map,
+              WriteMeter& meter, std::stop_token stop_token, MissingShardHandler on_missing_shard);
+
+  /// Queues those shards of `extent` in one group that have no file here.
+  [[nodiscard]] Status add_absent_shards(std::size_t group_index, const Dataset& dataset,
+                                         const TimeExtent& extent);
+
+  /// Queues a shard whose copy replaces any local file.
+  [[nodiscard]] Status add_shard(std::size_t group_index, const ShardDescriptor& shard);
+
+  /// Copies the queued shards. Makes all finished copies visible and durable, also after an error.
+  [[nodiscard]] Status commit_copies();
+
+  /// Returns ErrorCode::cancelled after a stop request or a change of the epoch.
+  [[nodiscard]] Status check_running() const;
+
+  [[nodiscard]] const std::set<NodeId>& get_unreachable_nodes() const { return unreachable_nodes_; }
+
+ private:
+  struct Piece;
+
+  struct QueuedShard {
+    std::size_t group_index = 0;
+    ShardDescriptor descriptor;
+  };
+
+  [[nodiscard]] Status copy_queued_shards();
+  /// Returns the other holders of the group, in the order in which they are asked.
+  [[nodiscard]] std::vector<NodeId> list_sources(std::size_t group_index) const;
+  /// Queues the shards that `source` could not supply again.
+  [[nodiscard]] Status copy_from_node(const NodeId& source, std::span<const QueuedShard> shards);
+  /// These two return ErrorCode::data_loss if `source` is at fault.
+  [[nodiscard]] Result<Piece> fetch_piece(const NodeId& source, std::span<const QueuedShard> shards,
+                                          std::uint64_t offset);
+  [[nodiscard]] Status store_shard(const NodeId& source, const QueuedShard& shard,
+                                   std::uint64_t size, ByteSpan first_bytes);
+
+  DataContext& data_;
+  SegmentStore& store_;
+  const std::shared_ptr<const PlacementMap> map_;
+  WriteMeter& meter_;
+  const std::stop_token stop_token_;
+  const MissingShardHandler on_missing_shard_;
+  std::vector<QueuedShard> queue_;
+  ShardBatch batch_;
+  std::set<NodeId> unreachable_nodes_;
+};
+
+}  // namespace nearcut

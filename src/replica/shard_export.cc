@@ -1,0 +1,70 @@
+#include "replica/shard_export.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "replica/data_messages.h"
+
+namespace nearcut {
+namespace {
+
+struct FileRead {
+  File file;
+  int shard_index = 0;
+  std::size_t byte_count = 0;
+};
+
+RpcResponse read_shard_sizes(SegmentStore& store, const ShardRequest& request) {
+  ShardResponse response;
+  for (const ShardRequest::Key& key : request.keys()) {
+    const auto file = store.open_shard(decode_shard_key(key));
+    response.add_sizes(file ? (*file)->get_size() : 0);
+  }
+  return {.header = response.SerializeAsString()};
+}
+
+/// Submits the reads of all files together, so that a busy disk delays the piece once, and not once
+/// per file (journal/repair-syncs.md).
+RpcResponse read_shard_piece(SegmentStore& store, const ShardRequest& request) {
+  ShardResponse response;
+  std::vector<FileRead> reads;
+  std::size_t piece_bytes = 0;
+  for (int index = 0; index < request.keys_size() && piece_bytes < kShardPieceBytes; ++index) {
+    Result<File> file = store.open_raw_shard(decode_shard_key(request.keys(index)));
+    const std::uint64_t size = file ? file->get_size().value_or(0) : 0;
+    if (size <= request.offset()) {
+      response.add_sizes(0);
+      continue;
+    }
+    response.add_sizes(size);
+    const std::size_t byte_count =
+        std::min(size - request.offset(), kShardPieceBytes - piece_bytes);
+    ::posix_fadvise(file->get_descriptor(), static_cast<off_t>(request.offset()),
+                    static_cast<off_t>(byte_count), POSIX_FADV_WILLNEED);
+    reads.push_back({*std::move(file), index, byte_count});
+    piece_bytes += byte_count;
+  }
+  store.throttle_read(piece_bytes);
+  Block payload(piece_bytes);
+  std::size_t payload_bytes = 0;
+  for (const auto& [file, shard_index, byte_count] : reads) {
+    if (file.read_at(request.offset(), payload.get_bytes().subspan(payload_bytes, byte_count))) {
+      payload_bytes += byte_count;
+    } else {
+      response.set_sizes(shard_index, 0);
+    }
+  }
+  payload.truncate(payload_bytes);
+  return {.header = response.SerializeAsString(), .payload = std::move(payload)};
+}
+
+}  // namespace
+
+Result<RpcResponse> serve_shard_request(SegmentStore& store, const IncomingMessage& message) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<ShardRequest>(message));
+  return request.is_size_only() ? read_shard_sizes(store, request)
+                                : read_shard_piece(store, request);
+}
+
+}  // namespace nearcut

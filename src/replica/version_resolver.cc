@@ -1,0 +1,180 @@
+#include "replica/version_resolver.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "catalog/dataset_codec.h"
+#include "catalog/dataset_validation.h"
+#include "replica/data_messages.h"
+#include "service/blocking_handler.h"
+
+namespace nearcut {
+namespace {
+
+/// The cache takes this fraction of the node's memory, out of its fixed overhead.
+constexpr std::size_t kCacheMemoryDivisor = 64;
+constexpr std::size_t kMaxListedDatasetCount = 20;
+constexpr std::chrono::seconds kWitnessTimeout{2};
+
+std::optional<VersionRecord> find_numbered_version(const DataSnapshot& snapshot,
+                                                   const std::string& name, std::int64_t version) {
+  for (const VersionRecord* record : snapshot.list_versions()) {
+    if (record->version() == version && record->name() == name) {
+      return *record;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_unknown_dataset_error(const DataSnapshot& snapshot,
+                                                 const std::string& name) {
+  std::vector<std::string> names;
+  for (const auto& [key, dataset] : snapshot.datasets) {
+    if (dataset.has_latest() && dataset.allowed_users().empty()) {
+      names.push_back(dataset.latest().name());
+    }
+  }
+  if (names.size() > kMaxListedDatasetCount) {
+    names.resize(kMaxListedDatasetCount);
+    names.emplace_back("...");
+  }
+  return make_error(ErrorCode::not_found, "unknown dataset '{}'; valid datasets: {}", name,
+                    names.empty() ? "none" : join_names(names));
+}
+
+VersionResolver::VersionResolver(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller,
+                                 BlobService& blobs)
+    : node_(node), catalog_(catalog), caller_(caller), blobs_(blobs) {
+  set_blocking_handler(node.rpc, kGetDatasetRecord, pool_, [this](const IncomingMessage& request) {
+    node_.catalog.try_refresh(get_dataset_key(request.header));
+    return RpcResponse{catalog_.get_snapshot()->get_dataset(request.header).SerializeAsString()};
+  });
+}
+
+Result<VersionRecord> VersionResolver::find_version(const std::string& name,
+                                                    std::optional<std::int64_t> version) {
+  NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
+  const auto find_pinned = [&] {
+    return version ? find_numbered_version(*catalog_.get_snapshot(), name, *version) : std::nullopt;
+  };
+  if (auto pinned = find_pinned()) {
+    return *std::move(pinned);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const DatasetRecord record, read_dataset_record(name));
+  if (auto pinned = find_pinned()) {
+    return *std::move(pinned);
+  }
+  if (record.has_latest() && (!version || *version == record.last_version())) {
+    return record.latest();
+  }
+  if (!version || record.last_version() == 0) {
+    return make_unknown_dataset_error(*catalog_.get_snapshot(), name);
+  }
+  return make_error(
+      ErrorCode::not_found, "version {} of dataset '{}' {}; its last version is {}", *version, name,
+      *version < 1 || *version > record.last_version() ? "does not exist" : "has expired",
+      record.last_version());
+}
+
+Result<std::shared_ptr<const Dataset>> VersionResolver::load_version(const VersionRecord& record,
+                                                                     std::int64_t time_index) {
+  const CacheKey key{record.generation(), time_index};
+  if (auto cached = find_cached(key)) {
+    return cached;
+  }
+  const auto blobs = load_suffix_blobs(record.blob_ids_size(), time_index, [&](std::int64_t index) {
+    return blobs_.load_blob(record.blob_ids(static_cast<int>(index)));
+  });
+  if (!blobs) {
+    return make_error(blobs.error().code,
+                      "the metadata of dataset '{}', and with it every segment, is unreadable: {}",
+                      record.name(), blobs.error().message);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(Dataset assembled,
+                           assemble_dataset_from_blobs(record.name(), record.version(), *blobs));
+  auto dataset = std::make_shared<const Dataset>(std::move(assembled));
+  std::size_t blob_bytes = 0;
+  for (const std::string& blob : *blobs) {
+    blob_bytes += blob.size();
+  }
+  // Vectors and small allocations take up to three times the encoded size.
+  add_to_cache({key, 3 * blob_bytes, dataset});
+  return dataset;
+}
+
+Result<std::shared_ptr<const Dataset>> VersionResolver::load_suffix(const VersionRecord& record) {
+  const std::int64_t step_count = record.shape(0);
+  return load_version(record, std::max<std::int64_t>(step_count - 1, 0));
+}
+
+void VersionResolver::notify_witnesses(const std::string& name) {
+  // An unreachable witness learns of the change from etcd, as it does after any restart.
+  std::ignore =
+      node_.rpc.call_all_and_wait(list_witnesses(name), kGetDatasetRecord, name, kWitnessTimeout);
+}
+
+std::vector<NodeId> VersionResolver::list_witnesses(const std::string& name) const {
+  const auto map = catalog_.get_snapshot()->placement;
+  return map->groups.empty() ? std::vector<NodeId>{}
+                             : map->groups[map->get_group_index(name)].get_holders();
+}
+
+Result<DatasetRecord> VersionResolver::read_dataset_record(const std::string& name) {
+  const bool was_synchronized = node_.catalog.is_synchronized();
+  node_.catalog.try_refresh(get_dataset_key(name));
+  const bool is_current = was_synchronized && node_.catalog.is_synchronized();
+  DatasetRecord cached = catalog_.get_snapshot()->get_dataset(name);
+  if (is_current) {
+    return cached;
+  }
+  const auto response = caller_.call_any(list_witnesses(name), kGetDatasetRecord, name);
+  if (!response) {
+    return make_error(ErrorCode::unavailable,
+                      "neither etcd nor a storage node can name the latest version of dataset '{}'",
+                      name);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(DatasetRecord witnessed, parse_header<DatasetRecord>(*response));
+  const auto get_order = [](const DatasetRecord& record) {
+    return std::pair{record.last_version(), /*is_deleted=*/!record.has_latest()};
+  };
+  return get_order(witnessed) > get_order(cached) ? witnessed : cached;
+}
+
+std::shared_ptr<const Dataset> VersionResolver::find_cached(const CacheKey& key) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = std::ranges::find(cache_, key, &CacheEntry::key);
+  if (entry == cache_.end()) {
+    return nullptr;
+  }
+  cache_.splice(cache_.begin(), cache_, entry);
+  return entry->dataset;
+}
+
+void VersionResolver::add_to_cache(CacheEntry entry) {
+  const std::lock_guard lock(mutex_);
+  std::size_t total_bytes = entry.byte_count;
+  cache_.remove_if([&](const CacheEntry& older) {
+    if (older.key == entry.key) {
+      return true;
+    }
+    total_bytes += older.byte_count;
+    return total_bytes > node_.config.memory_bytes / kCacheMemoryDivisor;
+  });
+  cache_.push_front(std::move(entry));
+}
+
+Status check_dataset_access(const DataSnapshot& snapshot, const std::string& name,
+                            const User& user) {
+  const auto& allowed_users = snapshot.get_dataset(name).allowed_users();
+  if (allowed_users.empty() || user.has_role(Role::admin) ||
+      std::find(allowed_users.begin(), allowed_users.end(), user.name) != allowed_users.end()) {
+    return {};
+  }
+  return make_error(ErrorCode::permission_denied,
+                    "dataset '{}' is restricted, and user '{}' has no access to it", name,
+                    user.name);
+}
+
+}  // namespace nearcut

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "base/json.h"
+#include "base/result.h"
+#include "catalog/catalog_cache.h"
+#include "catalog/etcd_client.h"
+#include "catalog/membership.h"
+#include "net/event_loop.h"
+#include "net/http_server.h"
+#include "net/rpc.h"
+#include "net/transport.h"
+#include "service/config.h"
+#include "service/memory.h"
+#include "service/metrics.h"
+
+namespace nearcut {
+
+class AccessLease;
+
+/// The shared parts of a node. The context and its members outlive every service.
+struct NodeContext {
+  const NodeConfig& config;
+  const NodeRecord& self;
+  NodeMemory& memory;
+  EventLoop& loop;
+  Transport& transport;
+  Rpc& rpc;
+  HttpServer& http_server;
+  EtcdClient& etcd;
+  /// Loaded before the services are created, from the snapshot if etcd is unavailable.
+  CatalogCache& catalog;
+  Membership& membership;
+  AccessLease& access_lease;
+  MetricsRegistry& metrics;
+};
+
+/// A part of a node. Its constructor registers routes, handlers and metrics; no message or request
+/// arrives before every service has started.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  /// Starts background work. Must not wait for etcd or for other nodes.
+  [[nodiscard]] virtual Status start() { return {}; }
+
+  /// Joins the service's threads and makes its HTTP handlers return. Services stop in reverse order
+  /// of creation. RPC, etcd calls and HTTP connections already fail then; the loop still runs, and
+  /// stops before any service is destroyed.
+  virtual void stop() {}
+
+  /// Returns the reason why the node should not count as serving yet. Thread-safe.
+  [[nodiscard]] virtual Status check_ready() const { return {}; }
+
+  /// Adds members to this node's object in `nearcut cluster status`. Thread-safe; must not block.
+  virtual void describe_status(Json& /*status*/) const {}
+
+  /// Adds members that describe the whole cluster to `nearcut cluster status`. Thread-safe.
+  virtual void describe_cluster_status(Json& /*cluster*/) {}
+};
+
+}  // namespace nearcut

@@ -1,0 +1,126 @@
+#include "service/memory.h"
+
+#include <malloc.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/file.h"
+#include "base/thread.h"
+#include "filters/sandbox/process.h"
+#include "stream/mapping_pool.h"
+
+namespace nearcut {
+namespace {
+
+/// The resident code and libraries of a busy node.
+constexpr std::size_t kFixedOverheadBytes = 32 * kMebibyte;
+/// Lets the smallest node register a filter and merge its partials.
+constexpr std::size_t kMinFilterBytes = 2 * kMebibyte;
+constexpr std::size_t kThreadStackBytes = kMebibyte;
+
+/// Percentages of the memory that remains after the overhead and the pool `filter`.
+struct PoolShares {
+  std::size_t block_cache, work, combine, delivery, read, ingest, request;
+};
+
+constexpr PoolShares kStorageShares{.block_cache = 7,
+                                    .work = 39,
+                                    .combine = 23,
+                                    .delivery = 7,
+                                    .read = 10,
+                                    .ingest = 13,
+                                    .request = 1};
+/// Beyond this size, ingest and remote reads need little more. The combine pool limits how many
+/// tasks are queued, and thus how many share a scan (journal/shared-scans.md).
+constexpr std::size_t kBasePoolBytes = 192 * kMebibyte;
+constexpr PoolShares kExtraStorageShares{.block_cache = 7,
+                                         .work = 36,
+                                         .combine = 45,
+                                         .delivery = 5,
+                                         .read = 3,
+                                         .ingest = 3,
+                                         .request = 1};
+constexpr PoolShares kComputeShares{.block_cache = 7,
+                                    .work = 35,
+                                    .combine = 24,
+                                    .delivery = 27,
+                                    .read = 0,
+                                    .ingest = 2,
+                                    .request = 5};
+
+std::uint64_t read_process_memory_field(std::string_view name) {
+  const std::string status = read_file("/proc/self/status").value_or("");
+  const std::size_t offset = status.find(name);
+  return offset == std::string::npos
+             ? 0
+             : std::strtoull(&status[offset + name.size()], nullptr, 10) * kKibibyte;
+}
+
+}  // namespace
+
+MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes) {
+  const std::size_t connection_bytes = std::min(memory_bytes / 8, kGibibyte);
+  const std::size_t pool_bytes = memory_bytes - kFixedOverheadBytes - connection_bytes;
+  const std::size_t filter_bytes = std::max(pool_bytes / 25, kMinFilterBytes);
+  const std::size_t percent = (pool_bytes - filter_bytes) / 100;
+  const std::size_t base_percent = std::min(percent, kBasePoolBytes / 100);
+  const auto get_bytes = [&](std::size_t PoolShares::* pool) {
+    return role == NodeRole::storage ? kStorageShares.*pool * base_percent +
+                                           kExtraStorageShares.*pool * (percent - base_percent)
+                                     : kComputeShares.*pool * percent;
+  };
+  return {.overhead_bytes = memory_bytes - filter_bytes - 100 * percent,
+          .block_cache_bytes = get_bytes(&PoolShares::block_cache),
+          .work_bytes = get_bytes(&PoolShares::work),
+          .combine_bytes = get_bytes(&PoolShares::combine),
+          .delivery_bytes = get_bytes(&PoolShares::delivery),
+          .read_bytes = get_bytes(&PoolShares::read),
+          .ingest_bytes = get_bytes(&PoolShares::ingest),
+          .request_bytes = get_bytes(&PoolShares::request),
+          .filter_bytes = filter_bytes,
+          .max_http_connection_count = connection_bytes / (64 * kKibibyte),
+          .max_send_queue_bytes = kMaxMessageHeaderBytes + connection_bytes / 8};
+}
+
+NodeMemory::NodeMemory(const MemoryLayout& layout)
+    : read("read", layout.read_bytes),
+      ingest("ingest", layout.ingest_bytes),
+      request("request", layout.request_bytes),
+      // The node maps the same libraries as a filter host, so its overhead covers one image.
+      filter("filter", layout.filter_bytes + sandbox::kHostImageBytes) {}
+
+std::vector<std::pair<std::string, const MemoryBudget*>> NodeMemory::list_pools() const {
+  return {{"read", &read}, {"ingest", &ingest}, {"request", &request}, {"filter", &filter}};
+}
+
+void configure_allocators(const MemoryLayout& layout) {
+  get_mapping_pool().set_cache_limit(layout.block_cache_bytes);
+  // Each arena keeps its own free memory, and glibc raises unset thresholds to 32 MiB and more.
+  mallopt(M_ARENA_MAX, static_cast<int>(layout.overhead_bytes / (16 * kMebibyte)));
+  mallopt(M_MMAP_THRESHOLD, kMebibyte);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMebibyte);
+
+  // A stack below the size of a huge page is resident only as far as it is used.
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kThreadStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
+void trim_heap_periodically(const std::stop_token& stop_token, std::uint64_t memory_bytes) {
+  set_thread_name("heap-trim");
+  while (sleep_unless_stopped(stop_token, std::chrono::milliseconds(500))) {
+    if (get_resident_bytes() > memory_bytes / 3 * 2) {
+      malloc_trim(0);
+    }
+  }
+}
+
+std::uint64_t get_resident_bytes() { return read_process_memory_field("VmRSS:"); }
+
+std::uint64_t get_peak_resident_bytes() { return read_process_memory_field("VmHWM:"); }
+
+}  // namespace nearcut

@@ -1,0 +1,67 @@
+#pragma once
+
+// What each node can hold. These are functions of the membership records, so every gateway derives
+// the same values.
+
+#include <cstddef>
+#include <vector>
+
+#include "catalog/membership.h"
+#include "plan/query_plan.h"
+#include "schedule/admission.h"
+#include "schedule/prediction.h"
+#include "service/config.h"
+
+namespace nearcut {
+
+/// The pools of SchedulerOptions, and the memory for plans and their datasets.
+struct QueryPools {
+  std::size_t work_bytes = 0;
+  std::size_t combine_bytes = 0;
+  std::size_t checkpoint_bytes = 0;
+  std::size_t result_bytes = 0;
+  std::size_t plan_bytes = 0;
+};
+
+[[nodiscard]] QueryPools compute_query_pools(const NodeRecord& node);
+
+/// The memory that a query needs at once on one node, and the smallest pool that must provide it.
+struct MemoryDemand {
+  std::string_view pool_name;
+  std::size_t required_bytes = 0;
+  std::size_t limit_bytes = 0;
+  NodeId node_id;
+};
+
+[[nodiscard]] std::vector<MemoryDemand> list_memory_demands(const PlannedJob& job,
+                                                            const Membership& membership);
+
+/// Returns true if a task may exceed the work pool of a compute node, and storage nodes have more.
+[[nodiscard]] bool needs_storage_node_memory(const QueryPlan& plan, const Membership& membership);
+
+/// These return ErrorCode::resource_exhausted, with both numbers, if the query can never run.
+[[nodiscard]] Status check_memory_demand(const MemoryDemand& demand);
+[[nodiscard]] Status check_job_fits(const PlannedJob& job, const Membership& membership);
+
+/// Covers the parsed query, which is part of its plan.
+[[nodiscard]] std::size_t estimate_query_memory_bytes(std::string_view query_text);
+[[nodiscard]] std::size_t estimate_plan_memory_bytes(const QueryPlan& plan);
+/// Covers the plan's ResultDescription and its serialized form.
+[[nodiscard]] std::size_t estimate_description_memory_bytes(const QueryPlan& plan);
+[[nodiscard]] std::size_t estimate_metadata_memory_bytes(const Dataset& dataset);
+
+[[nodiscard]] bool is_small_query(const QueryPlan& plan);
+
+[[nodiscard]] AdmissionCapacity compute_small_query_capacity(const NodeConfig& config);
+[[nodiscard]] AdmissionCapacity compute_large_query_capacity(const NodeConfig& config,
+                                                             std::int64_t gateway_count);
+
+/// Sorted. Includes nodes that are down.
+[[nodiscard]] std::vector<NodeId> list_node_ids(const Membership& membership, NodeRole role);
+
+/// Returns the live gateway to which `key` hashes, or `fallback_id` if there is none. A change of
+/// the members moves only the keys of the affected gateway.
+[[nodiscard]] NodeId find_responsible_gateway(const Membership& membership, std::string_view key,
+                                              const NodeId& fallback_id);
+
+}  // namespace nearcut

@@ -1,0 +1,67 @@
+#include "worker/capacity.h"
+
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include "storage/synthetic_dataset.h"
+#include "worker/unpinned_job.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::string_view kMainJob = R"({"dataset": "sst", "box": {"lon": [10, 350]}, "filters": [
+    {"name": "mask", "keep": "quality_level >= 4"}, {"name": "regrid", "resolution": 0.25},
+    {"name": "reduce_time", "statistics": ["mean"]}]})";
+
+PlanCatalog make_catalog(std::int64_t day_count, double resolution) {
+  const auto dataset = std::make_shared<const Dataset>(
+      describe_synthetic_dataset(day_count, resolution, /*seed=*/1).value());
+  return {[dataset](const std::string&, std::optional<std::int64_t>) { return dataset; }};
+}
+
+std::size_t get_heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+TEST(CapacityTest, TwoOfThreeSmallGatewaysRun40AndQueue200) {
+  const AdmissionCapacity capacity =
+      compute_large_query_capacity({.memory_bytes = 256 * kMebibyte}, /*gateway_count=*/3);
+
+  EXPECT_EQ(capacity.slot_count, 20);
+  EXPECT_EQ(capacity.queue_length, 100);
+}
+
+TEST(CapacityTest, PlanMemoryEstimateCoversHeapUse) {
+  for (const double resolution : {1.0, 0.1, 0.01}) {
+    const PlanCatalog catalog = make_catalog(/*day_count=*/3650, resolution);
+    for (const std::string_view query : {kMainJob, {R"({"dataset": "sst"})"}}) {
+      const std::size_t initial_bytes = get_heap_bytes();
+
+      const auto plan = plan_query(query, catalog).value();
+
+      EXPECT_LE(get_heap_bytes(), initial_bytes + estimate_plan_memory_bytes(*plan))
+          << "resolution=" << resolution << " query=" << query;
+    }
+  }
+}
+
+TEST(CapacityTest, UnpinnedJobHoldsItsPlanOnlyWhileItIsInUse) {
+  const PlanCatalog catalog = make_catalog(/*day_count=*/100, /*resolution=*/1);
+  int derivation_count = 0;
+  const auto derive_job = [&] {
+    ++derivation_count;
+    return std::make_shared<const PlannedJob>(plan_query(kMainJob, catalog).value(), nullptr);
+  };
+  const UnpinnedJob job(derive_job(), derive_job);
+  EXPECT_FALSE(job.run_with_plan([] {}));
+
+  auto planned_job = job.acquire_job().value();
+
+  EXPECT_EQ(job.acquire_job().value(), planned_job);
+  EXPECT_EQ(derivation_count, 2);
+  EXPECT_TRUE(
+      job.run_with_plan([&] { EXPECT_EQ(job.get_task_count(0), planned_job->get_task_count(0)); }));
+  planned_job.reset();
+  EXPECT_FALSE(job.run_with_plan([] {}));
+}
+
+}  // namespace
+}  // namespace nearcut

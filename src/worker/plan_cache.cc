@@ -1,0 +1,82 @@
+#include "worker/plan_cache.h"
+
+#include <algorithm>
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMarginDivisor = 4;
+constexpr std::size_t kMaxDatasetCount = 64;
+constexpr std::chrono::milliseconds kReservationTimeout{200};
+
+}  // namespace
+
+Result<Reservation> PlanCache::reserve_bytes(std::size_t byte_count) {
+  evict_datasets(byte_count);
+  Result<Reservation> reservation = budget_.reserve_bytes(byte_count, kReservationTimeout);
+  if (!reservation && byte_count <= budget_.get_limit_bytes()) {
+    reservation.error().code = ErrorCode::unavailable;
+  }
+  return reservation;
+}
+
+std::optional<Reservation> PlanCache::try_reserve_plan(std::size_t byte_count, bool is_small) {
+  const std::size_t margin_bytes = is_small ? 0 : budget_.get_limit_bytes() / kMarginDivisor;
+  const std::size_t required_bytes = std::min(byte_count + margin_bytes, budget_.get_limit_bytes());
+  evict_datasets(required_bytes);
+  if (required_bytes > budget_.get_available_bytes()) {
+    return std::nullopt;
+  }
+  Result<Reservation> reservation = budget_.reserve_bytes(byte_count);
+  return reservation ? std::optional(*std::move(reservation)) : std::nullopt;
+}
+
+void PlanCache::keep_last_unpinned_plan(std::shared_ptr<const PlannedJob> job) {
+  const std::scoped_lock lock(mutex_);
+  last_unpinned_job_.swap(job);
+}
+
+void PlanCache::evict_datasets(std::size_t required_bytes) {
+  if (required_bytes > budget_.get_available_bytes()) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(datasets_, [](const auto& dataset) { return dataset.use_count() == 1; });
+  }
+}
+
+void PlanCache::add_plan(const std::string& plan_key,
+                         const std::shared_ptr<const PreparedJob>& job) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(plans_, [](const auto& entry) { return entry.second.expired(); });
+  plans_.emplace(plan_key, job);
+}
+
+std::shared_ptr<const PreparedJob> PlanCache::find_plan(const std::string& plan_key) {
+  const std::scoped_lock lock(mutex_);
+  for (auto [entry, end] = plans_.equal_range(plan_key); entry != end; ++entry) {
+    if (auto job = entry->second.lock()) {
+      return job;
+    }
+  }
+  return nullptr;
+}
+
+std::shared_ptr<const Dataset> PlanCache::add_dataset(Dataset dataset, Reservation reservation) {
+  const auto owner =
+      std::make_shared<std::pair<Reservation, Dataset>>(std::move(reservation), std::move(dataset));
+  const std::scoped_lock lock(mutex_);
+  if (datasets_.size() == kMaxDatasetCount) {
+    datasets_.pop_back();
+  }
+  return datasets_.emplace_front(owner, &owner->second);
+}
+
+std::shared_ptr<const Dataset> PlanCache::find_dataset(const std::string& uuid,
+                                                       std::int64_t version) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = std::ranges::find_if(datasets_, [&](const auto& dataset) {
+    return dataset->uuid == uuid && dataset->version == version;
+  });
+  return entry == datasets_.end() ? nullptr : *entry;
+}
+
+}  // namespace nearcut

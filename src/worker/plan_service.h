@@ -1,0 +1,89 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/thread.h"
+#include "replica/data_service.h"
+#include "service/context.h"
+#include "worker/dataset_lookup.h"
+#include "worker/plan_cache.h"
+#include "worker/planning_memory.h"
+
+namespace nearcut {
+
+namespace query_wire {
+class PlanSpecification;
+}
+
+/// Resolves registered filters on gateways and workers alike. May be empty.
+using FilterResolver = decltype(PlanCatalog::resolve_filter);
+
+/// Derives plans on its own threads: from the catalog on a gateway, and from the coordinator's copy
+/// of the metadata on the other nodes. `on_planned` is called once, unless the service stops first.
+/// Thread-safe.
+class PlanService {
+ public:
+  using PlanResult = Result<std::shared_ptr<const PreparedJob>>;
+  using RebuildResult = Result<std::shared_ptr<const JobDescription>>;
+
+  PlanService(NodeContext& context, DataService& data, FilterResolver resolve_filter);
+
+  /// Checks that `user` may read every dataset that the query mentions.
+  /// The job is null while other queries leave no memory for it.
+  void create_plan(User user, std::string query_text, PinnedVersions pinned_versions,
+                   std::function<void(PlanResult)> on_planned);
+
+  /// Derives the plan whose PreparedJob::specification is `specification`. If the plan pool is
+  /// full, the plan may be dropped when `on_planned` returns.
+  void rebuild_plan(std::string specification, NodeId coordinator_node_id, bool is_small,
+                    std::function<void(RebuildResult)> on_planned);
+
+  [[nodiscard]] std::size_t get_used_bytes() const {
+    return cache_.get_used_bytes() + planning_memory_.get_used_bytes();
+  }
+
+  void join_threads();
+
+ private:
+  using Specification = query_wire::PlanSpecification;
+
+  [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
+                                             const PinnedVersions& pinned_versions,
+                                             DatasetLookup::Time arrival_time);
+  [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
+                                                   const NodeId& coordinator_node_id,
+                                                   bool is_small);
+  [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> derive_plan(
+      const Specification& specification, const NodeId& coordinator_node_id, bool is_small);
+  /// Adds the job to the cache, or marks it as temporary.
+  [[nodiscard]] std::shared_ptr<PreparedJob> make_job(std::shared_ptr<const QueryPlan> plan,
+                                                      const Specification& specification);
+  [[nodiscard]] Result<Reservation> reserve_request_memory(std::size_t byte_count);
+  [[nodiscard]] Result<std::shared_ptr<const Dataset>> fetch_dataset(
+      const Specification& specification, const NodeId& coordinator_node_id,
+      const std::string& name);
+  [[nodiscard]] Result<Block> fetch_plan_input(const Specification& specification,
+                                               const NodeId& coordinator_node_id,
+                                               const std::string& dataset_name);
+  [[nodiscard]] Result<RpcResponse> serve_plan_input(const IncomingMessage& message);
+
+  NodeContext& context_;
+  DataService& data_;
+  DatasetLookup datasets_{data_};
+  const FilterResolver resolve_filter_;
+  PlanCache cache_;
+  PlanningMemory planning_memory_;
+  ThreadPool planning_threads_;
+  ThreadPool small_rebuilding_threads_;
+  /// Every large query sends its plan to all storage nodes, which must not delay small queries.
+  ThreadPool large_rebuilding_threads_;
+  /// These never wait for another node, so nodes that fetch from each other cannot deadlock.
+  ThreadPool serving_threads_;
+};
+
+/// Returns the error for a null job of PlanService::create_plan().
+[[nodiscard]] tl::unexpected<Error> make_plan_pool_error(const NodeId& node_id);
+
+}  // namespace nearcut
