@@ -7,7 +7,7 @@
 #include "catalog/dataset_validation.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_description.h"
-#include "service/access_lease.h"
+#include "service/catalog_lease.h"
 #include "service/path_parameters.h"
 
 namespace nearcut {
@@ -36,7 +36,7 @@ Result<VersionRecord> find_requested_version(DataContext& data, const HttpExchan
 }
 
 Status list_datasets(DataContext& data, HttpExchange& exchange) {
-  data.node.catalog.try_refresh(kDataPrefix);
+  NEARCUT_RETURN_IF_ERROR(data.node.catalog_lease.confirm_catalog());
   const auto snapshot = data.catalog.get_snapshot();
   Json datasets = Json::array();
   for (const auto& [key, record] : snapshot->datasets) {
@@ -108,7 +108,7 @@ Status delete_dataset(DataContext& data, HttpExchange& exchange) {
     return build_deletion_transaction(current, name, get_record_time());
   }));
   NEARCUT_RETURN_IF_ERROR(remove_records(data.catalog, filter));
-  data.resolver.notify_witnesses(name);
+  NEARCUT_RETURN_IF_ERROR(data.node.catalog_lease.publish_writes());
   log_info("user '{}' deleted dataset '{}': purge={}", exchange.get_user().name, name, is_purge);
   return exchange.send_json({{"name", name}, {"is_purged", is_purge}});
 }
@@ -133,7 +133,7 @@ Status restrict_dataset(DataContext& data, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data.catalog.update_records(set_users));
   log_info("user '{}' set allowed_users=[{}] on dataset '{}'", exchange.get_user().name,
            join_names(users), name);
-  NEARCUT_RETURN_IF_ERROR(data.node.access_lease.enforce_change(key));
+  NEARCUT_RETURN_IF_ERROR(data.node.catalog_lease.publish_writes());
   return exchange.send_json(
       {{"allowed_users", users}, {"exists", snapshot->get_dataset(name).has_latest()}});
 }

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
+#include "service/catalog_lease.h"
 
 namespace nearcut {
 namespace {
@@ -93,15 +94,10 @@ Result<Json> FilterService::find_record(const std::string& name,
     return version ? catalog.find_entry(get_version_key(name, *version)) : nullptr;
   };
   if (!find_version()) {
-    catalog.try_refresh(kFiltersPrefix);
+    NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.confirm_catalog());
   }
   if (const CatalogCache::Entry entry = find_version()) {
     return parse_record(entry);
-  }
-  if (version && !catalog.is_synchronized()) {
-    return make_error(ErrorCode::unavailable,
-                      "node '{}' does not know version {} of filter '{}', and cannot reach etcd",
-                      context_.self.id, *version, name);
   }
   if (const auto entries = catalog.list_entries(get_filter_prefix(name)); !entries.empty()) {
     if (!version) {
@@ -158,7 +154,7 @@ Status FilterService::register_filter(HttpExchange& exchange) {
 }
 
 Status FilterService::list_filters(HttpExchange& exchange) {
-  context_.catalog.try_refresh(kFiltersPrefix);
+  NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.confirm_catalog());
   Json records = Json::array();
   for (const auto& [name, entry] : list_latest_entries(context_.catalog)) {
     NEARCUT_ASSIGN_OR_RETURN(records.emplace_back(), parse_record(entry));

@@ -5,6 +5,7 @@
 #include "catalog/data_transactions.h"
 #include "catalog/placement_transactions.h"
 #include "replica/data_messages.h"
+#include "service/catalog_lease.h"
 
 namespace nearcut {
 namespace {
@@ -132,7 +133,7 @@ Result<CommitProgress> advance_commit(DataContext& data, const std::string& gene
   if (version == nullptr) {
     return progress;
   }
-  data.resolver.notify_witnesses(version->name());
+  NEARCUT_RETURN_IF_ERROR(data.node.catalog_lease.publish_writes());
   log_info("committed version {} of dataset '{}'", version->version(), version->name());
   CommitProgress committed;
   committed.set_committed_version(version->version());

@@ -42,7 +42,6 @@ class NodeDataService final : public DataService {
       storage_->stop();
     }
     blob_mirror_.stop();
-    data_.resolver.stop();
     data_.blobs.stop();
   }
 

@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "catalog/users.h"
-#include "service/access_lease.h"
+#include "service/catalog_lease.h"
 
 namespace nearcut {
 namespace {
@@ -43,7 +43,7 @@ class UserService final : public Service {
 
  private:
   Status list_users(HttpExchange& exchange) {
-    context_.catalog.try_refresh(kUsersPrefix);
+    NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.confirm_catalog());
     Json users = Json::array();
     for (const CatalogCache::Entry& entry : context_.catalog.list_entries(kUsersPrefix)) {
       NEARCUT_ASSIGN_OR_RETURN(const UserRecord record, parse_user_record(*entry));
@@ -80,7 +80,7 @@ class UserService final : public Service {
     }
     log_info("user '{}' stored {}", exchange.get_user().name, format_json(describe_user(record)));
     // A new user invalidates no token, so it is safe if some nodes learn of it later.
-    if (Status status = context_.access_lease.enforce_change(key); !status && !is_new) {
+    if (Status status = context_.catalog_lease.publish_writes(); !status && !is_new) {
       return status;
     }
     return exchange.send_json(describe_user(record));
@@ -95,7 +95,7 @@ class UserService final : public Service {
       log_info("user '{}' deleted the user '{}'", exchange.get_user().name, name);
     }
     // An earlier request may have deleted the user and then failed here.
-    NEARCUT_RETURN_IF_ERROR(context_.access_lease.enforce_change(key));
+    NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.publish_writes());
     return entry ? Status{} : make_unknown_user_error(name);
   }
 

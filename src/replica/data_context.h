@@ -22,7 +22,7 @@ struct DataContext {
   DataCatalog catalog{node.etcd, node.catalog};
   HedgedCaller caller{node.rpc};
   BlobService blobs{node, catalog, caller};
-  VersionResolver resolver{node, catalog, caller, blobs};
+  VersionResolver resolver{catalog, node.catalog_lease, blobs, node.config.memory_bytes};
 };
 
 }  // namespace nearcut

@@ -5,8 +5,6 @@
 #include "base/text.h"
 #include "catalog/dataset_codec.h"
 #include "catalog/dataset_validation.h"
-#include "replica/data_messages.h"
-#include "service/blocking_handler.h"
 
 namespace nearcut {
 namespace {
@@ -14,7 +12,6 @@ namespace {
 /// The cache takes this fraction of the node's memory, out of its fixed overhead.
 constexpr std::size_t kCacheMemoryDivisor = 64;
 constexpr std::size_t kMaxListedDatasetCount = 20;
-constexpr std::chrono::seconds kWitnessTimeout{2};
 
 std::optional<VersionRecord> find_numbered_version(const DataSnapshot& snapshot,
                                                    const std::string& name, std::int64_t version) {
@@ -44,33 +41,20 @@ tl::unexpected<Error> make_unknown_dataset_error(const DataSnapshot& snapshot,
                     names.empty() ? "none" : join_names(names));
 }
 
-VersionResolver::VersionResolver(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller,
-                                 BlobService& blobs)
-    : node_(node), catalog_(catalog), caller_(caller), blobs_(blobs) {
-  set_blocking_handler(node.rpc, kGetDatasetRecord, pool_, [this](const IncomingMessage& request) {
-    node_.catalog.try_refresh(get_dataset_key(request.header));
-    return RpcResponse{catalog_.get_snapshot()->get_dataset(request.header).SerializeAsString()};
-  });
-}
-
 Result<VersionRecord> VersionResolver::find_version(const std::string& name,
                                                     std::optional<std::int64_t> version) {
   NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
-  const auto find_pinned = [&] {
-    return version ? find_numbered_version(*catalog_.get_snapshot(), name, *version) : std::nullopt;
-  };
-  if (auto pinned = find_pinned()) {
-    return *std::move(pinned);
-  }
-  NEARCUT_ASSIGN_OR_RETURN(const DatasetRecord record, read_dataset_record(name));
-  if (auto pinned = find_pinned()) {
-    return *std::move(pinned);
-  }
-  if (record.has_latest() && (!version || *version == record.last_version())) {
+  NEARCUT_RETURN_IF_ERROR(lease_.confirm_catalog());
+  const auto snapshot = catalog_.get_snapshot();
+  const DatasetRecord& record = snapshot->get_dataset(name);
+  if (!version && record.has_latest()) {
     return record.latest();
   }
+  if (auto pinned = version ? find_numbered_version(*snapshot, name, *version) : std::nullopt) {
+    return *std::move(pinned);
+  }
   if (!version || record.last_version() == 0) {
-    return make_unknown_dataset_error(*catalog_.get_snapshot(), name);
+    return make_unknown_dataset_error(*snapshot, name);
   }
   return make_error(
       ErrorCode::not_found, "version {} of dataset '{}' {}; its last version is {}", *version, name,
@@ -109,39 +93,6 @@ Result<std::shared_ptr<const Dataset>> VersionResolver::load_suffix(const Versio
   return load_version(record, std::max<std::int64_t>(step_count - 1, 0));
 }
 
-void VersionResolver::notify_witnesses(const std::string& name) {
-  // An unreachable witness learns of the change from etcd, as it does after any restart.
-  std::ignore =
-      node_.rpc.call_all_and_wait(list_witnesses(name), kGetDatasetRecord, name, kWitnessTimeout);
-}
-
-std::vector<NodeId> VersionResolver::list_witnesses(const std::string& name) const {
-  const auto map = catalog_.get_snapshot()->placement;
-  return map->groups.empty() ? std::vector<NodeId>{}
-                             : map->groups[map->get_group_index(name)].get_holders();
-}
-
-Result<DatasetRecord> VersionResolver::read_dataset_record(const std::string& name) {
-  const bool was_synchronized = node_.catalog.is_synchronized();
-  node_.catalog.try_refresh(get_dataset_key(name));
-  const bool is_current = was_synchronized && node_.catalog.is_synchronized();
-  DatasetRecord cached = catalog_.get_snapshot()->get_dataset(name);
-  if (is_current) {
-    return cached;
-  }
-  const auto response = caller_.call_any(list_witnesses(name), kGetDatasetRecord, name);
-  if (!response) {
-    return make_error(ErrorCode::unavailable,
-                      "neither etcd nor a storage node can name the latest version of dataset '{}'",
-                      name);
-  }
-  NEARCUT_ASSIGN_OR_RETURN(DatasetRecord witnessed, parse_header<DatasetRecord>(*response));
-  const auto get_order = [](const DatasetRecord& record) {
-    return std::pair{record.last_version(), /*is_deleted=*/!record.has_latest()};
-  };
-  return get_order(witnessed) > get_order(cached) ? witnessed : cached;
-}
-
 std::shared_ptr<const Dataset> VersionResolver::find_cached(const CacheKey& key) {
   const std::lock_guard lock(mutex_);
   const auto entry = std::ranges::find(cache_, key, &CacheEntry::key);
@@ -160,7 +111,7 @@ void VersionResolver::add_to_cache(CacheEntry entry) {
       return true;
     }
     total_bytes += older.byte_count;
-    return total_bytes > node_.config.memory_bytes / kCacheMemoryDivisor;
+    return total_bytes > node_memory_bytes_ / kCacheMemoryDivisor;
   });
   cache_.push_front(std::move(entry));
 }

@@ -7,17 +7,17 @@
 #include <string>
 
 #include "replica/blob_service.h"
+#include "service/catalog_lease.h"
 
 namespace nearcut {
 
 /// Finds dataset versions and caches their metadata. Thread-safe.
-///
-/// The holders of the group to which a dataset's name hashes are its witnesses. A change is
-/// acknowledged after they have seen it, so they can name the latest version while etcd cannot.
 class VersionResolver {
  public:
-  VersionResolver(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller,
-                  BlobService& blobs);
+  /// The references must outlive the resolver.
+  VersionResolver(const DataCatalog& catalog, CatalogLease& lease, BlobService& blobs,
+                  std::size_t node_memory_bytes)
+      : catalog_(catalog), lease_(lease), blobs_(blobs), node_memory_bytes_(node_memory_bytes) {}
 
   /// See DataService::resolve_dataset().
   [[nodiscard]] Result<VersionRecord> find_version(const std::string& name,
@@ -31,11 +31,6 @@ class VersionResolver {
   /// Loads the part of a version that an append to it needs.
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> load_suffix(const VersionRecord& record);
 
-  /// Call this between changing the latest version of dataset `name` and acknowledging the change.
-  void notify_witnesses(const std::string& name);
-
-  void stop() { pool_.stop(); }
-
  private:
   /// The generation of the version, and the `time_index` of load_version().
   using CacheKey = std::pair<std::string, std::int64_t>;
@@ -46,19 +41,16 @@ class VersionResolver {
     std::shared_ptr<const Dataset> dataset;
   };
 
-  [[nodiscard]] std::vector<NodeId> list_witnesses(const std::string& name) const;
-  [[nodiscard]] Result<DatasetRecord> read_dataset_record(const std::string& name);
   [[nodiscard]] std::shared_ptr<const Dataset> find_cached(const CacheKey& key);
   void add_to_cache(CacheEntry entry);
 
-  NodeContext& node_;
-  DataCatalog& catalog_;
-  HedgedCaller& caller_;
+  const DataCatalog& catalog_;
+  CatalogLease& lease_;
   BlobService& blobs_;
+  const std::size_t node_memory_bytes_;
   std::mutex mutex_;
   /// The most recently used first.
   std::list<CacheEntry> cache_;
-  ThreadPool pool_{"witness", 8};
 };
 
 /// The message lists the datasets that are not restricted.

@@ -118,7 +118,7 @@ void AccessLease::start() {
   }
   catch_up_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     set_thread_name("access-catch-up");
-    while (!confirm_rules() && sleep_unless_stopped(stop_token, kDuration)) {
+    while (!confirm_catalog() && sleep_unless_stopped(stop_token, kDuration)) {
     }
   });
 }
@@ -129,7 +129,7 @@ void AccessLease::stop() {
   refresh_thread_.stop();
 }
 
-Status AccessLease::confirm_rules() {
+Status AccessLease::confirm_catalog() {
   const auto arrival_time = get_time_since_boot();
   if (arrival_time < expiry_time_.load()) {
     return {};
@@ -163,7 +163,8 @@ Status AccessLease::renew_lease() {
   return {};
 }
 
-Status AccessLease::enforce_change(const std::string& key) {
+Status AccessLease::publish_writes() {
+  const std::string key(kCatalogPrefix);
   const auto members = membership_.get_members();
   const std::vector<NodeId> member_ids = list_node_ids(*members);
   const auto responses = rpc_.call_all_and_wait(member_ids, kRefreshRules, key, kRefreshTimeout);

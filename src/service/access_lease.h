@@ -11,6 +11,7 @@
 #include "base/thread.h"
 #include "catalog/membership.h"
 #include "net/rpc.h"
+#include "service/catalog_lease.h"
 
 namespace nearcut {
 
@@ -29,7 +30,7 @@ struct RuleVersion {
 /// The witnesses are up to five storage nodes. A change is acknowledged once half of them have it,
 /// so rules at least as new as those of a majority include every acknowledged change. That
 /// confirmation needs no quorum of etcd; etcd is asked only if it fails. Thread-safe.
-class AccessLease {
+class AccessLease final : public CatalogLease {
  public:
   static constexpr std::chrono::seconds kDuration{1};
 
@@ -43,11 +44,11 @@ class AccessLease {
 
   /// Renews the lease if it has expired, which may block for about 2 s. Returns
   /// ErrorCode::unavailable if the cached rules may be outdated.
-  [[nodiscard]] Status confirm_rules();
+  [[nodiscard]] Status confirm_catalog() override;
 
-  /// Sends a committed change of the catalog's `key` to all members. After success, none of them
+  /// Sends the committed changes to all members. After success, none of them
   /// applies the earlier rules to a new request.
-  [[nodiscard]] Status enforce_change(const std::string& key);
+  [[nodiscard]] Status publish_writes() override;
 
  private:
   struct RuleSummary {

@@ -15,7 +15,7 @@
 
 namespace nearcut {
 
-class AccessLease;
+class CatalogLease;
 
 /// The shared parts of a node. The context and its members outlive every service.
 struct NodeContext {
@@ -30,7 +30,7 @@ struct NodeContext {
   /// Loaded before the services are created, from the snapshot if etcd is unavailable.
   CatalogCache& catalog;
   Membership& membership;
-  AccessLease& access_lease;
+  CatalogLease& catalog_lease;
   MetricsRegistry& metrics;
 };
 

@@ -67,10 +67,8 @@ void PlanService::create_plan(User user, std::string query_text, PinnedVersions 
                               std::function<void(PlanResult)> on_planned) {
   planning_threads_.post([this, user = std::move(user), text = std::move(query_text),
                           versions = std::move(pinned_versions),
-                          arrival_time = std::chrono::steady_clock::now(),
                           on_planned = std::move(on_planned)] {
-    on_planned(
-        convert_exceptions([&] { return plan_from_catalog(user, text, versions, arrival_time); }));
+    on_planned(convert_exceptions([&] { return plan_from_catalog(user, text, versions); }));
   });
 }
 
@@ -101,12 +99,11 @@ void PlanService::join_threads() {
 
 PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
                                                        const std::string& query_text,
-                                                       const PinnedVersions& pinned_versions,
-                                                       DatasetLookup::Time arrival_time) {
+                                                       const PinnedVersions& pinned_versions) {
   const auto resolve_dataset =
       [&](const std::string& name,
           std::optional<std::int64_t> version) -> Result<std::shared_ptr<const Dataset>> {
-    NEARCUT_ASSIGN_OR_RETURN(auto dataset, datasets_.resolve_dataset(name, version, arrival_time));
+    NEARCUT_ASSIGN_OR_RETURN(auto dataset, data_.resolve_dataset(name, version));
     NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(dataset->name, user));
     return dataset;
   };

@@ -7,7 +7,6 @@
 #include "base/thread.h"
 #include "replica/data_service.h"
 #include "service/context.h"
-#include "worker/dataset_lookup.h"
 #include "worker/plan_cache.h"
 #include "worker/planning_memory.h"
 
@@ -50,8 +49,7 @@ class PlanService {
   using Specification = query_wire::PlanSpecification;
 
   [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
-                                             const PinnedVersions& pinned_versions,
-                                             DatasetLookup::Time arrival_time);
+                                             const PinnedVersions& pinned_versions);
   [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
                                                    const NodeId& coordinator_node_id,
                                                    bool is_small);
@@ -71,7 +69,6 @@ class PlanService {
 
   NodeContext& context_;
   DataService& data_;
-  DatasetLookup datasets_{data_};
   const FilterResolver resolve_filter_;
   PlanCache cache_;
   PlanningMemory planning_memory_;
