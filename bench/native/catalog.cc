@@ -11,6 +11,7 @@
 #include "catalog/data_transactions.h"
 #include "catalog/dataset_codec.h"
 #include "catalog/placement_balancer.h"
+#include "catalog/record_removal.h"
 #include "schedule/test_support.h"
 #include "service/config.h"
 #include "storage/synthetic_dataset.h"
@@ -135,10 +136,16 @@ Result<std::vector<std::string>> append_days(EtcdClient& etcd, DataCatalog& cata
                                              Dataset dataset) {
   const std::shared_ptr<const Axis> time = dataset.grid.time;
   IngestPlan plan;
+  std::map<std::int64_t, std::shared_ptr<const Dataset>> versions;
+  const auto load_version = [&](const VersionRecord& record) {
+    return versions.at(record.version());
+  };
   for (std::int64_t day = 0; day < kDayCount; ++day) {
     // The version that the previous append superseded has had its day of retention.
-    NEARCUT_RETURN_IF_ERROR(remove_records(catalog, {[](const IngestRecord&) { return false; },
-                                                     [](const VersionRecord&) { return true; }}));
+    NEARCUT_RETURN_IF_ERROR(remove_records(
+        catalog,
+        {[](const IngestRecord&) { return false; }, [](const VersionRecord&) { return true; }},
+        load_version));
     const std::string generation = generate_random_hex(16);
     dataset.version = day + 1;
     Axis days = *time;
@@ -156,6 +163,8 @@ Result<std::vector<std::string>> append_days(EtcdClient& etcd, DataCatalog& cata
     }));
     NEARCUT_ASSIGN_OR_RETURN(
         dataset, assemble_dataset_from_blobs(dataset.name, dataset.version, plan.blobs));
+    versions[dataset.version] = std::make_shared<Dataset>(dataset);
+    versions.erase(dataset.version - 2);
   }
   return plan.blobs;
 }

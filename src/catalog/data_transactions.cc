@@ -6,9 +6,6 @@
 namespace nearcut {
 namespace {
 
-/// Below etcd's limit of 128 operations.
-constexpr std::size_t kMaxRemovalsPerTransaction = 100;
-
 ExtentRecord convert_to_record(const TimeExtent& extent) {
   ExtentRecord record;
   record.set_time_begin(extent.time.begin);
@@ -76,21 +73,6 @@ Transaction replace_latest_version(const DataSnapshot& snapshot, std::string_vie
     dataset.set_last_version(next->version());
   }
   transaction.puts.push_back({key, dataset.SerializeAsString()});
-  return transaction;
-}
-
-Transaction build_removal_transaction(const DataSnapshot& snapshot, const RemovalFilter& filter) {
-  Transaction transaction;
-  const auto remove_selected = [&](const auto& records, const auto& is_selected) {
-    for (const auto& [key, record] : records) {
-      if (transaction.deleted_keys.size() < kMaxRemovalsPerTransaction && is_selected(record)) {
-        transaction.conditions.push_back(snapshot.require_unchanged(key));
-        transaction.deleted_keys.push_back(key);
-      }
-    }
-  };
-  remove_selected(snapshot.ingests, filter.is_aborted);
-  remove_selected(snapshot.retired_versions, filter.is_expired);
   return transaction;
 }
 
@@ -171,20 +153,6 @@ Transaction build_deletion_transaction(const DataSnapshot& snapshot, std::string
   return snapshot.get_dataset(name).has_latest()
              ? replace_latest_version(snapshot, name, nullptr, now)
              : Transaction{};
-}
-
-bool RemovalFilter::selects_records(const DataSnapshot& snapshot) const {
-  return !build_removal_transaction(snapshot, *this).deleted_keys.empty();
-}
-
-Status remove_records(DataCatalog& catalog, const RemovalFilter& filter) {
-  const auto build = [&filter](const DataSnapshot& snapshot) {
-    return build_removal_transaction(snapshot, filter);
-  };
-  while (filter.selects_records(*catalog.get_snapshot())) {
-    NEARCUT_RETURN_IF_ERROR(catalog.update_records(build));
-  }
-  return {};
 }
 
 }  // namespace nearcut

@@ -45,15 +45,4 @@ struct IngestPlan {
 [[nodiscard]] Transaction build_deletion_transaction(const DataSnapshot& snapshot,
                                                      std::string_view name, std::int64_t now);
 
-/// Selects records whose files are no longer needed.
-struct RemovalFilter {
-  std::function<bool(const IngestRecord&)> is_aborted;
-  std::function<bool(const VersionRecord&)> is_expired;
-
-  [[nodiscard]] bool selects_records(const DataSnapshot& snapshot) const;
-};
-
-/// Removes the selected ingest attempts and retired versions. Needs etcd only if there are any.
-[[nodiscard]] Status remove_records(DataCatalog& catalog, const RemovalFilter& filter);
-
 }  // namespace nearcut

@@ -1,5 +1,6 @@
 #include "catalog/backup.h"
 #include "catalog/etcd_members.h"
+#include "catalog/record_removal.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "service/config.h"
@@ -31,14 +32,16 @@ Status run_backup(EtcdClient& etcd, const Arguments& arguments) {
 Status run_restore(EtcdClient& etcd, const Arguments& arguments) {
   NEARCUT_RETURN_IF_ERROR(
       restore_catalog(etcd, arguments.get_text("BACKUP"), arguments.has_value("--replace")));
-  fmt::print(
-      "Restored. Storage nodes keep all files, also those of versions that the backup lacks, "
-      "until `nearcut catalog resume-gc`.\n");
+  fmt::print("Restored. Storage nodes delete no file until `nearcut catalog resume-gc`.\n");
   return {};
 }
 
 Status run_resume_gc(EtcdClient& etcd, const Arguments& /*arguments*/) {
   return resume_garbage_collection(etcd);
+}
+
+Status run_discard_files(EtcdClient& etcd, const Arguments& arguments) {
+  return discard_files(etcd, arguments.get_texts("PATH"));
 }
 
 Status list_members(EtcdClient& etcd, const Arguments& /*arguments*/) {
@@ -85,11 +88,23 @@ Command make_catalog_command() {
                                .help = "Discard the catalog that etcd holds now",
                                .type = ValueType::flag}}},
               run_restore),
-          make_etcd_command({.name = "resume-gc",
-                             .summary = "After a restore, let storage nodes delete the files that "
-                                        "the catalog does not name",
-                             .examples = {"nearcut catalog resume-gc --config node.toml"}},
-                            run_resume_gc),
+          make_etcd_command(
+              {.name = "resume-gc",
+               .summary = "After a restore, let storage nodes delete expired files again",
+               .examples = {"nearcut catalog resume-gc --config node.toml"}},
+              run_resume_gc),
+          make_etcd_command(
+              {.name = "discard-files",
+               .summary = "Let storage nodes delete files that the catalog does not know",
+               .examples = {"nearcut catalog discard-files shards/5f0c2a9e41d7b3086c1e9a72 "
+                            "--config node.toml"},
+               .parameters =
+                   {{.name = "PATH",
+                     .help =
+                         "A path from a storage node's log. Files that a dataset needs are kept.",
+                     .is_required = true,
+                     .is_repeated = true}}},
+              run_discard_files),
           make_etcd_command({.name = "list-members",
                              .summary = "List the members of etcd",
                              .examples = {"nearcut catalog list-members --config node.toml"}},

@@ -5,6 +5,7 @@
 #include "catalog/data_transactions.h"
 #include "catalog/dataset_codec.h"
 #include "catalog/dataset_validation.h"
+#include "catalog/record_removal.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_description.h"
 #include "service/catalog_lease.h"
@@ -92,7 +93,7 @@ Status abort_ingests(DataContext& data, HttpExchange& exchange) {
   if (!filter.selects_records(*snapshot)) {
     return make_error(ErrorCode::not_found, "dataset '{}' has no unfinished ingest", name);
   }
-  return remove_records(data.catalog, filter);
+  return remove_records(data.catalog, filter, data.resolver.get_loader());
 }
 
 Status delete_dataset(DataContext& data, HttpExchange& exchange) {
@@ -107,7 +108,7 @@ Status delete_dataset(DataContext& data, HttpExchange& exchange) {
   NEARCUT_RETURN_IF_ERROR(data.catalog.update_records([&](const DataSnapshot& current) {
     return build_deletion_transaction(current, name, get_record_time());
   }));
-  NEARCUT_RETURN_IF_ERROR(remove_records(data.catalog, filter));
+  NEARCUT_RETURN_IF_ERROR(remove_records(data.catalog, filter, data.resolver.get_loader()));
   NEARCUT_RETURN_IF_ERROR(data.node.catalog_lease.publish_writes());
   log_info("user '{}' deleted dataset '{}': purge={}", exchange.get_user().name, name, is_purge);
   return exchange.send_json({{"name", name}, {"is_purged", is_purge}});

@@ -72,6 +72,7 @@ void StorageService::describe_status(Json& status) const {
                        {"read_bytes", store_->get_read_bytes()},
                        {"is_repairing", maintainer_.is_checking()},
                        {"missing_file_count", maintainer_.get_missing_file_count()},
+                       {"unknown_path_count", maintainer_.get_unknown_path_count()},
                        {"repaired_shard_count", repair_meter_.shard_count.load()},
                        {"scrubbed_bytes", scrubber_.get_scrubbed_bytes()}};
 }
@@ -88,6 +89,9 @@ void StorageService::add_metrics() {
                       [this] { return scrubber_.get_scrubbed_bytes(); });
   metrics.add_gauge("nearcut_missing_files", "Needed files that no other node could supply",
                     [this] { return maintainer_.get_missing_file_count(); });
+  metrics.add_gauge("nearcut_unknown_paths",
+                    "Generations and blobs that are kept because the catalog does not know them",
+                    [this] { return maintainer_.get_unknown_path_count(); });
   metrics.add_gauge("nearcut_disk_capacity_bytes", "Size of the data file systems",
                     [this] { return store_->get_disk_usage().capacity_bytes; });
   metrics.add_gauge("nearcut_disk_available_bytes", "Free space of the data file systems",

@@ -45,15 +45,14 @@ std::vector<std::string> BlobStore::list_blob_ids() const {
   return ids;
 }
 
-void BlobStore::delete_unused_blob(const std::string& blob_id,
+bool BlobStore::delete_unused_blob(const std::string& blob_id,
                                    std::filesystem::file_time_type check_time) {
   constexpr std::chrono::minutes kGracePeriod{10};
   const std::lock_guard lock(mutex_);
   std::error_code error;
   const auto write_time = std::filesystem::last_write_time(directory_ / blob_id, error);
-  if (!error && check_time - write_time >= kGracePeriod) {
-    std::filesystem::remove(directory_ / blob_id, error);
-  }
+  return !error && check_time - write_time >= kGracePeriod &&
+         std::filesystem::remove(directory_ / blob_id, error);
 }
 
 }  // namespace nearcut

@@ -32,8 +32,8 @@ class BlobStore {
   [[nodiscard]] std::vector<std::string> list_blob_ids() const;
 
   /// Deletes a blob that no record needed at `check_time`. One that was written since, or shortly
-  /// before, is kept, because its record may follow.
-  void delete_unused_blob(const std::string& blob_id, std::filesystem::file_time_type check_time);
+  /// before, is kept, because its record may follow. Returns whether it deleted the blob.
+  bool delete_unused_blob(const std::string& blob_id, std::filesystem::file_time_type check_time);
 
  private:
   const std::filesystem::path directory_;

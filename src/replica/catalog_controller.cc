@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
-#include "catalog/data_transactions.h"
+#include "catalog/record_removal.h"
 
 namespace nearcut {
 namespace {
 
 constexpr std::chrono::milliseconds kInterval{500};
+constexpr std::chrono::hours kPruningInterval{1};
 /// Lets the commit that excluded a live but partly cut-off node finish before the node returns.
 constexpr std::chrono::seconds kMaxReadmissionDelay{10};
 /// An ingest attempt that was not renewed for this long has no running client.
@@ -64,8 +65,10 @@ Status CatalogController::control_catalog() {
     contradiction_times_.clear();
     return {};
   }
+  // Expiry reads blobs, whose loss must not stop the repairs.
+  const Status placement_status = control_placement();
   NEARCUT_RETURN_IF_ERROR(expire_records());
-  return control_placement();
+  return placement_status;
 }
 
 Status CatalogController::expire_records() {
@@ -80,7 +83,11 @@ Status CatalogController::expire_records() {
   const auto is_expired = [&](const VersionRecord& version) {
     return now - version.retirement_time() > config.version_retention.count();
   };
-  return remove_records(data_.catalog, {is_aborted, is_expired});
+  if (Clock::now() - pruning_time_ >= kPruningInterval) {
+    pruning_time_ = Clock::now();
+    NEARCUT_RETURN_IF_ERROR(prune_removal_records(data_.node.etcd, now));
+  }
+  return remove_records(data_.catalog, {is_aborted, is_expired}, data_.resolver.get_loader());
 }
 
 Status CatalogController::control_placement() {

@@ -40,6 +40,7 @@ class CatalogController {
   DataContext& data_;
   /// When each contradiction began, keyed by node id and liveness.
   std::map<std::pair<NodeId, bool>, Clock::time_point> contradiction_times_;
+  Clock::time_point pruning_time_ = Clock::now();
   PeriodicTask task_;
 };
 

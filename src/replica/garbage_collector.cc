@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "catalog/backup.h"
 #include "replica/data_messages.h"
 
@@ -34,73 +35,112 @@ std::vector<bool> find_held_groups(const PlacementMap& map, const NodeId& node_i
   return is_held;
 }
 
+std::string describe_shards(std::size_t count, std::string_view uuid, std::string_view generation) {
+  return fmt::format("{} shards of {}", count, format_generation_path(uuid, generation));
+}
+
+std::string describe_move(const PlacementGroup& group) {
+  return fmt::format("the group has moved to '{}' and '{}'", group.replicas[0], group.replicas[1]);
+}
+
+void log_deletion(std::string_view files, std::string_view reason) {
+  log_info("garbage collection deletes {}: {}", files, reason);
+}
+
 }  // namespace
 
 Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
-  // Files are listed before the records are read. A record precedes its files, so a listed file
-  // without a record belongs to an attempt that can never commit.
+  // A record precedes its files, so files are listed before the records are read.
+  std::vector<std::string> paths;
   std::map<std::string, std::vector<std::string>> generations;
-  NEARCUT_ASSIGN_OR_RETURN(const auto uuids, store_.list_dataset_uuids());
+  NEARCUT_ASSIGN_OR_RETURN(const auto uuids, node_.shards.list_dataset_uuids());
   for (const std::string& uuid : uuids) {
-    NEARCUT_ASSIGN_OR_RETURN(generations[uuid], store_.list_generations(uuid));
+    NEARCUT_ASSIGN_OR_RETURN(generations[uuid], node_.shards.list_generations(uuid));
+    std::ranges::transform(generations[uuid], std::back_inserter(paths),
+                           std::bind_front(format_generation_path, uuid));
   }
-  const std::vector<std::string> blob_ids = data_.blobs.get_local_store().list_blob_ids();
-  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data_.catalog.read_snapshot());
-  if (snapshot->placement->groups.empty()) {
+  const std::vector<std::string> blob_ids = node_.blobs.list_blob_ids();
+  std::ranges::transform(blob_ids, std::back_inserter(paths), format_blob_path);
+  if (paths.empty() && uuids.empty()) {
+    report_unknown_paths({});
     return {};
   }
-  if (!data_.node.catalog.list_entries(kGarbageCollectionSuspendedKey).empty()) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, node_.catalog.read_snapshot());
+  if (!node_.cache.list_entries(kGarbageCollectionSuspendedKey).empty()) {
     return make_error(ErrorCode::failed_precondition,
                       "garbage collection is suspended since the catalog was restored; "
                       "`nearcut catalog resume-gc` resumes it");
   }
-  const auto held_groups = find_held_groups(*snapshot->placement, data_.node.self.id);
+  const auto held_groups = find_held_groups(*snapshot->placement, node_.node_id);
   if (std::exchange(held_groups_, held_groups) != held_groups) {
     collected_datasets_.clear();
   }
-  collect_blobs(*snapshot, blob_ids);
-  Status last_failure;
+  std::erase_if(collected_datasets_,
+                [&](const auto& entry) { return !generations.contains(entry.first); });
+  NEARCUT_RETURN_IF_ERROR(removals_.update_paths(paths));
+  Pass pass{snapshot, stop_token};
+  Status last_failure = collect_blobs(pass, blob_ids);
   for (auto& [uuid, names] : generations) {
-    if (Status status = collect_dataset({snapshot, stop_token}, uuid, std::move(names)); !status) {
+    if (Status status = collect_dataset(pass, uuid, std::move(names)); !status) {
       last_failure = std::move(status);
     }
   }
+  report_unknown_paths(std::move(pass.unknown_paths));
   return last_failure;
 }
 
-Status GarbageCollector::collect_dataset(const Pass& pass, const std::string& uuid,
+Status GarbageCollector::collect_dataset(Pass& pass, const std::string& uuid,
                                          std::vector<std::string> generations) {
   const DataSnapshot& snapshot = *pass.snapshot;
   std::vector<const VersionRecord*> versions = snapshot.list_versions();
   std::erase_if(versions, [&](const VersionRecord* version) { return version->uuid() != uuid; });
-  const auto writes_dataset = [&](const auto& entry) {
-    return entry.second.version().uuid() == uuid;
-  };
-  if (versions.empty() && std::ranges::none_of(snapshot.ingests, writes_dataset)) {
-    collected_datasets_.erase(uuid);
-    return store_.delete_dataset(uuid);
-  }
   std::erase_if(generations, std::bind_front(belongs_to_open_attempt, std::cref(snapshot)));
   CollectedDataset current{.generations = std::move(generations)};
   std::ranges::transform(versions, std::back_inserter(current.versions), &VersionRecord::version);
-  CollectedDataset& previous = collected_datasets_[uuid];
-  if (current.versions == previous.versions && current.generations == previous.generations) {
-    return {};
+  CollectedDataset& collected = collected_datasets_[uuid];
+  if (current.versions != collected.versions || current.generations != collected.generations) {
+    NEARCUT_RETURN_IF_ERROR(
+        collect_named_generations(pass, versions, collected.segment_times, current));
+    collected = std::move(current);
   }
+  bool is_directory_needed =
+      !versions.empty() || std::ranges::any_of(snapshot.ingests, [&](const auto& entry) {
+        return entry.second.version().uuid() == uuid;
+      });
+  for (const std::string& generation : collected.unnamed_generations) {
+    const std::string path = format_generation_path(uuid, generation);
+    NEARCUT_ASSIGN_OR_RETURN(const auto reason, find_removal_reason(pass, path));
+    if (reason) {
+      log_deletion(path, *reason);
+      NEARCUT_RETURN_IF_ERROR(node_.shards.delete_generation(uuid, generation));
+    } else {
+      is_directory_needed = true;
+    }
+  }
+  return is_directory_needed ? Status{} : node_.shards.delete_dataset(uuid);
+}
+
+Status GarbageCollector::collect_named_generations(
+    const Pass& pass, const std::vector<const VersionRecord*>& versions,
+    const SegmentTimes& previous_times, CollectedDataset& current) {
   std::shared_ptr<const Dataset> dataset;
   for (const VersionRecord* version : versions) {
-    NEARCUT_ASSIGN_OR_RETURN(dataset, data_.resolver.load_version(*version));
+    NEARCUT_ASSIGN_OR_RETURN(dataset, node_.load_version(*version));
     add_segment_times(*dataset, current.segment_times);
   }
   for (const std::string& generation : current.generations) {
-    const auto times = current.segment_times.find(generation);
-    if (times == current.segment_times.end()) {
-      NEARCUT_RETURN_IF_ERROR(store_.delete_generation(uuid, generation));
-    } else if (times->second != previous.segment_times[generation]) {
-      NEARCUT_RETURN_IF_ERROR(collect_generation(pass, *dataset, generation, times->second));
+    if (const auto times = current.segment_times.find(generation);
+        times != current.segment_times.end()) {
+      if (!previous_times.contains(generation) || previous_times.at(generation) != times->second) {
+        NEARCUT_RETURN_IF_ERROR(collect_generation(pass, *dataset, generation, times->second));
+      }
+    } else if (std::ranges::count(versions, generation, &VersionRecord::generation) > 0) {
+      log_deletion(format_generation_path(dataset->uuid, generation), "its commit compacted it");
+      NEARCUT_RETURN_IF_ERROR(node_.shards.delete_generation(dataset->uuid, generation));
+    } else {
+      current.unnamed_generations.push_back(generation);
     }
   }
-  previous = std::move(current);
   return {};
 }
 
@@ -110,6 +150,7 @@ Status GarbageCollector::collect_generation(const Pass& pass, const Dataset& dat
   const PlacementMap& map = *pass.snapshot->placement;
   std::map<std::size_t, std::vector<ShardKey>> moved_shards;
   std::size_t moved_count = 0;
+  std::size_t superseded_count = 0;
   const auto delete_moved = [&]() -> Status {
     for (const auto& [group_index, keys] : std::exchange(moved_shards, {})) {
       NEARCUT_RETURN_IF_ERROR(delete_moved_shards(map.groups[group_index], keys));
@@ -121,7 +162,8 @@ Status GarbageCollector::collect_generation(const Pass& pass, const Dataset& dat
       return make_error(ErrorCode::cancelled, "garbage collection was stopped");
     }
     if (!segment_times.contains(key.position.time)) {
-      return store_.delete_shard(key);
+      ++superseded_count;
+      return node_.shards.delete_shard(key);
     }
     const std::size_t group_index = map.get_group_index(dataset, key.position);
     if (held_groups_[group_index]) {
@@ -130,8 +172,12 @@ Status GarbageCollector::collect_generation(const Pass& pass, const Dataset& dat
     moved_shards[group_index].push_back(key);
     return ++moved_count % kMaxPendingShardCount == 0 ? delete_moved() : Status{};
   };
-  NEARCUT_RETURN_IF_ERROR(store_.visit_shards(dataset.uuid, generation, collect_shard));
-  return delete_moved();
+  const Status status = node_.shards.visit_shards(dataset.uuid, generation, collect_shard);
+  if (superseded_count > 0) {
+    log_deletion(describe_shards(superseded_count, dataset.uuid, generation),
+                 "every readable version has superseded them");
+  }
+  return status ? delete_moved() : status;
 }
 
 Status GarbageCollector::delete_moved_shards(const PlacementGroup& group,
@@ -143,9 +189,8 @@ Status GarbageCollector::delete_moved_shards(const PlacementGroup& group,
   }
   for (const NodeId& id : group.replicas) {
     NEARCUT_ASSIGN_OR_RETURN(
-        const auto message,
-        data_.node.rpc.call_and_wait(id, {kFetchShards, request.SerializeAsString()},
-                                     kConfirmationTimeout));
+        const auto message, node_.rpc.call_and_wait(id, {kFetchShards, request.SerializeAsString()},
+                                                    kConfirmationTimeout));
     NEARCUT_ASSIGN_OR_RETURN(const auto response, parse_header<ShardResponse>(message));
     if (response.sizes_size() - std::ranges::count(response.sizes(), 0U) != std::ssize(keys)) {
       return make_error(ErrorCode::unavailable,
@@ -153,31 +198,66 @@ Status GarbageCollector::delete_moved_shards(const PlacementGroup& group,
                         keys.front().dataset_uuid, id);
     }
   }
+  log_deletion(describe_shards(keys.size(), keys.front().dataset_uuid, keys.front().generation),
+               describe_move(group));
   for (const ShardKey& key : keys) {
-    NEARCUT_RETURN_IF_ERROR(store_.delete_shard(key));
+    NEARCUT_RETURN_IF_ERROR(node_.shards.delete_shard(key));
   }
   return {};
 }
 
-void GarbageCollector::collect_blobs(const DataSnapshot& snapshot,
-                                     const std::vector<std::string>& blob_ids) {
+Status GarbageCollector::collect_blobs(Pass& pass, const std::vector<std::string>& blob_ids) {
+  const DataSnapshot& snapshot = *pass.snapshot;
   const auto start_time = std::chrono::file_clock::now();
   std::set<std::string> needed_ids = snapshot.list_committed_blob_ids();
   for (const auto& [key, ingest] : snapshot.ingests) {
     needed_ids.insert(ingest.version().blob_ids().begin(), ingest.version().blob_ids().end());
   }
   for (const std::string& blob_id : blob_ids) {
-    const std::size_t group_index = snapshot.placement->get_group_index(blob_id);
+    const std::string path = format_blob_path(blob_id);
     const auto has_blob = [&](const NodeId& id) {
-      return data_.node.rpc.call_and_wait(id, {kGetBlob, blob_id}, kWriteRequestTimeout)
-          .has_value();
+      return node_.rpc.call_and_wait(id, {kGetBlob, blob_id}, kWriteRequestTimeout).has_value();
     };
-    if (!needed_ids.contains(blob_id) ||
-        (!held_groups_[group_index] &&
-         std::ranges::all_of(snapshot.placement->groups[group_index].replicas, has_blob))) {
-      data_.blobs.get_local_store().delete_unused_blob(blob_id, start_time);
+    std::optional<std::string> reason;
+    if (blob_id.ends_with(".tmp")) {
+      reason = "its write was interrupted";
+    } else if (!needed_ids.contains(blob_id)) {
+      NEARCUT_ASSIGN_OR_RETURN(reason, find_removal_reason(pass, path));
+    } else if (const std::size_t index = snapshot.placement->get_group_index(blob_id);
+               !held_groups_[index] &&
+               std::ranges::all_of(snapshot.placement->groups[index].replicas, has_blob)) {
+      reason = describe_move(snapshot.placement->groups[index]);
+    }
+    if (reason && node_.blobs.delete_unused_blob(blob_id, start_time)) {
+      log_deletion(path, *reason);
     }
   }
+  return {};
+}
+
+Result<std::optional<std::string>> GarbageCollector::find_removal_reason(Pass& pass,
+                                                                         const std::string& path) {
+  NEARCUT_ASSIGN_OR_RETURN(auto reason, removals_.find_reason(path));
+  if (!reason) {
+    pass.unknown_paths.insert(path);
+  }
+  return reason;
+}
+
+void GarbageCollector::report_unknown_paths(std::set<std::string> paths) {
+  // A filter's blob precedes its record, so only a path of two consecutive passes is reported.
+  const std::set<std::string> previous_paths = std::exchange(unknown_paths_, paths);
+  std::erase_if(paths, [&](const std::string& path) { return !previous_paths.contains(path); });
+  for (const std::string& path : paths) {
+    if (!reported_paths_.contains(path)) {
+      log_warning(
+          "keeping {0}, which the catalog does not know; if it is not needed, run "
+          "`nearcut catalog discard-files {0}`",
+          path);
+    }
+  }
+  unknown_path_count_ = std::ssize(paths);
+  reported_paths_ = std::move(paths);
 }
 
 }  // namespace nearcut

@@ -1,27 +1,48 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
 
-#include "replica/data_context.h"
+#include "catalog/record_removal.h"
+#include "net/rpc.h"
+#include "replica/blob_store.h"
+#include "replica/removal_index.h"
 #include "storage/segment_store.h"
 
 namespace nearcut {
 
-/// Deletes this node's files that no version or open ingest attempt needs, and those of groups that
-/// have moved away, once both of their replicas confirm that they have them. Not thread-safe.
+/// Deletes and logs the files of this node that no version or open ingest attempt needs and that a
+/// record has ended: a RemovalRecord, a version that uses only part of its generation, or a map
+/// whose group has moved away, once both of its replicas confirm that they have the files. It keeps
+/// and reports the files that the catalog does not know. Not thread-safe.
 ///
 /// It must not run concurrently with the check that precedes a ReplicaReport, or the node could
 /// report a file and then delete it under an older map.
 class GarbageCollector {
  public:
-  GarbageCollector(DataContext& data, SegmentStore& store) : data_(data), store_(store) {}
+  struct Dependencies {
+    NodeId node_id;
+    EtcdClient& etcd;
+    const CatalogCache& cache;
+    DataCatalog& catalog;
+    Rpc& rpc;
+    SegmentStore& shards;
+    BlobStore& blobs;
+    VersionLoader load_version;
+  };
+
+  explicit GarbageCollector(Dependencies dependencies) : node_(std::move(dependencies)) {}
 
   /// Needs etcd.
   [[nodiscard]] Status collect_garbage(const std::stop_token& stop_token);
+
+  /// Counts the generations and blobs that the catalog does not know. Thread-safe.
+  [[nodiscard]] std::int64_t get_unknown_path_count() const { return unknown_path_count_; }
 
  private:
   /// For each generation of one dataset, the values of SegmentPosition::time that are in use.
@@ -30,6 +51,7 @@ class GarbageCollector {
   struct Pass {
     std::shared_ptr<const DataSnapshot> snapshot;
     std::stop_token stop_token;
+    std::set<std::string> unknown_paths;
   };
 
   /// What was true when a dataset's files were last collected. Unchanged parts are skipped.
@@ -37,18 +59,33 @@ class GarbageCollector {
     std::vector<std::int64_t> versions;
     std::vector<std::string> generations;
     SegmentTimes segment_times;
+    /// The elements of `generations` that no readable version has written or uses.
+    std::vector<std::string> unnamed_generations;
   };
 
-  [[nodiscard]] Status collect_dataset(const Pass& pass, const std::string& uuid,
+  [[nodiscard]] Status collect_dataset(Pass& pass, const std::string& uuid,
                                        std::vector<std::string> generations);
+  /// Fills `current` and deletes the shards that `versions` name but do not need here.
+  [[nodiscard]] Status collect_named_generations(const Pass& pass,
+                                                 const std::vector<const VersionRecord*>& versions,
+                                                 const SegmentTimes& previous_times,
+                                                 CollectedDataset& current);
   [[nodiscard]] Status collect_generation(const Pass& pass, const Dataset& dataset,
                                           const std::string& generation, IndexRange segment_times);
   [[nodiscard]] Status delete_moved_shards(const PlacementGroup& group,
                                            const std::vector<ShardKey>& keys);
-  void collect_blobs(const DataSnapshot& snapshot, const std::vector<std::string>& blob_ids);
+  [[nodiscard]] Status collect_blobs(Pass& pass, const std::vector<std::string>& blob_ids);
+  /// Returns the reason for deleting `path`, or else adds it to the unknown paths.
+  [[nodiscard]] Result<std::optional<std::string>> find_removal_reason(Pass& pass,
+                                                                       const std::string& path);
+  void report_unknown_paths(std::set<std::string> paths);
 
-  DataContext& data_;
-  SegmentStore& store_;
+  const Dependencies node_;
+  RemovalIndex removals_{node_.etcd};
+  /// Those of the last pass.
+  std::set<std::string> unknown_paths_;
+  std::set<std::string> reported_paths_;
+  std::atomic<std::int64_t> unknown_path_count_ = 0;
   /// Whether this node is a holder, for each group.
   std::vector<bool> held_groups_;
   std::map<std::string, CollectedDataset> collected_datasets_;

@@ -20,7 +20,13 @@ class ReplicaMaintainer {
  public:
   ReplicaMaintainer(DataContext& data, SegmentStore& store, WriteMeter& meter,
                     const ShardRepairer& repairer)
-      : data_(data), store_(store), meter_(meter), repairer_(repairer), collector_(data, store) {}
+      : data_(data),
+        store_(store),
+        meter_(meter),
+        repairer_(repairer),
+        collector_({data.node.self.id, data.node.etcd, data.node.catalog, data.catalog,
+                    data.node.rpc, store, data.blobs.get_local_store(),
+                    data.resolver.get_loader()}) {}
 
   void start();
   void stop() { task_.stop(); }
@@ -30,6 +36,9 @@ class ReplicaMaintainer {
   [[nodiscard]] bool is_checking() const { return is_checking_; }
   /// Returns the number of files that are needed here and that no other node could supply.
   [[nodiscard]] std::int64_t get_missing_file_count() const { return missing_file_count_; }
+  [[nodiscard]] std::int64_t get_unknown_path_count() const {
+    return collector_.get_unknown_path_count();
+  }
 
  private:
   using Clock = std::chrono::steady_clock;

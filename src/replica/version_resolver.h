@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "catalog/record_removal.h"
 #include "replica/blob_service.h"
 #include "service/catalog_lease.h"
 
@@ -27,6 +28,10 @@ class VersionResolver {
   /// step `time_index`, and costs no more than the steps that it has.
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> load_version(const VersionRecord& record,
                                                                     std::int64_t time_index = 0);
+
+  [[nodiscard]] VersionLoader get_loader() {
+    return [this](const VersionRecord& record) { return load_version(record); };
+  }
 
   /// Loads the part of a version that an append to it needs.
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> load_suffix(const VersionRecord& record);

@@ -46,4 +46,18 @@ def test_restore_of_an_old_backup_keeps_newer_files_and_refuses_their_cursors(so
             list(client.query(APPENDED_QUERY).stream(first_buffer.cursor))
         new_shards = set(count_replicas(nodes)) - shards
         cluster.run("catalog", "resume-gc", *config)
+        unknown_paths = {str(shard.parents[1]) for shard in shards - old_shards}
+        logs = [Path(node["log_path"]) for node in nodes]
+        wait_until(
+            lambda: all(
+                f"keeping {path}" in log.read_text() for log in logs for path in unknown_paths
+            ),
+            "each node has reported the generations that the backup lacks",
+        )
+        assert count_replicas(nodes) == dict.fromkeys(shards | new_shards, 2)
+
+        needed_paths = {str(shard.parents[1]) for shard in old_shards}
+        cluster.run("catalog", "discard-files", *unknown_paths, *needed_paths, *config)
         wait_until_stored_twice(nodes, old_shards | new_shards)
+        for path in unknown_paths:
+            assert f"deletes {path}: an operator discarded it" in logs[0].read_text()

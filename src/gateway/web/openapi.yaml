@@ -835,6 +835,7 @@ components:
             read_bytes: *count
             is_repairing: *flag
             missing_file_count: *count
+            unknown_path_count: *count
             repaired_shard_count: *count
             scrubbed_bytes: *count
         is_leader: *flag

@@ -1,0 +1,40 @@
+# Garbage collection deletes only what a record has ended
+
+## Problem
+
+Release ab8f75c deleted every file that the catalog did not name, without a log line. A restored etcd
+snapshot (D3), or an emptied etcd beside a truncated cache file (D4), therefore destroyed both replicas
+within 30 s. Detecting an older catalog closes those two paths, but the collector must also be safe
+when detection fails or an operator accepts an old backup.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep deleting on absence, and trust the catalog labels | One mechanism between a mistake and the loss of the archive. `resume-gc` after a restore still deleted acknowledged data. |
+| A node remembers that it once saw a generation in the catalog, and deletes it when it vanishes | That is exactly what a rollback looks like. |
+| One tombstone per generation, written when the version that created it expires | Needs no metadata, but a tombstone must outlive every later version that shares the generation: 365 keys per dataset and year, for ever. Generations whose first version expired under ab8f75c would need a migration. |
+| A removal record, written by the transaction that removes the last need | Chosen. |
+
+## Design
+
+The transaction that removes retired versions or aborted attempts of one uuid writes one record with
+their paths, less those of the newest remaining version. That version's own removal names the rest, so
+a daily expiry writes two or three paths, and data of ab8f75c need no migration. The transaction is
+conditional on the remaining version; otherwise two concurrent removals could each leave a path to the other.
+
+- A record only permits a deletion. The node still checks that nothing needs the file, so a record that
+  races with `dataset restore`, or an operator's wrong `discard-files`, is harmless.
+- If no version remains, the record names the dataset's directory, and no blob is read. A dataset whose
+  metadata is lost can therefore still be purged.
+- The records are outside the cached prefix. At 1,000 daily feeds they total about 9 MB over their 30
+  days (calculated), too much for 400 nodes to read every 30 s. A node reads only new records and marks
+  its own paths. It reads all of them only for an unneeded path that appeared later, as a late upload does.
+
+## Found while writing it
+
+- Expiry now reads blobs, and ran before the placement step in the controller. Lost blobs would have
+  stopped all repairs, so the order is reversed.
+- Temporary blob files had been collected only because the catalog did not name them. They now have a rule.
+- A backup can hold an open attempt that was later committed and acknowledged. After a restore it times
+  out, and its record ends those files. This is why a restore still suspends collection.

@@ -1,0 +1,206 @@
+#include "catalog/record_removal.h"
+
+#include <algorithm>
+#include <regex>
+#include <set>
+
+#include "base/hash.h"
+#include "grid/dataset.h"
+
+namespace nearcut {
+namespace {
+
+/// Below etcd's limit of 128 operations.
+constexpr std::size_t kMaxRemovalsPerTransaction = 100;
+constexpr std::size_t kMaxPathLength = 256;
+constexpr std::chrono::seconds kRemovalRecordLifetime = std::chrono::days(30);
+
+Transaction::Put make_removal_put(std::string reason, const std::set<std::string>& paths,
+                                  std::int64_t now) {
+  RemovalRecord record;
+  record.set_reason(std::move(reason));
+  record.set_time(now);
+  record.mutable_paths()->Add(paths.begin(), paths.end());
+  std::string value = record.SerializeAsString();
+  std::string key = fmt::format("{}{:.32}", kRemovalPrefix, compute_sha256(as_byte_span(value)));
+  return {std::move(key), std::move(value)};
+}
+
+std::set<std::string> list_selected_uuids(const DataSnapshot& snapshot,
+                                          const RemovalFilter& filter) {
+  std::set<std::string> uuids;
+  for (const auto& [key, ingest] : snapshot.ingests) {
+    if (filter.is_aborted(ingest)) {
+      uuids.insert(ingest.version().uuid());
+    }
+  }
+  for (const auto& [key, version] : snapshot.retired_versions) {
+    if (filter.is_expired(version)) {
+      uuids.insert(version.uuid());
+    }
+  }
+  return uuids;
+}
+
+/// Returns the key and the record of the newest version of `uuid` that `filter` keeps, or null.
+std::pair<std::string, const VersionRecord*> find_remaining_version(const DataSnapshot& snapshot,
+                                                                    const std::string& uuid,
+                                                                    const RemovalFilter& filter) {
+  for (const auto& [key, dataset] : snapshot.datasets) {
+    if (dataset.latest().uuid() == uuid) {
+      return {key, &dataset.latest()};
+    }
+  }
+  std::pair<std::string, const VersionRecord*> newest;
+  for (const auto& [key, version] : snapshot.retired_versions) {
+    if (version.uuid() == uuid && !filter.is_expired(version)) {
+      newest = {key, &version};
+    }
+  }
+  return newest;
+}
+
+/// Returns the blobs of `version` and the generation that its attempt wrote.
+std::set<std::string> list_record_paths(const VersionRecord& version) {
+  std::set<std::string> paths{format_generation_path(version.uuid(), version.generation())};
+  for (const std::string& blob_id : version.blob_ids()) {
+    paths.insert(format_blob_path(blob_id));
+  }
+  return paths;
+}
+
+/// Also returns the generations that `version` shares with earlier versions.
+Result<std::set<std::string>> list_version_paths(const VersionRecord& version,
+                                                 const VersionLoader& load_version) {
+  std::set<std::string> paths = list_record_paths(version);
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, load_version(version));
+  for (const TimeExtent& extent : dataset->extents) {
+    paths.insert(format_generation_path(version.uuid(), extent.generation));
+  }
+  return paths;
+}
+
+Status validate_discarded_path(const std::string& path) {
+  static const std::regex kPattern(R"(shards(/[\w-]+){1,2}|blobs/\w+)");
+  if (path.size() > kMaxPathLength || !std::regex_match(path, kPattern)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "path='{}' must be shards/UUID, shards/UUID/GENERATION or blobs/ID", path);
+  }
+  return {};
+}
+
+}  // namespace
+
+bool RemovalFilter::selects_records(const DataSnapshot& snapshot) const {
+  return !list_selected_uuids(snapshot, *this).empty();
+}
+
+std::string format_generation_path(std::string_view uuid, std::string_view generation) {
+  return fmt::format("shards/{}/{}", uuid, generation);
+}
+
+std::string format_blob_path(std::string_view blob_id) { return fmt::format("blobs/{}", blob_id); }
+
+bool covers_path(std::string_view removed_path, std::string_view path) {
+  if (!path.starts_with(removed_path)) {
+    return false;
+  }
+  path.remove_prefix(removed_path.size());
+  return path.empty() || path.front() == '/' || path.front() == '-';
+}
+
+Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot, const std::string& uuid,
+                                              const RemovalFilter& filter,
+                                              const VersionLoader& load_version, std::int64_t now) {
+  const auto [remaining_key, remaining_version] = find_remaining_version(snapshot, uuid, filter);
+  Transaction transaction;
+  const auto try_remove = [&](const std::string& key, const VersionRecord& version) {
+    if (version.uuid() != uuid || transaction.deleted_keys.size() == kMaxRemovalsPerTransaction) {
+      return false;
+    }
+    transaction.conditions.push_back(snapshot.require_unchanged(key));
+    transaction.deleted_keys.push_back(key);
+    return true;
+  };
+  std::set<std::string> paths;
+  std::string reason;
+  for (const auto& [key, ingest] : snapshot.ingests) {
+    if (filter.is_aborted(ingest) && try_remove(key, ingest.version())) {
+      paths.merge(list_record_paths(ingest.version()));
+      reason = fmt::format("an ingest into dataset '{}' was aborted", ingest.version().name());
+    }
+  }
+  bool has_loaded_version = false;
+  for (const auto& [key, version] : snapshot.retired_versions) {
+    if (!filter.is_expired(version) || !try_remove(key, version)) {
+      continue;
+    }
+    reason = fmt::format("version {} of dataset '{}' expired or was purged", version.version(),
+                         version.name());
+    if (remaining_version == nullptr) {
+      paths.merge(list_record_paths(version));
+      paths.insert("shards/" + uuid);
+    } else {
+      NEARCUT_ASSIGN_OR_RETURN(auto version_paths, list_version_paths(version, load_version));
+      paths.merge(version_paths);
+      has_loaded_version = true;
+    }
+  }
+  if (transaction.deleted_keys.empty()) {
+    return transaction;
+  }
+  if (remaining_version != nullptr) {
+    // The removal of that version will name its paths, so this record can stay small.
+    NEARCUT_ASSIGN_OR_RETURN(const auto remaining_paths,
+                             has_loaded_version
+                                 ? list_version_paths(*remaining_version, load_version)
+                                 : list_record_paths(*remaining_version));
+    std::erase_if(paths, [&](const std::string& path) { return remaining_paths.contains(path); });
+    transaction.conditions.push_back(snapshot.require_unchanged(remaining_key));
+  }
+  transaction.puts.push_back(make_removal_put(std::move(reason), paths, now));
+  return transaction;
+}
+
+Status remove_records(DataCatalog& catalog, const RemovalFilter& filter,
+                      const VersionLoader& load_version) {
+  Status last_failure;
+  for (const std::string& uuid : list_selected_uuids(*catalog.get_snapshot(), filter)) {
+    bool is_finished = false;
+    const auto build = [&](const DataSnapshot& snapshot) {
+      const Result<Transaction> transaction =
+          build_removal_transaction(snapshot, uuid, filter, load_version, get_record_time());
+      if (!transaction) {
+        last_failure = tl::make_unexpected(transaction.error());
+      }
+      is_finished = !transaction || transaction->deleted_keys.empty();
+      return transaction.value_or(Transaction{});
+    };
+    while (!is_finished) {
+      NEARCUT_RETURN_IF_ERROR(catalog.update_records(build));
+    }
+  }
+  return last_failure;
+}
+
+Status discard_files(EtcdClient& etcd, const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    NEARCUT_RETURN_IF_ERROR(validate_discarded_path(path));
+  }
+  Transaction::Put put =
+      make_removal_put("an operator discarded it", {paths.begin(), paths.end()}, get_record_time());
+  return etcd.put_key(std::move(put.key), std::move(put.value));
+}
+
+Status prune_removal_records(EtcdClient& etcd, std::int64_t now) {
+  NEARCUT_ASSIGN_OR_RETURN(const RangeResult range, etcd.get_prefix(kRemovalPrefix));
+  for (const KeyValue& entry : range.entries) {
+    if (RemovalRecord record; record.ParseFromString(entry.value) &&
+                              now - record.time() > kRemovalRecordLifetime.count()) {
+      NEARCUT_RETURN_IF_ERROR(etcd.delete_key(entry.key));
+    }
+  }
+  return {};
+}
+
+}  // namespace nearcut
