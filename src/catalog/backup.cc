@@ -1,12 +1,41 @@
 #include "catalog/backup.h"
 
 #include <algorithm>
+#include <thread>
 
-#include "base/hash.h"
 #include "catalog/membership.h"
 #include "catalog/snapshot.h"
 
 namespace nearcut {
+namespace {
+
+/// An etcd that restarts extends all leases, also those of nodes that have stopped or refuse it.
+constexpr std::chrono::seconds kLeaseExpiryTimeout{8};
+constexpr std::chrono::milliseconds kPollInterval{200};
+
+/// Returns whether the key is valid only in the etcd that holds it.
+bool is_transient(const KeyValue& entry) {
+  return entry.lease_id != 0 || entry.key.starts_with(kCatalogHistoryPrefix);
+}
+
+Status wait_for_lease_expiry(EtcdClient& etcd) {
+  const auto deadline = std::chrono::steady_clock::now() + kLeaseExpiryTimeout;
+  while (true) {
+    NEARCUT_ASSIGN_OR_RETURN(const RangeResult live_nodes,
+                             etcd.get_prefix(get_node_liveness_key(""), {.is_keys_only = true}));
+    if (live_nodes.key_count == 0) {
+      return {};
+    }
+    if (std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::failed_precondition,
+                        "{} storage or compute nodes are live; stop them before restoring",
+                        live_nodes.key_count);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace
 
 Status back_up_catalog(EtcdClient& etcd, const std::filesystem::path& path) {
   NEARCUT_ASSIGN_OR_RETURN(RangeResult range, etcd.get_prefix(""));
@@ -14,19 +43,34 @@ Status back_up_catalog(EtcdClient& etcd, const std::filesystem::path& path) {
     return make_error(ErrorCode::failed_precondition, "etcd holds no catalog; '{}' is unchanged",
                       path.string());
   }
-  std::erase_if(range.entries, [](const KeyValue& entry) { return entry.lease_id != 0; });
+  std::erase_if(range.entries, is_transient);
   return write_catalog_snapshot(path, {range.revision, std::move(range.entries)});
+}
+
+Result<std::filesystem::path> select_latest_backup(
+    const std::vector<std::filesystem::path>& paths) {
+  std::filesystem::path latest_path;
+  CatalogLabel latest;
+  for (const std::filesystem::path& path : paths) {
+    NEARCUT_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot, read_catalog_snapshot(path));
+    CatalogLabel label = make_catalog_label(snapshot);
+    label.revision = snapshot.revision;
+    if (!latest_path.empty() && label.identity != latest.identity) {
+      return make_error(ErrorCode::invalid_argument, "'{}' and '{}' belong to different catalogs",
+                        latest_path.string(), path.string());
+    }
+    if (is_later_epoch(label.epoch, latest.epoch) ||
+        (label.epoch == latest.epoch && label.revision > latest.revision)) {
+      latest = std::move(label);
+      latest_path = path;
+    }
+  }
+  return latest_path;
 }
 
 Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool should_replace) {
   NEARCUT_ASSIGN_OR_RETURN(CatalogSnapshot backup, read_catalog_snapshot(path));
-  NEARCUT_ASSIGN_OR_RETURN(const RangeResult live_nodes,
-                           etcd.get_prefix(get_node_liveness_key(""), {.is_keys_only = true}));
-  if (live_nodes.key_count > 0) {
-    return make_error(ErrorCode::failed_precondition,
-                      "{} storage or compute nodes are live; stop them before restoring",
-                      live_nodes.key_count);
-  }
+  NEARCUT_RETURN_IF_ERROR(wait_for_lease_expiry(etcd));
   NEARCUT_ASSIGN_OR_RETURN(const auto identity, etcd.get_key(kCatalogIdentityKey));
   if (identity && !should_replace) {
     return make_error(ErrorCode::failed_precondition,
@@ -34,9 +78,17 @@ Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool
                       "dataset, filter and user that '{}' lacks",
                       path.string());
   }
+  std::string previous_epoch = make_catalog_label(backup).epoch;
+  NEARCUT_ASSIGN_OR_RETURN(const auto replaced_epoch, etcd.get_key(kCatalogEpochKey));
+  if (replaced_epoch && is_later_epoch(replaced_epoch->value, previous_epoch)) {
+    previous_epoch = replaced_epoch->value;
+  }
   NEARCUT_RETURN_IF_ERROR(etcd.commit_transaction({.deleted_prefixes = {""}}));
+  std::erase_if(backup.entries, [](const KeyValue& entry) {
+    return is_transient(entry) || entry.key == kCatalogHeadKey || entry.key == kCatalogEpochKey;
+  });
   backup.entries.push_back({std::string(kGarbageCollectionSuspendedKey), "restore"});
-  backup.entries.push_back({std::string(kCatalogEpochKey), generate_random_hex(8)});
+  backup.entries.push_back({std::string(kCatalogEpochKey), make_catalog_epoch(previous_epoch)});
   // Nodes refuse a catalog without its identity, so they never see a partial one.
   std::ranges::stable_partition(
       backup.entries, [](const KeyValue& entry) { return entry.key != kCatalogIdentityKey; });

@@ -1,13 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
+#include "catalog/catalog_label.h"
 #include "catalog/etcd_client.h"
 
 namespace nearcut {
-
-/// Each restore writes a random value here. Revisions are comparable only while it is unchanged.
-inline constexpr std::string_view kCatalogEpochKey = "catalog/epoch";
 
 /// While this key exists, storage nodes delete no shard and no blob.
 inline constexpr std::string_view kGarbageCollectionSuspendedKey =
@@ -15,6 +14,11 @@ inline constexpr std::string_view kGarbageCollectionSuspendedKey =
 
 /// Saves all keys without a lease, at one revision.
 [[nodiscard]] Status back_up_catalog(EtcdClient& etcd, const std::filesystem::path& path);
+
+/// Returns the element of `paths` with the latest state. Each is a backup or a node's snapshot.
+/// Returns ErrorCode::invalid_argument if they belong to different catalogs.
+[[nodiscard]] Result<std::filesystem::path> select_latest_backup(
+    const std::vector<std::filesystem::path>& paths);
 
 /// Returns ErrorCode::failed_precondition while a node is live, or if etcd holds a catalog and
 /// `should_replace` is false. An interrupted restore can be repeated.

@@ -6,7 +6,8 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/thread.h"
-#include "catalog/snapshot.h"
+#include "catalog/catalog_files.h"
+#include "catalog/membership.h"
 
 namespace nearcut {
 namespace {
@@ -20,44 +21,73 @@ constexpr milliseconds kRetryDelay{100};
 constexpr milliseconds kReloadSpreadPerKey{4};
 constexpr milliseconds kMaxReloadSpread{8000};
 constexpr milliseconds kMinSnapshotInterval{250};
+constexpr milliseconds kMinLabelInterval{1000};
 
-std::vector<WatchEvent> convert_to_events(std::vector<KeyValue> entries) {
-  std::vector<WatchEvent> events;
-  for (KeyValue& entry : entries) {
-    events.push_back({std::move(entry)});
-  }
-  return events;
+tl::unexpected<Error> make_conflict_error(std::string_view cause) {
+  return make_error(
+      ErrorCode::failed_precondition,
+      "etcd does not hold the catalog that this node knows: {}; check etcd_endpoints, "
+      "or run `nearcut catalog restore` with the nodes' files {}",
+      cause, kCatalogSnapshotFile);
 }
 
 }  // namespace
 
-CatalogCache::CatalogCache(EtcdClient& etcd, std::filesystem::path snapshot_path)
-    : etcd_(etcd), snapshot_path_(std::move(snapshot_path)) {}
+CatalogCache::CatalogCache(EtcdClient& etcd, CatalogCacheOptions options)
+    : etcd_(etcd), options_(std::move(options)) {
+  etcd_.set_write_fence(std::bind_front(&CatalogCache::fence_transaction, this));
+}
 
-CatalogCache::~CatalogCache() { stop(); }
+CatalogCache::~CatalogCache() {
+  stop();
+  etcd_.set_write_fence({});
+}
 
 Status CatalogCache::start() {
-  if (Result<CatalogSnapshot> snapshot = read_catalog_snapshot(snapshot_path_)) {
-    {
-      const std::lock_guard lock(update_mutex_);
-      apply_events(convert_to_events(std::move(snapshot->entries)), snapshot->revision);
-    }
-    const Status status = reload_entries(kQuickRefreshTimeout);
-    if (!status && status.error().code != ErrorCode::unavailable) {
-      return status;
-    }
-  } else {
-    if (snapshot.error().code != ErrorCode::not_found) {
-      log_warning("{}", snapshot.error().message);
-    }
-    const std::string key(kCatalogIdentityKey);
-    NEARCUT_RETURN_IF_ERROR(etcd_.commit_transaction(
-        {.conditions = {{key, 0}}, .puts = {{key, generate_random_hex(16)}}}));
-    NEARCUT_RETURN_IF_ERROR(reload_entries({}));
-  }
+  NEARCUT_RETURN_IF_ERROR(load_entries());
+  is_started_ = true;
   watch_thread_ = std::jthread(std::bind_front(&CatalogCache::watch_changes, this));
-  if (!snapshot_path_.empty()) {
-    snapshot_thread_ = std::jthread(std::bind_front(&CatalogCache::save_snapshots, this));
+  snapshot_thread_ = std::jthread(std::bind_front(&CatalogCache::save_snapshots, this));
+  for (const std::filesystem::path& directory : options_.data_directories) {
+    label_threads_.emplace_back(std::bind_front(&CatalogCache::save_labels, this), directory);
+  }
+  return {};
+}
+
+Status CatalogCache::load_entries() {
+  NEARCUT_ASSIGN_OR_RETURN(CatalogFiles files, read_catalog_files(options_.data_directories));
+  {
+    const std::lock_guard lock(mutex_);
+    unverified_labels_ = files.labels;
+    has_unlabeled_data_ = files.has_unlabeled_data;
+  }
+  if (!files.snapshot) {
+    if (files.labels.empty() && !files.has_unlabeled_data) {
+      const std::string key(kCatalogIdentityKey);
+      // Reading first lets a node start while etcd refuses writes.
+      NEARCUT_ASSIGN_OR_RETURN(const auto identity, etcd_.get_key(key));
+      if (!identity) {
+        NEARCUT_RETURN_IF_ERROR(etcd_.commit_transaction(
+            {.conditions = {{key, 0}}, .puts = {{key, generate_random_hex(16)}}}));
+      }
+    }
+    Status status = reload_entries({});
+    if (!status && !check_conflict()) {
+      status.error().code = ErrorCode::failed_precondition;
+    }
+    return status;
+  }
+  {
+    const std::lock_guard lock(update_mutex_);
+    replace_entries(*files.snapshot);
+  }
+  const std::string saved_epoch = get_label().epoch;
+  std::ignore = reload_entries(kQuickRefreshTimeout);
+  if (const std::string epoch = get_label().epoch; epoch != saved_epoch) {
+    const std::filesystem::path path = options_.data_directories.front() /
+                                       fmt::format("{}.before-{}", kCatalogSnapshotFile, epoch);
+    log_warning("adopting the restored catalog; '{}' keeps the previous one", path.string());
+    return write_catalog_snapshot(path, *std::move(files.snapshot));
   }
   return {};
 }
@@ -65,6 +95,7 @@ Status CatalogCache::start() {
 void CatalogCache::stop() {
   watch_thread_ = {};
   snapshot_thread_ = {};
+  label_threads_.clear();
   const std::lock_guard lock(update_mutex_);
   subscriptions_.clear();
 }
@@ -90,10 +121,73 @@ std::int64_t CatalogCache::get_revision() const {
   return revision_;
 }
 
-Status CatalogCache::refresh(std::string_view prefix) { return refresh_within(prefix, {}); }
+CatalogLabel CatalogCache::get_label() const {
+  const std::lock_guard lock(mutex_);
+  return make_label();
+}
+
+/// Requires `mutex_`.
+CatalogLabel CatalogCache::make_label() const {
+  return make_catalog_label(revision_, [this](std::string_view key) {
+    const auto position = entries_.find(key);
+    return position == entries_.end() ? nullptr : position->second.get();
+  });
+}
+
+CatalogSnapshot CatalogCache::copy_snapshot() const {
+  const std::lock_guard lock(mutex_);
+  CatalogSnapshot snapshot{.revision = revision_};
+  for (const auto& [key, entry] : entries_) {
+    snapshot.entries.push_back(*entry);
+  }
+  return snapshot;
+}
+
+Status CatalogCache::save_snapshot() {
+  const std::lock_guard save_lock(save_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::uint64_t change_count = change_count_;
+  lock.unlock();
+  if (change_count != saved_change_count_ && !options_.data_directories.empty()) {
+    NEARCUT_RETURN_IF_ERROR(write_catalog_snapshot(
+        options_.data_directories.front() / kCatalogSnapshotFile, copy_snapshot()));
+    saved_change_count_ = change_count;
+  }
+  return {};
+}
+
+Status CatalogCache::adopt_snapshot(CatalogSnapshot snapshot) {
+  const std::lock_guard lock(update_mutex_);
+  const CatalogLabel known = get_label();
+  const CatalogLabel offered = make_catalog_label(snapshot);
+  if (offered.identity == known.identity && offered.epoch == known.epoch &&
+      snapshot.revision > get_revision()) {
+    NEARCUT_RETURN_IF_ERROR(check_conflict());
+    replace_entries(std::move(snapshot));
+  }
+  return {};
+}
+
+Status CatalogCache::check_conflict() const {
+  const std::lock_guard lock(mutex_);
+  return conflict_status_;
+}
+
+Status CatalogCache::fence_transaction(Transaction& transaction) const {
+  if (is_started_) {
+    NEARCUT_RETURN_IF_ERROR(check_conflict());
+    const std::lock_guard lock(mutex_);
+    if (!unverified_labels_.empty()) {
+      return make_error(ErrorCode::unavailable,
+                        "the catalog (etcd) has been unavailable since this node started");
+    }
+    fence_catalog_transaction(make_label(), transaction);
+  }
+  return {};
+}
 
 bool CatalogCache::try_refresh(std::string_view prefix) {
-  return is_synchronized_ && refresh_within(prefix, kQuickRefreshTimeout);
+  return is_synchronized_ && refresh(prefix, kQuickRefreshTimeout);
 }
 
 void CatalogCache::subscribe(std::string prefix, std::function<void()> on_change) {
@@ -101,7 +195,7 @@ void CatalogCache::subscribe(std::string prefix, std::function<void()> on_change
   subscriptions_.push_back({std::move(prefix), std::move(on_change)});
 }
 
-Status CatalogCache::refresh_within(std::string_view prefix, std::optional<milliseconds> timeout) {
+Status CatalogCache::refresh(std::string_view prefix, std::optional<milliseconds> timeout) {
   return record_contact(is_synchronized_ ? await_changes(prefix, timeout)
                                          : reload_entries(timeout));
 }
@@ -116,6 +210,13 @@ Status CatalogCache::record_contact(Status status) {
 /// Asks etcd what has changed below `prefix`. The watch has usually delivered that, or does so at
 /// once; otherwise all keys are loaded.
 Status CatalogCache::await_changes(std::string_view prefix, std::optional<milliseconds> timeout) {
+  // A rollback restarts etcd, which ends the watch.
+  if (!is_watching_) {
+    NEARCUT_ASSIGN_OR_RETURN(const bool is_included, has_write({}, get_label().write_id, timeout));
+    if (!is_included) {
+      return reload_entries(timeout);
+    }
+  }
   const std::int64_t known_revision = get_revision();
   NEARCUT_ASSIGN_OR_RETURN(const RangeResult changes,
                            etcd_.get_prefix(prefix, {.is_keys_only = true,
@@ -149,38 +250,132 @@ std::int64_t CatalogCache::count_entries(std::string_view prefix) const {
                        }));
 }
 
+Result<bool> CatalogCache::has_write(std::string_view head_write_id, std::string_view write_id,
+                                     std::optional<milliseconds> timeout) {
+  if (write_id.empty() || write_id == head_write_id) {
+    return true;
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const RangeResult history,
+                           etcd_.get_prefix(get_history_prefix(write_id), {.timeout = timeout}));
+  return includes_catalog_write(head_write_id, history.entries, write_id);
+}
+
+/// Returns ErrorCode::failed_precondition unless etcd's catalog `offered` may replace `known`.
+Status CatalogCache::compare_label(const CatalogLabel& known, const CatalogLabel& offered,
+                                   std::optional<milliseconds> timeout) {
+  if (offered.identity != known.identity) {
+    return make_conflict_error(
+        fmt::format("its identity is '{}', not '{}'", offered.identity, known.identity));
+  }
+  if (is_later_epoch(offered.epoch, known.epoch)) {
+    return {};
+  }
+  if (offered.epoch != known.epoch) {
+    return make_conflict_error("it is from before the last restore");
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const bool is_included,
+                           has_write(offered.write_id, known.write_id, timeout));
+  if (!is_included || offered.revision < known.revision) {
+    return make_conflict_error(
+        fmt::format("it was rolled back, and lacks the write at revision {}", known.revision));
+  }
+  return {};
+}
+
+/// Like compare_label(), for all that this node knew before it requested `offered`.
+Status CatalogCache::compare_catalog(const CatalogLabel& known, std::int64_t known_revision,
+                                     const CatalogSnapshot& offered,
+                                     std::optional<milliseconds> timeout) {
+  const CatalogLabel offered_label = make_catalog_label(offered);
+  std::unique_lock lock(mutex_);
+  const auto disk_labels = unverified_labels_;
+  const bool has_unlabeled_data = has_unlabeled_data_;
+  lock.unlock();
+  for (const auto& [directory, label] : disk_labels) {
+    if (label != known) {
+      NEARCUT_RETURN_IF_ERROR(compare_label(label, offered_label, timeout));
+    }
+  }
+  if (has_unlabeled_data &&
+      std::ranges::count(offered.entries, get_node_record_key(options_.node_id), &KeyValue::key) ==
+          0) {
+    return make_conflict_error(
+        "the data directories are in use, but it has no record of this node");
+  }
+  if (known.identity.empty()) {
+    return {};
+  }
+  NEARCUT_RETURN_IF_ERROR(compare_label(known, offered_label, timeout));
+  if (offered_label.epoch != known.epoch) {
+    if (!is_started_) {
+      return {};
+    }
+    if (options_.on_restore) {
+      options_.on_restore();
+    }
+    return make_error(ErrorCode::failed_precondition,
+                      "the catalog was restored; this node adopts it when it restarts");
+  }
+  // Covers the changes without a write id: the copy must have each record that is not newer.
+  const auto is_outdated = [&](const KeyValue& entry) {
+    const auto position = entries_.find(entry.key);
+    return entry.mod_revision <= revision_ &&
+           (position == entries_.end() || *position->second != entry);
+  };
+  lock.lock();
+  if (offered.revision < known_revision ||
+      (offered.revision >= revision_ && std::ranges::any_of(offered.entries, is_outdated))) {
+    return make_conflict_error(
+        fmt::format("it was rolled back to before revision {}", known_revision));
+  }
+  return {};
+}
+
 Status CatalogCache::reload_entries(std::optional<milliseconds> timeout) {
+  const CatalogLabel known_label = get_label();
   const std::int64_t known_revision = get_revision();
   NEARCUT_ASSIGN_OR_RETURN(RangeResult range,
                            etcd_.get_prefix(kCatalogPrefix, {.timeout = timeout}));
-  const auto identity = std::ranges::find(range.entries, kCatalogIdentityKey, &KeyValue::key);
-  if (const Entry known_identity = find_entry(kCatalogIdentityKey);
-      known_identity &&
-      (identity == range.entries.end() || identity->value != known_identity->value)) {
-    return make_error(ErrorCode::failed_precondition,
-                      "etcd does not hold the catalog {} that '{}' belongs to; check "
-                      "etcd_endpoints, or run `nearcut catalog restore`",
-                      known_identity->value, snapshot_path_.string());
+  CatalogSnapshot offered{range.revision, std::move(range.entries)};
+  Status status = compare_catalog(known_label, known_revision, offered, timeout);
+  if (!status && status.error().code == ErrorCode::failed_precondition) {
+    status.error().code = ErrorCode::unavailable;
+    const std::lock_guard lock(mutex_);
+    if (conflict_status_ || conflict_status_.error().message != status.error().message) {
+      log_error("{}", status.error().message);
+    }
+    conflict_status_ = status;
   }
+  NEARCUT_RETURN_IF_ERROR(status);
 
-  const std::lock_guard lock(update_mutex_);
-  // The revisions of a restored catalog start again, so its range is not an outdated one.
-  if (range.revision >= get_revision() || range.revision < known_revision) {
-    std::vector<WatchEvent> events;
-    for (const Entry& entry : list_entries(kCatalogPrefix)) {
-      if (!std::ranges::binary_search(range.entries, entry->key, {}, &KeyValue::key)) {
-        events.push_back({*entry, /*is_deleted=*/true});
-      }
-    }
-    for (KeyValue& entry : range.entries) {
-      if (const Entry known_entry = find_entry(entry.key); !known_entry || *known_entry != entry) {
-        events.push_back({std::move(entry)});
-      }
-    }
-    apply_events(std::move(events), range.revision);
+  const std::lock_guard update_lock(update_mutex_);
+  // The revisions of a restored catalog may be lower.
+  if (offered.revision >= get_revision() || !is_started_) {
+    replace_entries(std::move(offered));
   }
+  const std::lock_guard lock(mutex_);
+  conflict_status_ = {};
+  unverified_labels_.clear();
+  has_unlabeled_data_ = false;
   is_synchronized_ = true;
+  entries_changed_.notify_all();
   return {};
+}
+
+/// Requires `update_mutex_`. The entries of `snapshot` are sorted by key.
+void CatalogCache::replace_entries(CatalogSnapshot snapshot) {
+  std::vector<WatchEvent> events;
+  for (const Entry& entry : list_entries(kCatalogPrefix)) {
+    if (!std::ranges::binary_search(snapshot.entries, entry->key, {}, &KeyValue::key)) {
+      events.push_back({*entry, /*is_deleted=*/true});
+    }
+  }
+  for (KeyValue& entry : snapshot.entries) {
+    if (const Entry known_entry = find_entry(entry.key); !known_entry || *known_entry != entry) {
+      events.push_back({std::move(entry)});
+    }
+  }
+  apply_events(std::move(events), snapshot.revision);
 }
 
 /// Requires `update_mutex_`.
@@ -204,7 +399,7 @@ void CatalogCache::apply_events(std::vector<WatchEvent> events, std::int64_t rev
       }
     }
     revision_ = revision;
-    has_unsaved_changes_ |= !events.empty();
+    change_count_ += events.empty() ? 0 : 1;
   }
   for (const Subscription* subscription : affected_subscriptions) {
     subscription->on_change();
@@ -215,6 +410,16 @@ void CatalogCache::apply_events(std::vector<WatchEvent> events, std::int64_t rev
 void CatalogCache::watch_changes(const std::stop_token& stop_token) {
   set_thread_name("catalog-watch");
   const auto apply_new_events = [this](std::vector<WatchEvent> events) {
+    if (events.empty()) {
+      // etcd may have been rolled back since the keys were loaded.
+      is_watching_ = has_write({}, get_label().write_id, {}).value_or(false);
+      if (!is_watching_) {
+        is_synchronized_ = false;
+      }
+    }
+    if (events.empty() || !is_watching_) {
+      return;
+    }
     const std::lock_guard lock(update_mutex_);
     const std::int64_t known_revision = get_revision();
     const std::int64_t last_revision = events.back().entry.mod_revision;
@@ -234,6 +439,7 @@ void CatalogCache::watch_changes(const std::stop_token& stop_token) {
       std::ignore = etcd_.watch_prefix(kCatalogPrefix, get_revision() + 1, apply_new_events, [&] {
         return stop_token.stop_requested() || !is_synchronized_;
       });
+      is_watching_ = false;
     }
   } while (sleep_unless_stopped(stop_token, draw_reload_delay()));
 }
@@ -241,18 +447,34 @@ void CatalogCache::watch_changes(const std::stop_token& stop_token) {
 void CatalogCache::save_snapshots(const std::stop_token& stop_token) {
   set_thread_name("catalog-save");
   std::unique_lock lock(mutex_);
-  while (entries_changed_.wait(lock, stop_token, [this] { return has_unsaved_changes_; })) {
-    has_unsaved_changes_ = false;
-    CatalogSnapshot snapshot{.revision = revision_};
-    for (const auto& [key, entry] : entries_) {
-      snapshot.entries.push_back(*entry);
-    }
+  std::uint64_t change_count = 0;
+  while (entries_changed_.wait(lock, stop_token, [&] { return change_count_ != change_count; })) {
+    change_count = change_count_;
     lock.unlock();
-    if (const Status status = write_catalog_snapshot(snapshot_path_, std::move(snapshot));
-        !status) {
+    if (const Status status = save_snapshot(); !status) {
       log_warning("cannot save the cached catalog: {}", status.error().message);
     }
     sleep_unless_stopped(stop_token, kMinSnapshotInterval);
+    lock.lock();
+  }
+}
+
+void CatalogCache::save_labels(const std::stop_token& stop_token,
+                               const std::filesystem::path& directory) {
+  set_thread_name("catalog-label");
+  std::unique_lock lock(mutex_);
+  CatalogLabel label;
+  // An unverified label may be newer than the snapshot that the copy comes from.
+  const auto is_outdated = [&] {
+    return !unverified_labels_.contains(directory) && make_label() != label;
+  };
+  while (entries_changed_.wait(lock, stop_token, is_outdated)) {
+    label = make_label();
+    lock.unlock();
+    if (const Status status = write_catalog_label(directory / kCatalogLabelFile, label); !status) {
+      log_warning("cannot save the catalog's label: {}", status.error().message);
+    }
+    sleep_unless_stopped(stop_token, kMinLabelInterval);
     lock.lock();
   }
 }

@@ -22,6 +22,7 @@ constexpr milliseconds kRoundDelay{50};
 constexpr int kMaxRunningAttemptCount = 8;
 /// Longer than the interval of the members' progress notifications.
 constexpr milliseconds kWatchStallTimeout{5000};
+constexpr int kMaxPageKeyCount = 2048;
 
 /// The gateway omits zeros and writes 64-bit integers as strings.
 std::int64_t get_integer(const Json& object, const char* key) {
@@ -75,6 +76,9 @@ Result<Json> parse_response(int http_status, std::string_view body) {
   if (http_status == 200 && response && response->is_object() && !response->contains("error")) {
     return std::move(response->contains("result") ? response->at("result") : *response);
   }
+  if (body.find("database space exceeded") != std::string_view::npos) {
+    return make_error(ErrorCode::failed_precondition, "{}", kNoSpaceRemedy);
+  }
   const Error error = parse_error_body(http_status, body);
   return make_error(error.code == ErrorCode::internal ? ErrorCode::unavailable : error.code,
                     "etcd answered with {}", error.message);
@@ -122,7 +126,35 @@ Result<RangeResult> EtcdClient::get_prefix(std::string_view prefix, const RangeO
   Json request = select_prefix(prefix);
   request["keys_only"] = options.is_keys_only;
   request["min_mod_revision"] = std::to_string(options.min_mod_revision);
-  return call_method("kv/range", request, options.timeout).and_then(parse_range);
+  request["limit"] = kMaxPageKeyCount;
+  NEARCUT_ASSIGN_OR_RETURN(Json response, read_page(request, options.timeout));
+  NEARCUT_ASSIGN_OR_RETURN(RangeResult result, parse_range(response));
+  request["revision"] = std::to_string(result.revision);
+  while (response.value("more", false) && !result.entries.empty()) {
+    request["key"] = encode_base64(result.entries.back().key + '\0');
+    NEARCUT_ASSIGN_OR_RETURN(response, read_page(request, options.timeout));
+    NEARCUT_ASSIGN_OR_RETURN(RangeResult page, parse_range(response));
+    std::ranges::move(page.entries, std::back_inserter(result.entries));
+  }
+  return result;
+}
+
+/// Lowers the limit of `request` until the page fits: before etcd 3.4.17, the gateway refuses a
+/// response of more than 4 MiB.
+Result<Json> EtcdClient::read_page(Json& request, std::optional<milliseconds> timeout) {
+  while (true) {
+    Result<Json> response = call_method("kv/range", request, timeout);
+    if (!response && response.error().code == ErrorCode::invalid_argument &&
+        request.contains("revision")) {
+      return make_error(ErrorCode::unavailable, "etcd no longer has the first page's revision: {}",
+                        response.error().message);
+    }
+    const int key_limit = request["limit"];
+    if (response || response.error().code != ErrorCode::resource_exhausted || key_limit == 1) {
+      return response;
+    }
+    request["limit"] = std::max(1, key_limit / 4);
+  }
 }
 
 Status EtcdClient::put_key(std::string key, std::string value, std::int64_t lease_id) {
@@ -135,8 +167,18 @@ Status EtcdClient::delete_key(std::string key) {
   });
 }
 
-Result<TransactionResult> EtcdClient::commit_transaction(const Transaction& transaction) {
+Result<TransactionResult> EtcdClient::commit_transaction(Transaction transaction) {
+  if (fence_) {
+    NEARCUT_RETURN_IF_ERROR(fence_(transaction));
+  }
   Json request = Json::object();
+  if (!transaction.required_key.empty()) {
+    request["compare"].push_back({{"key", encode_base64(transaction.required_key)},
+                                  {"target", "MOD"},
+                                  {"result", "GREATER"},
+                                  {"mod_revision", "0"}});
+    request["failure"].emplace_back()["request_range"] = select_key(transaction.required_key);
+  }
   for (const auto& [key, mod_revision] : transaction.conditions) {
     request["compare"].push_back({{"key", encode_base64(key)},
                                   {"target", "MOD"},
@@ -155,6 +197,14 @@ Result<TransactionResult> EtcdClient::commit_transaction(const Transaction& tran
                                             {"lease", std::to_string(lease_id)}};
   }
   NEARCUT_ASSIGN_OR_RETURN(const Json response, call_method("kv/txn", request));
+  for (const Json& operation : get_member(response, "responses")) {
+    if (operation.contains("response_range") && !operation["response_range"].contains("kvs")) {
+      return make_error(ErrorCode::unavailable,
+                        "etcd does not hold the catalog that this node knows: the key '{}' is "
+                        "absent; see `nearcut cluster status`",
+                        transaction.required_key);
+    }
+  }
   return TransactionResult{response.value("succeeded", false), get_revision(response)};
 }
 
@@ -189,12 +239,13 @@ Error EtcdClient::watch_prefix(std::string_view prefix, std::int64_t start_revis
   HttpRequest request = make_request(options_.endpoints[index], "watch", body, kWatchStallTimeout);
   request.is_cancelled = [&] { return is_stopped_ || is_cancelled(); };
   std::string text;
+  bool is_first_response = true;
   request.on_body = [&](ByteSpan bytes) -> Status {
     text += as_string_view(bytes);
     for (std::size_t end = text.find('\n'); end != std::string::npos; end = text.find('\n')) {
       NEARCUT_ASSIGN_OR_RETURN(auto events, parse_watch_response({text.data(), end}));
       text.erase(0, end + 1);
-      if (!events.empty()) {
+      if (std::exchange(is_first_response, false) || !events.empty()) {
         on_events(std::move(events));
       }
     }
@@ -242,8 +293,11 @@ Result<Json> EtcdClient::call_member(const std::string& endpoint, std::string_vi
   const std::string body = format_json(request);
   HttpRequest http_request = make_request(endpoint, method, body, timeout);
   http_request.is_cancelled = [this] { return is_stopped_.load(); };
-  NEARCUT_ASSIGN_OR_RETURN(const HttpResponse response, send_attempt(http_request));
-  return parse_response(response.status, response.body);
+  const Result<HttpResponse> response = send_attempt(http_request);
+  if (!response) {
+    return make_error(ErrorCode::unavailable, "{}", response.error().message);
+  }
+  return parse_response(response->status, response->body);
 }
 
 Result<HttpResponse> EtcdClient::send_attempt(const HttpRequest& request) {

@@ -32,7 +32,7 @@ struct RangeOptions {
   bool is_keys_only = false;
   /// Omits the keys that were last changed before this revision.
   std::int64_t min_mod_revision = 0;
-  /// Overrides EtcdOptions::timeout.
+  /// Overrides EtcdOptions::timeout. Applies to each page.
   std::optional<std::chrono::milliseconds> timeout;
 };
 
@@ -44,8 +44,8 @@ struct RangeResult {
   std::int64_t revision = 0;
 };
 
-/// Applies all writes if all conditions hold. etcd allows 128 operations and 1.5 MiB, and one write
-/// per key.
+/// Applies all writes if all conditions hold. etcd allows 1.5 MiB, one write per key, and 128
+/// operations, of which a node's write fence takes three.
 struct Transaction {
   struct Condition {
     std::string key;
@@ -62,6 +62,8 @@ struct Transaction {
   std::vector<Put> puts;
   std::vector<std::string> deleted_keys;
   std::vector<std::string> deleted_prefixes;
+  /// Unless empty, the transaction fails with ErrorCode::unavailable if this key is absent.
+  std::string required_key;
 };
 
 struct TransactionResult {
@@ -73,6 +75,10 @@ struct WatchEvent {
   KeyValue entry;
   bool is_deleted = false;
 };
+
+inline constexpr std::string_view kNoSpaceRemedy =
+    "etcd refuses writes, because its database has reached its quota (alarm NOSPACE); run `nearcut "
+    "catalog reclaim-space`";
 
 struct EtcdOptions {
   /// The client URLs of the members.
@@ -93,12 +99,16 @@ class EtcdClient {
  public:
   explicit EtcdClient(EtcdOptions options);
 
+  /// Lets `fence` amend or refuse each later transaction. Not thread-safe.
+  void set_write_fence(std::function<Status(Transaction&)> fence) { fence_ = std::move(fence); }
+
   [[nodiscard]] Result<std::optional<KeyValue>> get_key(std::string_view key);
+  /// Reads the keys in pages, all at one revision.
   [[nodiscard]] Result<RangeResult> get_prefix(std::string_view prefix,
                                                const RangeOptions& options = {});
   [[nodiscard]] Status put_key(std::string key, std::string value, std::int64_t lease_id = 0);
   [[nodiscard]] Status delete_key(std::string key);
-  [[nodiscard]] Result<TransactionResult> commit_transaction(const Transaction& transaction);
+  [[nodiscard]] Result<TransactionResult> commit_transaction(Transaction transaction);
 
   /// Returns the lease's id.
   [[nodiscard]] Result<std::int64_t> grant_lease(std::chrono::seconds time_to_live);
@@ -108,7 +118,8 @@ class EtcdClient {
                                     std::optional<std::chrono::milliseconds> timeout = {});
 
   /// Passes the changes below `prefix` from `start_revision` on to `on_events`, in order and in
-  /// whole revisions. Returns the reason when the watch breaks or `is_cancelled` holds.
+  /// whole revisions. A first call without events means that the watch is established. Returns the
+  /// reason when the watch breaks or `is_cancelled` holds.
   [[nodiscard]] Error watch_prefix(std::string_view prefix, std::int64_t start_revision,
                                    const std::function<void(std::vector<WatchEvent>)>& on_events,
                                    const std::function<bool()>& is_cancelled);
@@ -117,7 +128,8 @@ class EtcdClient {
   [[nodiscard]] Result<Json> call_method(std::string_view method, const Json& request,
                                          std::optional<std::chrono::milliseconds> timeout = {});
 
-  /// Makes one attempt at the member whose client URL is `endpoint`.
+  /// Makes one attempt at the member whose client URL is `endpoint`. A refused certificate is
+  /// ErrorCode::unavailable, like any other failure to reach the member.
   [[nodiscard]] Result<Json> call_member(const std::string& endpoint, std::string_view method,
                                          const Json& request, std::chrono::milliseconds timeout);
 
@@ -125,11 +137,13 @@ class EtcdClient {
   void stop() { is_stopped_ = true; }
 
  private:
+  Result<Json> read_page(Json& request, std::optional<std::chrono::milliseconds> timeout);
   Result<HttpResponse> send_attempt(const HttpRequest& request);
   void skip_endpoint(std::size_t failed_index);
 
   const EtcdOptions options_;
   const HttpClient http_client_;
+  std::function<Status(Transaction&)> fence_;
   std::atomic<std::size_t> endpoint_index_;
   std::atomic<bool> is_stopped_ = false;
   std::mutex mutex_;

@@ -43,7 +43,9 @@ void NodeRegistration::maintain_lease(const std::stop_token& stop_token) {
   Status status;
   do {
     const bool was_successful = status.has_value();
-    status = lease_id_ != 0 ? etcd_.renew_lease(lease_id_) : publish_record();
+    // The lease in a rolled-back etcd must expire, because a restore waits for that.
+    status = catalog_.check_conflict().and_then(
+        [this] { return lease_id_ != 0 ? etcd_.renew_lease(lease_id_) : publish_record(); });
     if (!status && status.error().code == ErrorCode::not_found) {
       lease_id_ = 0;
     }
@@ -59,9 +61,11 @@ Status NodeRegistration::publish_record() {
   }
   NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
-  NEARCUT_RETURN_IF_ERROR(etcd_.commit_transaction(
-      {.puts = {{get_node_record_key(record_.id), serialize_node_record(record_)},
-                {get_node_liveness_key(record_.id), "", lease_id}}}));
+  Transaction transaction{
+      .puts = {{get_node_record_key(record_.id), serialize_node_record(record_)},
+               {get_node_liveness_key(record_.id), "", lease_id}}};
+  NEARCUT_RETURN_IF_ERROR(catalog_.fence_transaction(transaction));
+  NEARCUT_RETURN_IF_ERROR(etcd_.commit_transaction(std::move(transaction)));
   lease_id_ = lease_id;
   return {};
 }

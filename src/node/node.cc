@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <unistd.h>
+
 #include <csignal>
 
 #include "base/hash.h"
@@ -71,7 +73,11 @@ class Node {
   std::jthread heap_thread_{trim_heap_periodically, config_.memory_bytes};
   EventLoop loop_{"network"};
   EtcdClient etcd_{make_etcd_options(config_)};
-  CatalogCache catalog_{etcd_, config_.data_directories.front() / "catalog.snapshot"};
+  /// After a restore the node stops, and its supervisor starts it again.
+  CatalogCache catalog_{etcd_,
+                        {.node_id = config_.id,
+                         .data_directories = config_.data_directories,
+                         .on_restore = [] { ::kill(::getpid(), SIGTERM); }}};
   Membership membership_{catalog_};
   MetricsRegistry metrics_;
   std::unique_ptr<HttpServer> http_server_;

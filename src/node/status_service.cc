@@ -45,6 +45,9 @@ void add_network_metrics(NodeContext& context) {
                       [&] { return context.http_server.get_statistics().failed_request_count; });
   metrics.add_gauge("nearcut_catalog_synchronized", "0 while the node serves without etcd, else 1",
                     [&] { return context.catalog.is_synchronized(); });
+  metrics.add_gauge("nearcut_catalog_conflict",
+                    "1 while the node refuses a foreign or older catalog in etcd, else 0",
+                    [&] { return !context.catalog.check_conflict(); });
   for (const bool is_live : {true, false}) {
     metrics.add_gauge("nearcut_members", "Storage and compute nodes that this node knows",
                       [&context, is_live] {
@@ -104,7 +107,11 @@ class StatusService final : public Service {
     Json status = convert_to_json(context_.self);
     const Status readiness = check_services();
     status["state"] = readiness ? "ready" : "starting";
-    if (!readiness) {
+    if (const Status conflict = context_.catalog.check_conflict(); !conflict) {
+      status.update({{"state", "failed"},
+                     {"reason", conflict.error().message},
+                     {"has_catalog_conflict", true}});
+    } else if (!readiness) {
       status["reason"] = readiness.error().message;
     } else if (!context_.catalog.is_synchronized()) {
       status["reason"] = "it serves from its cached catalog; its log gives the cause";

@@ -97,7 +97,15 @@ class ClusterStarter {
     NEARCUT_RETURN_IF_ERROR(save_inventory());
     NEARCUT_RETURN_IF_ERROR(start_etcd());
     for (LocalNode& node : nodes_) {
-      if (!is_alive(node, [&] { return request_status(node).map([](const Json&) {}); })) {
+      bool has_conflict = false;
+      const auto probe = [&] {
+        return request_status(node).map([&](const Json& status) {
+          has_conflict = status.value("has_catalog_conflict", false);
+        });
+      };
+      // A node adopts a restored catalog only when it starts.
+      if (!is_alive(node, probe) || has_conflict) {
+        NEARCUT_RETURN_IF_ERROR(signal_and_wait({node.daemon}, SIGTERM));
         NEARCUT_RETURN_IF_ERROR(start_node(node));
       }
     }
@@ -248,6 +256,9 @@ class ClusterStarter {
   /// Raises `catalog_revision` to the revision at which `node` has registered itself.
   Status check_serving(const LocalNode& node, std::int64_t& catalog_revision) const {
     NEARCUT_ASSIGN_OR_RETURN(const Json status, request_status(node));
+    if (status.value("has_catalog_conflict", false)) {
+      return make_error(ErrorCode::failed_precondition, "{}", status.value("reason", ""));
+    }
     if (!has_quorum()) {
       return {};
     }

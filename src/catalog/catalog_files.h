@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog_label.h"
+
+namespace nearcut {
+
+/// The file in a node's first data directory that holds its copy of the catalog.
+inline constexpr std::string_view kCatalogSnapshotFile = "catalog.snapshot";
+
+/// What the data directories of one node record of the catalog.
+struct CatalogFiles {
+  std::optional<CatalogSnapshot> snapshot;
+  /// By data directory.
+  std::map<std::filesystem::path, CatalogLabel> labels;
+  /// Whether the node has served some catalog, although no intact file names it.
+  bool has_unlabeled_data = false;
+};
+
+/// Skips unreadable files with a warning. Returns ErrorCode::failed_precondition if a file has an
+/// unknown format version, or if the directories belong to different catalogs.
+[[nodiscard]] Result<CatalogFiles> read_catalog_files(
+    const std::vector<std::filesystem::path>& data_directories);
+
+}  // namespace nearcut
