@@ -87,3 +87,9 @@ def measure_seconds(function: Callable[[], object]) -> float:
 def list_shard_files(cluster: Cluster) -> list[Path]:
     """Returns both replicas of every shard."""
     return sorted(cluster.directory.glob("data/*/shards/*/*/*/c.*"))
+
+
+def evict_page_cache(paths: list[Path]) -> None:
+    for path in paths:
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -7,6 +7,7 @@ import itertools
 from collections.abc import Sequence
 
 import numpy as np
+import xarray as xr
 
 import nearcut
 from bench.common import get_day_slice
@@ -16,20 +17,53 @@ from harness.cluster import JsonObject
 SAMPLE_SPACING_DEGREES = 45
 
 
+def read_cells(
+    client: nearcut.Client,
+    dataset: str,
+    south: float,
+    west: float,
+    size_degrees: float,
+    dates: tuple[str, str] | None = None,
+) -> xr.Dataset:
+    """Returns the source cells of a square as a plain subset."""
+    subset = client.dataset(dataset).select(
+        time=dates, lat=(south, south + size_degrees), lon=(west, west + size_degrees)
+    )
+    return subset.astype("float64").filter("decode", placement="storage").to_xarray()
+
+
+def average_cells(cells: xr.Dataset, size_degrees: float, min_quality: int) -> np.ndarray:
+    """Returns each day's masked, area-weighted mean of the square in the south-western corner."""
+    lat_edges, lon_edges = (
+        np.minimum(edges, edges[0] + size_degrees)
+        for edges in (compute_edges(cells[axis].values) for axis in ("lat", "lon"))
+    )
+    areas = np.outer(np.diff(np.sin(np.radians(lat_edges))), np.diff(lon_edges))
+    kelvin = cells["sst"].values
+    is_clear = (cells["quality_level"].values >= min_quality) & ~np.isnan(kelvin)
+    weights = is_clear * np.where(areas > 1e-6 * areas.max(), areas, 0)
+    with np.errstate(invalid="ignore"):
+        return np.nansum(weights * kelvin, axis=(1, 2)) / weights.sum(axis=(1, 2))
+
+
+def compute_edges(centres: np.ndarray) -> np.ndarray:
+    half_spacing = np.diff(centres).mean() / 2
+    return np.linspace(centres[0] - half_spacing, centres[-1] + half_spacing, centres.size + 1)
+
+
+def assert_cell_matches(mean: float, count: int, daily_means: np.ndarray, description: str) -> None:
+    values = daily_means[~np.isnan(daily_means)]
+    assert count == values.size, f"sst_count={count} differs from {values.size}: {description}"
+    expected_mean = values.mean() if values.size else np.nan
+    np.testing.assert_allclose(mean, expected_mean, rtol=1e-9, err_msg=description)
+
+
 def compute_daily_means(
     client: nearcut.Client, query: JsonObject, south: float, west: float
 ) -> np.ndarray:
-    """Returns one target cell's masked, area-weighted mean for every day of the dataset."""
     _, mask, regrid, _ = query["filters"]
-    north, east = south + regrid["resolution"], west + regrid["resolution"]
-    subset = client.dataset(query["dataset"]).select(lat=(south, north), lon=(west, east))
-    cells = subset.astype("float64").filter("decode", placement="storage").to_xarray()
-    kelvin = cells["sst"].values
-    is_clear = (cells["quality_level"].values >= int(mask["keep"].split()[-1])) & ~np.isnan(kelvin)
-    row_areas = np.diff(np.sin(np.radians(np.linspace(south, north, kelvin.shape[1] + 1))))
-    weights = is_clear * row_areas[:, np.newaxis]
-    with np.errstate(invalid="ignore"):
-        return np.nansum(weights * kelvin, axis=(1, 2)) / weights.sum(axis=(1, 2))
+    cells = read_cells(client, query["dataset"], south, west, regrid["resolution"])
+    return average_cells(cells, regrid["resolution"], int(mask["keep"].split()[-1]))
 
 
 def verify_sampled_cells(client: nearcut.Client, answers: Sequence[tuple[JsonObject, int]]) -> None:
@@ -52,7 +86,9 @@ def verify_sampled_cells(client: nearcut.Client, answers: Sequence[tuple[JsonObj
         for buffer in buffers:
             actual[buffer.variable][buffer.index] = buffer.data
         for cell, means in means_by_cell.items():
-            values = np.ma.masked_invalid(means[get_day_slice(query)]).compressed()
-            assert actual["sst_count"][cell] == values.size, f"sst_count of cell={cell} in {query}"
-            expected_mean = values.mean() if values.size else np.nan
-            np.testing.assert_allclose(actual["sst_mean"][cell], expected_mean, rtol=1e-9)
+            assert_cell_matches(
+                actual["sst_mean"][cell],
+                actual["sst_count"][cell],
+                means[get_day_slice(query)],
+                f"{cell=} {query}",
+            )

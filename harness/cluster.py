@@ -175,9 +175,10 @@ def start_cluster(
     arguments: Sequence[object] = (),
     environment: Mapping[str, str] | None = None,
     binary: Path = NEARCUT_BINARY,
+    kept_directory: Path | None = None,
 ) -> Iterator[Cluster]:
-    """Runs a cluster in a temporary directory. `settings` override keys of the node configs."""
-    directory = Path(tempfile.mkdtemp(prefix="nearcut-"))
+    """Runs a cluster in `kept_directory` or a temporary one. `settings` override node configs."""
+    directory = kept_directory or Path(tempfile.mkdtemp(prefix="nearcut-"))
     up_arguments = ["--storage", storage_count, "--compute", compute_count, "--memory", memory]
     for key, value in (settings or {}).items():
         up_arguments += ["--set", f"{key}={value}"]
@@ -188,4 +189,5 @@ def start_cluster(
         yield cluster
     finally:
         cluster.stop()
-        shutil.rmtree(directory)
+        if kept_directory is None:
+            shutil.rmtree(directory)

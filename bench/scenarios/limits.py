@@ -1,7 +1,6 @@
 """A scan from the disk, plain subsets of 10 GB, and queries of one chunk on an idle cluster."""
 
 import json
-import os
 import random
 import statistics
 from pathlib import Path
@@ -13,6 +12,7 @@ import nearcut
 from bench.common import (
     CORE_COUNT,
     create_argument_parser,
+    evict_page_cache,
     generate_dataset,
     list_shard_files,
     make_main_job,
@@ -31,12 +31,6 @@ SUBSET_BOXES: dict[str, JsonObject] = {
     # Each edge lies inside a segment and inside a chunk.
     "unaligned_subset": {"lat": [-88.3, 88.9], "lon": [-176.3, 178.1]},
 }
-
-
-def evict_page_cache(paths: list[Path]) -> None:
-    for path in paths:
-        with path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def measure_cold_scan(cluster: Cluster, reference: MainJobReference, day_count: int) -> JsonObject:
