@@ -1,0 +1,20 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "catalog/membership.h"
+#include "service/lease.pb.h"
+
+namespace nearcut {
+
+inline constexpr int kMaxWitnessCount = 5;
+
+/// Returns the configuration that should follow `current`. Its holders are the live compute nodes.
+/// Its witnesses are storage nodes that are not draining, by preference live ones, then those in
+/// distinct racks, then those of `current`.
+[[nodiscard]] LeaseConfiguration select_lease_configuration(const LeaseConfiguration& current,
+                                                            const std::vector<Member>& members,
+                                                            const std::set<NodeId>& draining_ids);
+
+}  // namespace nearcut

@@ -1,0 +1,288 @@
+#include "service/lease_protocol.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/text.h"
+
+namespace nearcut {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::nanoseconds;
+using NodeIds = std::set<NodeId>;
+
+constexpr milliseconds kPollTimeout{1000};
+/// Includes a sync of the witness's disk.
+constexpr milliseconds kStoreTimeout{4000};
+/// Allows the rates of two clocks to differ by 5%.
+constexpr milliseconds kLeaseExpiryDelay = kLeaseDuration * 105 / 100;
+/// Each further attempt follows a concurrent publication.
+constexpr int kMaxAttemptCount = 16;
+
+template <typename... Lists>
+NodeIds merge_ids(const Lists&... lists) {
+  NodeIds ids;
+  (ids.insert(lists.begin(), lists.end()), ...);
+  return ids;
+}
+
+std::string format_ids(const NodeIds& ids) {
+  return join_names(std::vector(ids.begin(), ids.end()));
+}
+
+LeaseRequest make_request(LeaseRequest::Kind kind, const CatalogVersion& version) {
+  LeaseRequest request;
+  request.set_kind(kind);
+  *request.mutable_version() = version;
+  return request;
+}
+
+/// Returns whether the witnesses of `view` confirm the cache, which first obtains their versions.
+bool poll_witnesses(LeaseEnvironment& environment, const LeaseView& view) {
+  const NodeIds witness_ids = merge_ids(view.record.current().witness_ids());
+  std::size_t approval_count = 0;
+  std::size_t recovered_approval_count = 0;
+  std::size_t failure_count = 0;
+  bool is_confirmed = false;
+  const auto count_response = [&](const NodeId& id, const Result<LeaseResponse>& response) {
+    if (response && environment.fetch_catalog(id, response->version())) {
+      ++approval_count;
+      recovered_approval_count += response->has_recovered() ? 1 : 0;
+    } else {
+      ++failure_count;
+    }
+    is_confirmed =
+        2 * recovered_approval_count > witness_ids.size() || approval_count == witness_ids.size();
+    return is_confirmed || 2 * failure_count >= witness_ids.size();
+  };
+  environment.call_peers(witness_ids, {}, kPollTimeout, count_response);
+  return is_confirmed;
+}
+
+}  // namespace
+
+bool includes_version(const CatalogVersion& version, const CatalogVersion& other) {
+  return version.history_id() == other.history_id() && version.revision() >= other.revision();
+}
+
+bool LeaseProtocol::is_confirmed_at(nanoseconds time) {
+  const std::lock_guard lock(mutex_);
+  if (time < confirmation_time_) {
+    return true;
+  }
+  const auto view = environment_.get_view();
+  const bool lacks_required_version =
+      required_version_.history_id() == view->version.history_id() &&
+      required_version_.revision() > view->version.revision();
+  return time < confirmation_time_ + kLeaseDuration && is_holder(*view) && !lacks_required_version;
+}
+
+Status LeaseProtocol::renew_lease() {
+  const bool prefers_etcd = have_witnesses_failed_;
+  if (prefers_etcd && confirm_with_etcd()) {
+    return {};
+  }
+  Status status = confirm_with_witnesses();
+  if (!status && !prefers_etcd && confirm_with_etcd()) {
+    return {};
+  }
+  return status;
+}
+
+Status LeaseProtocol::renew_in_background() {
+  const auto view = environment_.get_view();
+  const bool is_needed = !has_recovered() || is_holder(*view) || have_witnesses_failed_;
+  return is_needed && view->record_revision != 0 ? confirm_with_witnesses() : Status{};
+}
+
+Status LeaseProtocol::publish_writes() {
+  NEARCUT_RETURN_IF_ERROR(commit_publication());
+  const auto view = environment_.get_view();
+  NEARCUT_RETURN_IF_ERROR(store_on_witnesses(*view));
+  notify_holders(*view);
+  if (view->record.has_former()) {
+    LeaseRecord record = view->record;
+    record.clear_former();
+    const std::string key(kLeaseRecordKey);
+    // After a failure, the next publication ends the former configuration.
+    std::ignore = environment_.commit_transaction({.conditions = {{key, view->record_revision}},
+                                                   .puts = {{key, record.SerializeAsString()}}});
+  }
+  return {};
+}
+
+bool LeaseProtocol::needs_reconfiguration() {
+  const auto view = environment_.get_view();
+  return view->record.has_former() || propose_record(*view);
+}
+
+Result<LeaseResponse> LeaseProtocol::handle_request(const NodeId& sender_id,
+                                                    const LeaseRequest& request) {
+  if (request.kind() == LeaseRequest::STORE_VERSION) {
+    NEARCUT_RETURN_IF_ERROR(environment_.fetch_catalog(sender_id, request.version()));
+    NEARCUT_RETURN_IF_ERROR(environment_.save_catalog());
+  } else if (request.kind() == LeaseRequest::REQUIRE_VERSION) {
+    const std::lock_guard lock(mutex_);
+    if (request.version().history_id() != environment_.get_view()->version.history_id()) {
+      return make_error(ErrorCode::unavailable, "nodes '{}' and '{}' have different catalogs",
+                        node_id_, sender_id);
+    }
+    if (!includes_version(required_version_, request.version())) {
+      required_version_ = request.version();
+    }
+  }
+  LeaseResponse response;
+  response.set_incarnation(incarnation_);
+  // In this order, the version is not older than the recovery.
+  response.set_has_recovered(has_recovered());
+  *response.mutable_version() = environment_.get_view()->version;
+  return response;
+}
+
+bool LeaseProtocol::is_holder(const LeaseView& view) const {
+  const auto& ids = view.record.current().holder_ids();
+  return std::binary_search(ids.begin(), ids.end(), node_id_);
+}
+
+bool LeaseProtocol::has_recovered() {
+  if (environment_.is_synchronized()) {
+    has_recovered_ = true;
+  }
+  return has_recovered_;
+}
+
+void LeaseProtocol::record_confirmation(nanoseconds start_time) {
+  const std::lock_guard lock(mutex_);
+  confirmation_time_ = std::max(confirmation_time_, start_time);
+  has_recovered_ = true;
+}
+
+Status LeaseProtocol::confirm_with_witnesses() {
+  auto view = environment_.get_view();
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const nanoseconds start_time = environment_.get_time();
+    const bool is_confirmed = poll_witnesses(environment_, *view);
+    const auto polled_view = std::exchange(view, environment_.get_view());
+    // Witnesses that have been replaced do not know the later writes.
+    if (view->record_revision != polled_view->record_revision) {
+      continue;
+    }
+    if (!is_confirmed) {
+      break;
+    }
+    have_witnesses_failed_ = false;
+    record_confirmation(start_time);
+    return {};
+  }
+  have_witnesses_failed_ = true;
+  return make_error(ErrorCode::unavailable,
+                    "neither etcd nor a majority of the storage nodes [{}] confirms that the "
+                    "catalog of node '{}' is current; retry at another gateway",
+                    format_ids(merge_ids(view->record.current().witness_ids())), node_id_);
+}
+
+Status LeaseProtocol::confirm_with_etcd() {
+  const nanoseconds start_time = environment_.get_time();
+  NEARCUT_RETURN_IF_ERROR(environment_.refresh_catalog(/*is_quick=*/true));
+  record_confirmation(start_time);
+  return {};
+}
+
+std::optional<LeaseRecord> LeaseProtocol::propose_record(const LeaseView& view) {
+  if (view.record.has_former()) {
+    return std::nullopt;
+  }
+  const LeaseConfiguration& current = view.record.current();
+  LeaseRecord record;
+  *record.mutable_current() = environment_.select_configuration(current);
+  if (record.current().SerializeAsString() == current.SerializeAsString()) {
+    return std::nullopt;
+  }
+  if (view.record.has_current()) {
+    *record.mutable_former() = current;
+  }
+  return record;
+}
+
+/// After success, the cache has the publication.
+Status LeaseProtocol::commit_publication() {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const auto view = environment_.get_view();
+    Transaction transaction{.puts = {{std::string(kPublicationKey), ""}}};
+    if (const std::optional<LeaseRecord> record = propose_record(*view)) {
+      const std::string key(kLeaseRecordKey);
+      transaction.conditions.push_back({key, view->record_revision});
+      transaction.puts.push_back({key, record->SerializeAsString()});
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const auto result, environment_.commit_transaction(transaction));
+    NEARCUT_RETURN_IF_ERROR(environment_.refresh_catalog(/*is_quick=*/false));
+    if (result.is_committed) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::unavailable, "'{}' changed during each of {} transactions",
+                    kLeaseRecordKey, kMaxAttemptCount);
+}
+
+Status LeaseProtocol::store_on_witnesses(const LeaseView& view) {
+  const auto& current_ids = view.record.current().witness_ids();
+  const auto& former_ids = view.record.former().witness_ids();
+  NodeIds witness_ids = merge_ids(current_ids, former_ids);
+  // An operator stops a node before removing it, so it confirms no reader.
+  std::erase_if(witness_ids, [this](const NodeId& id) { return !environment_.is_member(id); });
+
+  NodeIds missing_ids;
+  const auto has_write_quorum = [&] {
+    const auto lacks_majority = [&](const auto& ids) {
+      const auto is_missing = [&](const NodeId& id) { return missing_ids.contains(id); };
+      return 2 * std::count_if(ids.begin(), ids.end(), is_missing) > ids.size();
+    };
+    return !lacks_majority(current_ids) && !lacks_majority(former_ids);
+  };
+  // A witness could store the version, lose its disk, and recover from others that store it only
+  // later. So a quorum counts once a further round shows that none of its members has restarted.
+  std::map<NodeId, std::string> incarnations;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    missing_ids = witness_ids;
+    bool has_new_incarnation = false;
+    environment_.call_peers(
+        witness_ids, make_request(LeaseRequest::STORE_VERSION, view.version), kStoreTimeout,
+        [&](const NodeId& id, const Result<LeaseResponse>& response) {
+          if (response) {
+            missing_ids.erase(id);
+            has_new_incarnation |=
+                std::exchange(incarnations[id], response->incarnation()) != response->incarnation();
+          }
+          return has_write_quorum();
+        });
+    if (!has_write_quorum()) {
+      break;
+    }
+    if (!has_new_incarnation) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::unavailable,
+                    "the change is stored, but nodes that cannot reach etcd may ignore it, because "
+                    "the storage nodes [{}] did not confirm it; repeat the command when they run",
+                    format_ids(missing_ids));
+}
+
+/// Requires that the witnesses have the version, so that no holder can renew its lease without it.
+void LeaseProtocol::notify_holders(const LeaseView& view) {
+  const nanoseconds expiry_time = environment_.get_time() + kLeaseExpiryDelay;
+  bool has_failure = false;
+  environment_.call_peers(
+      merge_ids(view.record.current().holder_ids(), view.record.former().holder_ids()),
+      make_request(LeaseRequest::REQUIRE_VERSION, view.version), kLeaseExpiryDelay,
+      [&](const NodeId&, const Result<LeaseResponse>& response) {
+        has_failure = !response;
+        return has_failure;
+      });
+  if (has_failure) {
+    environment_.sleep_for(std::max(expiry_time - environment_.get_time(), nanoseconds(0)));
+  }
+}
+
+}  // namespace nearcut

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "catalog/etcd_client.h"
+#include "net/message.h"
+#include "service/lease.pb.h"
+
+namespace nearcut {
+
+inline constexpr std::chrono::milliseconds kLeaseDuration{1000};
+/// Holds a LeaseRecord.
+inline constexpr std::string_view kLeaseRecordKey = "catalog/lease/v1/configuration";
+/// Has no value. A cache that has some revision of this key has every earlier write.
+inline constexpr std::string_view kPublicationKey = "catalog/lease/v1/publication";
+
+/// What the protocol needs of a node's cached catalog, at one revision.
+struct LeaseView {
+  CatalogVersion version;
+  LeaseRecord record;
+  /// 0 until the first publication.
+  std::int64_t record_revision = 0;
+};
+
+/// Returns whether a catalog with `version` has every write of one with `other`.
+[[nodiscard]] bool includes_version(const CatalogVersion& version, const CatalogVersion& other);
+
+/// A node's clock, cached catalog, etcd and peers. Thread-safe.
+class LeaseEnvironment {
+ public:
+  /// Returns true to ignore the remaining responses.
+  using ResponseHandler = std::function<bool(const NodeId&, const Result<LeaseResponse>&)>;
+
+  virtual ~LeaseEnvironment() = default;
+
+  /// Monotonic, and advances while the process or the machine is suspended.
+  [[nodiscard]] virtual std::chrono::nanoseconds get_time() = 0;
+  virtual void sleep_for(std::chrono::nanoseconds duration) = 0;
+
+  /// These four never block.
+  [[nodiscard]] virtual std::shared_ptr<const LeaseView> get_view() = 0;
+  /// See CatalogCache::is_synchronized().
+  [[nodiscard]] virtual bool is_synchronized() = 0;
+  [[nodiscard]] virtual bool is_member(const NodeId& id) = 0;
+  /// Applies select_lease_configuration() to the cached catalog.
+  [[nodiscard]] virtual LeaseConfiguration select_configuration(
+      const LeaseConfiguration& current) = 0;
+
+  /// Loads every committed write from etcd. If `is_quick`, it does not wait for an election.
+  [[nodiscard]] virtual Status refresh_catalog(bool is_quick) = 0;
+  /// After success the cache includes `version`, which `peer_id` has.
+  [[nodiscard]] virtual Status fetch_catalog(const NodeId& peer_id,
+                                             const CatalogVersion& version) = 0;
+  /// Makes the cache durable.
+  [[nodiscard]] virtual Status save_catalog() = 0;
+  [[nodiscard]] virtual Result<TransactionResult> commit_transaction(
+      const Transaction& transaction) = 0;
+
+  /// Sends `request` to the LeaseProtocol::handle_request() of all `peer_ids` concurrently. Passes
+  /// each result to `on_response` in the calling thread, in order of arrival.
+  virtual void call_peers(const std::set<NodeId>& peer_ids, const LeaseRequest& request,
+                          std::chrono::milliseconds timeout,
+                          const ResponseHandler& on_response) = 0;
+};
+
+/// The logic of CatalogLease, without I/O of its own. Thread-safe. The safety argument is in
+/// journal/catalog-freshness.md.
+///
+/// A writer stores its catalog version on at least half of the witnesses. It then notifies each
+/// holder, or waits until that holder's lease has expired. A reader is confirmed by etcd, by a
+/// majority of the witnesses that have recovered, or by all of them, and copies a newer catalog
+/// from a witness.
+class LeaseProtocol {
+ public:
+  /// `environment` must outlive the protocol. `incarnation` differs for each start of the process.
+  LeaseProtocol(LeaseEnvironment& environment, NodeId node_id, std::string incarnation)
+      : environment_(environment),
+        node_id_(std::move(node_id)),
+        incarnation_(std::move(incarnation)) {}
+
+  /// Returns whether the cache is known to have every write that was acknowledged before `time`,
+  /// which is not in the future. Never blocks.
+  [[nodiscard]] bool is_confirmed_at(std::chrono::nanoseconds time);
+
+  /// After success, the cache has every write that was acknowledged before the call.
+  [[nodiscard]] Status renew_lease();
+
+  /// Call this several times per kLeaseDuration. It sends etcd no request.
+  [[nodiscard]] Status renew_in_background();
+
+  /// See CatalogLease::publish_writes(). Also adapts the configuration to the members.
+  [[nodiscard]] Status publish_writes();
+
+  /// Returns whether publish_writes() would change the LeaseRecord.
+  [[nodiscard]] bool needs_reconfiguration();
+
+  /// Blocks only for LeaseRequest::STORE_VERSION.
+  [[nodiscard]] Result<LeaseResponse> handle_request(const NodeId& sender_id,
+                                                     const LeaseRequest& request);
+
+ private:
+  [[nodiscard]] bool is_holder(const LeaseView& view) const;
+  [[nodiscard]] bool has_recovered();
+  void record_confirmation(std::chrono::nanoseconds start_time);
+  [[nodiscard]] Status confirm_with_witnesses();
+  [[nodiscard]] Status confirm_with_etcd();
+
+  [[nodiscard]] std::optional<LeaseRecord> propose_record(const LeaseView& view);
+  [[nodiscard]] Status commit_publication();
+  [[nodiscard]] Status store_on_witnesses(const LeaseView& view);
+  void notify_holders(const LeaseView& view);
+
+  LeaseEnvironment& environment_;
+  const NodeId node_id_;
+  const std::string incarnation_;
+  std::atomic<bool> has_recovered_ = false;
+  std::atomic<bool> have_witnesses_failed_ = false;
+
+  std::mutex mutex_;
+  /// When the last successful confirmation began, so that a pause cannot extend the lease.
+  std::chrono::nanoseconds confirmation_time_ = std::chrono::nanoseconds::min();
+  CatalogVersion required_version_;
+};
+
+}  // namespace nearcut

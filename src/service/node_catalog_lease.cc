@@ -1,0 +1,259 @@
+#include "service/node_catalog_lease.h"
+
+#include <algorithm>
+#include <ctime>
+#include <future>
+
+#include "catalog/backup.h"
+#include "catalog/data_catalog.h"
+#include "catalog/snapshot.h"
+#include "service/blocking_handler.h"
+#include "service/lease_configuration.h"
+
+namespace nearcut {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::nanoseconds;
+
+// Earlier releases use the codes 1 and 2.
+constexpr MessageType kLeaseRequest{Channel::node, 10};
+/// The response's payload is a serialized CatalogSnapshot.
+constexpr MessageType kGetCatalog{Channel::node, 11};
+
+constexpr milliseconds kRenewalInterval = kLeaseDuration / 4;
+constexpr milliseconds kMaintenanceInterval{250};
+constexpr milliseconds kMaintenanceRetryDelay{5000};
+constexpr milliseconds kQuickRefreshTimeout{1000};
+constexpr milliseconds kFetchTimeout{2000};
+/// A change usually arrives through etcd's watch, which costs less than a copy of the catalog.
+constexpr milliseconds kWatchTimeout{50};
+constexpr milliseconds kWatchPollInterval{1};
+/// Bounds the queue of a witness whose disk is blocked.
+constexpr int kMaxPendingStoreCount = 1024;
+constexpr int kMinFaultTolerantWitnessCount = 3;
+
+LeaseView read_view(const CatalogCache& catalog) {
+  LeaseView view;
+  for (const std::string_view key : {kCatalogIdentityKey, kCatalogEpochKey}) {
+    if (const CatalogCache::Entry entry = catalog.find_entry(key)) {
+      *view.version.mutable_history_id() += entry->value;
+    }
+  }
+  const CatalogCache::Entry record = catalog.find_entry(kLeaseRecordKey);
+  for (const CatalogCache::Entry& entry :
+       {record, catalog.find_entry(kPublicationKey), catalog.find_entry(get_placement_key())}) {
+    if (entry) {
+      view.version.set_revision(std::max(view.version.revision(), entry->mod_revision));
+    }
+  }
+  if (record) {
+    view.record_revision = record->mod_revision;
+    if (!view.record.ParseFromString(record->value)) {
+      view.record.Clear();
+    }
+  }
+  return view;
+}
+
+}  // namespace
+
+NodeCatalogLease::NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient& etcd,
+                                   CatalogCache& catalog, const Membership& membership)
+    : node_id_(self.id),
+      rpc_(rpc),
+      etcd_(etcd),
+      catalog_(catalog),
+      membership_(membership),
+      protocol_(*this, self.id, self.incarnation) {
+  rpc.set_handler(kLeaseRequest, std::bind_front(&NodeCatalogLease::serve_request, this));
+  set_blocking_handler(rpc, kGetCatalog, serving_thread_,
+                       [this](const IncomingMessage&) { return serve_catalog(); });
+}
+
+void NodeCatalogLease::start() {
+  renewal_task_.start("catalog-lease", kRenewalInterval,
+                      [this](const std::stop_token&) { return protocol_.renew_in_background(); });
+  maintenance_task_.start("witnesses", kMaintenanceInterval,
+                          [this](const std::stop_token&) { return maintain_configuration(); });
+}
+
+void NodeCatalogLease::stop() {
+  renewal_task_.stop();
+  maintenance_task_.stop();
+  store_thread_.stop();
+  serving_thread_.stop();
+}
+
+Status NodeCatalogLease::confirm_catalog() {
+  const nanoseconds arrival_time = get_time();
+  if (protocol_.is_confirmed_at(arrival_time)) {
+    return {};
+  }
+  const std::lock_guard lock(renewal_mutex_);
+  if (protocol_.is_confirmed_at(arrival_time)) {
+    return {};
+  }
+  if (renewal_status_ || renewal_end_time_ < arrival_time) {
+    renewal_status_ = protocol_.renew_lease();
+    renewal_end_time_ = get_time();
+  }
+  failure_count_ += renewal_status_ ? 0 : 1;
+  return renewal_status_;
+}
+
+nanoseconds NodeCatalogLease::get_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + nanoseconds(time.tv_nsec);
+}
+
+void NodeCatalogLease::sleep_for(nanoseconds duration) { std::this_thread::sleep_for(duration); }
+
+std::shared_ptr<const LeaseView> NodeCatalogLease::get_view() {
+  const std::lock_guard lock(view_mutex_);
+  // The loop ends when no change has arrived while the keys were read.
+  for (std::int64_t revision = catalog_.get_revision(); revision != view_revision_;
+       revision = catalog_.get_revision()) {
+    view_ = std::make_shared<LeaseView>(read_view(catalog_));
+    view_revision_ = revision;
+  }
+  return view_;
+}
+
+LeaseConfiguration NodeCatalogLease::select_configuration(const LeaseConfiguration& current) {
+  PlacementMap map;
+  if (const CatalogCache::Entry entry = catalog_.find_entry(get_placement_key())) {
+    map = parse_placement_map(entry->value).value_or(PlacementMap{});
+  }
+  return select_lease_configuration(current, *membership_.get_members(), map.draining_nodes);
+}
+
+Status NodeCatalogLease::refresh_catalog(bool is_quick) {
+  if (!is_quick) {
+    return catalog_.refresh();
+  }
+  if (!catalog_.is_synchronized()) {
+    return make_error(ErrorCode::unavailable, "node '{}' cannot reach etcd", node_id_);
+  }
+  return catalog_.refresh(kCatalogPrefix, kQuickRefreshTimeout);
+}
+
+Status NodeCatalogLease::fetch_catalog(const NodeId& peer_id, const CatalogVersion& version) {
+  const auto has_version = [&] { return includes_version(get_view()->version, version); };
+  const nanoseconds watch_deadline = get_time() + kWatchTimeout;
+  while (!has_version() && catalog_.is_synchronized() && get_time() < watch_deadline) {
+    sleep_for(kWatchPollInterval);
+  }
+  if (!has_version() && version.history_id() == get_view()->version.history_id()) {
+    NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response,
+                             rpc_.call_and_wait(peer_id, {kGetCatalog}, kFetchTimeout));
+    NEARCUT_ASSIGN_OR_RETURN(CatalogSnapshot snapshot,
+                             parse_catalog_snapshot(as_string_view(response.payload.get_bytes())));
+    NEARCUT_RETURN_IF_ERROR(catalog_.adopt_snapshot(std::move(snapshot)));
+  }
+  if (!has_version()) {
+    return make_error(ErrorCode::unavailable, "node '{}' cannot adopt revision {} of node '{}'",
+                      node_id_, version.revision(), peer_id);
+  }
+  return {};
+}
+
+Result<TransactionResult> NodeCatalogLease::commit_transaction(const Transaction& transaction) {
+  return etcd_.commit_transaction(transaction);
+}
+
+void NodeCatalogLease::call_peers(const std::set<NodeId>& peer_ids, const LeaseRequest& request,
+                                  milliseconds timeout, const ResponseHandler& on_response) {
+  using Arrival = std::pair<NodeId, Result<LeaseResponse>>;
+  struct Arrivals {
+    std::vector<std::promise<Arrival>> promises;
+    /// For the loop's thread only.
+    std::size_t count = 0;
+  };
+  const auto arrivals = std::make_shared<Arrivals>();
+  arrivals->promises.resize(peer_ids.size());
+  std::vector<std::future<Arrival>> futures;
+  for (std::promise<Arrival>& promise : arrivals->promises) {
+    futures.push_back(promise.get_future());
+  }
+  const std::string header = request.SerializeAsString();
+  for (const NodeId& id : peer_ids) {
+    rpc_.call(id, {kLeaseRequest, header}, timeout,
+              [arrivals, id](const Result<IncomingMessage>& response) {
+                arrivals->promises[arrivals->count++].set_value(
+                    {id, response.and_then(parse_header<LeaseResponse>)});
+              });
+  }
+  for (std::future<Arrival>& future : futures) {
+    if (const auto [id, response] = future.get(); on_response(id, response)) {
+      return;
+    }
+  }
+}
+
+void NodeCatalogLease::serve_request(const IncomingMessage& message,
+                                     const Rpc::Responder& respond) {
+  const Result<LeaseRequest> request = parse_header<LeaseRequest>(message);
+  if (!request) {
+    respond(tl::make_unexpected(request.error()));
+    return;
+  }
+  const auto send_response = [this, sender_id = message.sender, request = *request, respond] {
+    respond(protocol_.handle_request(sender_id, request).map([](const LeaseResponse& response) {
+      return RpcResponse{response.SerializeAsString()};
+    }));
+  };
+  if (request->kind() != LeaseRequest::STORE_VERSION) {
+    send_response();
+  } else if (pending_store_count_ >= kMaxPendingStoreCount) {
+    respond(make_error(ErrorCode::unavailable, "node '{}' cannot save its catalog", node_id_));
+  } else {
+    ++pending_store_count_;
+    store_thread_.post([this, send_response] {
+      send_response();
+      --pending_store_count_;
+    });
+  }
+}
+
+RpcResponse NodeCatalogLease::serve_catalog() {
+  std::shared_ptr<const Block> block = served_catalog_.lock();
+  if (!block || served_revision_ != catalog_.get_revision()) {
+    CatalogSnapshot snapshot = catalog_.copy_snapshot();
+    served_revision_ = snapshot.revision;
+    block = std::make_shared<Block>(
+        copy_to_block(as_byte_span(serialize_catalog_snapshot(std::move(snapshot)))));
+    served_catalog_ = block;
+  }
+  return {.payload = block, .lane = Lane::interactive};
+}
+
+/// Replaces failed witnesses and holders while no client writes. The live node with the lowest id
+/// acts; the changes are conditional, so two nodes at once are harmless.
+Status NodeCatalogLease::maintain_configuration() {
+  const std::int64_t revision = catalog_.get_revision();
+  if (revision == maintained_revision_ || !catalog_.is_synchronized() ||
+      get_time() < maintenance_retry_time_) {
+    return {};
+  }
+  const auto members = membership_.get_members();
+  const auto maintainer = std::ranges::find_if(*members, &Member::is_live);
+  // The first node of a new cluster must not become its only witness.
+  const bool is_premature =
+      get_view()->version.revision() == 0 &&
+      std::ranges::count(*members, NodeRole::storage, &Member::role) < kMinFaultTolerantWitnessCount;
+  if (maintainer == members->end() || maintainer->id != node_id_ || is_premature ||
+      !protocol_.needs_reconfiguration()) {
+    maintained_revision_ = revision;
+    return {};
+  }
+  // The refresh detects an etcd that has lost the catalog, before anything is written to it.
+  Status status = catalog_.refresh().and_then([this] { return protocol_.publish_writes(); });
+  if (!status) {
+    maintenance_retry_time_ = get_time() + kMaintenanceRetryDelay;
+  }
+  return status;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/periodic_task.h"
+#include "base/thread.h"
+#include "catalog/membership.h"
+#include "net/rpc.h"
+#include "service/catalog_lease.h"
+#include "service/lease_protocol.h"
+
+namespace nearcut {
+
+/// Runs a LeaseProtocol with a node's clock, catalog, connections and threads.
+class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
+ public:
+  /// The arguments must outlive the lease, and `catalog` must have started.
+  NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient& etcd, CatalogCache& catalog,
+                   const Membership& membership);
+
+  /// Requires a started transport.
+  void start();
+  /// Requires a stopped EtcdClient, and a stopped Rpc whose loop still runs.
+  void stop();
+
+  [[nodiscard]] Status confirm_catalog() override;
+  [[nodiscard]] Status publish_writes() override { return protocol_.publish_writes(); }
+
+  /// Counts the calls of confirm_catalog() that failed.
+  [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
+
+ private:
+  std::chrono::nanoseconds get_time() override;
+  void sleep_for(std::chrono::nanoseconds duration) override;
+  std::shared_ptr<const LeaseView> get_view() override;
+  bool is_synchronized() override { return catalog_.is_synchronized(); }
+  bool is_member(const NodeId& id) override { return membership_.find_member(id) != nullptr; }
+  LeaseConfiguration select_configuration(const LeaseConfiguration& current) override;
+  Status refresh_catalog(bool is_quick) override;
+  Status fetch_catalog(const NodeId& peer_id, const CatalogVersion& version) override;
+  Status save_catalog() override { return catalog_.save_snapshot(); }
+  Result<TransactionResult> commit_transaction(const Transaction& transaction) override;
+  void call_peers(const std::set<NodeId>& peer_ids, const LeaseRequest& request,
+                  std::chrono::milliseconds timeout, const ResponseHandler& on_response) override;
+
+  void serve_request(const IncomingMessage& message, const Rpc::Responder& respond);
+  RpcResponse serve_catalog();
+  Status maintain_configuration();
+
+  const NodeId node_id_;
+  Rpc& rpc_;
+  EtcdClient& etcd_;
+  CatalogCache& catalog_;
+  const Membership& membership_;
+  LeaseProtocol protocol_;
+
+  std::mutex view_mutex_;
+  std::int64_t view_revision_ = -1;
+  std::shared_ptr<const LeaseView> view_;
+
+  /// Concurrent requests share one renewal.
+  std::mutex renewal_mutex_;
+  std::chrono::nanoseconds renewal_end_time_{};
+  Status renewal_status_;
+  std::atomic<std::uint64_t> failure_count_ = 0;
+
+  /// Concurrent responses share one copy of the catalog. For `serving_thread_` only.
+  std::weak_ptr<const Block> served_catalog_;
+  std::int64_t served_revision_ = -1;
+
+  /// The last catalog revision that needed no reconfiguration. For `maintenance_task_` only.
+  std::int64_t maintained_revision_ = -1;
+  std::chrono::nanoseconds maintenance_retry_time_{};
+
+  std::atomic<int> pending_store_count_ = 0;
+  ThreadPool store_thread_{"lease-store", 1};
+  ThreadPool serving_thread_{"catalog-serve", 1};
+  PeriodicTask renewal_task_;
+  PeriodicTask maintenance_task_;
+};
+
+}  // namespace nearcut
