@@ -47,7 +47,7 @@ class QueryRun:
         self.statistics: JsonObject | None = None
         self._connection = connection
         self._query = query
-        self._cursor = cursor
+        self.cursor = cursor
         # The last progress frame of each attempt.
         self._progress_frames: list[JsonObject] = []
 
@@ -57,7 +57,7 @@ class QueryRun:
         gateway_index = self._connection.gateway_index
         while self.statistics is None:
             attempt = Attempt()
-            was_accepted = self._cursor is not None
+            was_accepted = self.cursor is not None
             try:
                 yield from self._run_attempt(attempt, gateway_index, policy.stall_timeout_seconds)
             except REQUEST_ERRORS as error:
@@ -69,7 +69,7 @@ class QueryRun:
         return Progress(
             frame.get("queue_position", 0),
             frame.get("completed_fraction", 0.0) if self.statistics is None else 1.0,
-            self._cursor.result_bytes if self._cursor else 0,
+            self.cursor.result_bytes if self.cursor else 0,
             self.description.result_bytes if self.description else 0,
         )
 
@@ -90,7 +90,7 @@ class QueryRun:
     def _run_attempt(
         self, attempt: Attempt, gateway_index: int, timeout_seconds: float
     ) -> Iterator[ResultBuffer | None]:
-        cursor = self._cursor.to_json() if self._cursor else None
+        cursor = self.cursor.to_json() if self.cursor else None
         request = {"query": self._query, "job_id": self.job_id, "cursor": cursor}
         self._progress_frames.append({})
         with self._connection.open_response(
@@ -107,15 +107,15 @@ class QueryRun:
         if frame_type == FrameType.ERROR:
             raise parse_server_error(payload.tobytes())
         try:
-            if frame_type != FrameType.BUFFER or not self.description or not self._cursor:
+            if frame_type != FrameType.BUFFER or not self.description or not self.cursor:
                 self._accept_message(frame_type, payload, attempt)
                 return None
-            buffer = decode_buffer(payload, checksum, self.description, self._cursor)
+            buffer = decode_buffer(payload, checksum, self.description, self.cursor)
         except (ValueError, LookupError, TypeError, OverflowError, struct.error) as error:
             raise DataLossError(
                 f"result frame of type={frame_type} is malformed: {error}"
             ) from error
-        self._cursor = buffer.next_cursor
+        self.cursor = buffer.next_cursor
         attempt.buffer_count += 1
         return buffer
 
@@ -130,16 +130,16 @@ class QueryRun:
                 raise ConnectionAbortedError("the query left the queue for another gateway")
         elif frame_type == FrameType.DESCRIPTION:
             description = ResultDescription(payload)
-            self._cursor = self._cursor or Cursor(
+            self.cursor = self.cursor or Cursor(
                 description.computation_id, description.pinned_versions
             )
-            if description.computation_id != self._cursor.computation_id:
+            if description.computation_id != self.cursor.computation_id:
                 raise DataLossError(f"unexpected computation_id={description.computation_id}")
             self.description = description
-        elif frame_type == FrameType.MANIFEST and self.description and self._cursor:
+        elif frame_type == FrameType.MANIFEST and self.description and self.cursor:
             manifest = json.loads(payload.tobytes())
-            verify_manifest(manifest, self.description, self._cursor, attempt.buffer_count)
-            self.statistics = self._complete_statistics(manifest["statistics"], self._cursor)
+            verify_manifest(manifest, self.description, self.cursor, attempt.buffer_count)
+            self.statistics = self._complete_statistics(manifest["statistics"], self.cursor)
         else:
             raise DataLossError(f"unexpected result frame of type={frame_type}")
 
@@ -193,6 +193,15 @@ class ResultStream:
         while self._run.description is None:
             self._receive_frame()
         return self._run.description
+
+    def read_cursor(self) -> str:
+        """Submits the query if necessary, and returns a cursor after the buffers received so far.
+
+        It pins the versions that the gateway accepted, also before the first buffer.
+        """
+        while self._run.cursor is None:
+            self._receive_frame()
+        return json.dumps(self._run.cursor.to_json())
 
     def close(self) -> None:
         """Disconnects, which stops the job."""

@@ -28,7 +28,7 @@ Result<User> TokenAuthenticator::authenticate_token(std::string_view token) {
   if (token_sha256 == config_.root_token_sha256) {
     return User{.name = std::string(kRootUserName), .roles = {Role::admin}, .is_unlimited = true};
   }
-  NEARCUT_RETURN_IF_ERROR(access_lease_.confirm_catalog());
+  NEARCUT_RETURN_IF_ERROR(lease_.confirm_catalog());
   UserRecord record;
   if (const auto entry = catalog_.find_entry(get_user_key(token.substr(0, token.rfind('.'))))) {
     NEARCUT_ASSIGN_OR_RETURN(record, parse_user_record(*entry));

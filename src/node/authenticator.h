@@ -8,7 +8,7 @@
 
 #include "catalog/catalog_cache.h"
 #include "net/user.h"
-#include "service/access_lease.h"
+#include "service/catalog_lease.h"
 #include "service/config.h"
 
 namespace nearcut {
@@ -25,13 +25,13 @@ class RequestRateLimiter {
   std::map<std::string, std::chrono::steady_clock::time_point> finish_times_;
 };
 
-/// Checks tokens against the cached catalog, while the node holds its access lease. Thread-safe.
+/// Checks tokens against the cached catalog, once the lease has confirmed it. Thread-safe.
 class TokenAuthenticator {
  public:
   /// The arguments must outlive the authenticator.
   TokenAuthenticator(const NodeConfig& config, const CatalogCache& catalog,
-                     AccessLease& access_lease)
-      : config_(config), catalog_(catalog), access_lease_(access_lease) {}
+                     CatalogLease& lease)
+      : config_(config), catalog_(catalog), lease_(lease) {}
 
   /// Returns ErrorCode::unauthenticated, resource_exhausted above the user's request rate, or
   /// unavailable if the lease cannot be renewed. The root token needs no lease.
@@ -40,7 +40,7 @@ class TokenAuthenticator {
  private:
   const NodeConfig& config_;
   const CatalogCache& catalog_;
-  AccessLease& access_lease_;
+  CatalogLease& lease_;
   RequestRateLimiter rate_limiter_;
 };
 

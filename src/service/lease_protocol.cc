@@ -72,10 +72,7 @@ bool LeaseProtocol::is_confirmed_at(nanoseconds time) {
     return true;
   }
   const auto view = environment_.get_view();
-  const bool lacks_required_version =
-      required_version_.history_id() == view->version.history_id() &&
-      required_version_.revision() > view->version.revision();
-  return time < confirmation_time_ + kLeaseDuration && is_holder(*view) && !lacks_required_version;
+  return time < confirmation_time_ + kLeaseDuration && is_holder(*view) && view->version.revision() >= required_revision_;
 }
 
 Status LeaseProtocol::renew_lease() {
@@ -128,9 +125,7 @@ Result<LeaseResponse> LeaseProtocol::handle_request(const NodeId& sender_id,
       return make_error(ErrorCode::unavailable, "nodes '{}' and '{}' have different catalogs",
                         node_id_, sender_id);
     }
-    if (!includes_version(required_version_, request.version())) {
-      required_version_ = request.version();
-    }
+    required_revision_ = std::max(required_revision_, request.version().revision());
   }
   LeaseResponse response;
   response.set_incarnation(incarnation_);

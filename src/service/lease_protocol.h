@@ -24,6 +24,7 @@ inline constexpr std::string_view kPublicationKey = "catalog/lease/v1/publicatio
 
 /// What the protocol needs of a node's cached catalog, at one revision.
 struct LeaseView {
+  /// Its `history_id` is constant in a process.
   CatalogVersion version;
   LeaseRecord record;
   /// 0 until the first publication.
@@ -127,7 +128,7 @@ class LeaseProtocol {
   std::mutex mutex_;
   /// When the last successful confirmation began, so that a pause cannot extend the lease.
   std::chrono::nanoseconds confirmation_time_ = std::chrono::nanoseconds::min();
-  CatalogVersion required_version_;
+  std::int64_t required_revision_ = 0;
 };
 
 }  // namespace nearcut

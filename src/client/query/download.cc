@@ -20,7 +20,7 @@ class Download final : private ResultConsumer {
       : destination_(destination),
         options_(options),
         request_(std::move(request)),
-        mode_(request_.cursor ? WriterMode::resume : WriterMode::create),
+        mode_(request_.cursor && request_.cursor->result_bytes > 0 ? WriterMode::resume : WriterMode::create),
         is_resumption_(is_request_stored),
         is_request_stored_(is_request_stored) {}
 
@@ -53,11 +53,8 @@ class Download final : private ResultConsumer {
   }
 
   Status begin_request() {
-    if (!has_begun_request_) {
-      NEARCUT_RETURN_IF_ERROR(destination_.partial_output.begin_request(request_));
-      has_begun_request_ = true;
-      is_request_stored_ = true;
-    }
+    NEARCUT_RETURN_IF_ERROR(destination_.partial_output.begin_request(request_));
+    is_request_stored_ = true;
     return {};
   }
 
@@ -67,6 +64,7 @@ class Download final : private ResultConsumer {
       return {};
     }
     if (mode_ == WriterMode::create) {
+      // The request now has a cursor, which pins the versions that the gateway has accepted.
       NEARCUT_RETURN_IF_ERROR(begin_request());
     }
     auto writer = open_result_writer(destination_.format, description,
@@ -149,7 +147,6 @@ class Download final : private ResultConsumer {
   const WriterMode mode_;
   const bool is_resumption_;
   bool is_request_stored_;
-  bool has_begun_request_ = false;
   bool is_staged_output_missing_ = false;
   DownloadProgress progress_;
   std::optional<BackgroundWriter> writer_;
@@ -183,8 +180,9 @@ Result<Json> resume_download(const Connection& connection, const DownloadOptions
   }
   const ErrorCode code = statistics.error().code;
   const bool was_job_cancelled_earlier = code == ErrorCode::cancelled && !download.was_accepted();
-  if (download.is_staged_output_missing()) {
-    request.cursor.reset();
+  if (download.is_staged_output_missing() && request.cursor) {
+    request.cursor = Cursor{.computation_id = request.cursor->computation_id,
+ .pinned_versions = request.cursor->pinned_versions};
   } else if (!was_job_cancelled_earlier) {
     return statistics;
   }

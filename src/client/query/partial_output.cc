@@ -82,9 +82,8 @@ Result<QueryRequest> PartialOutput::read_request() const {
   return request;
 }
 
-Status PartialOutput::begin_request(QueryRequest request) const {
-  request.cursor.reset();
-  if (has_request()) {
+Status PartialOutput::begin_request(const QueryRequest& request) const {
+  if (has_request() || request.cursor) {
     // At any crash, there is a request, and no cursor outlives its data.
     NEARCUT_RETURN_IF_ERROR(write_checkpoint(request));
     return clear_directory();

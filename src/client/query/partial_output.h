@@ -25,8 +25,9 @@ class PartialOutput {
   [[nodiscard]] bool has_request() const;
   [[nodiscard]] Result<QueryRequest> read_request() const;
 
-  /// Discards the contents of the directory and stores `request` without its cursor.
-  [[nodiscard]] Status begin_request(QueryRequest request) const;
+  /// Discards the contents of the directory and stores `request`, whose cursor has no buffers.
+  /// With a cursor, the request is durable, so a resumption reads the versions that it pins.
+  [[nodiscard]] Status begin_request(const QueryRequest& request) const;
 
   /// Stores `request` durably. Requires the buffers in its cursor to be durable.
   [[nodiscard]] Status write_checkpoint(const QueryRequest& request) const;
