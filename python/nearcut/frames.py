@@ -45,7 +45,7 @@ class ResultBuffer:
     @property
     def cursor(self) -> str:
         """Text with which `Query.stream` continues after this buffer, in any process."""
-        return json.dumps(self.next_cursor.to_json(), separators=(",", ":"))
+        return self.next_cursor.to_text()
 
 
 def read_exactly(source: io.BufferedIOBase, byte_count: int) -> np.ndarray:

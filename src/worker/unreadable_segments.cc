@@ -1,8 +1,10 @@
 #include "worker/unreadable_segments.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/text.h"
+#include "catalog/data_catalog.h"
 #include "plan/work_regions.h"
 
 namespace nearcut {
@@ -10,6 +12,7 @@ namespace {
 
 constexpr std::size_t kMaxListedSegmentCount = 8;
 constexpr std::size_t kMaxListedRangeCount = 32;
+constexpr std::chrono::milliseconds kRefreshTimeout{1000};
 
 std::vector<IndexRange> convert_to_ranges(std::span<const std::int64_t> sorted_ids) {
   std::vector<IndexRange> ranges;
@@ -82,6 +85,37 @@ QueryFailure describe_unreadable_segments(std::span<const Source> sources,
   return {.error = {ErrorCode::unreadable_segments, fmt::format("{}cause: {}", message, cause)},
           .unreadable_segments = convert_to_ranges(ids_by_source.begin()->second),
           .is_segment_list_complete = ids_by_source.size() == 1};
+}
+
+PlacementCheck::PlacementCheck(CatalogCache& catalog)
+    : catalog_(catalog), initial_entry_(catalog.find_entry(get_placement_key())) {}
+
+Status PlacementCheck::confirm_failure(std::span<const Source> sources,
+                                       std::span<const std::int64_t> segment_ids,
+                                       const Error& failure) const {
+  // Moves are not acknowledged writes, so the CatalogLease does not rule out an outdated map.
+  if (!catalog_.is_synchronized() || !catalog_.refresh(get_placement_key(), kRefreshTimeout)) {
+    return make_error(ErrorCode::unavailable,
+                      "this gateway cannot reach etcd, so segments may have moved: {}",
+                      failure.message);
+  }
+  const CatalogCache::Entry entry = catalog_.find_entry(get_placement_key());
+  if (entry == initial_entry_ || !entry || !initial_entry_) {
+    return {};
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto initial_map, parse_placement_map(initial_entry_->value));
+  NEARCUT_ASSIGN_OR_RETURN(const auto map, parse_placement_map(entry->value));
+  for (const std::int64_t id : segment_ids) {
+    const Dataset& dataset = *sources[id / kSegmentIdsPerSource].scan.dataset;
+    const SegmentPosition position = get_segment_position(dataset, id % kSegmentIdsPerSource);
+    const PlacementGroup& group = map.groups[map.get_group_index(dataset, position)];
+    if (!std::ranges::all_of(initial_map.get_segment_holders(dataset, position),
+                             std::bind_front(&PlacementGroup::has_holder, &group))) {
+      return make_error(ErrorCode::unavailable, "segments moved while the query ran: {}",
+                        failure.message);
+    }
+  }
+  return {};
 }
 
 }  // namespace nearcut

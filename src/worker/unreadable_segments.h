@@ -4,6 +4,7 @@
 #include <span>
 #include <string_view>
 
+#include "catalog/catalog_cache.h"
 #include "formats/result/messages.h"
 #include "plan/query_plan.h"
 
@@ -18,5 +19,22 @@ inline constexpr std::int64_t kSegmentIdsPerSource = std::int64_t{1} << 48;
 [[nodiscard]] QueryFailure describe_unreadable_segments(std::span<const Source> sources,
                                                         std::span<const std::int64_t> sorted_ids,
                                                         std::string_view cause);
+
+/// Tells segments that are unreadable from those that a job looked for on the wrong nodes.
+class PlacementCheck {
+ public:
+  /// Remembers the placement map with which a job starts. `catalog` must outlive the check.
+  explicit PlacementCheck(CatalogCache& catalog);
+
+  /// Returns ErrorCode::unavailable, with the message of `failure`, if one of `segment_ids` has
+  /// left a node since the construction, or if etcd cannot confirm that none has. May block.
+  [[nodiscard]] Status confirm_failure(std::span<const Source> sources,
+                                       std::span<const std::int64_t> segment_ids,
+                                       const Error& failure) const;
+
+ private:
+  CatalogCache& catalog_;
+  const CatalogCache::Entry initial_entry_;
+};
 
 }  // namespace nearcut
