@@ -6,6 +6,7 @@ A fault is a context manager: the node fails on entry and serves again after the
 import contextlib
 import http.client
 import json
+import secrets
 import ssl
 import subprocess
 from collections.abc import Iterator, Sequence
@@ -18,12 +19,44 @@ from harness.network import Namespace
 
 NAMESPACE_PATH = Path("/proc/thread-self/ns/net")
 INITIAL_NAMESPACE = NAMESPACE_PATH.readlink()
+CLIENT_ADDRESS = "127.0.0.1"
 
 
 @contextlib.contextmanager
 def enter_network_namespace() -> Iterator[None]:
     """Gives the calling thread, and the threads and processes it starts, a private loopback."""
     with contextlib.ExitStack() as cleanup, Namespace(cleanup).enter_namespace():
+        yield
+
+
+@contextlib.contextmanager
+def drop_packets(matches: Sequence[str]) -> Iterator[None]:
+    """Drops the packets that satisfy one of the nftables `matches`. Calls may overlap."""
+    if NAMESPACE_PATH.readlink() == INITIAL_NAMESPACE:
+        raise RuntimeError("partitions must be made inside enter_network_namespace()")
+    table = f"partition_{secrets.token_hex(4)}"
+    script = [
+        f"add table ip {table}",
+        f"add chain ip {table} input {{ type filter hook input priority 0; }}",
+        *(f"add rule ip {table} input {match} drop" for match in matches),
+    ]
+    subprocess.run(["nft", "--file", "-"], input="\n".join(script), text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", "ip", table], check=True)
+
+
+@contextlib.contextmanager
+def isolate_nodes(nodes: Sequence[JsonObject]) -> Iterator[None]:
+    """Lets `nodes` reach only each other and clients, also if the cluster gains nodes."""
+    addresses = ",".join(map(get_ip_address, nodes))
+    with drop_packets(
+        [
+            f"ip {own_end}addr {{{addresses}}} ip {peer_end}addr != {{{addresses},{CLIENT_ADDRESS}}}"
+            for own_end, peer_end in (("s", "d"), ("d", "s"))
+        ]
+    ):
         yield
 
 
@@ -35,26 +68,17 @@ def partition_node(
     directions: Sequence[str] = ("inbound", "outbound"),
 ) -> Iterator[None]:
     """Drops the packets between `node` and `peers`; by default all processes and all clients."""
-    if NAMESPACE_PATH.readlink() == INITIAL_NAMESPACE:
-        raise RuntimeError("partition_node() must run inside enter_network_namespace()")
     address = get_ip_address(node)
     peer_addresses = ",".join(set(map(get_ip_address, peers or cluster.get_nodes())) - {address})
-    script = [
-        "add table ip partition",
-        "add chain ip partition input { type filter hook input priority 0; }",
-    ]
+    matches = []
     for direction in directions:
         own_end, peer_end = {"inbound": ("d", "s"), "outbound": ("s", "d")}[direction]
-        matches = [f"ip {own_end}addr {address} ip {peer_end}addr {{{peer_addresses}}}"]
+        matches.append(f"ip {own_end}addr {address} ip {peer_end}addr {{{peer_addresses}}}")
         if peers is None:
             url = urlsplit(node["http_url"])
             matches.append(f"ip {own_end}addr {url.hostname} tcp {own_end}port {url.port}")
-        script += [f"add rule ip partition input {match} drop" for match in matches]
-    subprocess.run(["nft", "--file", "-"], input="\n".join(script), text=True, check=True)
-    try:
+    with drop_packets(matches):
         yield
-    finally:
-        subprocess.run(["nft", "delete", "table", "ip", "partition"], check=True)
 
 
 @contextlib.contextmanager

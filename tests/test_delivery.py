@@ -111,6 +111,40 @@ def test_resume_finishes_the_output_of_a_killed_client(cluster, query_path, tmp_
     assert "is complete" in cluster.run("resume", output_path).stderr
 
 
+def test_d14_resume_reads_the_version_of_a_query_that_was_killed_before_its_first_buffer(
+    cluster, dataset_name, tmp_path
+):
+    query_path, output_path = tmp_path / "query.json", tmp_path / "output.nc"
+    cluster.run("generate", dataset_name, "--days", 4, "--resolution", 10, "--seed", 1)
+    query_path.write_text(json.dumps({"dataset": dataset_name, "variables": ["sst"]}))
+    cluster.run("query", query_path, "-o", tmp_path / "expected.nc")
+    with (
+        start_stream_proxy(cluster, [("hold", 0)]) as (view, _),
+        view.spawn("query", query_path, "-o", output_path) as process,
+    ):
+        try:
+            staged_path = get_partial_directory(output_path) / "staged"
+            wait_until(staged_path.exists, "the query is accepted")
+        finally:
+            process.kill()
+    cluster.run("generate", dataset_name, "--days", 5, "--resolution", 10, "--seed", 2)
+
+    cluster.run("resume", output_path)
+
+    assert read_output(output_path) == read_output(tmp_path / "expected.nc")
+
+
+def test_d14_python_cursor_pins_the_version_before_the_first_buffer(cluster, client, dataset_name):
+    cluster.run("generate", dataset_name, "--days", 4, "--resolution", 10, "--seed", 1)
+    query = client.query({"dataset": dataset_name, "variables": ["sst"]})
+    expected_buffers = list_buffers(query.stream())
+    with query.stream() as stream:
+        cursor = stream.read_cursor()
+    cluster.run("generate", dataset_name, "--days", 5, "--resolution", 10, "--seed", 2)
+
+    assert list_buffers(query.stream(cursor)) == expected_buffers
+
+
 def test_resume_continues_a_cancelled_job_on_a_deleted_dataset(cluster, dataset_name, tmp_path):
     query_path, output_path = tmp_path / "query.json", tmp_path / "output.nc"
     cluster.run(

@@ -9,7 +9,7 @@ import pytest
 
 import nearcut
 from harness.cluster import start_cluster, wait_until
-from harness.faults import enter_network_namespace, partition_node
+from harness.faults import enter_network_namespace, isolate_nodes, partition_node
 from harness.gateway import GatewayClient, add_user, list_gateway_clients
 from harness.network import can_create_namespaces
 
@@ -56,8 +56,11 @@ def test_partitioned_gateway_refuses_a_user_who_lost_access(own_cluster, denial,
         assert list_gateway_clients(own_cluster)[1].send_request(*request).status in (200, 204)
 
         response = clients[0].send_request("GET", "/v1/datasets/sst")
-        assert (response.status, response.getheader("Retry-After")) == (503, "1")
-        assert "retry at another gateway" in json.load(response)["error"]["message"]
+        if "storage" in unreachable_roles:
+            assert (response.status, response.getheader("Retry-After")) == (503, "1")
+            assert "retry at another gateway" in json.load(response)["error"]["message"]
+        else:
+            assert response.status == expected_status
         assert get_dataset_status(clients[1]) == expected_status
         # Each client starts at a random gateway.
         for _ in range(8):
@@ -76,7 +79,7 @@ def test_resumed_gateway_refuses_a_token_that_was_revoked_during_its_pause(own_c
         with own_cluster.pause_node(gateway):
             assert list_gateway_clients(own_cluster)[1].send_request(*REVOCATION).status == 200
 
-        assert get_dataset_status(client) == 503
+        assert get_dataset_status(client) == 401
 
 
 def test_revocation_fails_while_most_witnesses_cannot_confirm_it(own_cluster):
@@ -90,6 +93,27 @@ def test_revocation_fails_while_most_witnesses_cannot_confirm_it(own_cluster):
     assert "did not confirm it; repeat the command" in result.stderr
 
 
+def test_d12_new_witnesses_acknowledge_no_revocation_while_the_former_ones_lack_it(own_cluster):
+    client, other_gateway = add_user(own_cluster, "alice")[0], list_gateway_clients(own_cluster)[1]
+
+    def count_storage_nodes():
+        return len(other_gateway.request_json("GET", "/v1/replication")["nodes"])
+
+    with contextlib.ExitStack() as cleanup:
+        with isolate_nodes(
+            [own_cluster.get_nodes("compute")[0], *own_cluster.get_nodes("storage")[:2]]
+        ):
+            arguments = ("cluster", "up", "--dir", own_cluster.directory, "--storage", 4)
+            cleanup.enter_context(own_cluster.spawn(*arguments))
+            wait_until(lambda: count_storage_nodes() == 4, "the new node has registered")
+
+            statuses = other_gateway.send_request(*REVOCATION).status, get_dataset_status(client)
+
+        assert statuses == (503, 200)
+        wait_until(lambda: other_gateway.send_request(*REVOCATION).status == 200, "it succeeds")
+        assert get_dataset_status(client) in (401, 503)
+
+
 def test_nodes_that_restart_from_stale_catalogs_do_not_confirm_each_other(own_cluster, tmp_path):
     token = add_user(own_cluster, "alice")[0].token
     nodes = [*own_cluster.get_nodes("storage")[1:], own_cluster.get_nodes("compute")[0]]
@@ -101,6 +125,8 @@ def test_nodes_that_restart_from_stale_catalogs_do_not_confirm_each_other(own_cl
         own_cluster.kill_node(node)
 
     with contextlib.ExitStack() as cleanup:
+        pause = cleanup.enter_context(contextlib.ExitStack())
+        pause.enter_context(own_cluster.pause_node(own_cluster.get_nodes("storage")[0]))
         for node in nodes:
             shutil.copy(stale_path, node["data_dir"])
             process = own_cluster.spawn("node", "--config", node["config_path"])
@@ -108,7 +134,14 @@ def test_nodes_that_restart_from_stale_catalogs_do_not_confirm_each_other(own_cl
         clients = [GatewayClient(node["http_url"], token) for node in nodes]
         wait_until(lambda: all(map(get_dataset_status, clients)), "the nodes serve")
 
-        assert [client.send_request("GET", "/v1/node").status for client in clients] == [503] * 3
+        def list_statuses():
+            statuses = [client.send_request("GET", "/v1/node").status for client in clients]
+            assert 200 not in statuses
+            return statuses
+
+        assert list_statuses() == [503] * 3
+        pause.close()
+        wait_until(lambda: list_statuses() == [401] * 3, "the nodes copy the current catalog")
 
 
 @pytest.mark.parametrize("failing_role", ["storage", "compute"])

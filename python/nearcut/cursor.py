@@ -56,6 +56,9 @@ class Cursor(NamedTuple):
         partial_segments = [[key, *prefix] for key, prefix in self.partial_segments.items()]
         return {"version": CURSOR_VERSION, **self._asdict(), "partial_segments": partial_segments}
 
+    def to_text(self) -> str:
+        return json.dumps(self.to_json(), separators=(",", ":"))
+
 
 def insert_index(ranges: Ranges, range_index: int, index: int) -> Ranges:
     """Inserts `index` before `ranges[range_index]`, and merges adjacent ranges."""

@@ -2,7 +2,6 @@
 
 import enum
 import io
-import json
 import math
 import struct
 from dataclasses import dataclass, field

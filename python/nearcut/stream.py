@@ -201,7 +201,7 @@ class ResultStream:
         """
         while self._run.cursor is None:
             self._receive_frame()
-        return json.dumps(self._run.cursor.to_json())
+        return self._run.cursor.to_text()
 
     def close(self) -> None:
         """Disconnects, which stops the job."""

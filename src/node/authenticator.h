@@ -29,8 +29,7 @@ class RequestRateLimiter {
 class TokenAuthenticator {
  public:
   /// The arguments must outlive the authenticator.
-  TokenAuthenticator(const NodeConfig& config, const CatalogCache& catalog,
-                     CatalogLease& lease)
+  TokenAuthenticator(const NodeConfig& config, const CatalogCache& catalog, CatalogLease& lease)
       : config_(config), catalog_(catalog), lease_(lease) {}
 
   /// Returns ErrorCode::unauthenticated, resource_exhausted above the user's request rate, or

@@ -72,7 +72,8 @@ bool LeaseProtocol::is_confirmed_at(nanoseconds time) {
     return true;
   }
   const auto view = environment_.get_view();
-  return time < confirmation_time_ + kLeaseDuration && is_holder(*view) && view->version.revision() >= required_revision_;
+  return time < confirmation_time_ + kLeaseDuration && is_holder(*view) &&
+         view->version.revision() >= required_revision_;
 }
 
 Status LeaseProtocol::renew_lease() {

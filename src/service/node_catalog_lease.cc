@@ -240,9 +240,9 @@ Status NodeCatalogLease::maintain_configuration() {
   const auto members = membership_.get_members();
   const auto maintainer = std::ranges::find_if(*members, &Member::is_live);
   // The first node of a new cluster must not become its only witness.
-  const bool is_premature =
-      get_view()->version.revision() == 0 &&
-      std::ranges::count(*members, NodeRole::storage, &Member::role) < kMinFaultTolerantWitnessCount;
+  const bool is_premature = get_view()->version.revision() == 0 &&
+                            std::ranges::count(*members, NodeRole::storage, &Member::role) <
+                                kMinFaultTolerantWitnessCount;
   if (maintainer == members->end() || maintainer->id != node_id_ || is_premature ||
       !protocol_.needs_reconfiguration()) {
     maintained_revision_ = revision;

@@ -20,7 +20,8 @@ class Download final : private ResultConsumer {
       : destination_(destination),
         options_(options),
         request_(std::move(request)),
-        mode_(request_.cursor && request_.cursor->result_bytes > 0 ? WriterMode::resume : WriterMode::create),
+        mode_(request_.cursor && request_.cursor->result_bytes > 0 ? WriterMode::resume
+                                                                   : WriterMode::create),
         is_resumption_(is_request_stored),
         is_request_stored_(is_request_stored) {}
 
@@ -182,7 +183,7 @@ Result<Json> resume_download(const Connection& connection, const DownloadOptions
   const bool was_job_cancelled_earlier = code == ErrorCode::cancelled && !download.was_accepted();
   if (download.is_staged_output_missing() && request.cursor) {
     request.cursor = Cursor{.computation_id = request.cursor->computation_id,
- .pinned_versions = request.cursor->pinned_versions};
+                            .pinned_versions = request.cursor->pinned_versions};
   } else if (!was_job_cancelled_earlier) {
     return statistics;
   }
