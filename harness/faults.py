@@ -51,9 +51,10 @@ def drop_packets(matches: Sequence[str]) -> Iterator[None]:
 def isolate_nodes(nodes: Sequence[JsonObject]) -> Iterator[None]:
     """Lets `nodes` reach only each other and clients, also if the cluster gains nodes."""
     addresses = ",".join(map(get_ip_address, nodes))
+    allowed_addresses = f"{addresses},{CLIENT_ADDRESS}"
     with drop_packets(
         [
-            f"ip {own_end}addr {{{addresses}}} ip {peer_end}addr != {{{addresses},{CLIENT_ADDRESS}}}"
+            f"ip {own_end}addr {{{addresses}}} ip {peer_end}addr != {{{allowed_addresses}}}"
             for own_end, peer_end in (("s", "d"), ("d", "s"))
         ]
     ):

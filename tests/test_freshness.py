@@ -59,11 +59,11 @@ def test_d10_gateway_without_etcd_runs_the_latest_filter_version(own_cluster):
     query = QUERY | {"filters": [{"name": "constant"}]}
     register_constant_filter(own_cluster, 1)
     with connect_to_gateway(own_cluster, 0) as client:
-        assert (client.query(query).to_xarray()["sst"] == 1).all()
+        assert (client.query(query).to_xarray()["sst_copy"] == 1).all()
         with cut_off_from_etcd(own_cluster, "compute"):
             register_constant_filter(own_cluster, 2)
 
-            assert (client.query(query).to_xarray()["sst"] == 2).all()
+            assert (client.query(query).to_xarray()["sst_copy"] == 2).all()
 
 
 def test_d11_gateway_and_storage_node_without_etcd_read_the_latest_versions(own_cluster):

@@ -65,9 +65,27 @@ Result<VersionRecord> VersionResolver::find_version(const std::string& name,
 Result<std::shared_ptr<const Dataset>> VersionResolver::load_version(const VersionRecord& record,
                                                                      std::int64_t time_index) {
   const CacheKey key{record.generation(), time_index};
+  std::unique_lock lock(mutex_);
   if (auto cached = find_cached(key)) {
     return cached;
   }
+  const auto [entry, is_first] = running_loads_.try_emplace(key);
+  if (is_first) {
+    entry->second =
+        std::async(std::launch::deferred, &VersionResolver::read_version, this, record, time_index);
+  }
+  const std::shared_future<LoadResult> load = entry->second;
+  lock.unlock();
+  load.wait();
+  if (is_first) {
+    lock.lock();
+    running_loads_.erase(key);
+  }
+  return load.get();
+}
+
+VersionResolver::LoadResult VersionResolver::read_version(const VersionRecord& record,
+                                                          std::int64_t time_index) {
   const auto blobs = load_suffix_blobs(record.blob_ids_size(), time_index, [&](std::int64_t index) {
     return blobs_.load_blob(record.blob_ids(static_cast<int>(index)));
   });
@@ -84,7 +102,7 @@ Result<std::shared_ptr<const Dataset>> VersionResolver::load_version(const Versi
     blob_bytes += blob.size();
   }
   // Vectors and small allocations take up to three times the encoded size.
-  add_to_cache({key, 3 * blob_bytes, dataset});
+  add_to_cache({{record.generation(), time_index}, 3 * blob_bytes, dataset});
   return dataset;
 }
 
@@ -94,7 +112,6 @@ Result<std::shared_ptr<const Dataset>> VersionResolver::load_suffix(const Versio
 }
 
 std::shared_ptr<const Dataset> VersionResolver::find_cached(const CacheKey& key) {
-  const std::lock_guard lock(mutex_);
   const auto entry = std::ranges::find(cache_, key, &CacheEntry::key);
   if (entry == cache_.end()) {
     return nullptr;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <future>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -39,6 +41,7 @@ class VersionResolver {
  private:
   /// The generation of the version, and the `time_index` of load_version().
   using CacheKey = std::pair<std::string, std::int64_t>;
+  using LoadResult = Result<std::shared_ptr<const Dataset>>;
 
   struct CacheEntry {
     CacheKey key;
@@ -46,6 +49,8 @@ class VersionResolver {
     std::shared_ptr<const Dataset> dataset;
   };
 
+  [[nodiscard]] LoadResult read_version(const VersionRecord& record, std::int64_t time_index);
+  /// Requires `mutex_`.
   [[nodiscard]] std::shared_ptr<const Dataset> find_cached(const CacheKey& key);
   void add_to_cache(CacheEntry entry);
 
@@ -56,6 +61,8 @@ class VersionResolver {
   std::mutex mutex_;
   /// The most recently used first.
   std::list<CacheEntry> cache_;
+  /// Concurrent requests share one load, so that memory does not grow with their number.
+  std::map<CacheKey, std::shared_future<LoadResult>> running_loads_;
 };
 
 /// The message lists the datasets that are not restricted.
