@@ -16,6 +16,14 @@ MEMORY_BUDGET_BYTES = 128 * 2**20
 MAX_REREAD_FRACTION = 0.25
 SHARDS_PER_APPEND = 16
 BUFFER_ID = struct.Struct("<2q")
+# These hold under one fault. All other guarantees also hold under overlapping faults.
+AVAILABILITY_GUARANTEES = {
+    "completion",
+    "finished_work",
+    "ingest_availability",
+    "registration_availability",
+    "change_availability",
+}
 
 
 @dataclass
@@ -113,8 +121,25 @@ def check_registration(record):
     for query in record.queries:
         yield from check_delivery(query)
         values = {value for buffer in query.buffers for value in np.unique(buffer.data)}
-        if values != {record.value}:
+        if values - {record.value} or (query.statistics and not values):
             yield "filter_durability", f"version {record.version} gave {values=}"
+
+
+def check_changes(records):
+    """A change that failed may take effect at any time until a later one is acknowledged."""
+    permitted_states_by_subject = collections.defaultdict(set)
+    for index, record in enumerate(records):
+        label = f"change {index} of the {record.subject} to state={record.state}"
+        permitted_states = permitted_states_by_subject[record.subject]
+        if not record.error:
+            permitted_states.clear()
+        elif not record.is_error_excused:
+            yield "change_availability", f"{label}: {record.error}"
+        permitted_states.add(record.state)
+        if not permitted_states.issuperset(record.observed_states):
+            yield "freshness", f"{label}: {record.observed_states=}, {permitted_states=}"
+        for error in record.read_errors:
+            yield "completion", f"a read after {label}: {error!r}"
 
 
 def find_violations(history, get_answer):
@@ -129,6 +154,8 @@ def find_violations(history, get_answer):
     for record in history.registrations:
         for guarantee, message in check_registration(record):
             violations[guarantee].append(f"filter with value {record.value}: {message}")
+    for guarantee, message in check_changes(history.changes):
+        violations[guarantee].append(message)
     for sample in history.peak_memory_samples:
         for node_id, peak_bytes in sample.items():
             if exceeds_memory_limit(peak_bytes, MEMORY_BUDGET_BYTES):

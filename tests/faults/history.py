@@ -55,12 +55,40 @@ class RegistrationRecord:
 
 
 @dataclass
+class ChangeRecord:
+    """A replacement, deletion, revocation or rotation, and the reads until the next one."""
+
+    subject: str
+    # The state that the change leaves if it takes effect.
+    state: object
+    error: str | None = None
+    # Whether faults permitted the error.
+    is_error_excused: bool = False
+    observed_states: list = field(default_factory=list)
+    read_errors: list = field(default_factory=list)
+
+
+@dataclass
 class History:
     queries: list = field(default_factory=list)
     ingests: list = field(default_factory=list)
     registrations: list = field(default_factory=list)
+    changes: list = field(default_factory=list)
     peak_memory_samples: list = field(default_factory=list)
     crashed_node_ids: set = field(default_factory=set)
+
+    def excuse_failures(self):
+        """Permits the failures of the registrations and changes so far, and of their reads."""
+        for registration in self.registrations:
+            registration.error = None
+            registration.queries = [query for query in registration.queries if not query.error]
+        for change in self.changes:
+            change.is_error_excused = True
+            change.read_errors.clear()
+
+
+def describe_failure(process):
+    return f"exit status {process.returncode}: {process.stderr}"
 
 
 class RecordingResponse:

@@ -122,6 +122,8 @@ def read_after_second_failure(workload, target_node):
         workload.read_appended_dataset(gateway_index)
         for registration in workload.history.registrations[gateway_index::GATEWAY_COUNT]:
             workload.run_registered_filter(registration, gateway_index)
+    for subject in ("dataset", "user"):
+        workload.change_client.observe_state(subject)
 
 
 def run_scenario(sources, role, fault, **cluster_options):

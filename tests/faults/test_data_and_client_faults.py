@@ -47,11 +47,14 @@ def test_queries_survive_a_node_failure_while_etcd_has_no_quorum(sources, fault,
             cluster.start()
             # Writes may fail without a quorum, but must be safe to repeat.
             registration_count = len(workload.history.registrations) + 1
+            change_count = len(workload.history.changes) + 1
             ingest_count = len(workload.history.ingests) + 1
             workload.wait_for_ingests(ingest_count + 2)
         del workload.history.ingests[:ingest_count]
         for registration in workload.history.registrations[:registration_count]:
             registration.error = None
+        for change in workload.history.changes[:change_count]:
+            change.is_error_excused = True
         workload.record_processes()
     check_workload(workload)
 

@@ -19,8 +19,16 @@ from harness.registered_filters import compile_filter
 from harness.replicas import list_shards
 from harness.source_files import write_random_series, write_source_file
 
+from .changes import ChangeClient
 from .checker import MEMORY_BUDGET_BYTES, Answer
-from .history import History, IngestRecord, QueryRecord, RegistrationRecord, run_recorded_query
+from .history import (
+    History,
+    IngestRecord,
+    QueryRecord,
+    RegistrationRecord,
+    describe_failure,
+    run_recorded_query,
+)
 
 GATEWAY_COUNT = 3
 # The scans together need about 4 s at this rate.
@@ -31,6 +39,7 @@ APPENDED_SEGMENT_LENGTH = 4
 APPEND_INTERVAL_SECONDS = 0.3
 READ_INTERVAL_SECONDS = 0.1
 REGISTRATION_INTERVAL_SECONDS = 1
+CHANGE_INTERVAL_SECONDS = 0.5
 # The constant in the compiled filter that each registration replaces.
 PLACEHOLDER_VALUE = 1234.56789
 
@@ -76,10 +85,6 @@ def write_sparse_source(path):
     return write_source_file(
         path, {"sst": (sst, {}), "quality_level": (quality, {})}, lat, lon, days
     )
-
-
-def describe_failure(process):
-    return f"exit status {process.returncode}: {process.stderr}"
 
 
 class Sources:
@@ -132,7 +137,7 @@ class Sources:
 
 
 class Workload:
-    """Scans through gateway 0, and loops of appends, small queries and filter registrations."""
+    """Scans through gateway 0, and loops of appends, small queries, registrations and changes."""
 
     def __init__(self, cluster, sources):
         self.cluster = cluster
@@ -143,16 +148,22 @@ class Workload:
         self.uuids = {
             name: cluster.run_json("dataset", "show", name)["uuid"] for name in SEGMENT_SHAPES
         }
+        self.change_client = ChangeClient(cluster, sources, self.history)
         self._is_stopping = threading.Event()
         self._disk_lock = threading.Lock()
         self._erased_shards = collections.defaultdict(set)
         self._known_shards = set(self._find_shard_holders())
 
     @contextlib.contextmanager
-    def run_clients(self):
-        loops = (self._append_repeatedly, self._read_repeatedly, self._register_repeatedly)
+    def run_clients(self, has_loops=True):
+        loops = (
+            self._append_repeatedly,
+            self._read_repeatedly,
+            self._register_repeatedly,
+            self._change_repeatedly,
+        )
         self._executor = ThreadPoolExecutor(len(SCANS) + len(loops))
-        self._futures = [self._executor.submit(loop) for loop in loops]
+        self._futures = [self._executor.submit(loop) for loop in loops if has_loops]
         try:
             yield
         finally:
@@ -213,15 +224,19 @@ class Workload:
     def wait_for_ingests(self, count):
         wait_until(lambda: len(self.history.ingests) >= count, f"{count} appends have ended")
 
+    def wait_for_changes(self, count):
+        wait_until(lambda: len(self.history.changes) >= count, f"{count} changes have ended")
+
     def read_appended_dataset(self, gateway_index):
         record = QueryRecord("appended", APPENDED_QUERY, self.acknowledged_version)
         self.history.queries.append(run_recorded_query(self.cluster, record, gateway_index))
 
-    def run_registered_filter(self, registration, gateway_index):
+    def run_registered_filter(self, registration, gateway_index, is_latest=False):
         if registration.version is not None:
+            version = {} if is_latest else {"version": registration.version}
             query = APPENDED_QUERY | {
                 "box": {"lat": [-90, -80], "lon": [-180, -170]},
-                "filters": [{"name": "constant", "version": registration.version}],
+                "filters": [{"name": "constant", **version}],
             }
             record = QueryRecord("constant", query)
             registration.queries.append(run_recorded_query(self.cluster, record, gateway_index))
@@ -288,7 +303,13 @@ class Workload:
         registrations = self.history.registrations
         while not self._is_stopping.wait(REGISTRATION_INTERVAL_SECONDS):
             registrations.append(self._register_filter(value=len(registrations) + 1))
-            self.run_registered_filter(registrations[-1], len(registrations) % GATEWAY_COUNT)
+            for is_latest in (True, False):
+                gateway_index = (len(registrations) + is_latest) % GATEWAY_COUNT
+                self.run_registered_filter(registrations[-1], gateway_index, is_latest)
+
+    def _change_repeatedly(self):
+        while not self._is_stopping.wait(CHANGE_INTERVAL_SECONDS):
+            self.change_client.apply_next_change()
 
 
 @contextlib.contextmanager
