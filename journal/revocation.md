@@ -1,5 +1,7 @@
 # Revocation without a dependency on etcd
 
+Replaced by [one lease for the whole catalog](catalog-freshness.md).
+
 ## Problem
 
 Nodes checked tokens against their cached catalog. A gateway that was paused or cut off from etcd
