@@ -201,6 +201,7 @@ class QueryRun {
       };
     }
     coordinator_id_ = request.coordinator_id;
+    placement_check_.emplace(gateway_.context.catalog);
     gateway_.scheduler.start_job(std::move(request), channel_);
     report_.state = JobState::running;
     publish_report();
@@ -229,6 +230,12 @@ class QueryRun {
     failure_ = describe_unreadable_segments(
         job_->get_plan().sources, outcome.unreadable_segment_ids, outcome.status.error().message);
     failure_.is_segment_list_complete &= outcome.unchecked_task_count == 0;
+    if (Status status = placement_check_->confirm_failure(
+            job_->get_plan().sources, outcome.unreadable_segment_ids, failure_.error);
+        !status) {
+      failure_ = {};
+      return status;
+    }
     return tl::make_unexpected(failure_.error);
   }
 
@@ -311,6 +318,7 @@ class QueryRun {
   std::optional<AdmissionService::Registration> admission_;
   /// 0 until the job runs.
   CoordinatorId coordinator_id_ = 0;
+  std::optional<PlacementCheck> placement_check_;
   JobStatistics statistics_;
   std::uint64_t result_bytes_ = 0;
   double queued_seconds_ = 0;

@@ -12,7 +12,7 @@
 #include "node/services.h"
 #include "node/status_service.h"
 #include "node/user_service.h"
-#include "service/access_lease.h"
+#include "service/node_catalog_lease.h"
 
 namespace nearcut {
 namespace {
@@ -83,7 +83,7 @@ class Node {
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<Transport> transport_;
   std::optional<Rpc> rpc_;
-  std::optional<AccessLease> access_lease_;
+  std::optional<NodeCatalogLease> catalog_lease_;
   std::optional<TokenAuthenticator> authenticator_;
   std::optional<NodeContext> context_;
   ServiceList services_;
@@ -143,10 +143,13 @@ Status Node::open_listeners() {
 
 Status Node::start_services() {
   rpc_.emplace(loop_, *transport_);
-  access_lease_.emplace(*rpc_, catalog_, membership_);
-  authenticator_.emplace(config_, catalog_, *access_lease_);
+  catalog_lease_.emplace(record_, *rpc_, etcd_, catalog_, membership_);
+  metrics_.add_counter("nearcut_catalog_unconfirmed_requests_total",
+                       "Requests refused because the cached catalog may be outdated",
+                       [this] { return catalog_lease_->get_failure_count(); });
+  authenticator_.emplace(config_, catalog_, *catalog_lease_);
   context_.emplace(NodeContext{config_, record_, memory_, loop_, *transport_, *rpc_, *http_server_,
-                               etcd_, catalog_, membership_, *access_lease_, metrics_});
+                               etcd_, catalog_, membership_, *catalog_lease_, metrics_});
   services_.push_back(create_status_service(*context_, services_));
   services_.push_back(create_user_service(*context_));
   NEARCUT_RETURN_IF_ERROR(create_services(*context_, services_));
@@ -157,7 +160,7 @@ Status Node::start_services() {
     const auto member = membership_.find_member(id);
     return member ? std::optional(member->transport_address) : std::nullopt;
   });
-  access_lease_->start();
+  catalog_lease_->start();
   http_server_->start(std::bind_front(&TokenAuthenticator::authenticate_token, &*authenticator_));
   return {};
 }
@@ -175,7 +178,7 @@ Node::~Node() {
   }
   if (context_) {
     http_server_->stop();
-    access_lease_->stop();
+    catalog_lease_->stop();
   }
   loop_.stop();
   while (!services_.empty()) {
