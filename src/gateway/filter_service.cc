@@ -150,6 +150,7 @@ Status FilterService::register_filter(HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const Json manifest, inspect_filter_code(label, code));
   NEARCUT_RETURN_IF_ERROR(data_.store_blob(code));
   NEARCUT_ASSIGN_OR_RETURN(const Json record, commit_version(manifest, exchange.get_user()));
+  NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.publish_writes());
   return exchange.send_json(record);
 }
 
