@@ -8,6 +8,18 @@ import xarray as xr
 TRACK = {"time": ["2020-01-02 06:00", "2020-01-20 00:00"], "lat": [-1.5, 12], "lon": [200.25, -30]}
 TRACK_TEXTS = {
     "plain": "time,lat,lon\n2020-01-02 06:00,-1.5,200.25\n2020-01-20 00:00,12,-30",
+    "p46_total_row": (
+        "station,time,lat,lon\nA,2020-01-02 06:00,-1.5,200.25\nB,2020-01-20 00:00,12,-30\n"
+        "Total,,10.5,170.25\n"
+    ),
+    "p51_quoted_line_break_and_unicode_minus": (
+        '"first\nnote",time,lat,lon\n"see ""x""\n3,4",2020-01-02 06:00,\u22121.5,200.25\n'
+        ",2020-01-20\u00a000:00,12\u00a0,\u221230\n"
+    ),
+    "quotes_inside_fields": (
+        'net,time,lat,lon\n5",2020-01-02 06:00,-1.5,200.25\n7",2020-01-20 00:00,12,-30\n'
+    ),
+    "units_row": "time,lat,lon\nUTC,°N,deg\n2020-01-02 06:00,-1.5,200.25\n2020-01-20 00:00,12,-30",
     "erddap": (
         "longitude,latitude,time\ndegrees_east,degrees_north,UTC\n"
         "200.25,-1.5,2020-01-02 06:00\n-30,12,2020-01-20 00:00\n"
@@ -57,7 +69,9 @@ def test_polygon_is_read_from_geojson(run_with_file, tmp_path):
         ("--points", "lat,lon\n1,5,2,5\n", "line 2: it has 4 fields"),
         ("--points", "lat,lon\n1,2\n\n3\n", "line 4: lon is ''"),
         ("--track", "time,lat,lon\n01/02/2020,1,2\n", "line 2: date '01/02/2020' is ambiguous"),
-        ("--points", 'lat,lon,note\n1,2,"see\n3,4"\n', "line 2: a quoted field"),
+        ("--points", 'lat,lon,note\n1,2,"see\n3,4\n', "line 2: a quoted field does not end"),
+        ("--points", "id,lat,lon\nA,1,2\nSubtotal,1,2\nB,3,4\n", "line 4: it follows a row"),
+        ("--track", "time,lat,lon\n43831,1,2\n", "line 2: time '43831' looks like a spreadsheet"),
         ("--polygon", "POLYGON ((1 2))", "not valid JSON"),
     ],
 )

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "catalog/dataset.pb.h"
 #include "catalog/dataset_validation.h"
+#include "grid/metadata_corrections.h"
 #include "storage/shard_descriptor.h"
 
 namespace nearcut {
@@ -13,6 +14,7 @@ using StoredAttributes = google::protobuf::RepeatedPtrField<stored::Attribute>;
 using StoredNumbers = google::protobuf::RepeatedField<double>;
 
 constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kCorrectionVersion = 1;
 /// Keeps time indices far from overflow.
 constexpr std::int64_t kMaxPageTimeBegin = std::int64_t{1} << 40;
 
@@ -174,6 +176,7 @@ void encode_extent(const TimeExtent& extent, stored::ExtentStart& output) {
 
 std::string encode_page(const Dataset& dataset, IndexRange time) {
   stored::TimePage page;
+  page.set_correction_version(kCorrectionVersion);
   page.set_time_begin(time.begin);
   encode_cells(*dataset.grid.time, shift_range(time, -dataset.omitted_step_count),
                *page.mutable_cells());
@@ -201,8 +204,15 @@ Result<stored::TimePage> parse_page(const std::string& blob) {
   return page;
 }
 
-Status append_page(const std::string& blob, Dataset& dataset, Axis& time) {
-  NEARCUT_ASSIGN_OR_RETURN(stored::TimePage page, parse_page(blob));
+void correct_last_packing(DatasetVariable& variable) {
+  Packing& packing = variable.packings.back();
+  add_floating_point_fill_value(variable.stored_type, packing);
+  if (has_sentinel_flags(variable.attributes, packing)) {
+    mark_sentinel_flags_missing(variable.attributes, packing);
+  }
+}
+
+Status append_page(stored::TimePage page, Dataset& dataset, Axis& time) {
   const auto add_extent = [&dataset](const stored::ExtentStart& start) {
     dataset.extents.push_back({{start.time_begin(), start.time_begin()}, start.generation()});
   };
@@ -223,6 +233,9 @@ Status append_page(const std::string& blob, Dataset& dataset, Axis& time) {
       dataset.variables[packing.variable_index()].packings.push_back(
           {packing.time_begin(), packing.scale(), packing.offset(),
            decode_numbers(packing.missing_values()), packing.valid_min(), packing.valid_max()});
+      if (page.correction_version() < kCorrectionVersion) {
+        correct_last_packing(dataset.variables[packing.variable_index()]);
+      }
     }
   }
   return {};
@@ -271,15 +284,21 @@ Result<Dataset> assemble_dataset_from_blobs(const std::string& name, std::int64_
   dataset.name = name;
   dataset.version = version;
   auto time = std::make_shared<Axis>(*dataset.grid.time);
+  bool needs_correction = false;
   for (const std::string& blob : std::span(blobs).subspan(1)) {
-    NEARCUT_RETURN_IF_ERROR(append_page(blob, dataset, *time));
+    NEARCUT_ASSIGN_OR_RETURN(stored::TimePage page, parse_page(blob));
+    needs_correction |= page.correction_version() < kCorrectionVersion;
+    NEARCUT_RETURN_IF_ERROR(append_page(std::move(page), dataset, *time));
   }
   std::int64_t extent_end = dataset.omitted_step_count + time->size();
   for (auto extent = dataset.extents.rbegin(); extent != dataset.extents.rend(); ++extent) {
     extent->time.end = std::exchange(extent_end, extent->time.begin);
   }
-  dataset.grid.time = std::move(time);
+  dataset.grid.time = time;
   NEARCUT_RETURN_IF_ERROR(validate_dataset(dataset));
+  if (needs_correction) {
+    correct_time_axis(dataset.grid.calendar, *time);
+  }
   return dataset;
 }
 

@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "cli/query_arguments.h"
 #include "cli/segment_shape_option.h"
+#include "cli/source_options.h"
 #include "filters/sandbox/registered_filter.h"
 #include "plan/query.h"
 
@@ -114,9 +115,10 @@ Status try_filter(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const std::string query_text,
                            build_trial_query(arguments, manifest.name));
   NEARCUT_ASSIGN_OR_RETURN(const auto segment_shape, parse_segment_shape(arguments));
-  NEARCUT_ASSIGN_OR_RETURN(
-      const LocalDataset local,
-      read_local_dataset(kLocalDatasetName, arguments.get_texts("--input"), segment_shape));
+  NEARCUT_ASSIGN_OR_RETURN(const CfOptions source_options, parse_source_options(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(const LocalDataset local,
+                           read_local_dataset(kLocalDatasetName, arguments.get_texts("--input"),
+                                              source_options, segment_shape));
 
   MemoryBudget budget("filter", kGibibyte);
   const FilterDefinition definition = define_registered_filter(
@@ -159,7 +161,7 @@ Command make_try_command(const Parameter& library) {
   std::ranges::copy_if(
       make_query_parameters(), std::back_inserter(command.parameters),
       [](const Parameter& parameter) { return !parameter.name.starts_with("--dataset"); });
-  return command;
+  return add_source_options(std::move(command));
 }
 
 }  // namespace

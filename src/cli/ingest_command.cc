@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/progress_line.h"
 #include "cli/segment_shape_option.h"
+#include "cli/source_options.h"
 #include "client/ingest/ingest.h"
 
 namespace nearcut {
@@ -26,20 +27,9 @@ Result<IngestMode> parse_mode(const Arguments& arguments) {
 }
 
 Result<CfOptions> parse_cf_options(const Arguments& arguments) {
-  CfOptions options;
+  NEARCUT_ASSIGN_OR_RETURN(CfOptions options, parse_source_options(arguments));
   for (const std::string& text : arguments.get_texts("--variables")) {
     std::ranges::move(split_list(text), std::back_inserter(options.variable_names));
-  }
-  if (const std::optional<std::string> text = arguments.find_text("--valid-range")) {
-    const std::vector<std::string> names = {"stored", "unpacked", "ignore"};
-    constexpr ValidRangeMode kModes[] = {ValidRangeMode::stored, ValidRangeMode::unpacked,
-                                         ValidRangeMode::ignore};
-    const std::optional<std::size_t> index = find_name(names, *text);
-    if (!index) {
-      return make_error(ErrorCode::invalid_argument, "--valid-range is '{}'; valid choices: {}",
-                        *text, join_names(names));
-    }
-    options.valid_range_mode = kModes[*index];
   }
   return options;
 }
@@ -146,7 +136,7 @@ Status run_ingest(const Arguments& arguments) {
 }  // namespace
 
 Command make_ingest_command() {
-  return {
+  Command command{
       .name = "ingest",
       .summary = "Load NetCDF files and Zarr stores into a dataset",
       .examples = {"nearcut ingest sst /archive/sst --variables sst,quality_level",
@@ -174,9 +164,6 @@ Command make_ingest_command() {
             .help =
                 "Replace the dataset even if the files lack some of its steps, cells or variables",
             .type = ValueType::flag},
-           {.name = "--valid-range",
-            .help = "The units of the files' valid ranges; CF specifies stored",
-            .value_name = "stored|unpacked|ignore"},
            {.name = "--standard-name",
             .help = "Correct the CF standard_name of a variable; an empty NAME removes it",
             .value_name = "VARIABLE=NAME",
@@ -194,6 +181,7 @@ Command make_ingest_command() {
             .value_name = "SIZE",
             .default_value = "1GiB"}},
       .run = run_ingest};
+  return add_source_options(std::move(command));
 }
 
 }  // namespace nearcut

@@ -1,9 +1,10 @@
 #include "cli/position_file.h"
 
 #include <algorithm>
-#include <boost/tokenizer.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "base/lines.h"
 #include "cli/argument_text.h"
@@ -14,15 +15,52 @@ namespace {
 
 using Fields = std::vector<std::string>;
 
-Fields split_fields(std::string_view line, char delimiter) {
-  using Separator = boost::escaped_list_separator<char>;
-  const boost::tokenizer<Separator, std::string_view::const_iterator> tokens(
-      line, Separator("", std::string(1, delimiter), "\""));
+using Lines = std::span<const std::string_view>;
+
+struct Record {
   Fields fields;
-  for (const std::string& token : tokens) {
-    fields.emplace_back(trim_whitespace(token));
+  /// 0 if a quoted field does not end.
+  std::size_t line_count = 0;
+};
+
+/// Reads the record that starts at the first of `lines`. A quote is special only at the start of a
+/// field, so that the one in 5" does not join lines.
+Record read_record(Lines lines, char delimiter) {
+  Record record{Fields(1)};
+  bool is_quoted = false;
+  for (std::size_t index = 0; index < lines.size() && record.line_count == 0; ++index) {
+    bool follows_closing_quote = false;
+    for (const char character : lines[index]) {
+      std::string& field = record.fields.back();
+      const bool may_open_quote =
+          std::exchange(follows_closing_quote, false) || trim_whitespace(field).empty();
+      if (character == '"' && (is_quoted || may_open_quote)) {
+        follows_closing_quote = is_quoted;
+        is_quoted = !is_quoted;
+      } else if (character == delimiter && !is_quoted) {
+        record.fields.emplace_back();
+      } else {
+        field += character;
+      }
+    }
+    record.fields.back() += ' ';
+    record.line_count = is_quoted ? 0 : index + 1;
   }
-  return fields;
+  for (std::string& field : record.fields) {
+    boost::replace_all(field, "\u00a0", " ");
+    boost::replace_all(field, "\u2212", "-");
+    field = std::string(trim_whitespace(field));
+  }
+  return record;
+}
+
+/// Returns whether the first field that is not empty labels a spreadsheet's summary row.
+bool has_summary_label(const Fields& fields) {
+  constexpr std::string_view kLabels[] = {"total", "totals", "subtotal", "grand total",
+                                          "sum",   "mean",   "average"};
+  const auto field = std::ranges::find_if_not(fields, &std::string::empty);
+  return field != fields.end() &&
+         std::ranges::count(kLabels, to_lower_case(field->substr(0, field->find(':')))) > 0;
 }
 
 /// Maps a heading such as "Latitude (degrees north)" to "lat", "lon", "date" or "time", or to "".
@@ -51,28 +89,17 @@ class PositionParser {
  public:
   explicit PositionParser(bool has_time) : has_time_(has_time) {}
 
-  Status add_line(std::string_view line) {
+  /// Reads the record at the start of `lines`, and returns the number of its lines.
+  Result<std::size_t> add_record(Lines lines) {
     if (!has_header()) {
-      return read_header(line);
+      return read_header(lines);
     }
-    if (std::ranges::count(line, '"') % 2 != 0) {
-      return make_error(ErrorCode::invalid_argument, "a quoted field must end on its line");
+    Record record = read_record(lines, delimiter_);
+    if (record.line_count == 0) {
+      return make_error(ErrorCode::invalid_argument, "a quoted field does not end");
     }
-    Fields fields = split_fields(line, delimiter_);
-    while (!fields.empty() && fields.back().empty()) {
-      fields.pop_back();
-    }
-    if (fields.empty()) {
-      return {};
-    }
-    if (fields.size() > column_count_) {
-      return make_error(ErrorCode::invalid_argument, "it has {} fields, but the header has {}",
-                        fields.size(), column_count_);
-    }
-    fields.resize(column_count_);
-    // ERDDAP writes the units below the header.
-    const bool is_units_row = positions_.empty() && fields[columns_.at("lat")] == "degrees_north";
-    return is_units_row ? Status() : add_position(fields);
+    NEARCUT_RETURN_IF_ERROR(add_row(std::move(record.fields)));
+    return record.line_count;
   }
 
   Result<Json> take_positions() {
@@ -94,9 +121,42 @@ class PositionParser {
            (!has_time_ || columns_.size() > 2);
   }
 
-  Status read_header(std::string_view line) {
+  Status add_row(Fields fields) {
+    while (!fields.empty() && fields.back().empty()) {
+      fields.pop_back();
+    }
+    if (fields.empty()) {
+      return {};
+    }
+    // A label that the first position has too is an ordinary value of its column.
+    if (positions_.empty()) {
+      is_first_row_labelled_ = has_summary_label(fields);
+    } else if (!is_first_row_labelled_ && has_summary_label(fields)) {
+      follows_summary_row_ = true;
+      return {};
+    } else if (follows_summary_row_) {
+      return make_error(ErrorCode::invalid_argument,
+                        "it follows a row with a label such as 'Total', which may be a summary or "
+                        "a position; delete or rename that row");
+    }
+    if (fields.size() > column_count_) {
+      return make_error(ErrorCode::invalid_argument, "it has {} fields, but the header has {}",
+                        fields.size(), column_count_);
+    }
+    fields.resize(column_count_);
+    // ERDDAP and many spreadsheets have the units below the header.
+    const auto has_units = [&](const std::string& key) {
+      const std::string& field = fields[columns_.at(key)];
+      return (field == "°" || field.find_first_of("dDnNeE") != std::string::npos) &&
+             classify_heading(key + field) == key;
+    };
+    const bool is_units_row = positions_.empty() && has_units("lat") && has_units("lon");
+    return is_units_row ? Status() : add_position(fields);
+  }
+
+  Result<std::size_t> read_header(Lines lines) {
     for (const char delimiter : {',', ';', '\t'}) {
-      const Fields headings = split_fields(line, delimiter);
+      const auto [headings, line_count] = read_record(lines, delimiter);
       delimiter_ = delimiter;
       column_count_ = headings.size();
       columns_.clear();
@@ -108,14 +168,23 @@ class PositionParser {
           repeated_key = key;
         }
       }
+      if (has_header() && !repeated_key.empty()) {
+        return make_error(ErrorCode::invalid_argument, "the header has two columns for '{}'",
+                          repeated_key);
+      }
       if (has_header()) {
-        return repeated_key.empty()
-                   ? Status()
-                   : make_error(ErrorCode::invalid_argument, "the header has two columns for '{}'",
-                                repeated_key);
+        return std::max<std::size_t>(line_count, 1);
       }
     }
-    return {};
+    return 1;
+  }
+
+  std::string get_time_text(const Fields& fields) const {
+    std::string text;
+    for (const char* key : {"date", "time"}) {
+      text += columns_.contains(key) ? fields[columns_.at(key)] + " " : "";
+    }
+    return text;
   }
 
   Status add_position(const Fields& fields) {
@@ -131,9 +200,13 @@ class PositionParser {
       positions_[key].push_back(*degrees);
     }
     if (has_time_) {
-      std::string text;
-      for (const char* key : {"date", "time"}) {
-        text += columns_.contains(key) ? fields[columns_.at(key)] + " " : "";
+      const std::string text = get_time_text(fields);
+      if (const double number = parse_number<double>(text).value_or(0);
+          number >= 1e4 && number < 1e5) {
+        return make_error(
+            ErrorCode::invalid_argument,
+            "time '{}' looks like a spreadsheet's day number; format the column as YYYY-MM-DD",
+            trim_whitespace(text));
       }
       NEARCUT_RETURN_IF_ERROR(parse_date_text(text));
       positions_["time"].push_back(trim_whitespace(text));
@@ -142,6 +215,8 @@ class PositionParser {
   }
 
   const bool has_time_;
+  bool is_first_row_labelled_ = false;
+  bool follows_summary_row_ = false;
   char delimiter_ = ',';
   std::size_t column_count_ = 0;
   /// Maps the results of classify_heading() to column indices.
@@ -154,10 +229,13 @@ class PositionParser {
 Result<Json> parse_position_file(std::string_view text, bool has_time) {
   PositionParser parser(has_time);
   const std::vector<std::string_view> lines = split_lines(text);
-  for (std::size_t index = 0; index < lines.size(); ++index) {
-    if (const Status status = parser.add_line(lines[index]); !status) {
-      return make_error(status.error().code, "line {}: {}", index + 1, status.error().message);
+  for (std::size_t index = 0; index < lines.size();) {
+    const Result<std::size_t> line_count = parser.add_record(Lines(lines).subspan(index));
+    if (!line_count) {
+      return make_error(line_count.error().code, "line {}: {}", index + 1,
+                        line_count.error().message);
     }
+    index += *line_count;
   }
   return parser.take_positions();
 }

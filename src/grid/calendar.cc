@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <limits>
 #include <optional>
 #include <tuple>
 #include <utility>
 
 #include "base/text.h"
 #include "grid/date_text.h"
+#include "grid/metadata_corrections.h"
 
 namespace nearcut {
 namespace {
@@ -150,6 +152,41 @@ double round_to_microsecond(double time_value) {
   return whole_seconds + std::round((time_value - whole_seconds) * 1e6) / 1e6;
 }
 
+/// Returns the error, in its own units, that `coordinate` has if its digits show that it was once
+/// a float32 or was rounded to 4 to 8 decimals.
+double estimate_rounding_error(double coordinate) {
+  if (coordinate == std::trunc(coordinate)) {
+    return 0;
+  }
+  if (static_cast<float>(coordinate) == coordinate) {
+    return std::abs(coordinate) * std::numeric_limits<float>::epsilon() / 2;
+  }
+  for (const double scale : {1e4, 1e5, 1e6, 1e7, 1e8}) {
+    if (std::round(coordinate * scale) / scale == coordinate) {
+      return 0.5 / scale;
+    }
+  }
+  return 0;
+}
+
+/// CF gives the standard and Julian calendars no year 0, but many producers count one. Only the
+/// epoch of Julian day numbers, 1 January 4713 BC, is recognizable under both conventions.
+Result<double> resolve_negative_epoch(Calendar calendar, double epoch,
+                                      std::string_view units_text) {
+  DateTime date = to_date_time(calendar, epoch);
+  if (date.year >= 0 || (calendar != Calendar::standard && calendar != Calendar::julian)) {
+    return epoch;
+  }
+  if ((date.year != -4713 && date.year != -4712) || date.month != 1 || date.day != 1) {
+    return make_error(ErrorCode::invalid_argument,
+                      "time units '{}' have a negative year, which may or may not count a year 0; "
+                      "state them in calendar 'proleptic_gregorian' with --units and --attribute",
+                      units_text);
+  }
+  date.year = -4712;
+  return to_time_value(calendar, date);
+}
+
 }  // namespace
 
 Result<Calendar> parse_calendar(std::string_view name) {
@@ -220,16 +257,23 @@ Result<TimeUnits> parse_time_units(Calendar calendar, std::string_view text) {
   NEARCUT_ASSIGN_OR_RETURN(
       const TimePeriod epoch,
       parse_time_period(calendar, text.substr(separator_offset + kSeparator.size())));
-  return TimeUnits{epoch.inclusive_min, *seconds_per_unit};
+  NEARCUT_ASSIGN_OR_RETURN(const double resolved_epoch,
+                           resolve_negative_epoch(calendar, epoch.inclusive_min, text));
+  return TimeUnits{resolved_epoch, *seconds_per_unit};
 }
 
 double decode_time_coordinate(const TimeUnits& units, double coordinate,
                               double relative_precision) {
   const double elapsed_seconds = coordinate * units.seconds_per_unit;
   const double time_value = units.epoch + elapsed_seconds;
+  const double type_error =
+      std::max(kTimeTolerance, relative_precision * std::abs(elapsed_seconds));
+  const bool is_whole_second = std::abs(std::round(time_value) - time_value) < kTimeTolerance;
+  const double digit_error =
+      is_whole_second ? 0 : estimate_rounding_error(coordinate) * units.seconds_per_unit;
   for (const double multiple : {3600.0, 60.0, 1.0}) {
     const double rounded_value = std::round(time_value / multiple) * multiple;
-    if (std::abs(rounded_value - time_value) <= relative_precision * std::abs(elapsed_seconds)) {
+    if (std::abs(rounded_value - time_value) <= std::max(type_error, digit_error)) {
       return rounded_value;
     }
   }

@@ -132,7 +132,12 @@ TEST(CalendarTest, RoundsTimeCoordinatesWithinTheirStoredPrecision) {
   EXPECT_EQ(decode_time(Calendar::standard, "days since 1970-1-1", stored_value, 0x1p-24),
             "2020-01-01T01:00:00");
   EXPECT_EQ(decode_time(Calendar::standard, "days since 1970-1-1", stored_value),
-            "2020-01-01T00:59:03.75");
+            "2020-01-01T01:00:00");
+  // No float32 has the first value, and the second is a whole second.
+  EXPECT_EQ(decode_time(Calendar::standard, "days since 1970-1-1", 18262 + 3543.5 / 86400),
+            "2020-01-01T00:59:03.5");
+  EXPECT_EQ(decode_time(Calendar::noleap, "days since 0000-1-1", 730'000.0625),
+            "2000-01-01T01:30:00");
 }
 
 }  // namespace

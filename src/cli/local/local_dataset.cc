@@ -99,9 +99,10 @@ class LocalReader final : public RegionReader {
 
 Result<LocalDataset> read_local_dataset(const std::string& name,
                                         const std::vector<std::string>& path_arguments,
+                                        const CfOptions& options,
                                         const std::optional<BlockShape>& segment_shape) {
   NEARCUT_ASSIGN_OR_RETURN(const auto paths, find_source_paths(path_arguments));
-  NEARCUT_ASSIGN_OR_RETURN(SourceSeries series, scan_source_series(paths, {}));
+  NEARCUT_ASSIGN_OR_RETURN(SourceSeries series, scan_source_series(paths, options));
   for (const std::string& warning : series.warnings) {
     log_warning("{}", warning);
   }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "formats/cf/cf_file.h"
 #include "stream/region_reader.h"
 
 namespace nearcut {
@@ -18,7 +19,7 @@ struct LocalDataset {
 /// `path_arguments` are those of find_source_paths().
 [[nodiscard]] Result<LocalDataset> read_local_dataset(
     const std::string& name, const std::vector<std::string>& path_arguments,
-    const std::optional<BlockShape>& segment_shape);
+    const CfOptions& options, const std::optional<BlockShape>& segment_shape);
 
 /// Both arguments must outlive the reader.
 [[nodiscard]] std::unique_ptr<RegionReader> create_local_reader(const LocalDataset& local,

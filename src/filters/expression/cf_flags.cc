@@ -36,7 +36,30 @@ Result<std::optional<std::int64_t>> read_flag_number(const StreamVariable& varia
   return static_cast<std::int64_t>(numbers[index]);
 }
 
+/// CF tests (cell & mask) == value, which never holds for a value with bits outside its mask. The
+/// attributes then describe two different encodings.
+Status check_flag_values_match_masks(const StreamVariable& variable) {
+  const std::size_t flag_count =
+      std::min(get_attribute<std::vector<double>>(variable.attributes, "flag_masks").size(),
+               get_attribute<std::vector<double>>(variable.attributes, "flag_values").size());
+  for (std::size_t index = 0; index < flag_count; ++index) {
+    NEARCUT_ASSIGN_OR_RETURN(const auto mask, read_flag_number(variable, "flag_masks", index));
+    NEARCUT_ASSIGN_OR_RETURN(const auto value, read_flag_number(variable, "flag_values", index));
+    // The sign extension of a negative value is not among the variable's bits.
+    const auto extra_bits = static_cast<std::uint64_t>(value.value_or(0) & ~mask.value_or(0));
+    if (extra_bits << (64 - 8 * get_element_bytes(variable.column_type)) != 0) {
+      return make_error(ErrorCode::invalid_argument,
+                        "flag_values and flag_masks of variable '{0}' contradict each other: value "
+                        "{1} has bits outside mask {2}; test its bits instead, or ingest it with "
+                        "--attribute {0}:flag_values= or --attribute {0}:flag_masks=",
+                        variable.name, value.value_or(0), mask.value_or(0));
+    }
+  }
+  return {};
+}
+
 Result<CfFlag> read_flag(const StreamVariable& variable, std::size_t index) {
+  NEARCUT_RETURN_IF_ERROR(check_flag_values_match_masks(variable));
   CfFlag flag;
   NEARCUT_ASSIGN_OR_RETURN(flag.bit_mask, read_flag_number(variable, "flag_masks", index));
   NEARCUT_ASSIGN_OR_RETURN(flag.value, read_flag_number(variable, "flag_values", index));

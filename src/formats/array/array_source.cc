@@ -13,6 +13,40 @@ std::array<std::int64_t, 2> to_matrix_shape(const ArrayIndices& shape) {
   return {shape.size() < 2 ? 1 : shape.front(), shape.empty() ? 1 : shape.back()};
 }
 
+/// Advances `indices` in row-major order. Returns false after the last element of `shape`.
+bool advance_indices(const ArrayIndices& shape, ArrayIndices& indices) {
+  for (std::size_t dimension = indices.size(); dimension-- > 0;) {
+    if (++indices[dimension] < shape[dimension]) {
+      return true;
+    }
+    indices[dimension] = 0;
+  }
+  return false;
+}
+
+/// Skips the cells of the chunk at `position` that lie outside the array.
+bool contains_chunk_value(const SourceArray& array, const ArrayIndices& position,
+                          const SourceChunk& chunk, const std::function<bool(double)>& predicate) {
+  ArrayIndices extents = array.chunk_shape;
+  for (std::size_t dimension = 0; dimension < extents.size(); ++dimension) {
+    extents[dimension] = std::min(
+        extents[dimension], array.shape[dimension] - position[dimension] * extents[dimension]);
+  }
+  std::vector<double> row(extents.back());
+  ArrayIndices row_indices(extents.size() - 1);
+  for (bool has_row = true; has_row; has_row = advance_indices(extents, row_indices)) {
+    std::int64_t first_index = 0;
+    for (std::size_t dimension = 0; dimension < row_indices.size(); ++dimension) {
+      first_index = (first_index + row_indices[dimension]) * array.chunk_shape[dimension + 1];
+    }
+    chunk.copy_elements(first_index, 1, extents.back(), DataType::float64, row.data());
+    if (std::ranges::any_of(row, std::cref(predicate))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 const SourceArray* ArraySource::find_array(std::string_view name) const {
@@ -85,6 +119,34 @@ Result<std::vector<double>> read_array_values(const SourceArray& array) {
     }
   }
   return values;
+}
+
+Result<bool> contains_value(const SourceArray& array,
+                            const std::function<bool(double)>& predicate) {
+  NEARCUT_RETURN_IF_ERROR(array.chunk_reader);
+  ArrayIndices chunk_counts;
+  std::ranges::transform(
+      array.shape, array.chunk_shape, std::back_inserter(chunk_counts),
+      [](std::int64_t size, std::int64_t extent) { return (size + extent - 1) / extent; });
+  ArrayIndices position(array.shape.size());
+  SourceChunk chunk;
+  for (bool has_chunk = true; has_chunk; has_chunk = advance_indices(chunk_counts, position)) {
+    NEARCUT_RETURN_IF_ERROR((*array.chunk_reader)(position, chunk));
+    if (contains_chunk_value(array, position, chunk, predicate)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void reinterpret_array(DataType type, SourceArray& array) {
+  if (std::exchange(array.type, type) == type || !array.chunk_reader) {
+    return;
+  }
+  array.chunk_reader = SourceChunkReader(
+      [type, read_chunk = *array.chunk_reader](const ArrayIndices& position, SourceChunk& chunk) {
+        return read_chunk(position, chunk).map([&] { chunk.reinterpret_elements(type); });
+      });
 }
 
 }  // namespace nearcut

@@ -23,6 +23,8 @@ struct SourceAttribute {
   std::string text;
   std::vector<double> numbers;
   bool is_floating_point = false;
+  /// True for 8- and 16-bit integers, the usual types of packed values.
+  bool is_narrow_integer = false;
 };
 
 using SourceAttributes = std::map<std::string, SourceAttribute, std::less<>>;
@@ -43,13 +45,14 @@ struct SourceArray {
   /// With _Unsigned applied.
   DataType type = DataType::uint8;
   SourceAttributes attributes;
-  /// The value of cells that were never written, if the format treats it as missing.
+  /// The value of cells that were never written, if the format treats it as missing. A value
+  /// of 0 may be Zarr's default instead of a choice of the producer.
   std::optional<double> default_fill_value;
   /// An error if the array's type or encoding is not supported.
   Result<SourceChunkReader> chunk_reader;
 };
 
-/// One group of a NetCDF file or a Zarr store.
+/// The arrays of all groups of a NetCDF file or a Zarr store.
 struct ArraySource {
   SourceAttributes attributes;
   std::vector<SourceArray> arrays;
@@ -74,5 +77,13 @@ struct ArraySource {
 
 /// Returns all stored values of an array of at most two dimensions, in row-major order.
 [[nodiscard]] Result<std::vector<double>> read_array_values(const SourceArray& array);
+
+/// Returns whether any stored value of `array` satisfies `predicate`. Reads one chunk at a time.
+/// Requires at least one dimension, and no dimension of size 0.
+[[nodiscard]] Result<bool> contains_value(const SourceArray& array,
+                                          const std::function<bool(double)>& predicate);
+
+/// Makes `array` read its bits as `type`, an integer type of the same width.
+void reinterpret_array(DataType type, SourceArray& array);
 
 }  // namespace nearcut

@@ -9,6 +9,7 @@
 #include "formats/array/classic_layout.h"
 #include "formats/array/hdf5_chunks.h"
 #include "formats/array/library_call_guard.h"
+#include "formats/array/source_group.h"
 #include "formats/netcdf_library.h"
 
 namespace nearcut {
@@ -88,18 +89,13 @@ class MetadataReader {
   explicit MetadataReader(std::filesystem::path path) : path_(std::move(path)) {}
   ~MetadataReader() { nc_close(file_id_); }
 
-  Result<ArraySource> read_source() {
+  Result<std::vector<SourceGroup>> read_all_groups() {
     NEARCUT_RETURN_IF_ERROR(open_values());
     // libnetcdf would take some relative paths for URLs.
     NEARCUT_RETURN_IF_ERROR(check_status(nc_open(("." / path_).c_str(), NC_NOWRITE, &file_id_)));
-    group_id_ = file_id_;
-    ArraySource source;
-    NEARCUT_ASSIGN_OR_RETURN(source.attributes, read_attributes(NC_GLOBAL));
-    NEARCUT_ASSIGN_OR_RETURN(const int variable_count, enter_data_group());
-    for (int variable_id = 0; variable_id < variable_count; ++variable_id) {
-      NEARCUT_ASSIGN_OR_RETURN(source.arrays.emplace_back(), read_variable(variable_id));
-    }
-    return source;
+    std::vector<SourceGroup> groups;
+    NEARCUT_RETURN_IF_ERROR(read_groups(file_id_, "", groups));
+    return groups;
   }
 
  private:
@@ -130,20 +126,31 @@ class MetadataReader {
     return {};
   }
 
-  /// Descends while the group holds nothing but one subgroup. Returns the count of its variables.
-  Result<int> enter_data_group() {
+  /// Adds the group `group_id`, which `hdf5_group_` must refer to, and all groups below it.
+  Status read_groups(int group_id, const std::string& path, std::vector<SourceGroup>& groups) {
+    group_id_ = group_id;
+    ArraySource contents;
+    NEARCUT_ASSIGN_OR_RETURN(contents.attributes, read_attributes(NC_GLOBAL));
     int variable_count = 0;
-    int subgroup_count = 0;
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_nvars(group_id_, &variable_count)));
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grps(group_id_, &subgroup_count, nullptr)));
-    if (variable_count > 0 || subgroup_count != 1) {
-      return variable_count;
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_nvars(group_id, &variable_count)));
+    for (int variable_id = 0; variable_id < variable_count; ++variable_id) {
+      NEARCUT_ASSIGN_OR_RETURN(contents.arrays.emplace_back(), read_variable(variable_id));
     }
-    Name name{};
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grps(group_id_, nullptr, &group_id_)));
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grpname(group_id_, name.data())));
-    hdf5_group_ = open_hdf5_group(*hdf5_group_, name.data());
-    return enter_data_group();
+    groups.push_back({path, std::move(contents)});
+    NEARCUT_RETURN_IF_ERROR(check_group_count(groups.size()));
+
+    int subgroup_count = 0;
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grps(group_id, &subgroup_count, nullptr)));
+    std::vector<int> subgroup_ids(subgroup_count);
+    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grps(group_id, nullptr, subgroup_ids.data())));
+    const std::shared_ptr<const Hdf5Handle> parent = hdf5_group_;
+    for (const int subgroup_id : subgroup_ids) {
+      Name name{};
+      NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grpname(subgroup_id, name.data())));
+      hdf5_group_ = open_hdf5_group(*parent, name.data());
+      NEARCUT_RETURN_IF_ERROR(read_groups(subgroup_id, path + name.data() + "/", groups));
+    }
+    return {};
   }
 
   /// An attribute of a user-defined type stays empty.
@@ -151,7 +158,9 @@ class MetadataReader {
     nc_type type = NC_NAT;
     std::size_t length = 0;
     NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_att(group_id_, variable_id, name, &type, &length)));
-    SourceAttribute attribute{.is_floating_point = type == NC_FLOAT || type == NC_DOUBLE};
+    SourceAttribute attribute{.is_floating_point = type == NC_FLOAT || type == NC_DOUBLE,
+                              .is_narrow_integer = type == NC_BYTE || type == NC_UBYTE ||
+                                                   type == NC_SHORT || type == NC_USHORT};
     if (type == NC_CHAR) {
       std::string characters(length, '\0');
       NEARCUT_RETURN_IF_ERROR(
@@ -243,9 +252,8 @@ class MetadataReader {
       return array;
     }
     array.type = apply_unsigned_attribute(type->type, array.attributes);
-    // Byte types have no value to spare, and _Unsigned moves the default into the valid range.
-    if (array.type == type->type && get_element_bytes(array.type) > 1 &&
-        !array.attributes.contains("_FillValue")) {
+    // Byte types have no value to spare.
+    if (get_element_bytes(array.type) > 1 && !array.attributes.contains("_FillValue")) {
       array.default_fill_value = type->default_fill_value;
     }
     array.chunk_reader = make_chunk_reader(variable_id, array);
@@ -270,7 +278,8 @@ bool has_netcdf_signature(const std::filesystem::path& path) {
 }
 
 Result<ArraySource> open_netcdf_source(const std::filesystem::path& path) {
-  return MetadataReader(path).read_source();
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<SourceGroup> groups, MetadataReader(path).read_all_groups());
+  return merge_source_groups(std::move(groups));
 }
 
 }  // namespace nearcut

@@ -39,6 +39,9 @@ class SourceChunk {
   /// Sets all elements to `value`, and returns their bytes. Ignores shuffle and codecs.
   MutableByteSpan fill_elements(const ChunkEncoding& encoding, double value);
 
+  /// Makes copy_elements() read the current elements as `type`, which must have their width.
+  void reinterpret_elements(DataType type) { encoding_.type = type; }
+
   /// Copies the `count` elements first_index, first_index + stride, ... to `destination`, converted
   /// to `destination_type`, which must hold their values. Undoing byte order and shuffle here saves
   /// a pass over the chunk and a second buffer of its size.

@@ -10,6 +10,7 @@
 #include "base/base64.h"
 #include "base/file.h"
 #include "base/json.h"
+#include "formats/array/source_group.h"
 #include "formats/array/zarr_chunks.h"
 
 // The JSON accessors throw for an absent or mistyped member; open_zarr_source() reports that.
@@ -123,6 +124,10 @@ class ArrayParser {
                 metadata.value("dimension_names", Json()));
     set_type(get_extension_name(metadata.at("data_type")));
     parse_fill_value(metadata.at("fill_value"));
+    // Version 3 requires a fill value, so 0 says nothing about missing cells.
+    if (layout_.fill_value != 0 && !metadata.at("fill_value").is_boolean()) {
+      array_.default_fill_value = layout_.fill_value;
+    }
     decode_fill_value_attribute();
     const Json& key_encoding = metadata.at("chunk_key_encoding");
     const bool has_prefix = get_extension_name(key_encoding) == "default";
@@ -314,13 +319,16 @@ class ArrayParser {
   ZarrChunkLayout layout_;
 };
 
-/// Reads the metadata of each array, because consolidated metadata may be stale.
-Result<ArraySource> read_group(const fs::path& directory) {
+/// Adds the group in `directory` and all groups below it. Reads the metadata of each array, because
+/// consolidated metadata may be stale.
+Status read_groups(const fs::path& directory, const std::string& group_path,
+                   std::vector<SourceGroup>& groups) {
   const bool is_version_3 = has_file(directory / "zarr.json");
   NEARCUT_ASSIGN_OR_RETURN(const Json group,
                            read_metadata(directory / (is_version_3 ? "zarr.json" : ".zattrs")));
   ArraySource source{
       convert_attributes(is_version_3 ? group.value("attributes", Json::object()) : group)};
+  std::vector<fs::path> subgroup_directories;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     const fs::path& path = entry.path();
     NEARCUT_ASSIGN_OR_RETURN(const Json metadata,
@@ -330,10 +338,18 @@ Result<ArraySource> read_group(const fs::path& directory) {
     } else if (!is_version_3 && !metadata.empty()) {
       NEARCUT_ASSIGN_OR_RETURN(const Json attributes, read_metadata(path / ".zattrs"));
       source.arrays.push_back(ArrayParser(path).parse_version_2(metadata, attributes));
+    } else if (is_zarr_store(path)) {
+      subgroup_directories.push_back(path);
     }
   }
   std::ranges::sort(source.arrays, {}, &SourceArray::name);
-  return source;
+  groups.push_back({group_path, std::move(source)});
+  NEARCUT_RETURN_IF_ERROR(check_group_count(groups.size()));
+  std::ranges::sort(subgroup_directories);
+  for (const fs::path& path : subgroup_directories) {
+    NEARCUT_RETURN_IF_ERROR(read_groups(path, group_path + path.filename().string() + "/", groups));
+  }
+  return {};
 }
 
 }  // namespace
@@ -344,7 +360,9 @@ bool is_zarr_store(const fs::path& directory) {
 
 Result<ArraySource> open_zarr_source(const fs::path& directory) {
   try {
-    return read_group(directory);
+    std::vector<SourceGroup> groups;
+    NEARCUT_RETURN_IF_ERROR(read_groups(directory, "", groups));
+    return merge_source_groups(std::move(groups));
   } catch (const Json::exception& exception) {
     return make_error(ErrorCode::invalid_argument, "malformed Zarr metadata: {}", exception.what());
   } catch (const fs::filesystem_error& exception) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 
 #include "base/text.h"
@@ -17,29 +18,39 @@ constexpr double kAngleTolerance = 1e-4;
 /// A gap is the outside of a regional grid if it exceeds every other gap by this factor.
 constexpr double kMinOutsideGapRatio = 1.5;
 
-/// The valid range of a coordinate is often wrong, so it is not applied.
-Result<Axis> read_unpacked_values(const SourceArray& array) {
-  NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_array_values(array));
-  NEARCUT_ASSIGN_OR_RETURN(const DatasetVariable metadata,
-                           read_variable_metadata(array, ValidRangeMode::ignore));
-  const Packing& packing = metadata.packings.front();
+/// Returns the factor that converts an angle in the units of `array` to degrees north or east.
+double get_degrees_per_unit(const SourceArray& array) {
+  const std::string units = to_lower_case(get_attribute_text(array.attributes, "units"));
+  const bool is_reversed = units.ends_with("west") || units.ends_with("south") ||
+                           units.ends_with("_w") || units.ends_with("_s");
+  return (units.starts_with("rad") ? 180 / std::numbers::pi : 1) * (is_reversed ? -1 : 1);
+}
+
+Result<Axis> read_scaled_values(const SourceArray& array, double factor) {
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_coordinate_values(array));
+  bool is_float32 = array.type == DataType::float32;
   for (double& value : values) {
-    // Zarr's default fill value is 0, which is an ordinary coordinate.
-    if (!std::isfinite(value) ||
-        (value != 0 && std::ranges::count(packing.missing_values, value) > 0)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "coordinate '{}' has a missing value at index {}", array.name,
-                        &value - values.data());
-    }
-    value = value * packing.scale + packing.offset;
+    value *= factor;
+    is_float32 &= static_cast<float>(value) == value;
   }
-  const bool is_float32 =
-      array.type == DataType::float32 && packing.scale == 1 && packing.offset == 0;
   return Axis{.values = std::move(values),
               .stored_type = is_float32 ? DataType::float32 : DataType::float64};
 }
 
-Status read_bounds(const SourceArray& bounds, const SourceArray& coordinate, CfAxis& result) {
+/// Returns the factor from the units of `bounds` to those of `coordinate`. Time units, which also
+/// have an epoch, are left to the caller.
+double get_bounds_factor(const SourceArray& bounds, const SourceArray& coordinate) {
+  const std::string_view bounds_units = get_attribute_text(bounds.attributes, "units");
+  const std::string_view units = get_attribute_text(coordinate.attributes, "units");
+  if (bounds_units.empty() || bounds_units == "1" || units.empty() || bounds_units == units ||
+      to_lower_case(units).find(" since ") != std::string::npos) {
+    return 1;
+  }
+  return find_unit_conversion(bounds_units, units).value_or(UnitConversion()).scale;
+}
+
+Status read_bounds(const SourceArray& bounds, const SourceArray& coordinate, double factor,
+                   CfAxis& result) {
   Axis& axis = result.axis;
   const bool is_transposed = !coordinate.dimensions.empty() && !bounds.dimensions.empty() &&
                              bounds.dimensions.back() == coordinate.dimensions.front();
@@ -47,7 +58,8 @@ Status read_bounds(const SourceArray& bounds, const SourceArray& coordinate, CfA
     return make_error(ErrorCode::invalid_argument, "it has {} values, expected {}",
                       count_elements(bounds.shape), 2 * axis.size());
   }
-  NEARCUT_ASSIGN_OR_RETURN(const Axis edges, read_unpacked_values(bounds));
+  NEARCUT_ASSIGN_OR_RETURN(
+      const Axis edges, read_scaled_values(bounds, factor * get_bounds_factor(bounds, coordinate)));
   for (const std::int64_t index : result.source_indices) {
     const auto [lower, upper] =
         std::minmax(edges.values[is_transposed ? index : 2 * index],
@@ -150,9 +162,9 @@ void infer_vertical_direction(const std::string& dimension_name, Axis& axis) {
 }  // namespace
 
 Result<CfAxis> read_sorted_axis(const ArraySource& source, const SourceArray& coordinate,
-                                std::vector<std::string>& warnings) {
+                                std::vector<std::string>& warnings, double factor) {
   CfAxis result;
-  NEARCUT_ASSIGN_OR_RETURN(result.axis, read_unpacked_values(coordinate));
+  NEARCUT_ASSIGN_OR_RETURN(result.axis, read_scaled_values(coordinate, factor));
   std::vector<double>& values = result.axis.values;
   result.source_indices.resize(values.size());
   std::iota(result.source_indices.begin(), result.source_indices.end(), 0);
@@ -164,7 +176,7 @@ Result<CfAxis> read_sorted_axis(const ArraySource& source, const SourceArray& co
   }
   if (const SourceArray* bounds =
           source.find_array(get_attribute_text(coordinate.attributes, "bounds"))) {
-    const Status status = read_bounds(*bounds, coordinate, result);
+    const Status status = read_bounds(*bounds, coordinate, factor, result);
     if (!status && status.error().code != ErrorCode::invalid_argument) {
       return tl::make_unexpected(status.error());
     }
@@ -198,7 +210,8 @@ Result<CfAxis> read_level_axis(const ArraySource& source, const SourceDimension&
 
 Result<CfAxis> read_latitude_axis(const ArraySource& source, const SourceArray& coordinate,
                                   std::vector<std::string>& warnings) {
-  NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings));
+  NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings,
+                                                           get_degrees_per_unit(coordinate)));
   NEARCUT_RETURN_IF_ERROR(check_angle_range(coordinate, result.axis, 90));
   discard_invalid_bounds(coordinate, result.axis, warnings);
   result.axis = make_latitude_axis(std::move(result.axis));
@@ -207,7 +220,8 @@ Result<CfAxis> read_latitude_axis(const ArraySource& source, const SourceArray& 
 
 Result<CfAxis> read_longitude_axis(const ArraySource& source, const SourceArray& coordinate,
                                    std::vector<std::string>& warnings) {
-  NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings));
+  NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings,
+                                                           get_degrees_per_unit(coordinate)));
   NEARCUT_RETURN_IF_ERROR(check_angle_range(coordinate, result.axis, 2 * kFullCircle));
   const double stored_tolerance =
       compute_overlap_tolerance(result.axis.values, result.axis.stored_type);

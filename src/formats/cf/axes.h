@@ -10,11 +10,12 @@
 
 namespace nearcut {
 
-/// Returns the unpacked values and bounds of `coordinate`, sorted by value. Returns
+/// Returns the unpacked values and bounds of `coordinate` times `factor`, sorted by value. Returns
 /// ErrorCode::invalid_argument for a missing or repeated value.
 [[nodiscard]] Result<CfAxis> read_sorted_axis(const ArraySource& source,
                                               const SourceArray& coordinate,
-                                              std::vector<std::string>& warnings);
+                                              std::vector<std::string>& warnings,
+                                              double factor = 1);
 
 /// A dimension without a coordinate has the values 0, 1, 2 and so on.
 [[nodiscard]] Result<CfAxis> read_level_axis(const ArraySource& source,

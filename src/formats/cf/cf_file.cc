@@ -1,23 +1,58 @@
 #include "formats/cf/cf_file.h"
 
+#include "base/text.h"
 #include "formats/array/netcdf_source.h"
 #include "formats/array/zarr_source.h"
 #include "formats/cf/axes.h"
 #include "formats/cf/dimensions.h"
+#include "formats/cf/overrides.h"
 #include "formats/cf/time_axis.h"
 #include "formats/cf/variable_metadata.h"
 
 namespace nearcut {
+namespace {
+
+Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& gridded,
+                                 const CfOptions& options) {
+  SourceArray array = *gridded.array;
+  if (!array.chunk_reader) {
+    return make_error(array.chunk_reader.error().code,
+                      "{}; select other variables with --variables",
+                      array.chunk_reader.error().message);
+  }
+  const DecodingOptions decoding = get_decoding_options(options, array.name);
+  infer_signedness(decoding.valid_range_mode, array);
+  NEARCUT_ASSIGN_OR_RETURN(DatasetVariable metadata, read_variable_metadata(array, decoding));
+  metadata.attributes.merge(describe_scalar_coordinates(source, array));
+  return CfVariable{std::move(metadata), *array.chunk_reader, array.chunk_shape,
+                    gridded.dimension_indices};
+}
+
+}  // namespace
 
 Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& options) {
-  NEARCUT_ASSIGN_OR_RETURN(const ArraySource source,
+  NEARCUT_ASSIGN_OR_RETURN(ArraySource source,
                            is_zarr_store(path) ? open_zarr_source(path) : open_netcdf_source(path));
+  NEARCUT_RETURN_IF_ERROR(apply_overrides(options, source));
   NEARCUT_ASSIGN_OR_RETURN(const GriddedArrays gridded,
                            select_gridded_arrays(source, options.variable_names));
   const PerAxis<SourceDimension>& dimensions = gridded.dimensions;
 
-  CfFile file{.attributes = select_descriptive_attributes(source.attributes)};
-  NEARCUT_ASSIGN_OR_RETURN(CfTimeAxis time, read_time_axis(source, dimensions.time, file.warnings));
+  CfFile file{.attributes = select_descriptive_attributes(source.attributes),
+              .unselected_names = gridded.unselected_names};
+  for (const SourceArray& array : source.arrays) {
+    file.array_names.push_back(array.name);
+  }
+  if (const std::vector<std::string> arrays = list_arrays_without_grid(source, dimensions);
+      !arrays.empty()) {
+    file.warnings.push_back(
+        fmt::format("these variables are not loaded, because they lack a dimension with a latitude "
+                    "or a longitude coordinate: {}",
+                    join_names(arrays)));
+  }
+  NEARCUT_ASSIGN_OR_RETURN(CfTimeAxis time,
+                           read_time_axis(source, dimensions.time, path.filename().string(),
+                                          options.time_pattern, file.warnings));
   file.calendar = time.calendar;
   file.axes.time = std::move(time.axis);
   NEARCUT_ASSIGN_OR_RETURN(file.axes.level,
@@ -26,16 +61,8 @@ Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& 
                            read_latitude_axis(source, *dimensions.lat.coordinate, file.warnings));
   NEARCUT_ASSIGN_OR_RETURN(file.axes.lon,
                            read_longitude_axis(source, *dimensions.lon.coordinate, file.warnings));
-  for (const auto& [array, dimension_indices] : gridded.arrays) {
-    if (!array->chunk_reader) {
-      return make_error(array->chunk_reader.error().code,
-                        "{}; select other variables with --variables",
-                        array->chunk_reader.error().message);
-    }
-    NEARCUT_ASSIGN_OR_RETURN(DatasetVariable metadata,
-                             read_variable_metadata(*array, options.valid_range_mode));
-    file.variables.push_back(
-        {std::move(metadata), *array->chunk_reader, array->chunk_shape, dimension_indices});
+  for (const GriddedArray& array : gridded.arrays) {
+    NEARCUT_ASSIGN_OR_RETURN(file.variables.emplace_back(), read_variable(source, array, options));
   }
   return file;
 }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,17 +26,39 @@ struct PerAxis {
 
 /// The units of valid_min, valid_max and valid_range.
 enum class ValidRangeMode : std::uint8_t {
-  /// Like `stored`, but refuses a floating-point range that may be in unpacked units.
+  /// Like `stored`, but refuses a range whose type suggests other units.
   automatic,
   stored,
   unpacked,
   ignore,
 };
 
+/// Decides which stored values of a variable are missing.
+struct DecodingOptions {
+  ValidRangeMode valid_range_mode = ValidRangeMode::automatic;
+  /// Replaces the valid range. In unpacked units.
+  std::optional<std::pair<double, double>> valid_range;
+  /// Replaces every stated or implied missing value. In stored units.
+  std::optional<std::vector<double>> fill_values;
+};
+
+struct VariableOverrides {
+  DecodingOptions decoding;
+  /// Replaces attributes before they are interpreted. An empty text removes one.
+  std::map<std::string, std::string> attributes;
+};
+
 struct CfOptions {
   /// Empty selects every variable on the latitude-longitude grid.
   std::vector<std::string> variable_names;
   ValidRangeMode valid_range_mode = ValidRangeMode::automatic;
+  /// By variable name. The empty name holds global attributes.
+  std::map<std::string, VariableOverrides> overrides;
+  /// Maps names in the files to names in the dataset.
+  std::map<std::string, std::string> new_names;
+  /// The pattern of parse_file_name_time(), or "none" to ignore file names. If it is empty, a file
+  /// that states no time gets the only date in its name.
+  std::string time_pattern;
 };
 
 struct CfAxis {
@@ -61,6 +84,10 @@ struct CfFile {
   /// Those of CfOptions::variable_names that the file has. Not empty.
   std::vector<CfVariable> variables;
   Attributes attributes;
+  /// The names of all arrays, including coordinates.
+  std::vector<std::string> array_names;
+  /// The variables on a latitude-longitude grid that CfOptions::variable_names excludes.
+  std::vector<std::string> unselected_names;
   /// Describe metadata that was ignored.
   std::vector<std::string> warnings;
 };

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/text.h"
+#include "formats/cf/variable_metadata.h"
 
 namespace nearcut {
 namespace {
@@ -32,7 +33,8 @@ struct CoordinateLabels {
     if (standard_name == full_name) {
       return true;
     }
-    if (standard_name.starts_with("grid_") || !(units.empty() || units.starts_with("deg"))) {
+    if (standard_name.starts_with("grid_") ||
+        !(units.empty() || units.starts_with("deg") || units.starts_with("rad"))) {
       return false;
     }
     for (const char* prefix : {"degrees_", "degree_", "degrees ", "degree ", "degrees", "degree"}) {
@@ -42,7 +44,7 @@ struct CoordinateLabels {
       }
     }
     return is_one_of(name, {full_name, full_name.substr(0, 3)}) ||
-           (axis == axis_letter && !units.empty());
+           (axis == axis_letter && units.starts_with("deg"));
   }
 
   std::string name;
@@ -142,13 +144,41 @@ GriddedArray assign_dimensions(const ArraySource& source, const SourceArray& arr
            indices[AxisRole::lon]}};
 }
 
-Status check_dimensions(const GriddedArray& gridded) {
+/// The coordinates of a rotated grid may be named like true ones, and have the units "degrees".
+Status check_grid_mapping(const ArraySource& source, const SourceArray& array,
+                          const SourceArray& latitude) {
+  const SourceArray* mapping =
+      source.find_array(get_attribute_text(array.attributes, "grid_mapping"));
+  const CoordinateLabels labels(latitude);
+  if (mapping != nullptr &&
+      get_attribute_text(mapping->attributes, "grid_mapping_name").starts_with("rotated_") &&
+      labels.standard_name != "latitude" && !labels.units.ends_with("north")) {
+    return make_error(ErrorCode::invalid_argument,
+                      "variable '{0}' is on a rotated grid; regrid it first or, if '{1}' holds "
+                      "true latitudes, pass --attribute {0}:grid_mapping=",
+                      array.name, latitude.name);
+  }
+  return {};
+}
+
+Status check_dimensions(const ArraySource& source, const GriddedArray& gridded) {
   const auto& [array, indices] = gridded;
   for (std::size_t index = 0; index < array->shape.size(); ++index) {
     if (array->shape[index] == 0) {
       return make_error(ErrorCode::invalid_argument,
                         "variable {} has no values: dimension '{}' has size 0",
                         format_array(*array), array->dimensions[index]);
+    }
+    const SourceArray* coordinate = describe_dimension(source, *array, index).coordinate;
+    if (coordinate != nullptr && coordinate->shape.front() != array->shape[index]) {
+      return make_error(ErrorCode::invalid_argument,
+                        "variable {} has size {} along '{}', but coordinate '{}' has size {}; "
+                        "select other variables with --variables",
+                        format_array(*array), array->shape[index], array->dimensions[index],
+                        coordinate->name, coordinate->shape.front());
+    }
+    if (coordinate != nullptr && index == indices.lat) {
+      NEARCUT_RETURN_IF_ERROR(check_grid_mapping(source, *array, *coordinate));
     }
     if (array->shape[index] > 1 && index != indices.time && index != indices.level &&
         index != indices.lat && index != indices.lon) {
@@ -173,13 +203,14 @@ tl::unexpected<Error> make_missing_grid_error(const ArraySource& source) {
     descriptions.push_back(format_array(array));
   }
   return make_error(ErrorCode::invalid_argument,
-                    "no variable of the root group has dimensions with latitude and longitude "
+                    "no variable has dimensions with latitude and longitude "
                     "coordinates; its variables: {}",
                     join_names(descriptions));
 }
 
 Result<std::vector<GriddedArray>> select_arrays(const ArraySource& source,
-                                                const std::vector<std::string>& names) {
+                                                const std::vector<std::string>& names,
+                                                std::vector<std::string>& unselected_names) {
   std::vector<GriddedArray> candidates;
   std::vector<std::string> candidate_names;
   for (const SourceArray& array : source.arrays) {
@@ -197,13 +228,17 @@ Result<std::vector<GriddedArray>> select_arrays(const ArraySource& source,
     if (names.empty() || std::ranges::any_of(names, [&](const std::string& name) {
           return find_name(candidate_names, name) == index;
         })) {
-      NEARCUT_RETURN_IF_ERROR(check_dimensions(candidates[index]));
+      NEARCUT_RETURN_IF_ERROR(check_dimensions(source, candidates[index]));
       selected.push_back(candidates[index]);
+    } else {
+      unselected_names.push_back(candidate_names[index]);
     }
   }
   if (selected.empty()) {
-    return make_error(ErrorCode::invalid_argument, "unknown variables: {}; valid variables: {}",
-                      join_names(names), join_names(candidate_names));
+    return make_error(
+        ErrorCode::invalid_argument,
+        "unknown variables: {}; valid variables: {}; for a renamed variable, pass --rename OLD=NEW",
+        join_names(names), join_names(candidate_names));
   }
   return selected;
 }
@@ -226,11 +261,26 @@ std::vector<SourceDimension> list_dimensions(const ArraySource& source,
   return dimensions.empty() ? std::vector<SourceDimension>(1) : dimensions;
 }
 
+/// Returns the name under which files compare `coordinate`, or "" if its value may change from file
+/// to file, as a forecast period does.
+std::string get_scalar_coordinate_kind(const SourceArray& coordinate) {
+  const CoordinateLabels labels(coordinate);
+  const std::string names = labels.name + " " + labels.standard_name;
+  for (const char* kind : {"depth", "height", "wavelength", "realization", "member"}) {
+    if (names.find(kind) != std::string::npos) {
+      return kind;
+    }
+  }
+  return classify_coordinate(coordinate) == AxisRole::level ? "level" : "";
+}
+
 }  // namespace
 
 Result<GriddedArrays> select_gridded_arrays(const ArraySource& source,
                                             const std::vector<std::string>& names) {
-  NEARCUT_ASSIGN_OR_RETURN(std::vector<GriddedArray> arrays, select_arrays(source, names));
+  std::vector<std::string> unselected_names;
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<GriddedArray> arrays,
+                           select_arrays(source, names, unselected_names));
   using Indices = PerAxis<std::optional<std::size_t>>;
   const auto times = list_dimensions(source, arrays, &Indices::time);
   const auto levels = list_dimensions(source, arrays, &Indices::level);
@@ -259,7 +309,8 @@ Result<GriddedArrays> select_gridded_arrays(const ArraySource& source,
   const bool has_common_level = levels.size() == 1 || levels.front().size > 1;
   return GriddedArrays{{times.front(), has_common_level ? levels.front() : SourceDimension{},
                         latitudes.front(), longitudes.front()},
-                       std::move(arrays)};
+                       std::move(arrays),
+                       std::move(unselected_names)};
 }
 
 const SourceArray* find_scalar_time_coordinate(const ArraySource& source) {
@@ -267,6 +318,52 @@ const SourceArray* find_scalar_time_coordinate(const ArraySource& source) {
     return array.shape.size() <= 1 && count_elements(array.shape) == 1 &&
            classify_coordinate(array) == AxisRole::time;
   });
+}
+
+std::vector<std::string> list_arrays_without_grid(const ArraySource& source,
+                                                  const PerAxis<SourceDimension>& dimensions) {
+  std::vector<std::string> descriptions;
+  for (const SourceArray& array : source.arrays) {
+    const auto indices = assign_dimensions(source, array).dimension_indices;
+    const bool may_be_bounds = array.shape.size() == 2 && std::ranges::count(array.shape, 2) > 0;
+    const bool resembles_field = indices.lat || indices.lon || array.shape.size() > 2 ||
+                                 (std::ranges::count(array.shape, dimensions.lat.size) > 0 &&
+                                  std::ranges::count(array.shape, dimensions.lon.size) > 0);
+    if (array.shape.size() >= 2 && !may_be_bounds && resembles_field &&
+        !(indices.lat && indices.lon)) {
+      descriptions.push_back(format_array(array));
+    }
+  }
+  return descriptions;
+}
+
+Attributes describe_scalar_coordinates(const ArraySource& source, const SourceArray& array) {
+  const std::string listed_names =
+      fmt::format(" {} ", get_attribute_text(array.attributes, "coordinates"));
+  Attributes attributes;
+  for (const SourceArray& coordinate : source.arrays) {
+    if (coordinate.shape.size() > 1 || count_elements(coordinate.shape) != 1) {
+      continue;
+    }
+    const bool is_attached = listed_names.find(" " + coordinate.name + " ") != std::string::npos ||
+                             std::ranges::count(array.dimensions, coordinate.name) > 0;
+    // Many producers omit the attribute `coordinates`.
+    const CoordinateLabels labels(coordinate);
+    const bool is_implied =
+        coordinate.shape.empty() && (labels.axis == "z" || labels.name == "depth" ||
+                                     coordinate.attributes.contains("positive"));
+    const std::string kind = get_scalar_coordinate_kind(coordinate);
+    const std::string name = std::string(kScalarCoordinatePrefix) + kind;
+    if (kind.empty() || !(is_attached || (is_implied && !attributes.contains(name)))) {
+      continue;
+    }
+    if (const Result<std::vector<double>> values = read_coordinate_values(coordinate)) {
+      const std::string text = fmt::format("{:.7g} {}", values->front(),
+                                           get_attribute_text(coordinate.attributes, "units"));
+      attributes[name] = std::string(trim_whitespace(text));
+    }
+  }
+  return attributes;
 }
 
 }  // namespace nearcut

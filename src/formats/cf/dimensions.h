@@ -7,6 +7,8 @@
 
 namespace nearcut {
 
+inline constexpr std::string_view kScalarCoordinatePrefix = "source_coordinate_";
+
 struct SourceDimension {
   /// Empty for an absent axis.
   std::string name;
@@ -25,6 +27,8 @@ struct GriddedArray {
 struct GriddedArrays {
   PerAxis<SourceDimension> dimensions;
   std::vector<GriddedArray> arrays;
+  /// The other variables with a latitude and a longitude dimension.
+  std::vector<std::string> unselected_names;
 };
 
 /// Selects those of `names` that exist, or all variables with a latitude and a longitude dimension.
@@ -34,5 +38,14 @@ struct GriddedArrays {
 
 /// Returns the time coordinate with a single value, or nullptr.
 [[nodiscard]] const SourceArray* find_scalar_time_coordinate(const ArraySource& source);
+
+/// Describes the arrays that resemble fields on the grid of `dimensions`, but cannot be selected.
+[[nodiscard]] std::vector<std::string> list_arrays_without_grid(
+    const ArraySource& source, const PerAxis<SourceDimension>& dimensions);
+
+/// Returns an attribute such as source_coordinate_depth = "10 m" for each coordinate with a single
+/// value that says what `array` measures: a level, a wavelength or an ensemble member.
+[[nodiscard]] Attributes describe_scalar_coordinates(const ArraySource& source,
+                                                     const SourceArray& array);
 
 }  // namespace nearcut

@@ -1,9 +1,11 @@
 #include "formats/cf/time_axis.h"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 
 #include "formats/cf/axes.h"
+#include "formats/cf/file_name_time.h"
 #include "grid/axis_factory.h"
 
 namespace nearcut {
@@ -34,42 +36,122 @@ Result<double> decode_absolute_time(Calendar calendar, double coordinate) {
   return day.inclusive_min + std::round((coordinate - date) * kSecondsPerDay);
 }
 
-Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceArray& coordinate,
-                                        std::vector<std::string>& warnings) {
-  const std::string_view calendar_name = get_attribute_text(coordinate.attributes, "calendar");
-  NEARCUT_ASSIGN_OR_RETURN(const Calendar calendar,
-                           parse_calendar(calendar_name.empty() ? "standard" : calendar_name));
-  const std::string_view units_text = get_attribute_text(coordinate.attributes, "units");
+/// CF defines a calendar by its name, or by `month_lengths` and `leap_year`.
+Result<Calendar> read_calendar(const SourceArray& coordinate) {
+  const SourceAttributes& attributes = coordinate.attributes;
+  const std::string_view name = get_attribute_text(attributes, "calendar");
+  const auto month_lengths = attributes.find("month_lengths");
+  if (month_lengths == attributes.end()) {
+    return parse_calendar(name.empty() ? "standard" : name);
+  }
+  for (const Calendar calendar : {Calendar::noleap, Calendar::all_leap, Calendar::day_360}) {
+    std::vector<double> lengths;
+    for (int month = 1; month <= 12; ++month) {
+      const double end = to_time_value(calendar, {month / 12, month % 12 + 1});
+      lengths.push_back((end - to_time_value(calendar, {0, month})) / kSecondsPerDay);
+    }
+    if (lengths == month_lengths->second.numbers && !attributes.contains("leap_year") &&
+        parse_calendar(name).value_or(calendar) == calendar) {
+      return calendar;
+    }
+  }
+  return make_error(
+      ErrorCode::invalid_argument,
+      "{0}:month_lengths defines an unsupported calendar or contradicts {0}:calendar; to use a "
+      "named calendar, pass --attribute {0}:month_lengths= --attribute {0}:calendar=NAME",
+      coordinate.name);
+}
+
+/// Converts `values`, which a variable of type `stored_type` states in `units_text`, to time
+/// values.
+Status decode_times(Calendar calendar, std::string_view units_text, DataType stored_type,
+                    std::vector<double>& values) {
   std::optional<TimeUnits> units;
   if (units_text != kAbsoluteTimeUnits) {
     NEARCUT_ASSIGN_OR_RETURN(units, parse_time_units(calendar, units_text));
   }
-  NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings));
-  Axis& axis = result.axis;
   // A float32 has the error of one rounding; a float64 may have that of a few operations.
-  const double relative_precision = axis.stored_type == DataType::float32
+  const double relative_precision = stored_type == DataType::float32
                                         ? std::numeric_limits<float>::epsilon() / 2
                                         : std::numeric_limits<double>::epsilon() * 2;
-  for (std::vector<double>* values : {&axis.values, &axis.lower_bounds, &axis.upper_bounds}) {
-    for (double& value : *values) {
-      NEARCUT_ASSIGN_OR_RETURN(const double time_value,
-                               units ? decode_time_coordinate(*units, value, relative_precision)
-                                     : decode_absolute_time(calendar, value));
-      if (!(std::abs(time_value) <= kMaxTimeValue)) {
-        return make_error(ErrorCode::invalid_argument, "coordinate '{}' is out of range: {} {}",
-                          coordinate.name, value, units_text);
-      }
-      value = time_value;
+  for (double& value : values) {
+    NEARCUT_ASSIGN_OR_RETURN(const double time_value,
+                             units ? decode_time_coordinate(*units, value, relative_precision)
+                                   : decode_absolute_time(calendar, value));
+    if (!(std::abs(time_value) <= kMaxTimeValue)) {
+      return make_error(ErrorCode::invalid_argument, "the time coordinate is out of range: {} {}",
+                        value, units_text);
     }
+    value = time_value;
+  }
+  return {};
+}
+
+/// Some products stamp a step shortly after its period, so a step may be one duration away.
+bool are_steps_near_bounds(const Axis& time) {
+  for (std::size_t index = 0; index < time.values.size(); ++index) {
+    const double duration = time.upper_bounds[index] - time.lower_bounds[index];
+    if (time.values[index] < time.lower_bounds[index] - duration ||
+        time.values[index] > time.upper_bounds[index] + duration) {
+      return false;
+    }
+  }
+  return true;
+}
+
+/// The units of the bounds apply, unless only those of the coordinate put them near their steps.
+Status decode_time_bounds(Calendar calendar, const SourceArray& coordinate,
+                          const SourceArray& bounds, Axis& time,
+                          std::vector<std::string>& warnings) {
+  for (const SourceArray* array : {&bounds, &coordinate}) {
+    const std::string_view units = get_attribute_text(array->attributes, "units");
+    Axis decoded = time;
+    if (decode_times(calendar, units, bounds.type, decoded.lower_bounds) &&
+        decode_times(calendar, units, bounds.type, decoded.upper_bounds) &&
+        are_steps_near_bounds(decoded)) {
+      time = std::move(decoded);
+      return {};
+    }
+  }
+  if (time.lower_bounds != time.upper_bounds) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the values of '{0}' lie outside their bounds '{1}'; correct the units of "
+                      "either with --units, or pass --attribute {0}:bounds=",
+                      coordinate.name, bounds.name);
+  }
+  warnings.push_back(
+      fmt::format("bounds variable '{}' is ignored: its periods are empty", bounds.name));
+  time.lower_bounds.clear();
+  time.upper_bounds.clear();
+  return {};
+}
+
+Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceArray& coordinate,
+                                        std::vector<std::string>& warnings) {
+  const SourceAttributes& attributes = coordinate.attributes;
+  if (source.find_array(get_attribute_text(attributes, "climatology")) != nullptr) {
+    return make_error(ErrorCode::invalid_argument,
+                      "'{0}' has climatology bounds, so each step stands for several years; to "
+                      "load the steps at their nominal dates, pass --attribute {0}:climatology=",
+                      coordinate.name);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Calendar calendar, read_calendar(coordinate));
+  NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings));
+  Axis& axis = result.axis;
+  NEARCUT_RETURN_IF_ERROR(decode_times(calendar, get_attribute_text(attributes, "units"),
+                                       axis.stored_type, axis.values));
+  if (const SourceArray* bounds = source.find_array(get_attribute_text(attributes, "bounds"));
+      bounds != nullptr && !axis.lower_bounds.empty()) {
+    NEARCUT_RETURN_IF_ERROR(decode_time_bounds(calendar, coordinate, *bounds, axis, warnings));
   }
   axis.name = "time";
   axis.stored_type = DataType::float64;
   return CfTimeAxis{calendar, std::move(result)};
 }
 
-std::optional<double> read_instant(const SourceAttributes& attributes,
-                                   const InstantAttributes& names,
-                                   std::vector<std::string>& warnings) {
+std::optional<TimePeriod> read_period(const SourceAttributes& attributes,
+                                      const InstantAttributes& names,
+                                      std::vector<std::string>& warnings) {
   const std::string_view date = get_attribute_text(attributes, names.date);
   if (date.empty()) {
     return std::nullopt;
@@ -82,33 +164,69 @@ std::optional<double> read_instant(const SourceAttributes& attributes,
         fmt::format("attribute '{}' is ignored: {}", names.date, period.error().message));
     return std::nullopt;
   }
-  return period->inclusive_min;
+  return *period;
 }
 
 /// The step is the midpoint of the coverage, which often starts on the day before the nominal one.
-Axis read_time_coverage(const SourceAttributes& attributes, std::vector<std::string>& warnings) {
+std::optional<Axis> read_time_coverage(const SourceAttributes& attributes,
+                                       std::vector<std::string>& warnings) {
   for (const auto& [start_names, end_names] : kCoverageAttributes) {
-    if (const std::optional<double> start = read_instant(attributes, start_names, warnings)) {
-      const std::optional<double> end = read_instant(attributes, end_names, warnings);
-      if (!end || *end < *start + 2) {
-        return {.name = "time", .values = {*start}};
-      }
-      return {.name = "time",
-              .values = {std::round((*start + *end) / 2)},
-              .lower_bounds = {*start},
-              .upper_bounds = {*end}};
+    const std::optional<TimePeriod> first = read_period(attributes, start_names, warnings);
+    if (!first) {
+      continue;
     }
+    const double start = first->inclusive_min;
+    Axis time{.name = "time", .values = {start}};
+    if (const std::optional<TimePeriod> last = read_period(attributes, end_names, warnings)) {
+      const double stated_duration = last->inclusive_min - start;
+      // An end date includes its day, except in daily files that name the next day, and in monthly
+      // or annual ones that name the first day of the next period.
+      const auto is_first_day = [](double value) {
+        return to_date_time(Calendar::standard, value).day == 1;
+      };
+      const double end_precision = last->exclusive_max - last->inclusive_min;
+      const bool names_next_period =
+          end_precision == kSecondsPerDay &&
+          (stated_duration == kSecondsPerDay ||
+           (stated_duration > 0 && is_first_day(start) && is_first_day(last->inclusive_min)));
+      const double end = end_precision >= kSecondsPerDay && !names_next_period
+                             ? last->exclusive_max
+                             : last->inclusive_min;
+      if (stated_duration >= 2) {
+        time.values = {std::round(start + stated_duration / 2)};
+      }
+      if (end >= start + 2) {
+        time.lower_bounds = {start};
+        time.upper_bounds = {end};
+      }
+    }
+    return time;
   }
-  warnings.emplace_back(
-      "no coordinate has units 'UNIT since DATE' and no attribute states a time, so the dataset "
-      "has no time axis");
-  return make_absent_axis("time");
+  return std::nullopt;
+}
+
+CfTimeAxis make_file_name_axis(const FileNameTime& time) {
+  Axis axis{.name = "time", .values = {time.start}};
+  if (time.end) {
+    axis.lower_bounds = {time.start};
+    axis.upper_bounds = {*time.end};
+  }
+  return {.axis = {std::move(axis), {0}}};
 }
 
 }  // namespace
 
 Result<CfTimeAxis> read_time_axis(const ArraySource& source, const SourceDimension& dimension,
+                                  std::string_view file_name, std::string_view time_pattern,
                                   std::vector<std::string>& warnings) {
+  if (!time_pattern.empty() && time_pattern != "none") {
+    if (dimension.size != 1) {
+      return make_error(ErrorCode::invalid_argument,
+                        "--time-pattern needs one time step per file, but dimension '{}' has {}",
+                        dimension.name, dimension.size);
+    }
+    return parse_file_name_time(file_name, time_pattern).map(make_file_name_axis);
+  }
   const SourceArray* coordinate =
       dimension.name.empty() ? find_scalar_time_coordinate(source) : dimension.coordinate;
   if (coordinate != nullptr) {
@@ -118,7 +236,22 @@ Result<CfTimeAxis> read_time_axis(const ArraySource& source, const SourceDimensi
     return make_error(ErrorCode::invalid_argument, "dimension '{}' has no coordinate variable",
                       dimension.name);
   }
-  return CfTimeAxis{.axis = {read_time_coverage(source.attributes, warnings), {0}}};
+  if (std::optional<Axis> coverage = read_time_coverage(source.attributes, warnings)) {
+    return CfTimeAxis{.axis = {std::move(*coverage), {0}}};
+  }
+  if (time_pattern.empty()) {
+    const std::vector<FileNameTime> times = detect_file_name_times(file_name);
+    if (times.size() == 1) {
+      warnings.emplace_back(
+          "the file states no time, so the date in its name applies; --time-pattern changes that");
+      return make_file_name_axis(times.front());
+    }
+    warnings.push_back(fmt::format(
+        "no coordinate has units 'UNIT since DATE', no attribute states a time and the file name "
+        "has {} dates, so the dataset has no time axis; --time-pattern selects a date in the name",
+        times.size()));
+  }
+  return CfTimeAxis{.axis = {make_absent_axis("time"), {0}}};
 }
 
 }  // namespace nearcut

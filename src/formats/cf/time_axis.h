@@ -14,9 +14,12 @@ struct CfTimeAxis {
 };
 
 /// Reads the coordinate of `dimension`. If that is absent, the axis has one step, from a scalar
-/// coordinate or else from global attributes. Without either, the axis is absent.
+/// coordinate, global attributes or `file_name`. Without any, the axis is absent. A `time_pattern`
+/// (see CfOptions) takes precedence over all of them.
 [[nodiscard]] Result<CfTimeAxis> read_time_axis(const ArraySource& source,
                                                 const SourceDimension& dimension,
+                                                std::string_view file_name,
+                                                std::string_view time_pattern,
                                                 std::vector<std::string>& warnings);
 
 }  // namespace nearcut

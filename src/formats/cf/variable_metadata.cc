@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/text.h"
+#include "grid/metadata_corrections.h"
 
 namespace nearcut {
 namespace {
@@ -16,6 +17,8 @@ constexpr std::string_view kNonDescriptiveAttributes[] = {"scale_factor",
                                                           "valid_max",
                                                           "valid_range",
                                                           "actual_range",
+                                                          "source_flag_values",
+                                                          "source_flag_meanings",
                                                           "coordinates",
                                                           "grid_mapping",
                                                           "bounds",
@@ -90,24 +93,76 @@ double convert_to_stored_value(const SourceArray& array, double number) {
   return number > highest && number < modulus ? number - modulus : number;
 }
 
-Status read_missing_values(const SourceArray& array, Packing& packing) {
-  NEARCUT_ASSIGN_OR_RETURN(std::vector<double> numbers, read_numbers(array, "_FillValue"));
-  // Text such as "none" states that there is no missing value.
-  std::ranges::copy(read_numbers(array, "missing_value").value_or(std::vector<double>{}),
-                    std::back_inserter(numbers));
-  if (array.default_fill_value) {
-    numbers.push_back(*array.default_fill_value);
+bool is_packed(const Packing& packing) { return packing.scale != 1 || packing.offset != 0; }
+
+/// Returns the stored value that the missing value or flag `number` denotes, if any. A number that
+/// an integer type cannot hold may be in unpacked units.
+std::optional<double> find_stored_value(const SourceArray& array, const Packing& packing,
+                                        double number) {
+  const double value = convert_to_stored_value(array, number);
+  if (is_floating_point(array.type)) {
+    return std::isnan(value) ? std::nullopt : std::optional(value);
   }
   const auto [lowest, highest] = get_type_range(array.type);
-  for (const double number : numbers) {
-    const double value = convert_to_stored_value(array, number);
-    const bool can_occur = is_floating_point(array.type)
-                               ? !std::isnan(value)
-                               : value == std::trunc(value) && lowest <= value && value <= highest;
-    if (can_occur && std::ranges::count(packing.missing_values, value) == 0) {
-      packing.missing_values.push_back(value);
+  for (const auto& [candidate, tolerance] :
+       {std::pair(value, 0.0),
+        std::pair((number - packing.offset) / packing.scale, kUnpackedBoundTolerance)}) {
+    const double integer = std::round(candidate);
+    if (std::abs(candidate - integer) <= tolerance && lowest <= integer && integer <= highest) {
+      return integer;
     }
   }
+  return std::nullopt;
+}
+
+void add_stated_missing_values(const SourceArray& array, const std::vector<double>& numbers,
+                               Packing& packing) {
+  for (const double number : numbers) {
+    const std::optional<double> value = find_stored_value(array, packing, number);
+    if (value && std::ranges::count(packing.missing_values, *value) == 0) {
+      packing.missing_values.push_back(*value);
+    }
+    // Either the values or the attribute may have been widened from float32.
+    if (const auto narrowed = static_cast<float>(number);
+        array.type == DataType::float64 && std::isnormal(narrowed)) {
+      add_missing_value(narrowed == number ? std::stod(fmt::format("{}", narrowed)) : narrowed,
+                        packing);
+    }
+  }
+}
+
+/// Zarr v2 writers store the fill value 0 both by default and for a _FillValue of 0.
+Result<bool> is_zero_fill_value_missing(const SourceArray& array, const Packing& packing) {
+  for (const char* name : {"_FillValue", "missing_value", "flag_values", "flag_masks"}) {
+    if (array.attributes.contains(name)) {
+      return false;
+    }
+  }
+  if (packing.is_missing_value(0) ||
+      (is_packed(packing) && get_type_range(array.type).first == 0)) {
+    return true;
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const bool has_zero,
+                           contains_value(array, [](double value) { return value == 0; }));
+  if (has_zero) {
+    return make_error(ErrorCode::invalid_argument,
+                      "variable '{0}' has zeros and Zarr's default fill_value 0, so they may be "
+                      "values or missing; pass --fill-value {0}=none or --fill-value {0}=0",
+                      array.name);
+  }
+  return false;
+}
+
+Status read_missing_value_attributes(const SourceArray& array, Packing& packing) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::vector<double> numbers, read_numbers(array, "_FillValue"));
+  add_stated_missing_values(array, numbers, packing);
+  // Text such as "none" states that there is no missing value.
+  add_stated_missing_values(
+      array, read_numbers(array, "missing_value").value_or(std::vector<double>{}), packing);
+  if (const double fill_value = array.default_fill_value.value_or(0); fill_value != 0) {
+    add_missing_value(convert_to_stored_value(array, fill_value), packing);
+  }
+  add_floating_point_fill_value(array.type, packing);
   return {};
 }
 
@@ -120,51 +175,112 @@ Packing pack_valid_range(Packing packing, DataType type) {
   return packing;
 }
 
-/// CF requires the range of packed integers to have their type. A floating-point range that is
+bool has_range_attribute(const SourceArray& array, bool SourceAttribute::* property) {
+  return std::ranges::any_of(array.attributes, [&](const auto& entry) {
+    return entry.first.starts_with("valid_") && entry.second.*property;
+  });
+}
+
+/// Returns whether the finite bounds of the valid range lie within one unit of the range of `type`.
+bool is_range_within_type(const Packing& packing, DataType type) {
+  const std::pair<double, double> range = get_type_range(type);
+  return std::ranges::all_of(std::array{packing.valid_min, packing.valid_max}, [&](double bound) {
+    return std::isinf(bound) || (range.first - 1 <= bound && bound <= range.second + 1);
+  });
+}
+
+/// Returns whether the stored type can hold the valid range only if that is in unpacked units.
+bool does_range_fit_only_unpacked(const Packing& packing, DataType type) {
+  return !is_range_within_type(packing, type) &&
+         is_range_within_type(pack_valid_range(packing, type), type);
+}
+
+/// CF requires the range of packed integers to have their type. A range of another type that is
 /// plausible in unpacked units may be meant in either.
 bool is_valid_range_ambiguous(const SourceArray& array, const Packing& packing) {
-  const bool is_range_floating_point = std::ranges::any_of(array.attributes, [](const auto& entry) {
-    return entry.first.starts_with("valid_") && entry.second.is_floating_point;
-  });
+  const bool has_other_type = has_range_attribute(array, &SourceAttribute::is_floating_point) ||
+                              does_range_fit_only_unpacked(packing, array.type);
   const Packing converted = pack_valid_range(packing, array.type);
   const double max_magnitude = 2 * get_type_range(array.type).second;
   const auto is_plausible = [&](double bound) {
     return std::isinf(bound) || std::abs(bound) <= max_magnitude;
   };
-  return is_range_floating_point && !is_floating_point(array.type) &&
-         (packing.scale != 1 || packing.offset != 0) && is_plausible(converted.valid_min) &&
-         is_plausible(converted.valid_max) &&
+  return has_other_type && !is_floating_point(array.type) && is_packed(packing) &&
+         is_plausible(converted.valid_min) && is_plausible(converted.valid_max) &&
          (converted.valid_min != packing.valid_min || converted.valid_max != packing.valid_max);
 }
 
-Status read_valid_range(const SourceArray& array, ValidRangeMode mode, Packing& packing) {
+/// Tools that unpack a variable leave its integer range unchanged. Producers also write ranges such
+/// as 0 to 100 as integers, but those have a wide type and contain some of the values.
+Status check_range_of_unpacked_values(const SourceArray& array, const Packing& packing) {
+  if (!is_floating_point(array.type) || is_packed(packing) ||
+      (std::isinf(packing.valid_min) && std::isinf(packing.valid_max)) ||
+      has_range_attribute(array, &SourceAttribute::is_floating_point)) {
+    return {};
+  }
+  if (!has_range_attribute(array, &SourceAttribute::is_narrow_integer)) {
+    const auto is_valid = [&](double value) { return !packing.is_missing_value(value); };
+    NEARCUT_ASSIGN_OR_RETURN(const bool has_valid_value, contains_value(array, is_valid));
+    if (has_valid_value) {
+      return {};
+    }
+  }
+  const Packing unbounded{.missing_values = packing.missing_values};
+  const auto is_excluded = [&](double value) {
+    return packing.is_missing_value(value) && !unbounded.is_missing_value(value);
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const bool has_excluded_value, contains_value(array, is_excluded));
+  if (has_excluded_value) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "variable '{0}' is {1} and has values outside its integer valid range [{2}, {3}], which "
+        "may be left from packing; pass --valid-range {0}=ignore, {0}=stored or {0}=MIN:MAX",
+        array.name, get_data_type_name(array.type), packing.valid_min, packing.valid_max);
+  }
+  return {};
+}
+
+Status read_range_attributes(const SourceArray& array, Packing& packing) {
   NEARCUT_RETURN_IF_ERROR(assign_numbers(array, "valid_min", {&packing.valid_min}));
   NEARCUT_RETURN_IF_ERROR(assign_numbers(array, "valid_max", {&packing.valid_max}));
-  NEARCUT_RETURN_IF_ERROR(
-      assign_numbers(array, "valid_range", {&packing.valid_min, &packing.valid_max}));
+  return assign_numbers(array, "valid_range", {&packing.valid_min, &packing.valid_max});
+}
+
+Status read_valid_range(const SourceArray& array, const DecodingOptions& options,
+                        Packing& packing) {
+  const ValidRangeMode mode =
+      options.valid_range ? ValidRangeMode::unpacked : options.valid_range_mode;
+  if (options.valid_range) {
+    std::tie(packing.valid_min, packing.valid_max) = *options.valid_range;
+  } else if (mode != ValidRangeMode::ignore) {
+    NEARCUT_RETURN_IF_ERROR(read_range_attributes(array, packing));
+  }
   if (mode == ValidRangeMode::automatic && is_valid_range_ambiguous(array, packing)) {
     return make_error(
         ErrorCode::invalid_argument,
-        "variable '{}' is packed as {}, but its valid range [{}, {}] is floating "
-        "point, so its units are ambiguous; pass --valid-range unpacked, stored or ignore",
+        "variable '{0}' is packed as {1}, but its valid range [{2}, {3}] has another type, so its "
+        "units are ambiguous; pass --valid-range {0}=unpacked, {0}=stored or {0}=ignore",
         array.name, get_data_type_name(array.type), packing.valid_min, packing.valid_max);
   }
-  if (mode == ValidRangeMode::unpacked && (packing.scale != 1 || packing.offset != 0)) {
+  if (mode == ValidRangeMode::unpacked &&
+      (is_packed(packing) || (options.valid_range && !is_floating_point(array.type)))) {
     packing = pack_valid_range(packing, array.type);
     return {};
   }
   packing.valid_min = convert_to_stored_value(array, packing.valid_min);
   packing.valid_max = convert_to_stored_value(array, packing.valid_max);
-  if (!(packing.valid_min <= packing.valid_max)) {
+  const auto [lowest, highest] = get_type_range(array.type);
+  if (!(std::max(packing.valid_min, lowest) <= std::min(packing.valid_max, highest))) {
     return make_error(
         ErrorCode::invalid_argument,
-        "the valid range [{}, {}] of variable '{}' is empty; pass --valid-range ignore",
+        "the valid range [{0}, {1}] of variable '{2}' is empty; pass --valid-range {2}=ignore",
         packing.valid_min, packing.valid_max, array.name);
   }
-  return {};
+  return mode == ValidRangeMode::automatic ? check_range_of_unpacked_values(array, packing)
+                                           : Status();
 }
 
-Result<Packing> read_packing(const SourceArray& array, ValidRangeMode valid_range_mode) {
+Result<Packing> read_scale_and_offset(const SourceArray& array) {
   Packing packing;
   NEARCUT_RETURN_IF_ERROR(assign_numbers(array, "scale_factor", {&packing.scale}));
   NEARCUT_RETURN_IF_ERROR(assign_numbers(array, "add_offset", {&packing.offset}));
@@ -173,11 +289,97 @@ Result<Packing> read_packing(const SourceArray& array, ValidRangeMode valid_rang
                       "variable '{}' has scale_factor={} and add_offset={}; both must be finite",
                       array.name, packing.scale, packing.offset);
   }
-  NEARCUT_RETURN_IF_ERROR(read_missing_values(array, packing));
-  if (valid_range_mode != ValidRangeMode::ignore) {
-    NEARCUT_RETURN_IF_ERROR(read_valid_range(array, valid_range_mode, packing));
+  return packing;
+}
+
+Result<Packing> read_packing(const SourceArray& array, const DecodingOptions& options) {
+  NEARCUT_ASSIGN_OR_RETURN(Packing packing, read_scale_and_offset(array));
+  if (options.fill_values) {
+    for (const double number : *options.fill_values) {
+      if (!find_stored_value(array, packing, number)) {
+        return make_error(ErrorCode::invalid_argument,
+                          "--fill-value {}={} is not a value of the stored type {}", array.name,
+                          number, get_data_type_name(array.type));
+      }
+    }
+    add_stated_missing_values(array, *options.fill_values, packing);
+    add_floating_point_fill_value(array.type, packing);
+  } else {
+    NEARCUT_RETURN_IF_ERROR(read_missing_value_attributes(array, packing));
+  }
+  NEARCUT_RETURN_IF_ERROR(read_valid_range(array, options, packing));
+  if (!options.fill_values && array.default_fill_value == 0) {
+    NEARCUT_ASSIGN_OR_RETURN(const bool is_missing, is_zero_fill_value_missing(array, packing));
+    if (is_missing) {
+      add_missing_value(0, packing);
+    }
   }
   return packing;
+}
+
+/// Returns whether `flag_values` are sentinels among the values of a quantity. Where the metadata
+/// does not decide, a value that is no flag does.
+Result<bool> detect_sentinel_flags(const SourceArray& array, const DatasetVariable& variable) {
+  const Packing& packing = variable.packings.front();
+  const auto flags = get_attribute<std::vector<double>>(variable.attributes, "flag_values");
+  if (flags.empty() || variable.attributes.contains("flag_masks")) {
+    return false;
+  }
+  if (has_sentinel_flags(variable.attributes, packing)) {
+    return true;
+  }
+  const bool is_quantity = is_described_as_quantity(variable.attributes, packing);
+  if (!is_quantity && !is_floating_point(array.type)) {
+    return false;
+  }
+  const double tolerance = is_packed(packing) ? std::abs(packing.scale) : 0;
+  return contains_value(array, [&](double stored) {
+    const double value = stored * packing.scale + packing.offset;
+    const auto is_equal = [&](double flag) {
+      return flag == stored || std::abs(flag - value) <= tolerance;
+    };
+    // Flag variables often have integers that their attributes do not list.
+    return (is_quantity || value != std::trunc(value)) && !packing.is_missing_value(stored) &&
+           std::ranges::none_of(flags, is_equal);
+  });
+}
+
+Status apply_sentinel_flags(const SourceArray& array, DatasetVariable& variable) {
+  NEARCUT_ASSIGN_OR_RETURN(const bool has_sentinels, detect_sentinel_flags(array, variable));
+  if (has_sentinels) {
+    Packing& packing = variable.packings.front();
+    add_stated_missing_values(
+        array, get_attribute<std::vector<double>>(variable.attributes, "flag_values"), packing);
+    mark_sentinel_flags_missing(variable.attributes, packing);
+  }
+  return {};
+}
+
+bool has_unsigned_attributes(const SourceArray& array, ValidRangeMode mode) {
+  const auto [lowest, highest] = get_type_range(array.type);
+  Result<Packing> packing = read_scale_and_offset(array);
+  if (lowest == 0 || get_element_bytes(array.type) > 2 || !packing ||
+      !read_range_attributes(array, *packing)) {
+    return false;
+  }
+  if (get_attribute_text(array.attributes, "signedness") == "unsigned") {
+    return true;
+  }
+  const double unsigned_max = highest - lowest;
+  const double valid_max = packing->valid_max;
+  if (std::isfinite(packing->valid_min) && packing->valid_min < 0) {
+    return false;
+  }
+  if (std::isinf(valid_max)) {
+    return read_numbers(array, "missing_value").value_or(std::vector<double>{}) ==
+           std::vector{unsigned_max};
+  }
+  if (mode != ValidRangeMode::stored && is_valid_range_ambiguous(array, *packing)) {
+    return false;
+  }
+  // An attribute of the signed type states 0 to 255 as 0 to -1.
+  return (highest < valid_max && valid_max <= unsigned_max) ||
+         (packing->valid_min == 0 && lowest <= valid_max && valid_max < 0);
 }
 
 }  // namespace
@@ -195,9 +397,16 @@ Attributes select_descriptive_attributes(const SourceAttributes& attributes) {
   return result;
 }
 
+void infer_signedness(ValidRangeMode valid_range_mode, SourceArray& array) {
+  if (!array.attributes.contains("_Unsigned") && has_unsigned_attributes(array, valid_range_mode)) {
+    array.attributes["_Unsigned"].text = "true";
+  }
+  reinterpret_array(apply_unsigned_attribute(array.type, array.attributes), array);
+}
+
 Result<DatasetVariable> read_variable_metadata(const SourceArray& array,
-                                               ValidRangeMode valid_range_mode) {
-  NEARCUT_ASSIGN_OR_RETURN(const Packing packing, read_packing(array, valid_range_mode));
+                                               const DecodingOptions& options) {
+  NEARCUT_ASSIGN_OR_RETURN(const Packing packing, read_packing(array, options));
   DatasetVariable variable{.name = array.name,
                            .stored_type = array.type,
                            .attributes = select_descriptive_attributes(array.attributes),
@@ -214,9 +423,28 @@ Result<DatasetVariable> read_variable_metadata(const SourceArray& array,
   }
   const bool has_packing_attributes =
       array.attributes.contains("scale_factor") || array.attributes.contains("add_offset");
-  variable.is_flag = !is_floating_point(array.type) && packing.scale == 1 && packing.offset == 0 &&
+  variable.is_flag = !is_floating_point(array.type) && !is_packed(packing) &&
                      (has_flag_attributes || !has_packing_attributes);
+  if (!options.fill_values) {
+    NEARCUT_RETURN_IF_ERROR(apply_sentinel_flags(array, variable));
+  }
   return variable;
+}
+
+Result<std::vector<double>> read_coordinate_values(const SourceArray& array) {
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_array_values(array));
+  NEARCUT_ASSIGN_OR_RETURN(Packing packing, read_scale_and_offset(array));
+  NEARCUT_RETURN_IF_ERROR(read_missing_value_attributes(array, packing));
+  for (double& value : values) {
+    // Converters copy Zarr's default fill value 0, which is an ordinary coordinate, to _FillValue.
+    if (!std::isfinite(value) || (value != 0 && packing.is_missing_value(value))) {
+      return make_error(ErrorCode::invalid_argument,
+                        "coordinate '{}' has a missing value at index {}", array.name,
+                        &value - values.data());
+    }
+    value = value * packing.scale + packing.offset;
+  }
+  return values;
 }
 
 }  // namespace nearcut

@@ -7,8 +7,18 @@ namespace nearcut {
 /// Drops the attributes that describe storage, refer to other variables or hold for one file only.
 [[nodiscard]] Attributes select_descriptive_attributes(const SourceAttributes& attributes);
 
-/// Interprets packing, missing values and the valid range. The result has one packing.
+/// Makes a signed integer array unsigned if its attributes state or imply that, as a valid range of
+/// 0 to 255 does for bytes (CF 2.2).
+void infer_signedness(ValidRangeMode valid_range_mode, SourceArray& array);
+
+/// Interprets packing, missing values and the valid range of a gridded array. The result has one
+/// packing. Reads values only if the attributes have two readings, and returns
+/// ErrorCode::invalid_argument, naming the option that decides, if the readings differ on them.
 [[nodiscard]] Result<DatasetVariable> read_variable_metadata(const SourceArray& array,
-                                                             ValidRangeMode valid_range_mode);
+                                                             const DecodingOptions& options);
+
+/// Returns the unpacked values of a coordinate or its bounds, or ErrorCode::invalid_argument if one
+/// is missing. The valid range of a coordinate is often wrong, so it is not applied.
+[[nodiscard]] Result<std::vector<double>> read_coordinate_values(const SourceArray& array);
 
 }  // namespace nearcut

@@ -175,8 +175,7 @@ class ChunkTraversal {
     const std::vector<double>& times = dataset_.grid.time->values;
     for (std::int64_t index = 0; index < file.axes.time.axis.size(); ++index) {
       const std::int64_t time_index =
-          std::ranges::lower_bound(times, file.axes.time.axis.values[index]) - times.begin() +
-          dataset_.omitted_step_count;
+          find_nearest_step(times, file.axes.time.axis.values[index]) + dataset_.omitted_step_count;
       if (selection_.time.contains(time_index)) {
         indices.time.emplace_back(time_index, file.axes.time.source_indices[index]);
       }

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <sstream>
 
+#include "base/text.h"
+#include "formats/series/variable_meaning.h"
 #include "grid/axis_factory.h"
 #include "grid/units.h"
 
@@ -12,12 +13,29 @@ namespace nearcut {
 namespace {
 
 Status check_units(std::string_view name, const Attributes& actual, const Attributes& expected) {
-  const auto actual_units = get_attribute<std::string>(actual, "units");
-  const auto expected_units = get_attribute<std::string>(expected, "units");
-  if (!actual_units.empty() && !expected_units.empty() &&
+  const std::string actual_units = get_comparable_units(actual);
+  const std::string expected_units = get_comparable_units(expected);
+  const bool is_same_text =
+      get_attribute<std::string>(actual, "units") == get_attribute<std::string>(expected, "units");
+  if (!is_same_text && !actual_units.empty() && !expected_units.empty() &&
       !are_units_equal(actual_units, expected_units)) {
-    return make_error(ErrorCode::invalid_argument, "'{}' has units '{}', expected '{}'", name,
-                      actual_units, expected_units);
+    return make_error(ErrorCode::invalid_argument,
+                      "'{}' has units '{}', expected '{}'; if only the attribute is wrong, pass "
+                      "--units VARIABLE=UNITS",
+                      name, actual_units, expected_units);
+  }
+  return {};
+}
+
+Status check_vertical_direction(const Attributes& actual, const Attributes& expected) {
+  const std::string direction = to_lower_case(get_attribute<std::string>(actual, "positive"));
+  const std::string expected_direction =
+      to_lower_case(get_attribute<std::string>(expected, "positive"));
+  if (!direction.empty() && !expected_direction.empty() && direction != expected_direction) {
+    return make_error(ErrorCode::invalid_argument,
+                      "its levels have positive='{0}', expected '{1}'; if only the attribute is "
+                      "wrong, pass --attribute VARIABLE:positive={1}",
+                      direction, expected_direction);
   }
   return {};
 }
@@ -59,8 +77,10 @@ Status align_axis(CfAxis& actual, const Axis& expected, double period) {
                                  return get_distance(value, expected.values.front());
                                }) - values.begin();
   // Float64 coordinates often derive from float32 ones, whatever their stored type.
-  const double tolerance = compute_overlap_tolerance(values, DataType::float32) +
-                           compute_overlap_tolerance(expected.values, DataType::float32);
+  const double tolerance =
+      std::max(expected.name == "level" ? 0 : 0.9e-4,
+               compute_overlap_tolerance(values, DataType::float32) +
+                   compute_overlap_tolerance(expected.values, DataType::float32));
   for (std::size_t index = 0; index < values.size(); ++index) {
     const double value = values[(first_index + index) % values.size()];
     if (get_distance(value, expected.values[index]) > tolerance) {
@@ -95,34 +115,6 @@ std::optional<DataType> find_common_type(DataType left, DataType right) {
   return std::nullopt;
 }
 
-/// Maps each meaning to its numbers in attribute `name`. Meanings such as "reserved" repeat.
-std::map<std::string, std::vector<double>> map_flag_meanings(const Attributes& attributes,
-                                                             std::string_view name) {
-  std::istringstream meanings(get_attribute<std::string>(attributes, "flag_meanings"));
-  std::map<std::string, std::vector<double>> flags;
-  for (const double number : get_attribute<std::vector<double>>(attributes, name)) {
-    if (std::string meaning; meanings >> meaning) {
-      flags[meaning].push_back(number);
-    }
-  }
-  return flags;
-}
-
-Status check_flag_meanings(const DatasetVariable& actual, const DatasetVariable& expected) {
-  for (const char* name : {"flag_values", "flag_masks"}) {
-    auto expected_flags = map_flag_meanings(expected.attributes, name);
-    for (const auto& [meaning, numbers] : map_flag_meanings(actual.attributes, name)) {
-      const std::vector<double>& expected_numbers = expected_flags[meaning];
-      if (numbers.size() == 1 && expected_numbers.size() == 1 && numbers != expected_numbers) {
-        return make_error(ErrorCode::invalid_argument,
-                          "{}:{} gives flag '{}' the value {}, expected {}", actual.name, name,
-                          meaning, numbers.front(), expected_numbers.front());
-      }
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Status align_to_grid(CfFile& file, const Grid& grid) {
@@ -133,13 +125,16 @@ Status align_to_grid(CfFile& file, const Grid& grid) {
       (level.is_dimension && grid.level->is_dimension) || level.size() != grid.level->size()) {
     NEARCUT_RETURN_IF_ERROR(check_units("level", level.attributes, grid.level->attributes));
     NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.level, *grid.level, kNoPeriod));
+    if (level.values != std::vector{0.0}) {
+      NEARCUT_RETURN_IF_ERROR(check_vertical_direction(level.attributes, grid.level->attributes));
+    }
   }
   return check_time_axis(file, grid);
 }
 
 Status merge_variable_metadata(const DatasetVariable& variable, DatasetVariable& merged) {
   NEARCUT_RETURN_IF_ERROR(check_units(variable.name, variable.attributes, merged.attributes));
-  NEARCUT_RETURN_IF_ERROR(check_flag_meanings(variable, merged));
+  NEARCUT_RETURN_IF_ERROR(merge_variable_meaning(variable, merged));
   const std::optional<DataType> type = find_common_type(variable.stored_type, merged.stored_type);
   if (!type) {
     return make_error(ErrorCode::invalid_argument,

@@ -1,11 +1,14 @@
 #include "formats/series/source_series.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/text.h"
+#include "formats/cf/overrides.h"
 #include "formats/series/compatibility.h"
 #include "formats/series/source_paths.h"
+#include "grid/metadata_corrections.h"
 
 namespace nearcut {
 namespace {
@@ -24,10 +27,51 @@ std::vector<std::string> list_variable_names(const Dataset& dataset) {
   return names;
 }
 
+/// Returns the distance in seconds within which the time of another source denotes step `index` of
+/// `times`. Float32 days since 1970 have errors of more than a minute.
+double compute_step_tolerance(const std::vector<double>& times, std::size_t index) {
+  const double spacing = get_step_spacing(times, index);
+  return std::isinf(spacing) ? 0.5 : std::min(spacing / 100, 90.0);
+}
+
+/// Returns the index of the step of `times` that `time_value` denotes, if any.
+std::optional<std::int64_t> find_equal_step(const std::vector<double>& times, double time_value) {
+  if (times.empty()) {
+    return std::nullopt;
+  }
+  const std::int64_t index = find_nearest_step(times, time_value);
+  return std::abs(times[index] - time_value) <= compute_step_tolerance(times, index)
+             ? std::optional(index)
+             : std::nullopt;
+}
+
+/// Keeps the attributes on which all files agree, and the distinct values of those that a user of
+/// the data must cite.
+void merge_global_attributes(const Attributes& attributes, Attributes& merged) {
+  constexpr std::string_view kCitedNames[] = {"license", "references", "product_version"};
+  constexpr std::size_t kMaxJoinedLength = 4096;
+  std::erase_if(merged, [&](const auto& entry) {
+    const auto other = attributes.find(entry.first);
+    const bool is_joined = std::ranges::count(kCitedNames, entry.first) > 0 &&
+                           std::holds_alternative<std::string>(entry.second);
+    return !is_joined && (other == attributes.end() || other->second != entry.second);
+  });
+  for (const std::string_view name : kCitedNames) {
+    const auto text = get_attribute<std::string>(attributes, name);
+    const auto joined = get_attribute<std::string>(merged, name);
+    if (!text.empty() && joined.size() < kMaxJoinedLength &&
+        fmt::format("; {}; ", joined).find(fmt::format("; {}; ", text)) == std::string::npos) {
+      merged[std::string(name)] = joined.empty() ? text : fmt::format("{}; {}", joined, text);
+    }
+  }
+}
+
 class SeriesBuilder {
  public:
   SeriesBuilder(const CfOptions& options, std::optional<ExistingDataset> existing_dataset)
-      : is_append_(existing_dataset.has_value()), series_{.options = options} {
+      : is_append_(existing_dataset.has_value()),
+        has_variable_selection_(!options.variable_names.empty()),
+        series_{.options = options} {
     if (existing_dataset) {
       series_.dataset = std::move(existing_dataset->suffix);
       load_all_steps_ = std::move(existing_dataset->load_all_steps);
@@ -51,6 +95,13 @@ class SeriesBuilder {
       return make_error(status.error().code, "'{}' conflicts with {}: {}", source.path, reference,
                         status.error().message);
     }
+    array_names_.insert(file->array_names.begin(), file->array_names.end());
+    if (!has_variable_selection_ && !file->unselected_names.empty()) {
+      file->warnings.push_back(
+          fmt::format("these variables are not loaded, because the dataset lacks them and an "
+                      "append cannot add a variable: {}",
+                      join_names(file->unselected_names)));
+    }
     for (const std::string& warning : file->warnings) {
       if (warning_paths_.size() < kMaxWarningCount) {
         warning_paths_.emplace(warning, source.path);
@@ -66,11 +117,14 @@ class SeriesBuilder {
     if (series_.files.empty()) {
       return make_error(ErrorCode::invalid_argument, "found no NetCDF file and no Zarr store");
     }
+    NEARCUT_RETURN_IF_ERROR(check_override_names(series_.options, array_names_));
     const std::vector<std::string> names = list_variable_names(series_.dataset);
     for (const std::string& name : series_.options.variable_names) {
       if (!find_name(names, name)) {
         // This error lists the valid names.
-        const Result<CfFile> file = open_cf_file(series_.files.front().path, {{name}});
+        CfOptions options = series_.options;
+        options.variable_names = {name};
+        const Result<CfFile> file = open_cf_file(series_.files.front().path, options);
         NEARCUT_RETURN_IF_ERROR(
             file.map_error(std::bind_front(add_source_path, series_.files.front())));
       }
@@ -121,8 +175,7 @@ class SeriesBuilder {
     if (is_append_) {
       return {};
     }
-    std::erase_if(dataset.attributes,
-                  [&](const auto& entry) { return file.attributes[entry.first] != entry.second; });
+    merge_global_attributes(file.attributes, dataset.attributes);
     const auto& [time, level, lat, lon] = file.axes;
     if (is_first_source || time.axis.values.front() < dataset.grid.time->values.front()) {
       dataset.grid = {file.calendar, std::make_shared<Axis>(time.axis),
@@ -166,6 +219,12 @@ class SeriesBuilder {
     return {};
   }
 
+  Step& find_or_add_step(double time_value, double tolerance) {
+    const auto entry = steps_.lower_bound(time_value - tolerance);
+    const bool exists = entry != steps_.end() && entry->first <= time_value + tolerance;
+    return exists ? entry->second : steps_[time_value];
+  }
+
   Status add_steps(const Axis& time, const CfVariable& variable) {
     const auto file_index = static_cast<std::int32_t>(series_.files.size() - 1);
     const std::size_t variable_index = find_variable_index(variable.metadata.name);
@@ -178,15 +237,16 @@ class SeriesBuilder {
         std::max(series_.max_chunk_bytes, count_elements(variable.chunk_shape) *
                                               get_element_bytes(variable.metadata.stored_type));
     for (std::int64_t index = 0; index < time.size(); ++index) {
-      Step& step = steps_[time.values[index]];
+      Step& step = find_or_add_step(time.values[index], compute_step_tolerance(time.values, index));
       step.file_indices.resize(packings_.size(), kNoSourceFile);
       if (const std::int32_t other_index =
               std::exchange(step.file_indices[variable_index], file_index);
           other_index != kNoSourceFile) {
-        return make_error(ErrorCode::invalid_argument,
-                          "duplicate {} of variable '{}' in '{}' and '{}'",
-                          describe_step(time.values[index]), variable.metadata.name,
-                          series_.files[other_index].path, series_.files.back().path);
+        return make_error(
+            ErrorCode::invalid_argument, "duplicate {} of variable '{}' in '{}' and '{}'{}",
+            describe_step(time.values[index]), variable.metadata.name,
+            series_.files[other_index].path, series_.files.back().path,
+            time.size() == 1 ? "; to take the times from the file names, pass --time-pattern" : "");
       }
       if (!time.lower_bounds.empty()) {
         step.bounds = {time.lower_bounds[index], time.upper_bounds[index]};
@@ -209,14 +269,23 @@ class SeriesBuilder {
       last_duration = time.upper_bounds.back() - time.lower_bounds.back();
     }
     series_.file_indices.assign(packings_.size(), std::vector(time.values.size(), kNoSourceFile));
+    const Axis stored_time = time;
     for (auto& [time_value, step] : steps_) {
-      const std::int64_t time_index =
-          std::ranges::lower_bound(time.values, time_value) - time.values.begin();
-      const bool is_new = time_index == time.size();
+      const std::optional<std::int64_t> stored_index =
+          find_equal_step(stored_time.values, time_value);
+      const std::int64_t time_index = stored_index.value_or(time.size());
       step.file_indices.resize(packings_.size(), kNoSourceFile);
       NEARCUT_RETURN_IF_ERROR(
-          check_step(time_value, step, is_new || time.values[time_index] == time_value));
-      if (is_new) {
+          check_step(time_value, step,
+                     stored_index || time.values.empty() || time.values.back() < time_value));
+      if (stored_index && series_.file_indices.front()[time_index] != kNoSourceFile) {
+        return make_error(ErrorCode::invalid_argument, "duplicate {} in '{}' and '{}'",
+                          describe_step(time.values[time_index]),
+                          series_.files[series_.file_indices.front()[time_index]].path,
+                          series_.files[step.file_indices.front()].path);
+      }
+      if (!stored_index) {
+        NEARCUT_RETURN_IF_ERROR(check_period_is_new(time_value, step, time));
         append_time_step(time_value, step, last_duration, time);
         append_packings(step, series_.dataset.omitted_step_count + time_index);
       }
@@ -225,6 +294,11 @@ class SeriesBuilder {
         series_.file_indices[index][time_index] = step.file_indices[index];
       }
     }
+    correct_time_axis(series_.dataset.grid.calendar, time);
+    // An append must not change the steps that the dataset has.
+    std::ranges::copy(stored_time.values, time.values.begin());
+    std::ranges::copy(stored_time.lower_bounds, time.lower_bounds.begin());
+    std::ranges::copy(stored_time.upper_bounds, time.upper_bounds.begin());
     series_.dataset.grid.time = std::make_shared<Axis>(std::move(time));
     return {};
   }
@@ -235,8 +309,9 @@ class SeriesBuilder {
     if (const auto missing = std::ranges::find(step.file_indices, kNoSourceFile);
         missing != step.file_indices.end()) {
       return make_error(ErrorCode::invalid_argument,
-                        "'{}' lacks variable '{}', and no other file has it for {}; {}", path,
-                        dataset.variables[missing - step.file_indices.begin()].name,
+                        "'{}' lacks variable '{}', and no other file has it for {}; {}; for a "
+                        "renamed variable, pass --rename OLD=NEW",
+                        path, dataset.variables[missing - step.file_indices.begin()].name,
                         describe_step(time_value),
                         is_append_ ? "an append needs every variable of the dataset"
                                    : "select the common variables with --variables");
@@ -248,6 +323,39 @@ class SeriesBuilder {
           dataset.name, describe_step(time_value), describe_step(dataset.grid.time->values.back()));
     }
     return {};
+  }
+
+  /// Refuses a step whose period equals that of the last step of `time` or, if they come from
+  /// different files, contains it or lies within it. Running means overlap only in part.
+  Status check_period_is_new(double time_value, const Step& step, const Axis& time) const {
+    if (!step.bounds || time.lower_bounds.empty()) {
+      return {};
+    }
+    const auto previous_step = steps_.find(time.values.back());
+    if (previous_step != steps_.end() && !previous_step->second.bounds) {
+      return {};
+    }
+    const auto [lower, upper] = *step.bounds;
+    const double previous_lower = time.lower_bounds.back();
+    const double previous_upper = time.upper_bounds.back();
+    const std::int32_t file_index = step.file_indices.front();
+    const std::int32_t previous_index = series_.file_indices.front().back();
+    const bool is_repeated = file_index == previous_index
+                                 ? lower == previous_lower && upper == previous_upper
+                                 : (lower - previous_lower) * (upper - previous_upper) <= 0;
+    if (!is_repeated || lower == upper || previous_lower == previous_upper) {
+      return {};
+    }
+    const Calendar calendar = series_.dataset.grid.calendar;
+    return make_error(
+        ErrorCode::invalid_argument,
+        "duplicate period: {} in '{}' and {} in '{}' both cover {} to {}; omit one or, if the "
+        "bounds are wrong, remove them as in --attribute time:bounds=",
+        describe_step(time.values.back()),
+        previous_index == kNoSourceFile ? series_.dataset.name : series_.files[previous_index].path,
+        describe_step(time_value), series_.files[file_index].path,
+        format_time_value(calendar, std::max(lower, previous_lower)),
+        format_time_value(calendar, std::min(upper, previous_upper)));
   }
 
   /// `last_duration` is absent for an axis without bounds. On another axis, a step without bounds
@@ -276,6 +384,7 @@ class SeriesBuilder {
   }
 
   const bool is_append_;
+  const bool has_variable_selection_;
   std::function<Result<Dataset>()> load_all_steps_;
   /// Until build_time_axis(), its time axis is that of the earliest file or the existing dataset.
   SourceSeries series_;
@@ -283,6 +392,7 @@ class SeriesBuilder {
   std::vector<std::map<std::int32_t, Packing>> packings_;
   std::map<double, Step> steps_;
   std::string earliest_path_;
+  std::set<std::string> array_names_;
   /// The first file that caused each warning.
   std::map<std::string, std::string> warning_paths_;
 };
@@ -301,6 +411,13 @@ Result<SourceSeries> scan_source_series(const std::vector<std::filesystem::path>
     }
   }
   return builder.finish_series();
+}
+
+std::int64_t find_nearest_step(const std::vector<double>& times, double time_value) {
+  const auto next = std::lower_bound(times.begin(), times.end() - 1, time_value);
+  const bool is_previous_nearer =
+      next != times.begin() && time_value - next[-1] < *next - time_value;
+  return next - times.begin() - (is_previous_nearer ? 1 : 0);
 }
 
 Result<CfFile> open_series_file(const SourceSeries& series, std::int32_t file_index) {

@@ -53,6 +53,10 @@ struct ExistingDataset {
     std::optional<ExistingDataset> existing_dataset = std::nullopt,
     const std::function<void(std::size_t scanned_count)>& report_progress = {});
 
+/// Returns the index of the element of `times` (sorted, not empty) that is nearest to `time_value`.
+/// The times of a file may differ from those of its series by rounding errors.
+[[nodiscard]] std::int64_t find_nearest_step(const std::vector<double>& times, double time_value);
+
 /// Opens a file of the series, aligned to its grid, and checks that it has not changed.
 [[nodiscard]] Result<CfFile> open_series_file(const SourceSeries& series, std::int32_t file_index);
 

@@ -1,0 +1,149 @@
+#include "formats/cf/file_name_time.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+
+#include "grid/calendar.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::string_view kFieldLetters = "YymdjHMS";
+
+/// A pattern precedes those that match a prefix of its matches.
+constexpr std::string_view kCommonPatterns[] = {
+    "%Y%m%d%H%M%S",   "%Y%m%d%H%M",    "%Y%m%d%H",    "%Y%m%dT%H%M%S",     "%Y%m%dT%H%M",
+    "%Y%m%dT%H",      "%Y%m%d_%H%M%S", "%Y%m%d",      "%Y-%m-%dT%H?%M?%S", "%Y-%m-%dT%H%M%S",
+    "%Y-%m-%dT%H?%M", "%Y-%m-%dT%H%M", "%Y-%m-%dT%H", "%Y-%m-%d",          "%Y_%m_%d",
+    "%Y.%m.%d",       "%Y%j"};
+
+/// Maps the letter of each field to its value.
+using Fields = std::map<char, int>;
+
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
+std::optional<FileNameTime> convert_fields(Fields fields) {
+  if (fields.contains('y')) {
+    fields['Y'] = fields['y'] + (fields['y'] < 69 ? 2000 : 1900);
+  }
+  std::string text = fmt::format("{:04}", fields['Y']);
+  if (fields.contains('j')) {
+    const double year_start = to_time_value(Calendar::standard, {fields['Y']});
+    const DateTime date =
+        to_date_time(Calendar::standard, year_start + (fields['j'] - 1) * kSecondsPerDay);
+    if (date.year != fields['Y']) {
+      return std::nullopt;
+    }
+    fields['m'] = date.month;
+    fields['d'] = date.day;
+  }
+  for (const char letter : {'m', 'd'}) {
+    text += fields.contains(letter) ? fmt::format("-{:02}", fields[letter]) : "";
+  }
+  const bool has_time_of_day = fields.contains('H');
+  if (has_time_of_day) {
+    text += fmt::format("T{}:{}:{}", fields['H'], fields['M'], fields['S']);
+  }
+  const Result<TimePeriod> period = parse_time_period(Calendar::standard, text);
+  if (!period) {
+    return std::nullopt;
+  }
+  return FileNameTime{period->inclusive_min,
+                      has_time_of_day ? std::nullopt : std::optional(period->exclusive_max)};
+}
+
+/// Matches `pattern` at `offset`. A match neither starts nor ends inside a number.
+std::optional<FileNameTime> match_pattern(std::string_view name, std::size_t offset,
+                                          std::string_view pattern) {
+  const auto is_inside_number = [&] {
+    return offset > 0 && offset < name.size() && is_digit(name[offset - 1]) &&
+           is_digit(name[offset]);
+  };
+  if (is_inside_number()) {
+    return std::nullopt;
+  }
+  Fields fields;
+  for (std::size_t index = 0; index < pattern.size(); ++index) {
+    if (pattern[index] != '%') {
+      if (offset == name.size() || (pattern[index] != '?' && pattern[index] != name[offset])) {
+        return std::nullopt;
+      }
+      ++offset;
+      continue;
+    }
+    const char letter = pattern[++index];
+    const std::size_t width = letter == 'Y' ? 4 : (letter == 'j' ? 3 : 2);
+    const std::string digits(name.substr(offset, width));
+    if (digits.size() != width || !std::ranges::all_of(digits, is_digit)) {
+      return std::nullopt;
+    }
+    fields.emplace(letter, std::stoi(digits));
+    offset += width;
+  }
+  return is_inside_number() ? std::nullopt : convert_fields(std::move(fields));
+}
+
+Status check_pattern(std::string_view pattern) {
+  std::string letters;
+  for (std::size_t index = 0; index < pattern.size(); ++index) {
+    if (pattern[index] == '%') {
+      letters += ++index < pattern.size() ? pattern[index] : '%';
+    }
+  }
+  const auto has_any = [&](const char* choices) {
+    return letters.find_first_of(choices) != std::string::npos;
+  };
+  const bool lacks_larger_unit = (has_any("d") && !has_any("m")) ||
+                                 (has_any("H") && !has_any("dj")) ||
+                                 (has_any("M") && !has_any("H")) || (has_any("S") && !has_any("M"));
+  if (letters.find_first_not_of(kFieldLetters) != std::string::npos || !has_any("Yy") ||
+      lacks_larger_unit) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--time-pattern is '{}', expected a year (%Y or %y) and each smaller field "
+                      "down to the last one used: %m and %d, or %j; %H; %M; %S",
+                      pattern);
+  }
+  return {};
+}
+
+void add_distinct_time(const FileNameTime& time, std::vector<FileNameTime>& times) {
+  if (std::ranges::count(times, time) == 0) {
+    times.push_back(time);
+  }
+}
+
+}  // namespace
+
+std::vector<FileNameTime> detect_file_name_times(std::string_view file_name) {
+  std::vector<FileNameTime> times;
+  for (std::size_t offset = 0; offset < file_name.size(); ++offset) {
+    for (const std::string_view pattern : kCommonPatterns) {
+      const std::optional<FileNameTime> time = match_pattern(file_name, offset, pattern);
+      if (time && time->start >= to_time_value(Calendar::standard, {1800}) &&
+          time->start < to_time_value(Calendar::standard, {2200})) {
+        add_distinct_time(*time, times);
+        break;
+      }
+    }
+  }
+  return times;
+}
+
+Result<FileNameTime> parse_file_name_time(std::string_view file_name, std::string_view pattern) {
+  NEARCUT_RETURN_IF_ERROR(check_pattern(pattern));
+  std::vector<FileNameTime> times;
+  for (std::size_t offset = 0; offset < file_name.size(); ++offset) {
+    if (const std::optional<FileNameTime> time = match_pattern(file_name, offset, pattern)) {
+      add_distinct_time(*time, times);
+    }
+  }
+  if (times.size() != 1) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--time-pattern '{}' matches {} dates in the file name, expected 1", pattern,
+                      times.size());
+  }
+  return times.front();
+}
+
+}  // namespace nearcut
