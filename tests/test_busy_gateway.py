@@ -9,7 +9,7 @@ import pytest
 
 import nearcut
 from harness.cluster import start_cluster, wait_until
-from harness.gateway import ResultStream, list_gateway_clients
+from harness.gateway import list_gateway_clients
 from nearcut.reconnect import RECONNECT_TIMEOUT_SECONDS, Attempt, ReconnectPolicy
 
 DAY_COUNT = 16
@@ -36,39 +36,23 @@ def make_query_with_large_plan(index):
     return {**QUERY, "box": {"lat": [index, index + 0.2]}, "filters": filters}
 
 
-def start_queries_until_refused(gateway, make_query, expected_status):
-    """Returns the streams of the accepted queries."""
+def count_queued_jobs(gateway):
+    jobs = gateway.request_json("GET", "/v1/jobs")["jobs"]
+    return sum(job["state"] == "queued" for job in jobs)
+
+
+def start_queries_until_one_waits(gateway, make_query):
+    """Returns the streams of the running queries and of the queued one."""
     streams = []
-    while True:
-        response = gateway.send_request("POST", "/v1/query", make_query(len(streams) + 1))
-        if response.status != 200:
-            assert (response.status, response.headers["Retry-After"]) == (expected_status, "1")
-            return streams
-        stream = ResultStream(response)
-        frame_type = "progress"
-        while frame_type == "progress":
-            frame_type, payload = stream.read_frame()
-        # A heartbeat during slow planning starts the response, so the refusal is a frame.
-        if frame_type == "failure":
-            error = json.loads(payload)["error"]
-            assert expected_status == 503
-            assert (error["code"], error["retry_after_seconds"]) == ("unavailable", 1)
-            return streams
-        streams.append(stream)
+    while count_queued_jobs(gateway) == 0:
+        streams.append(gateway.start_query(make_query(len(streams) + 1)))
+        # The job's state is published before the frame that follows the description.
+        streams[-1].read_frame()
+    return streams
 
 
-@pytest.mark.parametrize(
-    ("make_query", "expected_status"),
-    [(make_query_with_large_body, 429), (make_query_with_large_plan, 503)],
-)
-def test_moved_query_waits_for_memory(cluster, make_query, expected_status, monkeypatch):
-    refusals = []
-    wait_for_retry = ReconnectPolicy.wait_for_retry
-
-    def record_refusal(policy, error, *arguments, **options):
-        refusals.append(error)
-        wait_for_retry(policy, error, *arguments, **options)
-
+@pytest.mark.parametrize("make_query", [make_query_with_large_body, make_query_with_large_plan])
+def test_moved_query_waits_for_memory(cluster, make_query):
     gateways = list_gateway_clients(cluster)
     first, second = (
         nearcut.connect(endpoints=[gateway.url], token=gateway.token).query(make_query(0))
@@ -78,22 +62,18 @@ def test_moved_query_waits_for_memory(cluster, make_query, expected_status, monk
     stream = first.stream()
     first_buffer = next(stream)
     cluster.kill_node(cluster.get_nodes("compute")[0])
-    stalled_streams = start_queries_until_refused(gateways[1], make_query, expected_status)
-    monkeypatch.setattr(ReconnectPolicy, "wait_for_retry", record_refusal)
+    stalled_streams = start_queries_until_one_waits(gateways[1], make_query)
 
     with ThreadPoolExecutor(1) as executor:
         remaining_cell_count = executor.submit(
             lambda: sum(buffer.data.size for buffer in second.stream(cursor=first_buffer.cursor))
         )
-        wait_until(
-            lambda: refusals or remaining_cell_count.done(),
-            "the second gateway has refused the query",
-        )
+        wait_until(lambda: count_queued_jobs(gateways[1]) == 2, "the moved query is queued")
+        assert not remaining_cell_count.done()
         for stalled_stream in stalled_streams:
             stalled_stream.close()
 
         assert first_buffer.data.size + remaining_cell_count.result() == expected_cell_count
-    assert refusals
 
 
 def test_refusals_of_accepted_query_have_no_time_limit(monkeypatch):

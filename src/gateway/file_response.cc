@@ -15,7 +15,6 @@ namespace {
 
 constexpr std::size_t kMaxDiskBytes = 4 * kGibibyte;
 constexpr std::size_t kSendBufferBytes = 32 * kKibibyte;
-constexpr std::chrono::seconds kWriterMemoryTimeout{60};
 
 struct FileFormat {
   std::string_view name;
@@ -101,12 +100,16 @@ class FileSink final : public ResultSink {
     return {};
   }
 
-  Status write_output(MemoryBudget& memory) const {
-    NEARCUT_ASSIGN_OR_RETURN(
-        const Reservation reservation,
-        memory.reserve_bytes(format_.writer_memory_bytes, kWriterMemoryTimeout));
-    NEARCUT_ASSIGN_OR_RETURN(const Block first_frame, read_frame(0));
-    NEARCUT_ASSIGN_OR_RETURN(const auto description, parse_description(first_frame.get_bytes()));
+  /// A description exists three times while it is parsed, and twice beside the writer.
+  [[nodiscard]] std::size_t get_writer_memory_bytes() const {
+    const std::size_t description_bytes = frame_offsets_[1];
+    return std::max(3 * description_bytes, format_.writer_memory_bytes + 2 * description_bytes);
+  }
+
+  Status write_output() const {
+    NEARCUT_ASSIGN_OR_RETURN(const auto description, read_frame(0).and_then([](const Block& frame) {
+      return parse_description(frame.get_bytes());
+    }));
     NEARCUT_ASSIGN_OR_RETURN(
         const auto writer,
         open_result_writer(format_.output_format, description, output_path_, WriterMode::create));
@@ -180,21 +183,25 @@ FileResponder::FileResponder(Gateway& gateway)
   std::filesystem::remove_all(directory_, ignored_error);
 }
 
-Status FileResponder::serve_query(const QueryRequest& request, std::string_view format_name,
+Status FileResponder::serve_query(QueryRequest request, std::string_view format_name,
                                   HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const FileFormat format, find_file_format(format_name));
   if (request.cursor) {
     return make_error(ErrorCode::invalid_argument, "a request with format={} cannot have a cursor",
                       format.name);
   }
-  MemoryBudget& memory = gateway_.context.memory.request;
+  const std::size_t limit_bytes = gateway_.context.memory.request.get_limit_bytes();
   NEARCUT_RETURN_IF_ERROR(check_memory_demand(
-      {"request", format.writer_memory_bytes, memory.get_limit_bytes(), gateway_.context.self.id}));
+      {"request", format.writer_memory_bytes, limit_bytes, gateway_.context.self.id}));
   FileSink sink(format, directory_ / generate_random_hex(16), disk_budget_, exchange);
-  if (const auto outcome = run_query(gateway_, exchange.get_user(), request, sink); !outcome) {
+  if (const auto outcome = run_query(gateway_, exchange, std::move(request), sink); !outcome) {
     return send_failure(exchange, outcome.error());
   }
-  NEARCUT_RETURN_IF_ERROR(sink.write_output(memory));
+  NEARCUT_RETURN_IF_ERROR(
+      exchange.reserve_memory(std::min(sink.get_writer_memory_bytes(), limit_bytes),
+                              [&] { return check_client_connection(exchange); }));
+  NEARCUT_RETURN_IF_ERROR(sink.write_output());
+  NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
   return sink.send_output();
 }
 

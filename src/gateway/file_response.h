@@ -23,7 +23,7 @@ class FileResponder {
   /// Removes the files that an earlier process left.
   explicit FileResponder(Gateway& gateway);
 
-  [[nodiscard]] Status serve_query(const QueryRequest& request, std::string_view format_name,
+  [[nodiscard]] Status serve_query(QueryRequest request, std::string_view format_name,
                                    HttpExchange& exchange);
 
  private:

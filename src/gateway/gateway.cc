@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "gateway/query_reports.h"
+#include "gateway/request_planner.h"
 #include "gateway/stored_sizes.h"
 #include "worker/capacity.h"
 #include "worker/exceptions.h"
@@ -17,8 +18,14 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t kNodeBytesPerHistoryByte = 256;
 constexpr std::size_t kMaxReportedTextBytes = 4 * kKibibyte;
 constexpr std::size_t kJobIdBytes = 8;
-/// A description up to this size counts as part of its connection's memory.
-constexpr std::size_t kMaxUnreservedDescriptionBytes = 16 * kKibibyte;
+/// A cursor up to this size counts as part of its connection's memory, and so does an error.
+constexpr std::size_t kMaxUnreservedBytes = 16 * kKibibyte;
+
+/// Covers the copies of `cursor` in the request, the coordinator and the sink.
+std::size_t estimate_cursor_memory_bytes(const Cursor& cursor) {
+  return 80 * cursor.complete_segments.size() +
+         320 * (cursor.partial_segments.size() + cursor.pinned_versions.size());
+}
 
 JobState get_final_state(const QueryFailure& failure) {
   switch (failure.error.code) {
@@ -36,17 +43,18 @@ JobState get_final_state(const QueryFailure& failure) {
 /// One call of run_query().
 class QueryRun {
  public:
-  QueryRun(Gateway& gateway, const User& user, const QueryRequest& request, ResultSink& sink)
+  QueryRun(Gateway& gateway, HttpExchange& exchange, QueryRequest request, ResultSink& sink)
       : gateway_(gateway),
-        user_(user),
-        request_(request),
+        exchange_(exchange),
+        user_(exchange.get_user()),
+        request_(std::move(request)),
         sink_(sink),
         report_{
-            .user_name = user.name,
-            .job_id = request.job_id.empty() ? generate_random_hex(kJobIdBytes) : request.job_id,
+            .user_name = user_.name,
+            .job_id = request_.job_id.empty() ? generate_random_hex(kJobIdBytes) : request_.job_id,
             .submit_time = std::chrono::system_clock::now(),
             .query_text =
-                request.query_text.size() <= kMaxReportedTextBytes ? request.query_text : ""},
+                request_.query_text.size() <= kMaxReportedTextBytes ? request_.query_text : ""},
         handle_(gateway.jobs.add_job(report_, channel_)) {}
 
   QueryOutcome run_to_end() {
@@ -83,15 +91,22 @@ class QueryRun {
 
  private:
   Status run_phases() {
-    NEARCUT_RETURN_IF_ERROR(
-        create_plan(request_.cursor ? request_.cursor->pinned_versions : PinnedVersions{}));
+    NEARCUT_RETURN_IF_ERROR(reserve_cursor_memory());
+    NEARCUT_ASSIGN_OR_RETURN(planner_, RequestPlanner::create(gateway_.plans, exchange_,
+                                                              std::move(request_.query_text)));
+    NEARCUT_ASSIGN_OR_RETURN(
+        job_,
+        planner_->create_plan(request_.cursor ? request_.cursor->pinned_versions : PinnedVersions{},
+                              maintain_connection_));
     if (!job_) {
       failure_.retry_after_seconds = 1;
       return make_plan_pool_error(gateway_.context.self.id);
     }
     report_.dataset_name = get_dataset().name;
     report_.selected_bytes = job_->get_plan().selected_bytes;
-    NEARCUT_RETURN_IF_ERROR(check_job_fits(*job_, gateway_.context.membership));
+    NEARCUT_RETURN_IF_ERROR(
+        list_memory_demands(*job_, gateway_.context.membership, maintain_connection_)
+            .and_then(check_memory_demands));
     NEARCUT_RETURN_IF_ERROR(sink_.accept_plan(
         job_->get_plan(), [channel = channel_] { return channel->check_interruption(); }));
     NEARCUT_RETURN_IF_ERROR(wait_for_admission());
@@ -99,12 +114,19 @@ class QueryRun {
     return deliver_result();
   }
 
-  Status create_plan(PinnedVersions pinned_versions) {
-    gateway_.plans.create_plan(
-        user_, request_.query_text, std::move(pinned_versions),
-        [channel = channel_](PlanService::PlanResult job) { channel->push_event(std::move(job)); });
-    NEARCUT_ASSIGN_OR_RETURN(const JobEvent event, wait_for_event());
-    NEARCUT_ASSIGN_OR_RETURN(job_, std::get<PlanService::PlanResult>(event));
+  Status reserve_cursor_memory() {
+    const std::size_t byte_count =
+        request_.cursor ? estimate_cursor_memory_bytes(*request_.cursor) : 0;
+    if (byte_count <= kMaxUnreservedBytes) {
+      return {};
+    }
+    MemoryBudget& budget = gateway_.context.memory.spool;
+    NEARCUT_RETURN_IF_ERROR(check_memory_demand(
+        {"spool", byte_count, budget.get_limit_bytes(), gateway_.context.self.id}));
+    NEARCUT_ASSIGN_OR_RETURN(cursor_reservation_,
+                             budget.reserve_bytes(byte_count).map_error([](Error error) {
+                               return Error{ErrorCode::unavailable, std::move(error.message)};
+                             }));
     return {};
   }
 
@@ -124,50 +146,57 @@ class QueryRun {
                         status.refusal_reason, status.retry_after.count());
     }
     report_.is_large = !is_small;
-    NEARCUT_RETURN_IF_ERROR(send_description());
-    return state == AdmissionState::running && !job_->is_temporary ? Status{}
-                                                                   : wait_for_slot(state);
+    NEARCUT_RETURN_IF_ERROR(send_description_once());
+    if (state == AdmissionState::queued || job_->is_temporary) {
+      NEARCUT_RETURN_IF_ERROR(wait_for_slot(state));
+      NEARCUT_RETURN_IF_ERROR(send_description_once());
+    }
+    return exchange_.release_memory();
   }
 
   /// A waiting query holds no plan, so the length of the queue does not affect the plan pool.
   Status wait_for_slot(AdmissionState state) {
     const PinnedVersions pinned_versions = job_->get_plan().pinned_versions;
+    const std::size_t plan_bytes = estimate_plan_memory_bytes(job_->get_plan());
     job_.reset();
     report_.state = JobState::queued;
+    NEARCUT_RETURN_IF_ERROR(exchange_.release_memory());
     if (state == AdmissionState::queued) {
       NEARCUT_RETURN_IF_ERROR(send_heartbeat());
       NEARCUT_RETURN_IF_ERROR(wait_for_event());
     }
     while (true) {
       queued_seconds_ = get_elapsed_seconds();
-      NEARCUT_RETURN_IF_ERROR(create_plan(pinned_versions));
-      if (job_ && !job_->is_temporary) {
+      NEARCUT_ASSIGN_OR_RETURN(
+          job_, planner_->try_create_pooled_plan(pinned_versions, maintain_connection_));
+      if (job_) {
         return {};
       }
-      job_.reset();
-      NEARCUT_RETURN_IF_ERROR(channel_->wait_for_event(next_heartbeat_time_));
+      do {
+        NEARCUT_RETURN_IF_ERROR(channel_->wait_for_event(next_heartbeat_time_));
+        NEARCUT_RETURN_IF_ERROR(maintain_connection_());
+      } while (!gateway_.plans.has_room_for_plan(plan_bytes, !report_.is_large));
     }
   }
 
-  Result<Reservation> reserve_description_memory() {
-    const std::size_t byte_count = estimate_description_memory_bytes(job_->get_plan());
-    if (job_->is_temporary || byte_count <= kMaxUnreservedDescriptionBytes) {
-      return Reservation();
+  /// Sends nothing for a temporary job if memory is not free, because its plan holds a part of the
+  /// pool for which it would wait.
+  Status send_description_once() {
+    if (has_sent_description_) {
+      return {};
     }
-    MemoryBudget& budget = gateway_.context.memory.request;
-    NEARCUT_RETURN_IF_ERROR(check_memory_demand(
-        {"request", byte_count, budget.get_limit_bytes(), gateway_.context.self.id}));
-    while (true) {
-      if (auto reservation = budget.reserve_bytes(byte_count, kResultHeartbeatInterval)) {
-        return reservation;
-      }
-      NEARCUT_RETURN_IF_ERROR(channel_->check_interruption());
-      NEARCUT_RETURN_IF_ERROR(send_heartbeat());
+    const QueryPlan& plan = job_->get_plan();
+    const std::size_t byte_count = estimate_description_memory_bytes(plan);
+    if (!job_->is_temporary) {
+      NEARCUT_RETURN_IF_ERROR(exchange_.reserve_memory(byte_count, maintain_connection_));
+    } else if (!planner_->try_reserve_memory(byte_count + estimate_plan_memory_bytes(plan))) {
+      return {};
     }
+    has_sent_description_ = true;
+    return send_description();
   }
 
   Status send_description() {
-    NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation, reserve_description_memory());
     const QueryPlan& plan = job_->get_plan();
     const Dataset& dataset = get_dataset();
     const Tiling& tiling = plan.result_tiling;
@@ -294,6 +323,8 @@ class QueryRun {
     if (interruption && error.code == ErrorCode::cancelled) {
       failure_.error.code = ErrorCode::unavailable;
     }
+    // An error can quote a large query, and stays in memory until the client has read it.
+    failure_.error.message = failure_.error.message.substr(0, kMaxUnreservedBytes);
     report_.state = get_final_state(failure_);
     report_.error_message = failure_.error.message.substr(0, kMaxReportedTextBytes);
   }
@@ -305,8 +336,10 @@ class QueryRun {
   }
 
   Gateway& gateway_;
+  HttpExchange& exchange_;
   const User& user_;
-  const QueryRequest& request_;
+  /// Its text moves to `planner_`.
+  QueryRequest request_;
   ResultSink& sink_;
   const Clock::time_point start_time_ = Clock::now();
   Clock::time_point next_heartbeat_time_ = start_time_ + kResultHeartbeatInterval;
@@ -314,7 +347,15 @@ class QueryRun {
   JobReport report_;
   const JobRegistry::Handle handle_;
 
+  /// Is called during every wait outside wait_for_event().
+  const InterruptionCheck maintain_connection_ = [this] {
+    return channel_->check_interruption().and_then(
+        [this] { return Clock::now() >= next_heartbeat_time_ ? send_heartbeat() : Status(); });
+  };
+  Reservation cursor_reservation_;
+  std::optional<RequestPlanner> planner_;
   std::shared_ptr<const PreparedJob> job_;
+  bool has_sent_description_ = false;
   std::optional<AdmissionService::Registration> admission_;
   /// 0 until the job runs.
   CoordinatorId coordinator_id_ = 0;
@@ -342,9 +383,9 @@ void Gateway::cancel_job(const std::string& user_name, const std::string& job_id
   }
 }
 
-QueryOutcome run_query(Gateway& gateway, const User& user, const QueryRequest& request,
+QueryOutcome run_query(Gateway& gateway, HttpExchange& exchange, QueryRequest request,
                        ResultSink& sink) {
-  return QueryRun(gateway, user, request, sink).run_to_end();
+  return QueryRun(gateway, exchange, std::move(request), sink).run_to_end();
 }
 
 }  // namespace nearcut

@@ -24,7 +24,7 @@ class ResultSink {
   /// when `check_interruption`, which stays valid, fails.
   [[nodiscard]] virtual Status accept_plan(const QueryPlan& plan,
                                            std::function<Status()> check_interruption) = 0;
-  /// Is called once, when the query is queued or starts to run.
+  /// Is called once, after the query is admitted and before it starts to run.
   [[nodiscard]] virtual Status accept_description(ResultDescription description) = 0;
   /// Is called every kResultHeartbeatInterval, also before the plan.
   [[nodiscard]] virtual Status accept_progress(const QueryProgress& progress) = 0;
@@ -54,9 +54,10 @@ struct Gateway {
 /// The statistics of a complete query as a JSON object, or the reason why it is incomplete.
 using QueryOutcome = tl::expected<std::string, QueryFailure>;
 
-/// Runs a query of an authenticated user as a job: access checks, planning, admission and
-/// execution. Every front end uses this function. Blocks until the query ends.
-[[nodiscard]] QueryOutcome run_query(Gateway& gateway, const User& user,
-                                     const QueryRequest& request, ResultSink& sink);
+/// Runs a query of the user of `exchange` as a job: access checks, planning, admission and
+/// execution. Every front end uses this function. It takes over the exchange's reservation, which
+/// must cover `request`, and blocks until the query ends.
+[[nodiscard]] QueryOutcome run_query(Gateway& gateway, HttpExchange& exchange, QueryRequest request,
+                                     ResultSink& sink);
 
 }  // namespace nearcut

@@ -156,6 +156,8 @@ std::string format_explanation(const PlannedJob& job, const Membership& membersh
   capacity.client_link_bytes_per_second = measurements.client_link_bytes_per_second;
   const PlacementPrediction prediction =
       predict_placement(job, capacity, measurements.stored_ratios);
+  // Without an interruption check, this cannot fail.
+  const std::vector<MemoryDemand> demands = list_memory_demands(job, membership).value();
   Json explanation = {{"dataset", dataset.name},
                       {"dataset_version", dataset.version},
                       {"computation_id", plan.computation_id},
@@ -168,10 +170,10 @@ std::string format_explanation(const PlannedJob& job, const Membership& membersh
                       {"link_bytes", prediction.link_bytes},
                       {"result", describe_planned_result(plan)},
                       {"result_bytes", plan.stream_bytes.back()},
-                      {"fits_in_memory", check_job_fits(job, membership).has_value()},
+                      {"fits_in_memory", check_memory_demands(demands).has_value()},
                       {"bottleneck", prediction.resource_times.front().resource},
                       {"estimated_seconds", prediction.resource_times.front().seconds}};
-  for (const MemoryDemand& demand : list_memory_demands(job, membership)) {
+  for (const MemoryDemand& demand : demands) {
     explanation["memory"].push_back({{"pool", demand.pool_name},
                                      {"required_bytes", demand.required_bytes},
                                      {"limit_bytes", demand.limit_bytes}});

@@ -1,10 +1,10 @@
 #include <cmath>
-#include <future>
 #include <nlohmann/json.hpp>
 
 #include "formats/result/stream_encoder.h"
 #include "gateway/file_response.h"
 #include "gateway/query_reports.h"
+#include "gateway/request_planner.h"
 #include "gateway/routes.h"
 #include "gateway/stored_sizes.h"
 #include "plan/query.h"
@@ -20,8 +20,8 @@ constexpr std::size_t kMaxRequestBytes = kMaxQueryBytes + kMebibyte;
 /// still be an HTTP error.
 class StreamSink final : public ResultSink {
  public:
-  StreamSink(HttpExchange& exchange, const std::optional<Cursor>& cursor)
-      : exchange_(exchange), cursor_(cursor) {}
+  StreamSink(HttpExchange& exchange, std::optional<Cursor> cursor)
+      : exchange_(exchange), cursor_(std::move(cursor)) {}
 
   Status accept_plan(const QueryPlan& /*plan*/,
                      std::function<Status()> check_interruption) override {
@@ -29,7 +29,7 @@ class StreamSink final : public ResultSink {
     return {};
   }
   Status accept_description(ResultDescription description) override {
-    return encoder_.write_description(description, cursor_);
+    return encoder_.write_description(description, std::exchange(cursor_, std::nullopt));
   }
   Status accept_progress(const QueryProgress& progress) override {
     return encoder_.write_progress(progress);
@@ -55,38 +55,35 @@ class StreamSink final : public ResultSink {
   }
 
   HttpExchange& exchange_;
-  const std::optional<Cursor>& cursor_;
+  std::optional<Cursor> cursor_;
   bool has_started_ = false;
   ResultStreamEncoder encoder_{std::bind_front(&StreamSink::write_bytes, this)};
 };
 
 Result<QueryRequest> read_query_request(HttpExchange& exchange) {
-  // read_json() reserves the memory of a parsed document, which the planner needs as well.
   return exchange.read_json(kMaxRequestBytes).and_then(convert_query_request);
 }
 
 Status serve_query(Gateway& gateway, const std::shared_ptr<FileResponder>& files,
                    HttpExchange& exchange) {
-  NEARCUT_ASSIGN_OR_RETURN(const QueryRequest request, read_query_request(exchange));
+  NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, read_query_request(exchange));
   exchange.set_stall_timeout(gateway.context.config.client_stall_timeout);
   if (const auto format_name = exchange.find_query_parameter("format")) {
-    return files->serve_query(request, *format_name, exchange);
+    return files->serve_query(std::move(request), *format_name, exchange);
   }
   StreamSink sink(exchange, request.cursor);
-  const QueryOutcome outcome = run_query(gateway, exchange.get_user(), request, sink);
+  const QueryOutcome outcome = run_query(gateway, exchange, std::move(request), sink);
   return outcome || sink.has_started() ? sink.end_stream(outcome)
                                        : send_failure(exchange, outcome.error());
 }
 
 Status serve_explanation(Gateway& gateway, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, read_query_request(exchange));
-  auto promise = std::make_shared<std::promise<PlanService::PlanResult>>();
-  auto future = promise->get_future();
-  gateway.plans.create_plan(exchange.get_user(), std::move(request.query_text), {},
-                            [promise = std::move(promise)](PlanService::PlanResult job) {
-                              promise->set_value(std::move(job));
-                            });
-  NEARCUT_ASSIGN_OR_RETURN(const auto job, future.get());
+  NEARCUT_ASSIGN_OR_RETURN(
+      auto planner, RequestPlanner::create(gateway.plans, exchange, std::move(request.query_text)));
+  request = {};
+  NEARCUT_ASSIGN_OR_RETURN(
+      const auto job, planner.create_plan({}, [&] { return check_client_connection(exchange); }));
   if (!job) {
     return make_plan_pool_error(gateway.context.self.id);
   }

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
+#include "base/json_memory.h"
 #include "base/text.h"
 #include "net/http_client.h"
 #include "net/http_exchange.h"
@@ -38,19 +39,6 @@ constexpr auto kStatusMappings = std::to_array<StatusMapping>({
 });
 
 using CurlString = std::unique_ptr<char, decltype(&curl_free)>;
-
-/// Bounds the memory of the parsed form of `text`.
-std::size_t estimate_document_bytes(std::string_view text) {
-  std::size_t byte_count = text.size();
-  for (const char character : text) {
-    if (character == ',') {
-      byte_count += 2 * sizeof(Json);
-    } else if (character == '[' || character == '{' || character == ':') {
-      byte_count += 6 * sizeof(Json);
-    }
-  }
-  return byte_count;
-}
 
 }  // namespace
 
@@ -125,9 +113,16 @@ std::optional<std::string> HttpExchange::find_query_parameter(std::string_view n
   return std::nullopt;
 }
 
+Result<std::string> HttpExchange::read_text(std::size_t max_bytes) {
+  return read_whole_body(max_bytes, [](std::string_view text) { return text.size(); });
+}
+
 Result<Json> HttpExchange::read_json(std::size_t max_bytes) {
-  NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_text(max_bytes));
-  NEARCUT_RETURN_IF_ERROR(reserve_request_memory(estimate_document_bytes(text)));
+  // Besides the text, this covers the lexer's buffers, and later one serialization of the document.
+  const auto estimate_memory = [](std::string_view text) {
+    return 4 * text.size() + estimate_parsed_json_bytes(text);
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_whole_body(max_bytes, estimate_memory));
   return parse_json(text, "the request body");
 }
 

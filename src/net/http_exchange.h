@@ -17,10 +17,18 @@
 
 namespace nearcut {
 
+class Spool;
+
 inline constexpr std::size_t kMaxJsonBodyBytes = kMebibyte;
+/// On a node with a smaller `request` pool, one response at a time takes the whole pool, and the
+/// rest of this size from the slack in the node's overhead.
+inline constexpr std::size_t kMaxExclusiveResponseBytes = 8 * kMebibyte;
 
 /// One request and its response, for one thread at a time. Reads and writes block, and return
 /// ErrorCode::cancelled if the client disconnects or stalls, or the server stops.
+///
+/// An exchange has one reservation in the `request` pool. It never holds it while it waits for that
+/// pool or for its client: bodies and unsent output are spooled instead (net/spool.h).
 class HttpExchange {
  public:
   virtual ~HttpExchange() = default;
@@ -37,11 +45,23 @@ class HttpExchange {
 
   /// Returns the size of the request body. Requests with a chunked body are refused.
   [[nodiscard]] virtual std::uint64_t get_content_length() const = 0;
-  /// Fills `destination` with the next bytes of the request body.
+  /// Fills `destination` with the next bytes of the request body, which must arrive at 4 KiB/s.
   [[nodiscard]] virtual Status read_body(MutableByteSpan destination) = 0;
-  /// Both read the whole body, or refuse it unread if it exceeds `max_bytes`.
-  [[nodiscard]] virtual Result<std::string> read_text(std::size_t max_bytes) = 0;
+  /// Both read the whole body, or refuse it unread if it exceeds `max_bytes`. They set the
+  /// exchange's reservation to cover their result.
+  [[nodiscard]] Result<std::string> read_text(std::size_t max_bytes);
   [[nodiscard]] Result<Json> read_json(std::size_t max_bytes = kMaxJsonBodyBytes);
+
+  /// Replaces the exchange's reservation, which lasts until the handler returns. A handler calls it
+  /// before it builds something whose size depends on stored data. A larger size releases the old
+  /// reservation first and then waits, for up to the stall timeout or, if `check_interruption` is
+  /// given, until that fails. Returns ErrorCode::resource_exhausted if `byte_count` can never fit.
+  [[nodiscard]] virtual Status reserve_memory(
+      std::size_t byte_count, const std::function<Status()>& check_interruption = {}) = 0;
+  /// Ends the reservation, then sends the output that was spooled while it was held.
+  [[nodiscard]] virtual Status release_memory() = 0;
+  /// Copies `bytes` that the handler must keep while it waits. The spool needs no reservation.
+  [[nodiscard]] virtual Result<Spool> spool_bytes(ByteSpan bytes) = 0;
 
   /// Sets a response header, also for an error that the handler returns.
   virtual void set_header(std::string_view name, std::string_view value) = 0;
@@ -50,6 +70,7 @@ class HttpExchange {
   /// While a write is blocked, `check` is called every 100 ms; its error ends the response.
   virtual void set_interruption_check(std::function<Status()> check) = 0;
 
+  /// Never waits for the client: what the socket does not take is sent after the handler returns.
   [[nodiscard]] virtual Status send_response(std::string_view content_type, std::string_view body,
                                              int http_status = 200) = 0;
   [[nodiscard]] Status send_json(const Json& body, int http_status = 200);
@@ -64,9 +85,15 @@ class HttpExchange {
   /// Returns false once the client has disconnected or the server is stopping. Never blocks.
   [[nodiscard]] virtual bool is_client_connected() const = 0;
 
+  /// Returns the time since the kernel last received data on the connection.
+  [[nodiscard]] virtual std::chrono::milliseconds get_idle_time() const = 0;
+
  protected:
-  /// Holds `byte_count` bytes of the server's body memory until the handler returns.
-  [[nodiscard]] virtual Status reserve_request_memory(std::size_t byte_count) = 0;
+  /// Returns the memory that a body and its processing need.
+  using MemoryEstimator = std::size_t (*)(std::string_view body);
+
+  [[nodiscard]] virtual Result<std::string> read_whole_body(std::size_t max_bytes,
+                                                            MemoryEstimator estimate_memory) = 0;
 };
 
 }  // namespace nearcut

@@ -73,12 +73,30 @@ Status authorize_request(Role role, const Authenticator& authenticator, HttpSess
   return {};
 }
 
+/// Reserves memory for the route's largest response so far, so that a handler that declares nothing
+/// still cannot build more responses at once than the pool holds.
+Status run_handler(const HttpRoute& route, HttpSession& session) {
+  // A JSON document of short values, and its text while that grows.
+  constexpr std::size_t kMemoryBytesPerResponseByte = 12;
+  std::size_t max_bytes = *route.max_response_bytes;
+  if (session.get_content_length() == 0) {
+    NEARCUT_RETURN_IF_ERROR(session.reserve_memory(
+        std::min(kMemoryBytesPerResponseByte * max_bytes, session.get_memory_limit_bytes()), {}));
+  }
+  Status status = route.handler(session);
+  while (
+      max_bytes < session.get_response_bytes() &&
+      !route.max_response_bytes->compare_exchange_weak(max_bytes, session.get_response_bytes())) {
+  }
+  return status;
+}
+
 Status run_route(const HttpRoute& route, const Authenticator& authenticator, HttpSession& session) {
   try {
     if (route.required_role) {
       NEARCUT_RETURN_IF_ERROR(authorize_request(*route.required_role, authenticator, session));
     }
-    return route.handler(session);
+    return run_handler(route, session);
   } catch (const std::exception& exception) {
     const Status status = make_error(ErrorCode::internal, "{} {} failed: {}", route.method,
                                      route.pattern, exception.what());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <vector>
 
 #include "net/http_server.h"
@@ -9,6 +11,9 @@ namespace nearcut {
 
 struct HttpRoute : HttpRouteSummary {
   HttpHandler handler;
+  /// The largest body that the handler has passed to send_response().
+  std::shared_ptr<std::atomic<std::size_t>> max_response_bytes =
+      std::make_shared<std::atomic<std::size_t>>(0);
 };
 
 /// Finds the route of the session's request, checks the user's role, and runs the handler.

@@ -92,6 +92,7 @@ class ThreadedHttpServer final : public HttpServer {
   void remove_client(ClientIterator client);
 
   const HttpServerOptions options_;
+  SpoolStore spools_{options_.spool};
   const Socket listener_;
   const std::string url_;
   std::vector<HttpRoute> routes_;
@@ -168,7 +169,7 @@ bool ThreadedHttpServer::acquire_connection_slot() {
 }
 
 void ThreadedHttpServer::serve_client(Client& client) {
-  HttpSession session(client.socket, options_);
+  HttpSession session(client.socket, options_, spools_);
   std::unique_lock lock(mutex_);
   const auto header_timeout = client.is_admitted ? options_.idle_timeout : kFirstRequestTimeout;
   lock.unlock();
@@ -190,7 +191,7 @@ void ThreadedHttpServer::serve_client(Client& client) {
       return dispatch_request(routes_, authenticate, session);
     });
     failed_request_count_ += status ? 0 : 1;
-    if (!session.finish_exchange(status) || !end_request(client)) {
+    if (!session.finish_exchange(std::move(status)) || !end_request(client)) {
       return;
     }
   }

@@ -13,13 +13,12 @@
 #include "base/result.h"
 #include "net/address.h"
 #include "net/http_exchange.h"
+#include "net/spool.h"
 #include "net/tcp_flow.h"
 #include "net/tls.h"
 #include "net/user.h"
 
 namespace nearcut {
-
-class MemoryBudget;
 
 /// Runs on the connection's own thread and may block. An error or exception before the response has
 /// started becomes a JSON error response. Success without a response gives status 204.
@@ -45,8 +44,9 @@ struct HttpServerOptions {
   std::chrono::milliseconds stall_timeout{30000};
   /// Bounds the wait for the complete header of the next request.
   std::chrono::milliseconds idle_timeout{60000};
-  /// If set, read_text() and read_json() reserve memory here until the handler returns.
-  MemoryBudget* body_memory = nullptr;
+  /// The pool of HttpExchange::reserve_memory(). If it is null, there is no limit.
+  MemoryBudget* request_memory = nullptr;
+  SpoolOptions spool;
 };
 
 struct HttpServerStatistics {

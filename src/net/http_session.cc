@@ -1,5 +1,7 @@
 #include "net/http_session.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -18,15 +20,36 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kMaxRequestHeaderBytes = 16 * kKibibyte;
 constexpr std::size_t kReadBufferBytes = 2 * kKibibyte;
-/// Bodies up to this size count as part of their connection's memory.
-constexpr std::size_t kMaxUnreservedBytes = 8 * kKibibyte;
-constexpr std::chrono::milliseconds kBodyMemoryTimeout{500};
+/// At least one TLS record, because OpenSSL repeats a blocked write only with all of its bytes.
+constexpr std::size_t kCopyBufferBytes = 16 * kKibibyte;
+/// A reservation up to this size counts as part of its connection's memory.
+constexpr std::size_t kMaxUnreservedBytes = 16 * kKibibyte;
+constexpr std::int64_t kMinBodyBytesPerSecond = 4 * kKibibyte;
 constexpr std::chrono::milliseconds kInterruptionCheckInterval{100};
 constexpr std::chrono::seconds kDiscardTimeout{2};
 constexpr std::string_view kLineEnd = "\r\n";
 
 tl::unexpected<Error> make_disconnection_error(std::string_view reason) {
   return make_error(ErrorCode::cancelled, "lost the connection to the client: {}", reason);
+}
+
+std::size_t count_bytes(std::span<const ByteSpan> parts) {
+  std::size_t byte_count = 0;
+  for (const ByteSpan part : parts) {
+    byte_count += part.size();
+  }
+  return byte_count;
+}
+
+Status check_memory_limit(std::string_view subject, std::size_t required_bytes,
+                          std::size_t limit_bytes) {
+  if (required_bytes > limit_bytes) {
+    return make_error(ErrorCode::resource_exhausted,
+                      "the {} can never fit in the pool 'request': required_bytes={} exceeds "
+                      "limit_bytes={}; reduce its size, or raise the node's memory",
+                      subject, required_bytes, limit_bytes);
+  }
+  return {};
 }
 
 }  // namespace
@@ -110,6 +133,25 @@ Result<std::size_t> HttpSession::read_some(MutableByteSpan destination,
   }
 }
 
+/// A body may fall behind its minimum rate by the stall timeout. Earlier bytes give no credit.
+Result<std::size_t> HttpSession::read_body_part(MutableByteSpan destination) {
+  const Clock::time_point due_time = Clock::now() - exchange_.body_delay;
+  const Clock::time_point deadline = due_time + exchange_.stall_timeout;
+  Result<std::size_t> byte_count = read_some(destination, deadline);
+  if (byte_count) {
+    const auto allowed_time = std::chrono::nanoseconds(std::chrono::seconds(1)) /
+                              kMinBodyBytesPerSecond * static_cast<std::int64_t>(*byte_count);
+    exchange_.body_delay = std::max(Clock::now() - due_time - allowed_time, Clock::duration());
+  } else if (Clock::now() >= deadline) {
+    set_error_status(408);
+    return make_error(ErrorCode::unavailable,
+                      "timeout while receiving the request body: it is {} ms behind the minimum "
+                      "rate of {} bytes per second",
+                      exchange_.stall_timeout.count(), kMinBodyBytesPerSecond);
+  }
+  return byte_count;
+}
+
 Status HttpSession::read_body(MutableByteSpan destination) {
   if (destination.size() > exchange_.unread_body_bytes) {
     return make_error(ErrorCode::invalid_argument,
@@ -122,41 +164,101 @@ Status HttpSession::read_body(MutableByteSpan destination) {
   std::size_t offset = input_.copy(reinterpret_cast<char*>(destination.data()), destination.size());
   input_.erase(0, offset);
   while (offset < destination.size()) {
-    NEARCUT_ASSIGN_OR_RETURN(
-        const std::size_t byte_count,
-        read_some(destination.subspan(offset), Clock::now() + exchange_.stall_timeout));
+    NEARCUT_ASSIGN_OR_RETURN(const std::size_t byte_count,
+                             read_body_part(destination.subspan(offset)));
     offset += byte_count;
   }
   exchange_.unread_body_bytes -= destination.size();
   return {};
 }
 
-Result<std::string> HttpSession::read_text(std::size_t max_bytes) {
+Result<Spool> HttpSession::spool_body() {
+  NEARCUT_ASSIGN_OR_RETURN(Spool spool,
+                           spools_.create_spool(exchange_.user.name, exchange_.unread_body_bytes));
+  std::vector<std::byte> buffer;
+  while (exchange_.unread_body_bytes > 0) {
+    buffer.resize(std::min(kCopyBufferBytes, exchange_.unread_body_bytes));
+    NEARCUT_RETURN_IF_ERROR(read_body(buffer));
+    NEARCUT_RETURN_IF_ERROR(spool.append_bytes(buffer));
+  }
+  return spool;
+}
+
+Result<std::string> HttpSession::read_whole_body(std::size_t max_bytes,
+                                                 MemoryEstimator estimate_memory) {
   if (exchange_.unread_body_bytes > max_bytes) {
     set_error_status(413);
     return make_error(ErrorCode::invalid_argument,
                       "the request body of {} bytes exceeds the limit of {} bytes",
                       exchange_.unread_body_bytes, max_bytes);
   }
-  NEARCUT_RETURN_IF_ERROR(reserve_request_memory(exchange_.unread_body_bytes));
-  std::string text(exchange_.unread_body_bytes, '\0');
-  NEARCUT_RETURN_IF_ERROR(read_body(std::as_writable_bytes(std::span(text))));
-  return text;
+  NEARCUT_RETURN_IF_ERROR(release_memory());
+  NEARCUT_ASSIGN_OR_RETURN(const Spool body, spool_body());
+  // The text is dropped and read again, because the second reservation releases the first.
+  NEARCUT_RETURN_IF_ERROR(reserve_body_memory(body.size()));
+  NEARCUT_ASSIGN_OR_RETURN(const std::size_t required_bytes, body.read_text().map(estimate_memory));
+  NEARCUT_RETURN_IF_ERROR(reserve_body_memory(required_bytes));
+  return body.read_text();
 }
 
-Status HttpSession::reserve_request_memory(std::size_t byte_count) {
-  if (options_.body_memory == nullptr || byte_count <= kMaxUnreservedBytes) {
+std::size_t HttpSession::get_memory_limit_bytes() const {
+  return options_.request_memory == nullptr ? SIZE_MAX : options_.request_memory->get_limit_bytes();
+}
+
+Status HttpSession::reserve_body_memory(std::size_t byte_count) {
+  NEARCUT_RETURN_IF_ERROR(check_memory_limit("request body", byte_count, get_memory_limit_bytes()));
+  return reserve_memory(byte_count, {});
+}
+
+Status HttpSession::reserve_memory(std::size_t byte_count,
+                                   const std::function<Status()>& check_interruption) {
+  if (options_.request_memory == nullptr || byte_count <= kMaxUnreservedBytes) {
+    exchange_.reservation = {};
     return {};
   }
-  Result<Reservation> reservation =
-      options_.body_memory->reserve_bytes(byte_count, kBodyMemoryTimeout);
-  exchange_.required_bytes += byte_count;
-  if (!reservation && exchange_.required_bytes <= options_.body_memory->get_limit_bytes()) {
-    set_header("Retry-After", "1");
-    reservation.error().message += "; other requests fill the pool, retry later";
+  const std::size_t limit_bytes = get_memory_limit_bytes();
+  NEARCUT_RETURN_IF_ERROR(check_memory_limit("response", byte_count,
+                                             std::max(limit_bytes, kMaxExclusiveResponseBytes)));
+  byte_count = std::min(byte_count, limit_bytes);
+  if (byte_count <= exchange_.reservation.get_bytes()) {
+    exchange_.reservation.shrink_to(byte_count);
+    return {};
   }
-  NEARCUT_ASSIGN_OR_RETURN(exchange_.reservations.emplace_back(), std::move(reservation));
+  exchange_.reservation = {};
+  const Clock::time_point deadline = Clock::now() + options_.stall_timeout;
+  const auto check_wait = [&]() -> Status {
+    if (!is_client_connected()) {
+      return make_disconnection_error("it left while the request waited for memory");
+    }
+    if (check_interruption) {
+      return check_interruption();
+    }
+    if (Clock::now() < deadline) {
+      return {};
+    }
+    set_header("Retry-After", "1");
+    return make_error(ErrorCode::unavailable,
+                      "other requests fill the pool 'request': requested_bytes={}, limit_bytes={}; "
+                      "retry later",
+                      byte_count, limit_bytes);
+  };
+  exchange_.is_waiting_for_memory = true;
+  Result<Reservation> reservation =
+      options_.request_memory->wait_for_bytes(byte_count, exchange_.user.name, check_wait);
+  exchange_.is_waiting_for_memory = false;
+  NEARCUT_ASSIGN_OR_RETURN(exchange_.reservation, std::move(reservation));
   return {};
+}
+
+Status HttpSession::release_memory() {
+  exchange_.reservation = {};
+  return send_spooled_output();
+}
+
+Result<Spool> HttpSession::spool_bytes(ByteSpan bytes) {
+  NEARCUT_ASSIGN_OR_RETURN(Spool spool, spools_.create_spool(exchange_.user.name, bytes.size()));
+  NEARCUT_RETURN_IF_ERROR(spool.append_bytes(bytes));
+  return spool;
 }
 
 void HttpSession::set_header(std::string_view name, std::string_view value) {
@@ -179,23 +281,72 @@ Status HttpSession::wait_until_writable(int poll_events) {
       fmt::format("it accepted no data for {} ms", exchange_.stall_timeout.count()));
 }
 
-Status HttpSession::write_all(std::vector<ByteSpan> parts) {
+/// Removes the bytes that the socket accepts from `parts`, which with `may_wait` are all.
+Status HttpSession::write_to_socket(std::span<ByteSpan>& parts, bool may_wait) {
   if (std::exchange(has_write_failed_, true)) {
     return make_disconnection_error("an earlier write failed");
   }
-  std::span<ByteSpan> pending_parts = parts;
-  for (consume_bytes(pending_parts, 0); !pending_parts.empty();) {
-    const Result<Transfer> transfer = socket_.write_some(pending_parts);
+  for (consume_bytes(parts, 0); !parts.empty();) {
+    const Result<Transfer> transfer = socket_.write_some(parts);
     if (!transfer) {
       return make_disconnection_error(transfer.error().message);
     }
-    consume_bytes(pending_parts, transfer->byte_count);
+    consume_bytes(parts, transfer->byte_count);
     if (transfer->awaited_events != 0) {
+      if (!may_wait) {
+        break;
+      }
       NEARCUT_RETURN_IF_ERROR(wait_until_writable(transfer->awaited_events));
     }
   }
   has_write_failed_ = false;
   return {};
+}
+
+Status HttpSession::write_or_spool(std::vector<ByteSpan> parts) {
+  std::span<ByteSpan> pending_parts = parts;
+  if (exchange_.spooled_output.empty()) {
+    NEARCUT_RETURN_IF_ERROR(write_to_socket(pending_parts, /*may_wait=*/false));
+  }
+  if (pending_parts.empty()) {
+    return {};
+  }
+  // After a gap in the output, nothing more may be sent.
+  const bool had_write_failed = std::exchange(has_write_failed_, true);
+  NEARCUT_ASSIGN_OR_RETURN(Spool spool,
+                           spools_.create_spool(exchange_.user.name, count_bytes(pending_parts)));
+  for (const ByteSpan part : pending_parts) {
+    NEARCUT_RETURN_IF_ERROR(spool.append_bytes(part));
+  }
+  exchange_.spooled_output.push_back(std::move(spool));
+  has_write_failed_ = had_write_failed;
+  return {};
+}
+
+Status HttpSession::send_spooled_output() {
+  std::vector<std::byte> buffer;
+  for (const Spool& spool : std::exchange(exchange_.spooled_output, {})) {
+    for (std::size_t offset = 0; offset < spool.size(); offset += buffer.size()) {
+      buffer.resize(std::min(kCopyBufferBytes, spool.size() - offset));
+      if (Status status = spool.read_at(offset, buffer); !status) {
+        has_write_failed_ = true;
+        return status;
+      }
+      ByteSpan part = buffer;
+      std::span<ByteSpan> parts(&part, 1);
+      NEARCUT_RETURN_IF_ERROR(write_to_socket(parts, /*may_wait=*/true));
+    }
+  }
+  return {};
+}
+
+Status HttpSession::write_all(std::vector<ByteSpan> parts) {
+  if (exchange_.reservation.get_bytes() > 0 || exchange_.is_waiting_for_memory) {
+    return write_or_spool(std::move(parts));
+  }
+  NEARCUT_RETURN_IF_ERROR(send_spooled_output());
+  std::span<ByteSpan> pending_parts = parts;
+  return write_to_socket(pending_parts, /*may_wait=*/true);
 }
 
 /// Returns the text of the response's header.
@@ -231,7 +382,8 @@ Status HttpSession::send_response(std::string_view content_type, std::string_vie
                                   int http_status) {
   NEARCUT_ASSIGN_OR_RETURN(const std::string header,
                            start_response(http_status, content_type, body.size()));
-  return write_all({as_byte_span(header), as_byte_span(get_method() == "HEAD" ? "" : body)});
+  exchange_.response_bytes = body.size();
+  return write_or_spool({as_byte_span(header), as_byte_span(get_method() == "HEAD" ? "" : body)});
 }
 
 Status HttpSession::begin_stream(std::string_view content_type,
@@ -248,10 +400,7 @@ Status HttpSession::begin_stream(std::string_view content_type,
 }
 
 Status HttpSession::write_stream(std::initializer_list<ByteSpan> parts) {
-  std::size_t byte_count = 0;
-  for (const ByteSpan part : parts) {
-    byte_count += part.size();
-  }
+  const std::size_t byte_count = count_bytes(parts);
   if (get_method() == "HEAD") {
     return make_error(ErrorCode::cancelled, "the response to a HEAD request has no body");
   }
@@ -277,6 +426,13 @@ bool HttpSession::is_client_connected() const {
   return !socket_.wait_for_events(POLLRDHUP, std::chrono::milliseconds(0));
 }
 
+std::chrono::milliseconds HttpSession::get_idle_time() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket_.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 Status HttpSession::end_response(const Status& status) {
   if (exchange_.is_response_started) {
     const bool needs_last_chunk = status && exchange_.is_chunked && get_method() != "HEAD";
@@ -289,9 +445,10 @@ Status HttpSession::end_response(const Status& status) {
                        exchange_.error_status.value_or(get_http_status(status.error().code)));
 }
 
-bool HttpSession::finish_exchange(const Status& status) {
-  exchange_.reservations.clear();
-  if (!end_response(status) || has_write_failed_ || exchange_.unsent_body_bytes > 0) {
+bool HttpSession::finish_exchange(Status status) {
+  // An error can quote a large request, so it is freed before the wait for the client.
+  const bool is_complete = end_response(std::exchange(status, {})).has_value();
+  if (!release_memory() || !is_complete || has_write_failed_ || exchange_.unsent_body_bytes > 0) {
     return false;
   }
   if (!exchange_.is_keep_alive) {

@@ -19,16 +19,16 @@ using PathParameters = std::map<std::string, std::string, std::less<>>;
 /// The server's side of HTTP/1.1 on one connection, one exchange at a time.
 class HttpSession final : public HttpExchange {
  public:
-  /// Both arguments must outlive the session.
-  HttpSession(Socket& socket, const HttpServerOptions& options)
-      : socket_(socket), options_(options) {}
+  /// The arguments must outlive the session.
+  HttpSession(Socket& socket, const HttpServerOptions& options, SpoolStore& spools)
+      : socket_(socket), options_(options), spools_(spools) {}
 
   /// Starts the next exchange. Returns ErrorCode::cancelled if no request arrives in time.
   [[nodiscard]] Status read_request_header(std::chrono::milliseconds timeout);
 
   /// Completes the response according to the handler's `status`. Returns whether the connection
   /// can carry another request.
-  [[nodiscard]] bool finish_exchange(const Status& status);
+  [[nodiscard]] bool finish_exchange(Status status);
 
   [[nodiscard]] const std::string& get_method() const { return exchange_.method; }
   [[nodiscard]] std::string_view get_path() const;
@@ -36,6 +36,9 @@ class HttpSession final : public HttpExchange {
   void set_path_parameters(PathParameters values) { exchange_.path_parameters = std::move(values); }
   /// Overrides the HTTP status that follows from the code of the exchange's error.
   void set_error_status(int http_status) { exchange_.error_status = http_status; }
+  /// Returns the size of the body that was passed to send_response().
+  [[nodiscard]] std::size_t get_response_bytes() const { return exchange_.response_bytes; }
+  [[nodiscard]] std::size_t get_memory_limit_bytes() const;
 
   const User& get_user() const override { return exchange_.user; }
   const std::string& get_path_parameter(std::string_view name) const override;
@@ -43,7 +46,10 @@ class HttpSession final : public HttpExchange {
   std::optional<std::string> find_header(std::string_view name) const override;
   std::uint64_t get_content_length() const override { return exchange_.content_length; }
   Status read_body(MutableByteSpan destination) override;
-  Result<std::string> read_text(std::size_t max_bytes) override;
+  Status reserve_memory(std::size_t byte_count,
+                        const std::function<Status()>& check_interruption) override;
+  Status release_memory() override;
+  Result<Spool> spool_bytes(ByteSpan bytes) override;
   void set_header(std::string_view name, std::string_view value) override;
   void set_interruption_check(std::function<Status()> check) override {
     exchange_.check_interruption = std::move(check);
@@ -57,6 +63,7 @@ class HttpSession final : public HttpExchange {
                       std::optional<std::uint64_t> content_length) override;
   Status write_stream(std::initializer_list<ByteSpan> parts) override;
   bool is_client_connected() const override;
+  std::chrono::milliseconds get_idle_time() const override;
 
  private:
   struct ExchangeState {
@@ -72,21 +79,32 @@ class HttpSession final : public HttpExchange {
     bool is_continue_expected = false;
     User user;
     PathParameters path_parameters;
-    std::vector<Reservation> reservations;
-    /// The sum of `reservations` and of a refused one.
-    std::size_t required_bytes = 0;
+    /// How far the body is behind its minimum rate.
+    std::chrono::nanoseconds body_delay{};
+    Reservation reservation;
+    bool is_waiting_for_memory = false;
 
     HttpHeaders response_headers;
     std::optional<int> error_status;
     bool is_response_started = false;
     bool is_chunked = false;
     std::uint64_t unsent_body_bytes = 0;
+    std::size_t response_bytes = 0;
+    /// Written bytes that the socket has not accepted yet.
+    std::vector<Spool> spooled_output;
   };
 
-  Status reserve_request_memory(std::size_t byte_count) override;
+  Result<std::string> read_whole_body(std::size_t max_bytes,
+                                      MemoryEstimator estimate_memory) override;
+  Result<Spool> spool_body();
+  Result<std::size_t> read_body_part(MutableByteSpan destination);
+  Status reserve_body_memory(std::size_t byte_count);
   Result<std::size_t> read_some(MutableByteSpan destination,
                                 std::chrono::steady_clock::time_point deadline);
   Status wait_until_writable(int poll_events);
+  Status write_to_socket(std::span<ByteSpan>& parts, bool may_wait);
+  Status write_or_spool(std::vector<ByteSpan> parts);
+  Status send_spooled_output();
   Status write_all(std::vector<ByteSpan> parts);
   Result<std::string> start_response(int http_status, std::string_view content_type,
                                      std::optional<std::uint64_t> content_length);
@@ -95,6 +113,7 @@ class HttpSession final : public HttpExchange {
 
   Socket& socket_;
   const HttpServerOptions& options_;
+  SpoolStore& spools_;
   /// Received bytes that are not consumed yet.
   std::string input_;
   bool has_write_failed_ = false;

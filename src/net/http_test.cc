@@ -19,7 +19,8 @@ class HttpTest : public testing::Test {
  protected:
   /// Serves `handler` at POST /test to the token "valid".
   void start_server(HttpHandler handler, HttpServerOptions options = {}) {
-    options.body_memory = &body_memory_;
+    options.request_memory = &request_memory_;
+    options.spool = {&spool_memory_, std::filesystem::temp_directory_path()};
     server_ = HttpServer::create(std::move(options)).value();
     server_->add_route("POST", "/test", Role::read, std::move(handler));
     server_->add_route("GET", "/items/{name}/{rest...}", kPublicRoute, [](HttpExchange& exchange) {
@@ -74,7 +75,8 @@ class HttpTest : public testing::Test {
   }
 
   const std::string request_start_ = "POST /test HTTP/1.1\r\nauthorization: bearer valid\r\n";
-  MemoryBudget body_memory_{"request", 4 * kMebibyte};
+  MemoryBudget request_memory_{"request", 4 * kMebibyte};
+  MemoryBudget spool_memory_{"spool", kMebibyte};
   std::promise<Status> handler_outcome_;
   HttpClient client_;
   std::unique_ptr<HttpServer> server_;
@@ -109,6 +111,70 @@ TEST_F(HttpTest, RefusesBodiesBeyondTheLimitAndTheMemoryPool) {
   EXPECT_EQ(post_request({.body = as_byte_span(body)}).value().status, 413);
   EXPECT_EQ(post_and_get_error({.body = as_byte_span(body).first(5 * kMebibyte)}).code,
             ErrorCode::resource_exhausted);
+}
+
+TEST_F(HttpTest, UnfinishedBodyHoldsNoRequestMemory) {
+  start_server(echo_body, {.stall_timeout = 1h});
+  const Socket upload =
+      send_text(request_start_ + "Expect: 100-continue\r\nContent-Length: 4000000\r\n\r\n");
+  ASSERT_TRUE(upload.wait_for_events(POLLIN, 60s));
+  const std::string body(3 * kMebibyte, 'x');
+
+  EXPECT_EQ(request_memory_.get_available_bytes(), request_memory_.get_limit_bytes());
+  EXPECT_TRUE(post_request({.body = as_byte_span(body)}).value().body == body);
+}
+
+TEST_F(HttpTest, EndsBodyBelowTheMinimumRate) {
+  start_server(echo_body, {.stall_timeout = 300ms});
+  Socket upload = send_text(request_start_ + "Content-Length: 1000\r\n\r\n");
+
+  while (!upload.wait_for_events(POLLIN, 20ms)) {
+    std::ignore = upload.write_some(std::array{as_byte_span("x")});
+  }
+
+  std::array<std::byte, 12> buffer{};
+  ASSERT_TRUE(upload.read_some(buffer));
+  EXPECT_EQ(as_string_view(buffer), "HTTP/1.1 408");
+}
+
+TEST_F(HttpTest, HandlerWithReservationDoesNotWaitForItsClient) {
+  start_server(
+      [this](HttpExchange& exchange) {
+        const std::string part(32 * kMebibyte, 'x');
+        const Status status =
+            exchange.reserve_memory(kMebibyte)
+                .and_then([&] { return exchange.begin_stream(kBinaryContentType); })
+                .and_then([&] { return exchange.write_stream({as_byte_span(part)}); });
+        handler_outcome_.set_value(status);
+        return status;
+      },
+      {.stall_timeout = 5s});
+
+  const Socket stalled_reader = send_text(request_start_ + "\r\n");
+
+  EXPECT_TRUE(handler_outcome_.get_future().get());
+}
+
+TEST_F(HttpTest, ReservesMemoryForRouteThatDeclaresNone) {
+  std::atomic<std::size_t> reserved_bytes = 0;
+  start_server([&](HttpExchange& exchange) {
+    reserved_bytes = request_memory_.get_limit_bytes() - request_memory_.get_available_bytes();
+    return exchange.send_response(kBinaryContentType, std::string(100 * kKibibyte, 'x'));
+  });
+
+  ASSERT_TRUE(post_request());
+  ASSERT_TRUE(post_request());
+
+  EXPECT_GT(reserved_bytes, 100 * kKibibyte);
+}
+
+TEST_F(HttpTest, LimitsEachUserToHalfOfTheSpoolFiles) {
+  SpoolStore store({&spool_memory_, std::filesystem::temp_directory_path(), 4 * kMebibyte});
+  const Result<Spool> first_spool = store.create_spool("alice", 2 * kMebibyte);
+
+  ASSERT_TRUE(first_spool);
+  EXPECT_EQ(store.create_spool("alice", kMebibyte).error().code, ErrorCode::unavailable);
+  EXPECT_TRUE(store.create_spool("bob", 2 * kMebibyte));
 }
 
 TEST_F(HttpTest, AnswersInvalidRequestsWithTheirStatus) {

@@ -123,10 +123,12 @@ Status Node::open_listeners() {
                                                          .key_file = files.key_file}));
   }
   NEARCUT_ASSIGN_OR_RETURN(
-      http_server_, HttpServer::create({.listen_address = config_.http_address,
-                                        .tls = http_tls,
-                                        .max_connection_count = layout_.max_http_connection_count,
-                                        .body_memory = &memory_.request}));
+      http_server_,
+      HttpServer::create({.listen_address = config_.http_address,
+                          .tls = http_tls,
+                          .max_connection_count = layout_.max_http_connection_count,
+                          .request_memory = &memory_.request,
+                          .spool = {&memory_.spool, config_.data_directories.front()}}));
   NEARCUT_ASSIGN_OR_RETURN(
       transport_, Transport::create(loop_, {.node_id = config_.id,
                                             .listen_address = config_.transport_address,

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "schedule/coordinator/placement_model.h"
-#include "schedule/subtree.h"
 
 namespace nearcut {
 namespace {
@@ -41,10 +40,6 @@ PlacementPrediction predict_placement(const JobDescription& description,
   const double link_bytes = model.get_link_bytes(cut_index) * profile.input_bytes;
   PlacementPrediction prediction{
       .link_bytes = static_cast<std::uint64_t>(std::min(link_bytes + 0.5, 0x1p63))};
-  if (const std::int64_t task_count = description.get_task_count(0); task_count > 1) {
-    prediction.combine_memory_bytes =
-        schedule::get_min_slot_count(task_count) * schedule::get_slot_bytes(description, 0);
-  }
 
   double storage_seconds = 0;
   double compute_seconds = 0;

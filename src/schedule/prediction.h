@@ -35,8 +35,6 @@ struct PlacementPrediction {
   std::vector<Placement> stage_placements;
   /// The bytes between storage and compute nodes.
   std::uint64_t link_bytes = 0;
-  /// The smallest SchedulerOptions::combine_pool_bytes that the first result segment needs.
-  std::size_t combine_memory_bytes = 0;
   /// Sorted by descending time: the first is the bottleneck.
   std::vector<ResourceTime> resource_times;
 };

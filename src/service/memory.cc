@@ -18,6 +18,12 @@ namespace {
 constexpr std::size_t kFixedOverheadBytes = 32 * kMebibyte;
 /// Lets the smallest node register a filter and merge its partials.
 constexpr std::size_t kMinFilterBytes = 2 * kMebibyte;
+/// Lets a node of the default size merge with the largest library and memory that a filter may
+/// have.
+constexpr std::size_t kFullFilterBytes = 26 * kMebibyte;
+/// Lets a gateway of the default size parse and describe a query of the maximum size. The pools
+/// `work` and `combine` provide it in equal parts.
+constexpr std::size_t kMaxExtraRequestBytes = 32 * kMebibyte;
 constexpr std::size_t kThreadStackBytes = kMebibyte;
 
 /// Percentages of the memory that remains after the overhead and the pool `filter`.
@@ -63,7 +69,11 @@ std::uint64_t read_process_memory_field(std::string_view name) {
 MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes) {
   const std::size_t connection_bytes = std::min(memory_bytes / 8, kGibibyte);
   const std::size_t pool_bytes = memory_bytes - kFixedOverheadBytes - connection_bytes;
-  const std::size_t filter_bytes = std::max(pool_bytes / 25, kMinFilterBytes);
+  const std::size_t extra_bytes = pool_bytes - std::min(pool_bytes, kBasePoolBytes);
+  const std::size_t filter_bytes =
+      std::max({pool_bytes / 25, kMinFilterBytes, std::min(extra_bytes / 8, kFullFilterBytes)});
+  const std::size_t moved_bytes =
+      role == NodeRole::compute ? std::min(extra_bytes / 6, kMaxExtraRequestBytes) / 2 : 0;
   const std::size_t percent = (pool_bytes - filter_bytes) / 100;
   const std::size_t base_percent = std::min(percent, kBasePoolBytes / 100);
   const auto get_bytes = [&](std::size_t PoolShares::* pool) {
@@ -71,14 +81,17 @@ MemoryLayout compute_memory_layout(NodeRole role, std::uint64_t memory_bytes) {
                                            kExtraStorageShares.*pool * (percent - base_percent)
                                      : kComputeShares.*pool * percent;
   };
+  const std::size_t http_bytes = get_bytes(&PoolShares::request) + 2 * moved_bytes;
+  const std::size_t spool_bytes = http_bytes / 8;
   return {.overhead_bytes = memory_bytes - filter_bytes - 100 * percent,
           .block_cache_bytes = get_bytes(&PoolShares::block_cache),
-          .work_bytes = get_bytes(&PoolShares::work),
-          .combine_bytes = get_bytes(&PoolShares::combine),
+          .work_bytes = get_bytes(&PoolShares::work) - moved_bytes,
+          .combine_bytes = get_bytes(&PoolShares::combine) - moved_bytes,
           .delivery_bytes = get_bytes(&PoolShares::delivery),
           .read_bytes = get_bytes(&PoolShares::read),
           .ingest_bytes = get_bytes(&PoolShares::ingest),
-          .request_bytes = get_bytes(&PoolShares::request),
+          .request_bytes = http_bytes - spool_bytes,
+          .spool_bytes = spool_bytes,
           .filter_bytes = filter_bytes,
           .max_http_connection_count = connection_bytes / (64 * kKibibyte),
           .max_send_queue_bytes = kMaxMessageHeaderBytes + connection_bytes / 8};
@@ -88,11 +101,16 @@ NodeMemory::NodeMemory(const MemoryLayout& layout)
     : read("read", layout.read_bytes),
       ingest("ingest", layout.ingest_bytes),
       request("request", layout.request_bytes),
+      spool("spool", layout.spool_bytes),
       // The node maps the same libraries as a filter host, so its overhead covers one image.
       filter("filter", layout.filter_bytes + sandbox::kHostImageBytes) {}
 
 std::vector<std::pair<std::string, const MemoryBudget*>> NodeMemory::list_pools() const {
-  return {{"read", &read}, {"ingest", &ingest}, {"request", &request}, {"filter", &filter}};
+  return {{"read", &read},
+          {"ingest", &ingest},
+          {"request", &request},
+          {"spool", &spool},
+          {"filter", &filter}};
 }
 
 void configure_allocators(const MemoryLayout& layout) {

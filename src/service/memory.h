@@ -30,6 +30,7 @@ struct MemoryLayout {
   std::size_t read_bytes = 0;
   std::size_t ingest_bytes = 0;
   std::size_t request_bytes = 0;
+  std::size_t spool_bytes = 0;
   std::size_t filter_bytes = 0;
 
   /// The limits that keep connections within `overhead_bytes`.
@@ -49,8 +50,10 @@ struct NodeMemory {
   MemoryBudget read;
   /// Ingest, generation and repair.
   MemoryBudget ingest;
-  /// The bodies that HttpExchange::read_text() and read_json() return.
+  /// Parses request bodies and builds responses. No holder waits for a client.
   MemoryBudget request;
+  /// What requests keep for as long as their clients choose. Nothing waits for this pool.
+  MemoryBudget spool;
   /// The processes of registered filters that are idle, merge partials or inspect a new library.
   MemoryBudget filter;
 

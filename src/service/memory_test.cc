@@ -14,7 +14,8 @@ TEST(MemoryLayoutTest, PartsAddUpToTheBudget) {
 
       EXPECT_EQ(layout.overhead_bytes + layout.block_cache_bytes + layout.work_bytes +
                     layout.combine_bytes + layout.delivery_bytes + layout.read_bytes +
-                    layout.ingest_bytes + layout.request_bytes + layout.filter_bytes,
+                    layout.ingest_bytes + layout.request_bytes + layout.spool_bytes +
+                    layout.filter_bytes,
                 budget);
     }
   }

@@ -1,6 +1,14 @@
 #include "stream/memory_budget.h"
 
+#include <algorithm>
+
 namespace nearcut {
+namespace {
+
+constexpr std::chrono::milliseconds kInterruptionCheckInterval{50};
+constexpr std::size_t kLimitPerQueueSkippingByte = 64;
+
+}  // namespace
 
 Reservation& Reservation::operator=(Reservation&& other) noexcept {
   if (this != &other) {
@@ -18,20 +26,77 @@ void Reservation::shrink_to(std::size_t byte_count) {
   }
 }
 
+/// A position in the queue of waiters. `lock` holds the budget's mutex except during callbacks.
+class MemoryBudget::QueueEntry {
+ public:
+  QueueEntry(MemoryBudget& budget, std::unique_lock<std::mutex>& lock, std::string_view user_name)
+      : budget_(budget), lock_(lock) {
+    std::list<Waiter>& waiters = budget.waiters_;
+    std::uint64_t round = waiters.empty() ? 0 : waiters.front().round + 1;
+    for (const Waiter& waiter : waiters) {
+      round = waiter.user_name == user_name ? waiter.round + 1 : round;
+    }
+    waiter_ = waiters.emplace(std::ranges::upper_bound(waiters, round, {}, &Waiter::round));
+    waiter_->user_name = user_name;
+    waiter_->round = round;
+  }
+  QueueEntry(const QueueEntry&) = delete;
+  QueueEntry& operator=(const QueueEntry&) = delete;
+
+  ~QueueEntry() {
+    if (!lock_) {
+      lock_.lock();
+    }
+    budget_.waiters_.erase(waiter_);
+    if (!budget_.waiters_.empty()) {
+      budget_.waiters_.front().state_changed.notify_one();
+    }
+  }
+
+  /// Returns whether the entry is first and `requested_bytes` are free.
+  bool wait_for_turn(std::size_t requested_bytes, std::chrono::milliseconds timeout) {
+    return waiter_->state_changed.wait_for(lock_, timeout, [&] {
+      return waiter_ == budget_.waiters_.begin() &&
+             requested_bytes <= budget_.limit_bytes_ - budget_.reserved_bytes_;
+    });
+  }
+
+ private:
+  MemoryBudget& budget_;
+  std::unique_lock<std::mutex>& lock_;
+  std::list<Waiter>::iterator waiter_;
+};
+
 Result<Reservation> MemoryBudget::reserve_bytes(std::size_t requested_bytes,
                                                 std::chrono::milliseconds timeout) {
   std::unique_lock lock(mutex_);
-  const auto is_available = [&] { return requested_bytes <= limit_bytes_ - reserved_bytes_; };
-  bool is_granted = waiters_.empty() && is_available();
+  bool is_granted = waiters_.empty() && requested_bytes <= limit_bytes_ - reserved_bytes_;
   if (!is_granted && timeout.count() > 0 && requested_bytes <= limit_bytes_) {
-    const auto waiter = waiters_.emplace(waiters_.end());
-    is_granted = waiter->wait_for(lock, timeout,
-                                  [&] { return waiter == waiters_.begin() && is_available(); });
-    waiters_.erase(waiter);
-    if (!waiters_.empty()) {
-      waiters_.front().notify_one();
-    }
+    is_granted = QueueEntry(*this, lock, {}).wait_for_turn(requested_bytes, timeout);
   }
+  return finish_request(requested_bytes, is_granted);
+}
+
+Result<Reservation> MemoryBudget::wait_for_bytes(
+    std::size_t requested_bytes, std::string_view user_name,
+    const std::function<Status()>& check_interruption) {
+  std::unique_lock lock(mutex_);
+  const bool is_granted =
+      (waiters_.empty() || requested_bytes <= limit_bytes_ / kLimitPerQueueSkippingByte) &&
+      requested_bytes <= limit_bytes_ - reserved_bytes_;
+  if (is_granted || requested_bytes > limit_bytes_) {
+    return finish_request(requested_bytes, is_granted);
+  }
+  QueueEntry entry(*this, lock, user_name);
+  do {
+    lock.unlock();
+    NEARCUT_RETURN_IF_ERROR(check_interruption());
+    lock.lock();
+  } while (!entry.wait_for_turn(requested_bytes, kInterruptionCheckInterval));
+  return finish_request(requested_bytes, /*is_granted=*/true);
+}
+
+Result<Reservation> MemoryBudget::finish_request(std::size_t requested_bytes, bool is_granted) {
   if (!is_granted) {
     return make_error(ErrorCode::resource_exhausted,
                       "memory reservation failed in pool '{}': requested_bytes={}, "
@@ -52,7 +117,7 @@ void MemoryBudget::release_bytes(std::size_t byte_count) {
   const std::lock_guard lock(mutex_);
   reserved_bytes_ -= byte_count;
   if (!waiters_.empty()) {
-    waiters_.front().notify_one();
+    waiters_.front().state_changed.notify_one();
   }
 }
 

@@ -3,9 +3,12 @@
 #include <chrono>
 #include <condition_variable>
 #include <cstddef>
+#include <cstdint>
+#include <functional>
 #include <list>
 #include <mutex>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "base/result.h"
@@ -36,7 +39,8 @@ class Reservation {
   std::size_t byte_count_ = 0;
 };
 
-/// Tracks reservations against one pool of a node's memory. Thread-safe.
+/// Tracks reservations against one pool of a node's memory. A caller must not wait for a pool of
+/// which it holds a part. Thread-safe.
 class MemoryBudget {
  public:
   MemoryBudget(std::string pool_name, std::size_t limit_bytes)
@@ -49,18 +53,37 @@ class MemoryBudget {
   [[nodiscard]] Result<Reservation> reserve_bytes(std::size_t requested_bytes,
                                                   std::chrono::milliseconds timeout = {});
 
+  /// Like reserve_bytes(), but waits until `check_interruption`, which it calls before the wait and
+  /// every 50 ms, fails.
+  /// Waiting users are served round-robin, and a request for at most 1/64 of the limit skips the
+  /// queue if it fits.
+  [[nodiscard]] Result<Reservation> wait_for_bytes(
+      std::size_t requested_bytes, std::string_view user_name,
+      const std::function<Status()>& check_interruption);
+
   [[nodiscard]] std::size_t get_limit_bytes() const { return limit_bytes_; }
   [[nodiscard]] std::size_t get_available_bytes() const;
 
  private:
   friend class Reservation;
+
+  struct Waiter {
+    std::string_view user_name;
+    /// Ascends along the queue. A user has at most one waiter in each round.
+    std::uint64_t round = 0;
+    std::condition_variable state_changed;
+  };
+  class QueueEntry;
+
+  /// Requires the lock.
+  [[nodiscard]] Result<Reservation> finish_request(std::size_t requested_bytes, bool is_granted);
   void release_bytes(std::size_t byte_count);
 
   const std::string pool_name_;
   const std::size_t limit_bytes_;
   mutable std::mutex mutex_;
   std::size_t reserved_bytes_ = 0;
-  std::list<std::condition_variable> waiters_;
+  std::list<Waiter> waiters_;
 };
 
 }  // namespace nearcut

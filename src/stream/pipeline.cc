@@ -39,7 +39,8 @@ struct MeasuredFilter {
   std::size_t scratch_bytes = Arena::kAlignment;
 };
 
-std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline) {
+std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline,
+                                           const Pipeline::MeasurementVisitor& visitor = {}) {
   std::vector<MeasuredFilter> filters;
   for (const Stage& stage : pipeline.stages) {
     const bool is_merging = pipeline.input_window && &stage == &pipeline.stages.back();
@@ -48,12 +49,15 @@ std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline) {
   }
   visit_regions(pipeline, filters.size(), pipeline.output_region,
                 [&](std::size_t stream_index, const Region& region) {
+                  Arena arena;
                   if (stream_index > 0) {
                     MeasuredFilter& producer = filters[stream_index - 1];
-                    Arena arena;
                     producer.filter->allocate_scratch(region, arena);
                     producer.scratch_bytes =
                         std::max(producer.scratch_bytes, arena.get_used_bytes());
+                  }
+                  if (visitor) {
+                    visitor(stream_index, region, arena.get_used_bytes());
                   }
                 });
   return filters;
@@ -231,6 +235,10 @@ void Pipeline::visit_source_regions(const std::function<void(const Region&)>& vi
                     visitor(region);
                   }
                 });
+}
+
+void Pipeline::measure_regions(const MeasurementVisitor& visitor) const {
+  create_filters(*this, visitor);
 }
 
 std::size_t Pipeline::get_memory_bytes() const {

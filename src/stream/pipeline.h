@@ -57,6 +57,11 @@ struct Pipeline {
   /// Calls `visitor` for each region that a run requests from its source, in order.
   void visit_source_regions(const std::function<void(const Region&)>& visitor) const;
 
+  /// Visits the regions of all streams, each with the scratch memory of the filter that writes it.
+  using MeasurementVisitor =
+      std::function<void(std::size_t stream_index, const Region&, std::size_t scratch_bytes)>;
+  void measure_regions(const MeasurementVisitor& visitor) const;
+
   /// Returns the memory that the filters hold during a run.
   [[nodiscard]] std::size_t get_memory_bytes() const;
 

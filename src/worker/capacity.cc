@@ -4,9 +4,11 @@
 #include <array>
 
 #include "base/hash.h"
+#include "base/json_memory.h"
 #include "base/mix_bits.h"
+#include "filters/sandbox/process.h"
+#include "net/http_exchange.h"
 #include "schedule/node_context.h"
-#include "schedule/work_memory.h"
 #include "service/memory.h"
 
 namespace nearcut {
@@ -26,16 +28,41 @@ constexpr std::int64_t kMaxSmallSlotCount = 64;
 constexpr std::int64_t kMinSmallQueueLength = 32;
 constexpr std::int64_t kSmallQueueLengthPerSlot = 8;
 
-/// QueryPlan::max_work_memory_bytes is that of one uncut task. Tasks are examined individually
-/// unless a pool has this multiple of it (journal/admission.md).
-constexpr std::size_t kMaxWorkOverEstimate = 3;
-constexpr std::int64_t kMaxExaminedTaskCount = 256;
-
 constexpr std::size_t kVariableBytes = 4 * kKibibyte;
 /// A filter that changes an axis keeps tables, such as regrid weights, for its input and output.
 constexpr std::size_t kPlanBytesPerInputAxisByte = 2;
 constexpr std::size_t kPlanBytesPerOutputAxisByte = 5;
-constexpr std::size_t kPlanBytesPerQueryByte = 8;
+constexpr std::size_t kTableBytesPerQueryByte = 7;
+/// That of a polygon with the most row crossings. Positions count as coordinates of an axis.
+constexpr std::size_t kMaxQueryTableBytes = 4 * kMebibyte;
+/// A description has the query twice, and so do its JSON document and that document's growing text.
+constexpr std::size_t kDescriptionBytesPerQueryByte = 8;
+
+/// The memory of each part of a set of attributes.
+struct AttributeCosts {
+  std::size_t entry_bytes;
+  std::size_t character_bytes;
+  std::size_t number_bytes;
+};
+constexpr AttributeCosts kStoredCosts{160, 1, sizeof(double)};
+/// A copy, a JSON value, and text while it grows.
+constexpr AttributeCosts kDocumentCosts{400, 6, 80};
+
+std::size_t get_attribute_bytes(const Attributes& attributes, const AttributeCosts& costs) {
+  std::size_t byte_count = 0;
+  for (const auto& [name, value] : attributes) {
+    const auto* text = std::get_if<std::string>(&value);
+    byte_count +=
+        costs.entry_bytes + costs.character_bytes * name.size() +
+        (text != nullptr ? costs.character_bytes * text->size()
+                         : costs.number_bytes * std::get<std::vector<double>>(value).size());
+  }
+  return byte_count;
+}
+
+std::size_t get_variable_bytes(const Attributes& attributes) {
+  return std::max(kVariableBytes, kKibibyte + get_attribute_bytes(attributes, kStoredCosts));
+}
 
 auto list_axes(const Grid& grid) {
   return std::array{grid.time.get(), grid.level.get(), grid.lat.get(), grid.lon.get()};
@@ -53,10 +80,33 @@ std::size_t get_axis_bytes(const Grid& grid, const Grid& other_grid = {}) {
   return value_count * sizeof(double);
 }
 
+/// Returns the part of get_axis_bytes() for which no filter keeps a table.
+std::size_t get_auxiliary_bytes(const Grid& grid, const Grid& other_grid) {
+  return grid.lon == other_grid.lon
+             ? 0
+             : grid.lon->auxiliary_coordinates.size() * grid.lon->values.size() * sizeof(double);
+}
+
+/// Covers a description of the grid and variables of `source`, a Schema or a Dataset.
+std::size_t get_description_bytes(const auto& source) {
+  std::size_t byte_count = 3 * get_axis_bytes(source.grid);
+  for (const Axis* axis : list_axes(source.grid)) {
+    byte_count += get_attribute_bytes(axis->attributes, kDocumentCosts);
+  }
+  for (const auto& variable : source.variables) {
+    byte_count += kKibibyte + get_attribute_bytes(variable.attributes, kDocumentCosts);
+  }
+  return byte_count;
+}
+
 std::size_t get_schema_bytes(const Schema& schema) {
-  return kVariableBytes * schema.variables.size() +
-         sizeof(Boundary) * (schema.time_boundaries.size() + schema.lat_boundaries.size() +
-                             schema.lon_boundaries.size());
+  std::size_t byte_count =
+      sizeof(Boundary) *
+      (schema.time_boundaries.size() + schema.lat_boundaries.size() + schema.lon_boundaries.size());
+  for (const StreamVariable& variable : schema.variables) {
+    byte_count += get_variable_bytes(variable.attributes);
+  }
+  return byte_count;
 }
 
 /// Compares `required_bytes` with the smallest `pool` of the nodes with `role`, or of all nodes.
@@ -75,24 +125,27 @@ MemoryDemand make_demand(const Membership& membership, std::string_view pool_nam
   return demand;
 }
 
-MemoryDemand make_work_demand(const PlannedJob& job, const Membership& membership) {
+MemoryDemand make_work_demand(const WorkMemory& memory, std::size_t plan_bytes,
+                              const Membership& membership) {
   // Work holds its plan if the plan pool has no room for it.
-  const std::size_t plan_bytes = estimate_plan_memory_bytes(job.get_plan());
-  const auto make_role_demand = [&](std::size_t work_bytes, std::optional<NodeRole> role) {
+  const auto make_role_demand = [&](std::size_t work_bytes, NodeRole role) {
     return make_demand(membership, "work", &QueryPools::work_bytes, work_bytes + plan_bytes, role);
   };
-  MemoryDemand estimate = make_role_demand(
-      job.get_plan().max_work_memory_bytes + schedule::kStreamWindowBytes, std::nullopt);
-  if (estimate.required_bytes <= estimate.limit_bytes / kMaxWorkOverEstimate) {
-    return estimate;
-  }
-  const WorkMemory memory = compute_max_work_memory(job, kMaxExaminedTaskCount);
   return std::ranges::max(make_role_demand(memory.storage_bytes, NodeRole::storage),
                           make_role_demand(memory.compute_bytes, NodeRole::compute), {},
                           [](const MemoryDemand& demand) {
                             return static_cast<double>(demand.required_bytes) /
                                    static_cast<double>(demand.limit_bytes);
                           });
+}
+
+/// Returns the role of the nodes that merge the partials of `job`, unless both may.
+std::optional<NodeRole> find_combiner_role(const PlannedJob& job) {
+  const Placement placement = job.get_chain_profile().combiner_placement;
+  if (placement == Placement::automatic) {
+    return std::nullopt;
+  }
+  return placement == Placement::storage ? NodeRole::storage : NodeRole::compute;
 }
 
 std::int64_t get_max_slot_count(const NodeConfig& config) {
@@ -110,20 +163,41 @@ QueryPools compute_query_pools(const NodeRecord& node) {
           .combine_bytes = layout.combine_bytes - checkpoint_bytes,
           .checkpoint_bytes = checkpoint_bytes,
           .result_bytes = layout.delivery_bytes - plan_bytes,
-          .plan_bytes = plan_bytes};
+          .plan_bytes = plan_bytes,
+          .planning_bytes = layout.block_cache_bytes,
+          .filter_bytes = layout.filter_bytes + sandbox::kHostImageBytes,
+          .description_bytes = std::max(layout.request_bytes, kMaxExclusiveResponseBytes)};
 }
 
-std::vector<MemoryDemand> list_memory_demands(const PlannedJob& job, const Membership& membership) {
+Result<std::vector<MemoryDemand>> list_memory_demands(const PlannedJob& job,
+                                                      const Membership& membership,
+                                                      const InterruptionCheck& check_interruption) {
   const QueryPlan& plan = job.get_plan();
-  std::size_t plan_bytes = estimate_plan_memory_bytes(plan);
+  NEARCUT_ASSIGN_OR_RETURN(const WorkMemory memory,
+                           compute_max_work_memory(job, check_interruption));
+  const std::size_t plan_bytes = estimate_plan_memory_bytes(plan);
+  std::size_t metadata_bytes = 0;
   for (const auto& dataset : plan.datasets) {
-    plan_bytes += 2 * estimate_metadata_memory_bytes(*dataset);
+    metadata_bytes += 2 * estimate_metadata_memory_bytes(*dataset);
   }
-  const PlacementPrediction prediction = predict_placement(job, {});
-  return {make_work_demand(job, membership),
-          make_demand(membership, "combine", &QueryPools::combine_bytes,
-                      prediction.combine_memory_bytes),
-          make_demand(membership, "plan", &QueryPools::plan_bytes, plan_bytes)};
+  std::vector demands{
+      make_work_demand(memory, plan_bytes, membership),
+      make_demand(membership, "combine", &QueryPools::combine_bytes, memory.combine_bytes),
+      make_demand(membership, "plan", &QueryPools::plan_bytes, plan_bytes + metadata_bytes),
+      make_demand(membership, "planning", &QueryPools::planning_bytes,
+                  std::max(plan_bytes, estimate_parsed_json_bytes(plan.query_text))),
+      make_demand(membership, "request", &QueryPools::description_bytes,
+                  estimate_description_memory_bytes(plan), NodeRole::compute)};
+  const std::size_t process_bytes =
+      memory.combine_bytes == 0
+          ? 0
+          : plan.stages[*plan.merge_stage_index].plan->get_external_memory_bytes();
+  if (process_bytes > 0) {
+    demands.push_back(make_demand(membership, "filter", &QueryPools::filter_bytes,
+                                  process_bytes + sandbox::kMergedValueCount * sizeof(double),
+                                  find_combiner_role(job)));
+  }
+  return demands;
 }
 
 bool needs_storage_node_memory(const QueryPlan& plan, const Membership& membership) {
@@ -153,15 +227,16 @@ Status check_memory_demand(const MemoryDemand& demand) {
   return {};
 }
 
-Status check_job_fits(const PlannedJob& job, const Membership& membership) {
-  for (const MemoryDemand& demand : list_memory_demands(job, membership)) {
+Status check_memory_demands(const std::vector<MemoryDemand>& demands) {
+  for (const MemoryDemand& demand : demands) {
     NEARCUT_RETURN_IF_ERROR(check_memory_demand(demand));
   }
   return {};
 }
 
 std::size_t estimate_query_memory_bytes(std::string_view query_text) {
-  return kPlanBytesPerQueryByte * query_text.size();
+  return query_text.size() +
+         std::min(kTableBytesPerQueryByte * query_text.size(), kMaxQueryTableBytes);
 }
 
 std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
@@ -172,23 +247,35 @@ std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
   for (const Stage& stage : plan.stages) {
     const Schema& input = *stage.input_schema;
     const Schema& output = stage.plan->get_output_schema();
-    byte_count += get_schema_bytes(input) + get_schema_bytes(output) +
-                  kPlanBytesPerInputAxisByte * get_axis_bytes(input.grid, output.grid) +
-                  kPlanBytesPerOutputAxisByte * get_axis_bytes(output.grid, input.grid);
+    const std::size_t auxiliary_bytes = get_auxiliary_bytes(output.grid, input.grid);
+    byte_count +=
+        auxiliary_bytes + get_schema_bytes(input) + get_schema_bytes(output) +
+        kPlanBytesPerInputAxisByte * get_axis_bytes(input.grid, output.grid) +
+        kPlanBytesPerOutputAxisByte * (get_axis_bytes(output.grid, input.grid) - auxiliary_bytes);
   }
   return byte_count;
 }
 
 std::size_t estimate_description_memory_bytes(const QueryPlan& plan) {
-  return 3 * get_axis_bytes(plan.result_schema.grid);
+  return kDescriptionBytesPerQueryByte * plan.query_text.size() +
+         get_description_bytes(plan.result_schema);
+}
+
+std::size_t estimate_document_memory_bytes(const Dataset& dataset, bool has_coordinates) {
+  const std::size_t value_count =
+      has_coordinates ? get_axis_bytes(dataset.grid) / sizeof(double) : 0;
+  return get_description_bytes(dataset) + get_attribute_bytes(dataset.attributes, kDocumentCosts) +
+         kKibibyte * dataset.extents.size() + kDocumentCosts.number_bytes * value_count;
 }
 
 std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {
   // The factor 2 covers the heap allocation of each element.
-  std::size_t byte_count =
-      get_axis_bytes(dataset.grid) + 2 * sizeof(TimeExtent) * dataset.extents.size();
+  std::size_t byte_count = get_axis_bytes(dataset.grid) +
+                           get_attribute_bytes(dataset.attributes, kStoredCosts) +
+                           2 * sizeof(TimeExtent) * dataset.extents.size();
   for (const DatasetVariable& variable : dataset.variables) {
-    byte_count += kVariableBytes + 2 * sizeof(Packing) * variable.packings.size();
+    byte_count +=
+        get_variable_bytes(variable.attributes) + 2 * sizeof(Packing) * variable.packings.size();
   }
   return byte_count;
 }

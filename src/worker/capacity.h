@@ -10,6 +10,7 @@
 #include "plan/query_plan.h"
 #include "schedule/admission.h"
 #include "schedule/prediction.h"
+#include "schedule/work_memory.h"
 #include "service/config.h"
 
 namespace nearcut {
@@ -21,6 +22,11 @@ struct QueryPools {
   std::size_t checkpoint_bytes = 0;
   std::size_t result_bytes = 0;
   std::size_t plan_bytes = 0;
+  /// Unfinished plans, and the processes of registered filters that merge partials.
+  std::size_t planning_bytes = 0;
+  std::size_t filter_bytes = 0;
+  /// The most that describing one result may take.
+  std::size_t description_bytes = 0;
 };
 
 [[nodiscard]] QueryPools compute_query_pools(const NodeRecord& node);
@@ -33,22 +39,27 @@ struct MemoryDemand {
   NodeId node_id;
 };
 
-[[nodiscard]] std::vector<MemoryDemand> list_memory_demands(const PlannedJob& job,
-                                                            const Membership& membership);
+/// Returns the maximum over all tasks for each pool that the job uses.
+[[nodiscard]] Result<std::vector<MemoryDemand>> list_memory_demands(
+    const PlannedJob& job, const Membership& membership,
+    const InterruptionCheck& check_interruption = {});
 
 /// Returns true if a task may exceed the work pool of a compute node, and storage nodes have more.
 [[nodiscard]] bool needs_storage_node_memory(const QueryPlan& plan, const Membership& membership);
 
 /// These return ErrorCode::resource_exhausted, with both numbers, if the query can never run.
 [[nodiscard]] Status check_memory_demand(const MemoryDemand& demand);
-[[nodiscard]] Status check_job_fits(const PlannedJob& job, const Membership& membership);
+[[nodiscard]] Status check_memory_demands(const std::vector<MemoryDemand>& demands);
 
-/// Covers the parsed query, which is part of its plan.
+/// Covers what a plan keeps of its query: the text, and tables such as that of a polygon.
 [[nodiscard]] std::size_t estimate_query_memory_bytes(std::string_view query_text);
 [[nodiscard]] std::size_t estimate_plan_memory_bytes(const QueryPlan& plan);
 /// Covers the plan's ResultDescription and its serialized form.
 [[nodiscard]] std::size_t estimate_description_memory_bytes(const QueryPlan& plan);
 [[nodiscard]] std::size_t estimate_metadata_memory_bytes(const Dataset& dataset);
+/// Covers building a JSON or OPeNDAP description of `dataset`.
+[[nodiscard]] std::size_t estimate_document_memory_bytes(const Dataset& dataset,
+                                                         bool has_coordinates);
 
 [[nodiscard]] bool is_small_query(const QueryPlan& plan);
 

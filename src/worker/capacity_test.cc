@@ -3,6 +3,10 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include <nlohmann/json.hpp>
+
+#include "base/json_memory.h"
+#include "base/text.h"
 #include "storage/synthetic_dataset.h"
 #include "worker/unpinned_job.h"
 
@@ -40,6 +44,29 @@ TEST(CapacityTest, PlanMemoryEstimateCoversHeapUse) {
       EXPECT_LE(get_heap_bytes(), initial_bytes + estimate_plan_memory_bytes(*plan))
           << "resolution=" << resolution << " query=" << query;
     }
+  }
+}
+
+TEST(CapacityTest, EstimatesCoverTheLargestTrackAndPolygon) {
+  const auto repeat_element = [](const std::string& element) {
+    return join_names(std::vector(100000, element));
+  };
+  const PlanCatalog catalog = make_catalog(/*day_count=*/10, /*resolution=*/1);
+  for (const std::string& filter :
+       {fmt::format(R"("track","time":[{}],"lat":[{}],"lon":[{}])",
+                    repeat_element(R"("2020-01-02T03:04:05")"), repeat_element("1"),
+                    repeat_element("2")),
+        fmt::format(
+            R"("polygon","geometry":{{"type":"Polygon","coordinates":[[[0,0],[9,0],{},[0,0]]]}})",
+            repeat_element("[9,9]"))}) {
+    const std::string query = R"({"dataset":"sst","filters":[{"name":)" + filter + "}]}";
+    std::size_t initial_bytes = get_heap_bytes();
+    const Json document = parse_json(query, "the query").value();
+    EXPECT_LE(get_heap_bytes(), initial_bytes + estimate_parsed_json_bytes(query));
+
+    initial_bytes = get_heap_bytes();
+    const auto plan = plan_query(query, catalog).value();
+    EXPECT_LE(get_heap_bytes(), initial_bytes + estimate_plan_memory_bytes(*plan));
   }
 }
 

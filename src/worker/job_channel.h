@@ -13,8 +13,8 @@
 
 namespace nearcut {
 
-/// A plan, a change of the admission state, a result frame, or the end of the result.
-using JobEvent = std::variant<PlanService::PlanResult, AdmissionState, Block, JobOutcome>;
+/// A change of the admission state, a result frame, or the end of the result.
+using JobEvent = std::variant<AdmissionState, Block, JobOutcome>;
 
 /// Passes events to the thread that serves a job's client. Thread-safe.
 class JobChannel {

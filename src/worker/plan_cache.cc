@@ -7,13 +7,12 @@ namespace {
 
 constexpr std::size_t kMarginDivisor = 4;
 constexpr std::size_t kMaxDatasetCount = 64;
-constexpr std::chrono::milliseconds kReservationTimeout{200};
 
 }  // namespace
 
 Result<Reservation> PlanCache::reserve_bytes(std::size_t byte_count) {
   evict_datasets(byte_count);
-  Result<Reservation> reservation = budget_.reserve_bytes(byte_count, kReservationTimeout);
+  Result<Reservation> reservation = budget_.reserve_bytes(byte_count);
   if (!reservation && byte_count <= budget_.get_limit_bytes()) {
     reservation.error().code = ErrorCode::unavailable;
   }
@@ -21,7 +20,9 @@ Result<Reservation> PlanCache::reserve_bytes(std::size_t byte_count) {
 }
 
 std::optional<Reservation> PlanCache::try_reserve_plan(std::size_t byte_count, bool is_small) {
-  const std::size_t margin_bytes = is_small ? 0 : budget_.get_limit_bytes() / kMarginDivisor;
+  const std::size_t full_margin_bytes = budget_.get_limit_bytes() / kMarginDivisor;
+  const std::size_t margin_bytes =
+      is_small && byte_count <= full_margin_bytes ? 0 : full_margin_bytes;
   const std::size_t required_bytes = std::min(byte_count + margin_bytes, budget_.get_limit_bytes());
   evict_datasets(required_bytes);
   if (required_bytes > budget_.get_available_bytes()) {

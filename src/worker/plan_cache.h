@@ -19,8 +19,8 @@ struct PreparedJob : PlannedJob {
   /// The value of JobIdentity::specification.
   std::string specification;
   Reservation reservation;
-  /// True if the plan pool was full. On a gateway, `reservation` is then request memory, which
-  /// also covers the result's description, and the job must not start.
+  /// True if the plan pool was full. `reservation` is then empty, and a gateway must not start the
+  /// job.
   bool is_temporary = false;
 };
 
@@ -30,8 +30,9 @@ class PlanCache {
  public:
   explicit PlanCache(std::size_t limit_bytes) : budget_("plan", limit_bytes) {}
 
-  /// Evicts unused datasets if necessary, and waits briefly for other jobs to end. Returns
-  /// ErrorCode::unavailable if a later attempt can succeed, and resource_exhausted otherwise.
+  /// Evicts unused datasets if necessary. Never waits, since the caller may hold other datasets.
+  /// Returns ErrorCode::unavailable if a later attempt can succeed, and resource_exhausted
+  /// otherwise.
   [[nodiscard]] Result<Reservation> reserve_bytes(std::size_t byte_count);
 
   /// Never waits. Leaves room for datasets, for the last unpinned plan, and for small queries.

@@ -16,7 +16,7 @@ constexpr std::size_t kRebuildingThreadCount = 4;
 constexpr std::size_t kServingThreadCount = 2;
 constexpr std::size_t kMaxInlineQueryBytes = 4 * kKibibyte;
 constexpr std::chrono::seconds kFetchTimeout{3};
-constexpr std::chrono::milliseconds kRequestMemoryTimeout{500};
+constexpr std::chrono::milliseconds kRequestMemoryTimeout{2000};
 
 query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
   query_wire::PlanSpecification specification;
@@ -39,12 +39,6 @@ query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
 }
 
 }  // namespace
-
-tl::unexpected<Error> make_plan_pool_error(const NodeId& node_id) {
-  return make_error(ErrorCode::unavailable,
-                    "other queries fill the plan and request pools of gateway '{}'; retry later",
-                    node_id);
-}
 
 PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver resolve_filter)
     : context_(context),
@@ -90,6 +84,10 @@ void PlanService::rebuild_plan(std::string specification, NodeId coordinator_nod
   });
 }
 
+bool PlanService::has_room_for_plan(std::size_t plan_bytes, bool is_small) {
+  return cache_.try_reserve_plan(plan_bytes, is_small).has_value();
+}
+
 void PlanService::join_threads() {
   planning_threads_.stop();
   small_rebuilding_threads_.stop();
@@ -114,16 +112,7 @@ PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
   if (auto job = cache_.find_plan(specification.plan_key())) {
     return job;
   }
-  const std::shared_ptr<PreparedJob> job = make_job(plan, specification);
-  if (job->is_temporary) {
-    Result<Reservation> reservation = reserve_request_memory(
-        specification.memory_bytes() + estimate_description_memory_bytes(*plan));
-    if (!reservation) {
-      return nullptr;
-    }
-    job->reservation = *std::move(reservation);
-  }
-  return job;
+  return make_job(plan, specification);
 }
 
 PlanService::PlanResult PlanService::plan_from_specification(

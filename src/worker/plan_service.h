@@ -30,7 +30,7 @@ class PlanService {
   PlanService(NodeContext& context, DataService& data, FilterResolver resolve_filter);
 
   /// Checks that `user` may read every dataset that the query mentions.
-  /// The job is null while other queries leave no memory for it.
+  /// The caller must reserve the memory of a temporary job, or drop it.
   void create_plan(User user, std::string query_text, PinnedVersions pinned_versions,
                    std::function<void(PlanResult)> on_planned);
 
@@ -38,6 +38,9 @@ class PlanService {
   /// full, the plan may be dropped when `on_planned` returns.
   void rebuild_plan(std::string specification, NodeId coordinator_node_id, bool is_small,
                     std::function<void(RebuildResult)> on_planned);
+
+  /// Returns whether a new plan of `plan_bytes` would now fit in the plan pool.
+  [[nodiscard]] bool has_room_for_plan(std::size_t plan_bytes, bool is_small);
 
   [[nodiscard]] std::size_t get_used_bytes() const {
     return cache_.get_used_bytes() + planning_memory_.get_used_bytes();
@@ -79,8 +82,5 @@ class PlanService {
   /// These never wait for another node, so nodes that fetch from each other cannot deadlock.
   ThreadPool serving_threads_;
 };
-
-/// Returns the error for a null job of PlanService::create_plan().
-[[nodiscard]] tl::unexpected<Error> make_plan_pool_error(const NodeId& node_id);
 
 }  // namespace nearcut

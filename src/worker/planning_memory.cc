@@ -1,6 +1,6 @@
 #include "worker/planning_memory.h"
 
-#include "service/memory.h"
+#include "base/json_memory.h"
 #include "stream/mapping_pool.h"
 #include "worker/capacity.h"
 
@@ -17,7 +17,9 @@ constexpr std::chrono::hours kReservationTimeout{1};
 
 class PlanningMemory::GrowingReservation {
  public:
-  explicit GrowingReservation(PlanningMemory& memory) : memory_(memory) {}
+  /// `document_bytes` is the size of the parsed query.
+  GrowingReservation(PlanningMemory& memory, std::size_t document_bytes)
+      : memory_(memory), document_bytes_(document_bytes) {}
   GrowingReservation(const GrowingReservation&) = delete;
   GrowingReservation& operator=(const GrowingReservation&) = delete;
   ~GrowingReservation() {
@@ -27,8 +29,9 @@ class PlanningMemory::GrowingReservation {
 
   /// Covers a plan of `plan_bytes` and, as far as the pool permits, a stage that doubles it.
   Status cover_plan(std::size_t plan_bytes, std::chrono::milliseconds timeout) {
-    const std::size_t required_bytes = std::min(
-        plan_bytes + std::max(plan_bytes, kMinHeadroomBytes), memory_.budget_.get_limit_bytes());
+    const std::size_t required_bytes =
+        std::min(document_bytes_ + plan_bytes + std::max(plan_bytes, kMinHeadroomBytes),
+                 memory_.budget_.get_limit_bytes());
     if (required_bytes > reserved_bytes_) {
       NEARCUT_ASSIGN_OR_RETURN(
           parts_.emplace_back(),
@@ -41,20 +44,24 @@ class PlanningMemory::GrowingReservation {
 
  private:
   PlanningMemory& memory_;
+  const std::size_t document_bytes_;
   std::vector<Reservation> parts_;
   std::size_t reserved_bytes_ = 0;
 };
 
 PlanningMemory::PlanningMemory(const NodeRecord& node)
     : node_id_(node.id),
-      budget_("planning", compute_memory_layout(node.role, node.memory_bytes).block_cache_bytes),
+      budget_("planning", compute_query_pools(node).planning_bytes),
       max_plan_bytes_(std::min(budget_.get_limit_bytes(), compute_query_pools(node).plan_bytes)) {}
 
 Result<std::shared_ptr<const QueryPlan>> PlanningMemory::run_planner(
     const std::string& query_text, PlanCatalog catalog, const PinnedVersions& pinned_versions) {
+  const std::size_t document_bytes = estimate_parsed_json_bytes(query_text);
+  NEARCUT_RETURN_IF_ERROR(
+      check_memory_demand({"planning", document_bytes, budget_.get_limit_bytes(), node_id_}));
   std::size_t plan_bytes = estimate_query_memory_bytes(query_text);
   while (true) {
-    GrowingReservation reservation(*this);
+    GrowingReservation reservation(*this, document_bytes);
     if (Status status = reservation.cover_plan(plan_bytes, kReservationTimeout); !status) {
       return make_error(ErrorCode::unavailable, "{}", status.error().message);
     }

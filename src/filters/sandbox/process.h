@@ -17,6 +17,9 @@ namespace nearcut::sandbox {
 /// The address space of a host without a filter. Nearly all of it is libc, libm and libstdc++.
 inline constexpr std::size_t kHostImageBytes = 6 * kMebibyte;
 
+/// The values of both states in one request `merge`, which is all that a merging process shares.
+inline constexpr std::int64_t kMergedValueCount = 65536;
+
 struct ProcessOptions {
   /// Names the filter in errors.
   std::string filter_name;

@@ -7,9 +7,6 @@
 namespace nearcut::sandbox {
 namespace {
 
-constexpr std::chrono::seconds kMemoryTimeout{30};
-constexpr std::chrono::milliseconds kMemoryPollInterval{20};
-
 Result<std::string> load_code(const Program& program) {
   const BlockingScope blocking;
   return program.load_code();
@@ -84,21 +81,22 @@ PooledProcess ProcessPool::take_idle_process(const Program& program, std::size_t
 Result<Reservation> ProcessPool::reserve_memory(std::string_view filter_name,
                                                 std::size_t byte_count) {
   const BlockingScope blocking;
-  for (std::int64_t poll_count = 1; !blocking.is_cancelled(); ++poll_count) {
-    if (budget_.get_available_bytes() < byte_count) {
-      end_idle_processes({});
-    }
-    Result<Reservation> reservation = budget_.reserve_bytes(byte_count, kMemoryPollInterval);
-    if (reservation) {
-      return reservation;
-    }
-    if (byte_count > budget_.get_limit_bytes() ||
-        poll_count == kMemoryTimeout / kMemoryPollInterval) {
-      return make_error(ErrorCode::filter_failed, "filter '{}' cannot start: {}", filter_name,
-                        reservation.error().message);
-    }
+  // The wait needs no timeout: every other holder is idle, or runs calls with a time limit.
+  Result<Reservation> reservation =
+      budget_.wait_for_bytes(byte_count, filter_name, [&]() -> Status {
+        if (blocking.is_cancelled()) {
+          return make_error(ErrorCode::cancelled, "filter '{}' was cancelled", filter_name);
+        }
+        if (budget_.get_available_bytes() < byte_count) {
+          end_idle_processes({});
+        }
+        return {};
+      });
+  if (!reservation && reservation.error().code == ErrorCode::resource_exhausted) {
+    return make_error(ErrorCode::filter_failed, "filter '{}' cannot start: {}", filter_name,
+                      reservation.error().message);
   }
-  return make_error(ErrorCode::cancelled, "filter '{}' was cancelled", filter_name);
+  return reservation;
 }
 
 }  // namespace nearcut::sandbox

@@ -15,13 +15,12 @@
 namespace nearcut {
 namespace {
 
+using sandbox::kMergedValueCount;
 using sandbox::PlaneSet;
 using sandbox::Request;
 
 /// The cells that are copied out of shared memory and passed on at once, while in the L1 cache.
 constexpr std::int64_t kCopiedCellCount = 2048;
-/// The values of both states in one request `merge`.
-constexpr std::int64_t kMergedValueCount = 65536;
 /// A slow filter gets fewer time steps per batch, because work is preempted only between batches.
 constexpr std::chrono::nanoseconds kMaxBatchCpuTime = std::chrono::milliseconds(4);
 

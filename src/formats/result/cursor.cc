@@ -26,10 +26,43 @@ void insert_index(std::vector<IndexRange>& ranges, std::int64_t index) {
   }
 }
 
-bool contains_floating_point_number(const Json& value) {
-  return value.is_structured()
-             ? std::any_of(value.begin(), value.end(), contains_floating_point_number)
-             : value.is_number_float();
+/// Returns whether `value` is an integer from 0 to `inclusive_max`.
+bool is_count(const Json& value, std::uint64_t inclusive_max = INT64_MAX) {
+  // A negative value converts to one above INT64_MAX.
+  return value.is_number_integer() && value.get<std::uint64_t>() <= inclusive_max;
+}
+
+bool contains_only_counts(const Json& container) {
+  return std::all_of(container.begin(), container.end(),
+                     [](const Json& value) { return is_count(value); });
+}
+
+bool is_table_of_counts(const Json& table, std::size_t column_count) {
+  return table.is_array() && std::all_of(table.begin(), table.end(), [&](const Json& row) {
+           return row.is_array() && row.size() == column_count && contains_only_counts(row);
+         });
+}
+
+Status check_cursor_numbers(const Json& document) {
+  const Json& partial_segments = document.at("partial_segments");
+  const auto has_valid_hash = [](const Json& row) { return is_count(row[2], UINT32_MAX); };
+  for (const auto& [is_valid, requirement] :
+       {std::pair(is_count(document.at("result_bytes")), "'result_bytes' must be a count"),
+        std::pair(contains_only_counts(document.at("pinned_versions")),
+                  "'pinned_versions' must map names to versions"),
+        std::pair(is_table_of_counts(document.at("complete_segments"), 2),
+                  "'complete_segments' must be a list of [begin, end]"),
+        std::pair(
+            is_table_of_counts(partial_segments, 3) &&
+                std::all_of(partial_segments.begin(), partial_segments.end(), has_valid_hash),
+            "'partial_segments' must be a list of [segment_id, buffer_count, 32-bit hash]")}) {
+    if (!is_valid) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the cursor's {}; each number is an integer from 0 to {}", requirement,
+                        INT64_MAX);
+    }
+  }
+  return {};
 }
 
 Result<Cursor> convert_json_to_cursor(const Json& document) {
@@ -37,9 +70,7 @@ Result<Cursor> convert_json_to_cursor(const Json& document) {
     return make_error(ErrorCode::invalid_argument, "the cursor has version={}; expected {}",
                       format_json(document.at("version")), kCursorVersion);
   }
-  if (contains_floating_point_number(document)) {
-    return make_error(ErrorCode::invalid_argument, "the cursor has a number that is no integer");
-  }
+  NEARCUT_RETURN_IF_ERROR(check_cursor_numbers(document));
   Cursor cursor;
   document.at("computation_id").get_to(cursor.computation_id);
   document.at("pinned_versions").get_to(cursor.pinned_versions);

@@ -183,7 +183,7 @@ std::string serialize_description(const ResultDescription& description) {
     document["variables"].push_back(convert_variable_to_json(variable));
   }
 
-  const std::string text = format_json(document);
+  const std::string text = format_json(std::exchange(document, {}));
   const auto text_bytes = static_cast<std::uint32_t>(text.size());
   std::string payload(as_string_view(std::as_bytes(std::span(&text_bytes, 1))));
   payload += text;

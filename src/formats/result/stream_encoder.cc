@@ -85,6 +85,12 @@ Status ResultStreamEncoder::write_message(ResultFrameType type, std::string_view
 Status ResultStreamEncoder::verify_resumed_buffer(const ResultBufferHeader& header,
                                                   ByteSpan frame) {
   auto& [expected, recomputed] = resumed_prefixes_.at(header.segment_id);
+  if (expected.buffer_count >= header.buffer_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the cursor's partial segment_id={} has buffer_count={}; expected fewer than "
+                      "the {} buffers of that result segment",
+                      header.segment_id, expected.buffer_count, header.buffer_count);
+  }
   if (header.sequence_number < recomputed.buffer_count) {
     return {};
   }

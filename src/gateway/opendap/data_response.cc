@@ -1,10 +1,7 @@
 #include "gateway/opendap/data_response.h"
 
-#include <fcntl.h>
-
 #include <nlohmann/json.hpp>
 
-#include "base/hash.h"
 #include "gateway/file_response.h"
 #include "gateway/opendap/documents.h"
 #include "gateway/opendap/xdr.h"
@@ -153,9 +150,7 @@ Result<DapResponse> prepare_dap_response(const Dataset& dataset,
     }
   }
   NEARCUT_ASSIGN_OR_RETURN(Reservation reservation, disk_budget.reserve_bytes(offsets.back()));
-  const std::filesystem::path path = directory / ("opendap-" + generate_random_hex(16));
-  NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path, O_RDWR | O_CREAT | O_EXCL, kOwnerOnlyMode));
-  std::filesystem::remove(path);
+  NEARCUT_ASSIGN_OR_RETURN(File file, create_unlinked_file(directory));
 
   DapResponse response{std::move(reservation), std::move(file), offsets.back()};
   NEARCUT_RETURN_IF_ERROR(response.file.write_at(0, as_byte_span(header)));
@@ -166,10 +161,10 @@ Result<DapResponse> prepare_dap_response(const Dataset& dataset,
 }
 
 tl::expected<void, QueryFailure> run_dap_reads(Gateway& gateway, DapResponse& response,
-                                               const HttpExchange& exchange) {
+                                               HttpExchange& exchange) {
   for (DapRead& read : response.reads) {
     ArraySink sink(response.file, read, exchange);
-    NEARCUT_RETURN_IF_ERROR(run_query(gateway, exchange.get_user(), {read.query_text}, sink));
+    NEARCUT_RETURN_IF_ERROR(run_query(gateway, exchange, {read.query_text}, sink));
     if (const Status status = sink.check_completeness(); !status) {
       return tl::make_unexpected(QueryFailure{status.error()});
     }

@@ -44,7 +44,7 @@ struct DapResponse {
 /// Runs the reads of `response` in turn, as jobs of the user of `exchange`.
 [[nodiscard]] tl::expected<void, QueryFailure> run_dap_reads(Gateway& gateway,
                                                              DapResponse& response,
-                                                             const HttpExchange& exchange);
+                                                             HttpExchange& exchange);
 
 /// Requires a successful run_dap_reads().
 [[nodiscard]] Status send_dap_response(const DapResponse& response, HttpExchange& exchange);

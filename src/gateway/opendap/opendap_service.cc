@@ -12,13 +12,11 @@ namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxDiskBytes = 4 * kGibibyte;
-constexpr std::chrono::seconds kMemoryTimeout{10};
 constexpr std::string_view kTextContentType = "text/plain; charset=utf-8";
 
 /// A dataset with the variables that a query without a box or filters returns.
 struct DatasetView {
   std::shared_ptr<const Dataset> dataset;
-  Reservation memory_reservation;
   ResultDescription description;
 };
 
@@ -91,7 +89,7 @@ class OpendapService final : public Service {
     if (has_version) {
       NEARCUT_ASSIGN_OR_RETURN(version, get_path_index(exchange, "version"));
     }
-    NEARCUT_ASSIGN_OR_RETURN(auto view, open_dataset(name, version, exchange.get_user()));
+    NEARCUT_ASSIGN_OR_RETURN(auto view, open_dataset(name, version, exchange));
     const std::vector<DapArray> all_arrays = list_served_arrays(view->description);
     NEARCUT_ASSIGN_OR_RETURN(
         auto arrays,
@@ -112,6 +110,7 @@ class OpendapService final : public Service {
                                                   gateway_.context.config.data_directories.front(),
                                                   disk_budget_, exchange));
     view.reset();
+    NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
     return send_data(response, exchange);
   }
 
@@ -124,19 +123,18 @@ class OpendapService final : public Service {
     return send_dap_response(response, exchange);
   }
 
-  /// The caller releases the view, and thus its memory, before it waits for a job or the client.
+  /// The exchange's reservation covers the view, and a document made from it.
   Result<std::unique_ptr<DatasetView>> open_dataset(const std::string& name,
                                                     std::optional<std::int64_t> version,
-                                                    const User& user) {
+                                                    HttpExchange& exchange) {
     auto view = std::make_unique<DatasetView>();
     const auto resolved_dataset = data_.resolve_dataset(name, version);
-    NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(name, user));
+    NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(name, exchange.get_user()));
     NEARCUT_ASSIGN_OR_RETURN(view->dataset, resolved_dataset);
+    NEARCUT_RETURN_IF_ERROR(exchange.reserve_memory(
+        estimate_document_memory_bytes(*view->dataset, /*has_coordinates=*/false)));
     const PlanCatalog catalog{[&](const auto&...) { return resolved_dataset; }};
     NEARCUT_ASSIGN_OR_RETURN(const auto plan, plan_query(R"({"dataset": "resolved"})", catalog));
-    NEARCUT_ASSIGN_OR_RETURN(view->memory_reservation,
-                             gateway_.context.memory.request.reserve_bytes(
-                                 estimate_description_memory_bytes(*plan), kMemoryTimeout));
     const Tiling& tiling = plan->result_tiling;
     NEARCUT_ASSIGN_OR_RETURN(view->description,
                              describe_result({}, plan->result_schema, tiling.time_edges,

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/spool.h"
+#include "worker/plan_service.h"
+
+namespace nearcut {
+
+/// Plans the query of one HTTP request, any number of times. In between, its text is in a spool and
+/// needs no reservation.
+class RequestPlanner {
+ public:
+  /// `plans` and `exchange` must outlive the planner.
+  [[nodiscard]] static Result<RequestPlanner> create(PlanService& plans, HttpExchange& exchange,
+                                                     std::string query_text);
+
+  /// Returns a job that the plan pool or, if it is temporary, the exchange's reservation covers.
+  /// The job is null if the plan pool is full and the plan exceeds the request pool. While it
+  /// waits, it calls `check_interruption`, whose error it returns.
+  [[nodiscard]] PlanService::PlanResult create_plan(
+      const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption);
+
+  /// Like create_plan(), but the job is null instead of temporary.
+  [[nodiscard]] PlanService::PlanResult try_create_pooled_plan(
+      const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption);
+
+  /// Sets the exchange's reservation without waiting. After an error it may hold nothing.
+  [[nodiscard]] Status try_reserve_memory(std::size_t byte_count);
+
+ private:
+  RequestPlanner(PlanService& plans, HttpExchange& exchange, Spool query_text)
+      : plans_(&plans), exchange_(&exchange), query_text_(std::move(query_text)) {}
+
+  [[nodiscard]] PlanService::PlanResult run_planner(
+      const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption);
+
+  PlanService* plans_;
+  HttpExchange* exchange_;
+  Spool query_text_;
+};
+
+/// Returns the error for a null job of RequestPlanner::create_plan().
+[[nodiscard]] tl::unexpected<Error> make_plan_pool_error(const NodeId& node_id);
+
+}  // namespace nearcut
