@@ -46,12 +46,15 @@ class DeployedCluster(Cluster):
             self._hosts[address] = Host(self._cleanup, self._switch, address)
         return self._hosts[address]
 
+    def get_installed_directory(self, node: JsonObject) -> Path:
+        return self.root / "etc" / node["id"]
+
     def get_nodes(self, *roles: str) -> list[JsonObject]:
         """A node has a `pid` once its unit has started."""
         nodes = super().get_nodes(*roles)
         for node in nodes:
             with contextlib.suppress(FileNotFoundError, ValueError):
-                node["pid"] = int((self.root / "etc" / node["id"] / "pid").read_text())
+                node["pid"] = int((self.get_installed_directory(node) / "pid").read_text())
         return nodes
 
     def install_files(self, inventory_text: str) -> None:
@@ -75,7 +78,7 @@ class DeployedCluster(Cluster):
         )
 
     def start_unit(self, node: JsonObject) -> None:
-        directory = self.root / "etc" / node["id"]
+        directory = self.get_installed_directory(node)
         unit_text = (directory / f"nearcut-{node['id']}.service").read_text()
         unit = dict(re.findall(r"^(\w+)=(.*)$", unit_text, re.MULTILINE))
         script = (

@@ -4,16 +4,14 @@ A fault is a context manager: the node fails on entry and serves again after the
 """
 
 import contextlib
-import http.client
-import json
 import secrets
-import ssl
 import subprocess
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from harness.cluster import Cluster, JsonObject, get_ip_address
+from harness.etcd import call_etcd_member
 from harness.gateway import GatewayClient
 from harness.network import Namespace
 
@@ -104,15 +102,7 @@ def find_busiest_node(
 
 def find_etcd_leader(cluster: Cluster) -> JsonObject | None:
     for member in cluster.get_nodes("metadata"):
-        directory = Path(member["config_path"]).parent
-        context = ssl.create_default_context(cafile=directory / "ca.pem")
-        context.load_cert_chain(directory / "node.pem", directory / "node.key")
-        connection = http.client.HTTPSConnection(
-            urlsplit(member["http_url"]).netloc, context=context
-        )
-        with contextlib.closing(connection):
-            connection.request("POST", "/v3/maintenance/status", "{}")
-            status = json.load(connection.getresponse())
+        status = call_etcd_member(member, "maintenance/status")
         if status.get("leader") == status["header"]["member_id"]:
             return member
     return None

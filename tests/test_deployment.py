@@ -138,14 +138,18 @@ def test_storage_node_is_retired_and_joins_again(deployment, examples):
 @pytest.mark.examples("deployment", "etcd members")
 def test_etcd_member_is_replaced_after_losing_its_disk(deployment, examples):
     other_member, _, member = deployment.get_nodes("metadata")
-    erase_command, add_command = examples.pop_block("sh").splitlines()
-    assert "is healthy" in deployment.shell.run_bash(f"! {add_command} 2>&1")
+    config = ["--config", deployment.get_nodes("compute")[0]["config_path"]]
+    peer_url = f"https://{member['transport_address']}"
+    old_members = deployment.run("catalog", "list-members", *config).stdout
+    assert (
+        "is healthy"
+        in deployment.run("catalog", "add-member", peer_url, *config, check=False).stderr
+    )
 
-    deployment.shell.run_bash(f"{erase_command}\n{add_command}")
-    inventory_text = INVENTORY_TEXT.replace('"metadata-2"', '"metadata-2"\njoining = true')
-    install_nodes(deployment, Examples("deployment", "Several hosts"), inventory_text, [member])
+    deployment.shell.run_bash(examples.pop_block("sh"))
 
     wait_until_all_nodes_are_ready(deployment)
+    assert deployment.run("catalog", "list-members", *config).stdout != old_members
     deployment.control_units("stop", other_member)
     deployment.run("user", "add", "carol")
     deployment.control_units("start", other_member)

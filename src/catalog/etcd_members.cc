@@ -4,8 +4,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/base64.h"
+#include "base/log.h"
 #include "base/text.h"
-#include "catalog/catalog_cache.h"
+#include "catalog/catalog_label.h"
+#include "catalog/member_admission.h"
+#include "net/certificate_expiry.h"
 
 namespace nearcut {
 namespace {
@@ -13,6 +16,10 @@ namespace {
 constexpr std::chrono::milliseconds kProbeTimeout{1000};
 /// etcd refuses a change of its members until they have been connected for 5 s.
 constexpr std::chrono::seconds kChangeTimeout{30};
+constexpr std::chrono::minutes kDefragmentationTimeout{5};
+/// Lists the alarms by default. That passes through the Raft log and, unlike a read, works under
+/// every alarm.
+constexpr const char* kAlarmMethod = "maintenance/alarm";
 
 std::string get_first_url(const Json& member, const char* key) {
   const auto urls = member.value(key, std::vector<std::string>());
@@ -38,38 +45,86 @@ Status change_members(EtcdClient& etcd, std::string_view method, const Json& req
   return {};
 }
 
+/// `status` is a member's response to "maintenance/status".
+Json describe_member_status(const Json& status) {
+  const bool has_leader = status.contains("leader");
+  Json description = {
+      {"state", "ready"},
+      {"has_leader", has_leader},
+      {"is_leader", has_leader && status.at("leader") == status.at("header").at("member_id")},
+      {"database_bytes", std::stoll(status.value("dbSize", "0"))}};
+  if (!has_leader) {
+    description.update({{"state", "starting"}, {"reason", "it has no leader"}});
+  }
+  // An alarm has the form "memberID:1 alarm:NOSPACE ".
+  constexpr std::string_view kAlarmField = "alarm:";
+  for (const std::string& error : status.value("errors", std::vector<std::string>())) {
+    if (const std::size_t offset = error.find(kAlarmField); offset != std::string::npos) {
+      const std::string alarm(trim_whitespace(error.substr(offset + kAlarmField.size())));
+      description["alarms"].push_back(alarm);
+      description["state"] = "failed";
+      description["reason"] =
+          alarm == "NOSPACE"
+              ? std::string(kNoSpaceRemedy)
+              : fmt::format(
+                    "etcd refuses requests ({}); stop that member, empty its data directory and "
+                    "start it, then run `nearcut catalog clear-alarms`",
+                    trim_whitespace(error));
+    }
+  }
+  return description;
+}
+
 }  // namespace
 
+Result<Address> parse_url_address(std::string_view url) {
+  return parse_address(url.substr(url.rfind('/') + 1));
+}
+
 Result<std::vector<EtcdMember>> list_etcd_members(EtcdClient& etcd) {
-  // The list is not linearizable; this read makes the answering member catch up first.
-  NEARCUT_RETURN_IF_ERROR(etcd.get_key(kCatalogIdentityKey));
+  // The list is not linearizable; this call makes the answering member catch up first.
+  NEARCUT_RETURN_IF_ERROR(etcd.call_method(kAlarmMethod, Json::object()));
   return etcd.call_method("cluster/member/list", Json::object()).map(parse_members);
 }
 
+Result<std::vector<EtcdMember>> list_etcd_members_at(EtcdClient& etcd,
+                                                     const std::string& endpoint) {
+  NEARCUT_RETURN_IF_ERROR(check_etcd_member(etcd, endpoint));
+  return etcd.call_member(endpoint, "cluster/member/list", Json::object(), kProbeTimeout)
+      .map(parse_members);
+}
+
 Status check_etcd_member(EtcdClient& etcd, const std::string& endpoint) {
-  return etcd
-      .call_member(endpoint, "kv/range", {{"key", encode_base64(kCatalogIdentityKey)}},
-                   kProbeTimeout)
+  return etcd.call_member(endpoint, kAlarmMethod, Json::object(), kProbeTimeout)
       .map([](const Json&) {});
 }
 
-Json describe_etcd_members(EtcdClient& etcd, const std::vector<std::string>& endpoints) {
+Json describe_etcd_members(EtcdClient& etcd, const EtcdOptions& options) {
+  const std::vector<std::string>& endpoints = options.endpoints;
   Json descriptions = Json::array();
   std::vector<EtcdMember> members;
   for (const std::string& endpoint : endpoints) {
     Json description = {{"id", endpoint}, {"role", "metadata"}, {"http_url", endpoint}};
+    const auto start_time = std::chrono::steady_clock::now();
     const Result<Json> status =
         etcd.call_member(endpoint, "maintenance/status", Json::object(), kProbeTimeout);
-    description["state"] = status ? "ready" : "unreachable";
     if (status) {
-      description["is_leader"] =
-          status->value("leader", "") == status->at("header").at("member_id").get<std::string>();
-      description["database_bytes"] = std::stoll(status->value("dbSize", "0"));
+      description.update(describe_member_status(*status));
       members = etcd.call_member(endpoint, "cluster/member/list", Json::object(), kProbeTimeout)
                     .map(parse_members)
                     .value_or(members);
     } else {
-      description["reason"] = status.error().message;
+      const std::string& message = status.error().message;
+      const std::size_t offset = message.find(kMemberWaitingMessage);
+      description["state"] = offset == std::string::npos ? "unreachable" : "starting";
+      description["reason"] = offset == std::string::npos ? message : message.substr(offset);
+    }
+    // A member that did not answer in time would not complete a handshake either.
+    if (std::chrono::steady_clock::now() - start_time < kProbeTimeout) {
+      if (const auto expiry_time =
+              fetch_certificate_expiry(endpoint, options.tls, options.source_host, kProbeTimeout)) {
+        description["certificate_expiry_time"] = *expiry_time;
+      }
     }
     descriptions.push_back(std::move(description));
   }
@@ -80,6 +135,40 @@ Json describe_etcd_members(EtcdClient& etcd, const std::vector<std::string>& end
     }
   }
   return descriptions;
+}
+
+Status clear_etcd_alarms(EtcdClient& etcd, std::string_view alarm_name) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json response, etcd.call_method(kAlarmMethod, Json::object()));
+  for (Json alarm : response.value("alarms", Json::array())) {
+    if (alarm_name.empty() || alarm.value("alarm", "") == alarm_name) {
+      alarm["action"] = "DEACTIVATE";
+      NEARCUT_RETURN_IF_ERROR(etcd.call_method(kAlarmMethod, alarm));
+    }
+  }
+  return {};
+}
+
+Status reclaim_etcd_space(EtcdClient& etcd) {
+  NEARCUT_ASSIGN_OR_RETURN(const RangeResult range, etcd.get_prefix(kCatalogIdentityKey));
+  const Result<Json> compaction = etcd.call_method(
+      "kv/compaction", {{"revision", std::to_string(range.revision)}, {"physical", true}},
+      kChangeTimeout);
+  // etcd refuses a revision that it has already compacted.
+  if (!compaction && compaction.error().code != ErrorCode::invalid_argument) {
+    return tl::make_unexpected(compaction.error());
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const std::vector<EtcdMember> members, list_etcd_members(etcd));
+  for (const EtcdMember& member : members) {
+    const std::string& endpoint = member.client_url;
+    const Result<Json> response = check_etcd_member(etcd, endpoint).and_then([&] {
+      return etcd.call_member(endpoint, "maintenance/defragment", Json::object(),
+                              kDefragmentationTimeout);
+    });
+    if (!response) {
+      log_warning("cannot shrink the database at {}: {}", endpoint, response.error().message);
+    }
+  }
+  return clear_etcd_alarms(etcd, "NOSPACE");
 }
 
 Status remove_etcd_member(EtcdClient& etcd, const std::string& name_or_peer_url) {

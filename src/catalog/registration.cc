@@ -61,11 +61,17 @@ Status NodeRegistration::publish_record() {
   }
   NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
-  Transaction transaction{
-      .puts = {{get_node_record_key(record_.id), serialize_node_record(record_)},
-               {get_node_liveness_key(record_.id), "", lease_id}}};
+  // The condition keeps an attempt that arrives late from replacing a newer record or lease.
+  const std::string key = get_node_record_key(record_.id);
+  NEARCUT_ASSIGN_OR_RETURN(const std::optional<KeyValue> previous, etcd_.get_key(key));
+  Transaction transaction{.conditions = {{key, previous ? previous->mod_revision : 0}},
+                          .puts = {{key, serialize_node_record(record_)},
+                                   {get_node_liveness_key(record_.id), "", lease_id}}};
   NEARCUT_RETURN_IF_ERROR(catalog_.fence_transaction(transaction));
-  NEARCUT_RETURN_IF_ERROR(etcd_.commit_transaction(std::move(transaction)));
+  NEARCUT_ASSIGN_OR_RETURN(const auto result, etcd_.commit_transaction(std::move(transaction)));
+  if (!result.is_committed) {
+    return make_error(ErrorCode::unavailable, "an earlier attempt has changed the key '{}'", key);
+  }
   lease_id_ = lease_id;
   return {};
 }

@@ -1,7 +1,11 @@
+#include <nlohmann/json.hpp>
+
 #include "catalog/backup.h"
 #include "catalog/etcd_members.h"
+#include "catalog/member_admission.h"
 #include "catalog/record_removal.h"
 #include "cli/commands.h"
+#include "cli/deploy/member_guard.h"
 #include "cli/output.h"
 #include "service/config.h"
 
@@ -30,10 +34,45 @@ Status run_backup(EtcdClient& etcd, const Arguments& arguments) {
 }
 
 Status run_restore(EtcdClient& etcd, const Arguments& arguments) {
-  NEARCUT_RETURN_IF_ERROR(
-      restore_catalog(etcd, arguments.get_text("BACKUP"), arguments.has_value("--replace")));
-  fmt::print("Restored. Storage nodes delete no file until `nearcut catalog resume-gc`.\n");
+  const std::vector<std::string> paths = arguments.get_texts("BACKUP");
+  NEARCUT_ASSIGN_OR_RETURN(const auto path, select_latest_backup({paths.begin(), paths.end()}));
+  NEARCUT_RETURN_IF_ERROR(restore_catalog(etcd, path, arguments.has_value("--replace")));
+  fmt::print("Restored '{}'. Storage nodes delete no file until `nearcut catalog resume-gc`.\n",
+             path.string());
   return {};
+}
+
+Status run_reclaim_space(EtcdClient& etcd, const Arguments& /*arguments*/) {
+  return reclaim_etcd_space(etcd);
+}
+
+Status run_clear_alarms(EtcdClient& etcd, const Arguments& /*arguments*/) {
+  return clear_etcd_alarms(etcd);
+}
+
+Status admit_member(EtcdClient& etcd, const Arguments& arguments) {
+  std::string url = arguments.get_text("CLIENT_URL");
+  url.erase(url.find_last_not_of('/') + 1);
+  const Result<Json> response =
+      etcd.call_member(url, kAdmitMemberMethod, Json::object(), EtcdOptions().timeout);
+  if (!response && response.error().code == ErrorCode::not_found) {
+    return make_error(ErrorCode::failed_precondition, "the etcd member at {} already runs", url);
+  }
+  return response.map([](const Json&) {});
+}
+
+Command make_run_member_command() {
+  return {.name = "run-member",
+          .summary = "Run an etcd member in the foreground, as soon as it can vote safely",
+          .examples = {"nearcut catalog run-member --config etcd.yml"},
+          .parameters = {{.name = "--config",
+                          .help = "The member's etcd.yml; its paths start at the working directory",
+                          .value_name = "FILE",
+                          .is_required = true},
+                         {"--etcd", "The etcd program", ValueType::text, "PROGRAM", "etcd"}},
+          .run = [](const Arguments& arguments) {
+            return run_etcd_member(arguments.get_text("--config"), arguments.get_text("--etcd"));
+          }};
 }
 
 Status run_resume_gc(EtcdClient& etcd, const Arguments& /*arguments*/) {
@@ -46,10 +85,10 @@ Status run_discard_files(EtcdClient& etcd, const Arguments& arguments) {
 
 Status list_members(EtcdClient& etcd, const Arguments& /*arguments*/) {
   NEARCUT_ASSIGN_OR_RETURN(const std::vector<EtcdMember> members, list_etcd_members(etcd));
-  std::vector<std::vector<std::string>> rows = {{"ID", "PEER URL", "CLIENT URL"}};
+  std::vector<std::vector<std::string>> rows = {{"ID", "PEER URL", "CLIENT URL", "MEMBER ID"}};
   for (const EtcdMember& member : members) {
-    rows.push_back(
-        {member.name.empty() ? "(not started)" : member.name, member.peer_url, member.client_url});
+    rows.push_back({member.name.empty() ? "(not started)" : member.name, member.peer_url,
+                    member.client_url, member.id});
   }
   print_table(rows);
   return {};
@@ -71,7 +110,7 @@ Command make_catalog_command() {
   const Parameter backup{.name = "BACKUP", .help = "The backup file", .is_required = true};
   return {
       .name = "catalog",
-      .summary = "Back up and restore the catalog, and change the members of etcd",
+      .summary = "Back up and restore the catalog, and run and repair the members of etcd",
       .subcommands = {
           make_etcd_command(
               {.name = "backup",
@@ -81,9 +120,13 @@ Command make_catalog_command() {
               run_backup),
           make_etcd_command(
               {.name = "restore",
-               .summary = "Load a backup into etcd while the storage and compute nodes are stopped",
+               .summary = "Load the latest of the given backups and nodes' snapshots into etcd",
                .examples = {"nearcut catalog restore catalog.backup --config node.toml"},
-               .parameters = {backup,
+               .parameters = {{.name = "BACKUP",
+                               .help = "A backup, or the file catalog.snapshot from a node's first "
+                                       "data directory",
+                               .is_required = true,
+                               .is_repeated = true},
                               {.name = "--replace",
                                .help = "Discard the catalog that etcd holds now",
                                .type = ValueType::flag}}},
@@ -125,6 +168,24 @@ Command make_catalog_command() {
                                .help = "The member's id or peer URL",
                                .is_required = true}}},
               remove_member),
+          make_run_member_command(),
+          make_etcd_command(
+              {.name = "admit-member",
+               .summary = "Let a waiting etcd member vote, although its disk may lack writes",
+               .examples =
+                   {"nearcut catalog admit-member https://10.0.0.3:2379 --config node.toml"},
+               .parameters = {{.name = "CLIENT_URL",
+                               .help = "The member's client URL",
+                               .is_required = true}}},
+              admit_member),
+          make_etcd_command({.name = "reclaim-space",
+                             .summary = "Shrink etcd's database and clear its alarm NOSPACE",
+                             .examples = {"nearcut catalog reclaim-space --config node.toml"}},
+                            run_reclaim_space),
+          make_etcd_command({.name = "clear-alarms",
+                             .summary = "Clear etcd's alarms once their cause is repaired",
+                             .examples = {"nearcut catalog clear-alarms --config node.toml"}},
+                            run_clear_alarms),
       }};
 }
 

@@ -58,10 +58,21 @@ void print_status(const Json& cluster) {
   }
   print_table(rows);
   fmt::print("\n{}\n", format_replication_summary(cluster.at("replication")));
+  for (const std::string& problem : cluster.value("problems", std::vector<std::string>())) {
+    fmt::print("Problem: {}\n", escape_control_characters(problem));
+  }
 }
 
 Status run_status(const Arguments& arguments) {
-  return request_and_print(arguments, {.url = "/v1/cluster"}, print_status);
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const Json cluster, connection.request_json("GET", "/v1/cluster"));
+  (arguments.has_value("--json") ? print_json : print_status)(cluster);
+  const auto problems = cluster.value("problems", std::vector<std::string>());
+  if (problems.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::failed_precondition, "the cluster needs an operator: {}",
+                    problems.front());
 }
 
 Status run_init(const Arguments& arguments) {
@@ -146,11 +157,12 @@ Command make_cluster_command() {
                                  .examples = {"nearcut cluster down --dir ~/cluster"},
                                  .parameters = {make_directory_option()},
                                  .run = run_down});
-  cluster.subcommands.push_back({.name = "status",
-                                 .summary = "Show the state of every node",
-                                 .examples = {"nearcut cluster status --json"},
-                                 .parameters = {make_json_flag()},
-                                 .run = run_status});
+  cluster.subcommands.push_back(
+      {.name = "status",
+       .summary = "Show the state of every node; fail if the cluster needs an operator",
+       .examples = {"nearcut cluster status --json"},
+       .parameters = {make_json_flag()},
+       .run = run_status});
   cluster.subcommands.push_back(
       {.name = "init",
        .summary =

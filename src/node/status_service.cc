@@ -3,7 +3,9 @@
 #include <ctime>
 #include <nlohmann/json.hpp>
 
-#include "catalog/etcd_members.h"
+#include "base/file.h"
+#include "net/certificate_expiry.h"
+#include "node/etcd_monitor.h"
 
 namespace nearcut {
 namespace {
@@ -58,6 +60,22 @@ void add_network_metrics(NodeContext& context) {
   }
 }
 
+/// Returns the earliest expiry of the certificates that the node has loaded, or 0 without any.
+std::time_t add_certificate_metrics(NodeContext& context) {
+  std::time_t earliest_time = 0;
+  const TlsFiles& files = context.config.tls_files;
+  for (const auto& [name, path] :
+       {std::pair("node", files.certificate_file), std::pair("authority", files.ca_file)}) {
+    if (const auto time = read_file(path).and_then(parse_certificate_expiry)) {
+      context.metrics.add_gauge("nearcut_certificate_expiry_timestamp_seconds",
+                                "The Unix time at which a certificate of this node expires",
+                                [time] { return *time; }, {{"certificate", name}});
+      earliest_time = earliest_time == 0 ? *time : std::min(earliest_time, *time);
+    }
+  }
+  return earliest_time;
+}
+
 class StatusService final : public Service {
  public:
   StatusService(NodeContext& context, const ServiceList& services)
@@ -93,6 +111,13 @@ class StatusService final : public Service {
     });
   }
 
+  Status start() override {
+    etcd_monitor_.start();
+    return {};
+  }
+
+  void stop() override { etcd_monitor_.stop(); }
+
  private:
   using Clock = std::chrono::steady_clock;
 
@@ -121,6 +146,7 @@ class StatusService final : public Service {
       status["registration_revision"] = member->revision;
     }
     status["version"] = NEARCUT_VERSION;
+    status["certificate_expiry_time"] = certificate_expiry_time_;
     status["catalog_revision"] = context_.catalog.get_revision();
     status["is_catalog_synchronized"] = context_.catalog.is_synchronized();
     status["resident_bytes"] = get_resident_bytes();
@@ -146,7 +172,7 @@ class StatusService final : public Service {
     return {{"routes", routes}};
   }
 
-  Json describe_cluster() const {
+  Json describe_cluster() {
     const auto members = context_.membership.get_members();
     const auto responses = context_.rpc.call_all_and_wait(
         list_node_ids(*members), kDescribeNode, {},
@@ -162,14 +188,19 @@ class StatusService final : public Service {
         node.update({{"state", "unreachable"}, {"reason", status.error().message}});
       }
     }
-    for (Json& member : describe_etcd_members(context_.etcd, context_.config.etcd_endpoints)) {
+    for (Json& member : etcd_monitor_.describe_members()) {
       nodes.push_back(std::move(member));
     }
     const bool is_healthy = std::all_of(
         nodes.begin(), nodes.end(), [](const Json& node) { return node.at("state") == "ready"; });
-    Json cluster{{"is_healthy", is_healthy}, {"nodes", std::move(nodes)}};
+    Json cluster{{"is_healthy", is_healthy},
+                 {"problems", list_catalog_problems(nodes)},
+                 {"nodes", std::move(nodes)}};
     for (const auto& service : services_) {
       service->describe_cluster_status(cluster);
+    }
+    if (!cluster["problems"].empty()) {
+      cluster["is_healthy"] = false;
     }
     return cluster;
   }
@@ -189,6 +220,8 @@ class StatusService final : public Service {
 
   NodeContext& context_;
   const ServiceList& services_;
+  const std::time_t certificate_expiry_time_ = add_certificate_metrics(context_);
+  EtcdMonitor etcd_monitor_{context_};
   std::mutex description_mutex_;
   std::shared_ptr<const std::string> description_;
   Clock::time_point description_time_;

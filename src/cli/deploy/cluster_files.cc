@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "catalog/users.h"
+#include "cli/deploy/member_guard.h"
 #include "cli/deploy/systemd_unit.h"
 #include "service/config.h"
 
@@ -80,10 +81,14 @@ std::string format_node_config(const Inventory& inventory, const InventoryNode& 
 /// JSON is valid YAML.
 std::string format_etcd_config(const Inventory& inventory, const InventoryNode& node) {
   std::string members;
+  Json member_urls = Json::array();
   for (const InventoryNode& member : inventory.nodes) {
     if (member.is_metadata()) {
       members +=
           fmt::format("{}{}={}", members.empty() ? "" : ",", member.id, get_peer_url(member));
+      member_urls.push_back({{"name", member.id},
+                             {"peer_url", get_peer_url(member)},
+                             {"client_url", inventory.get_http_url(member)}});
     }
   }
   const Json security = {{"cert-file", kCertificateFile},
@@ -99,6 +104,7 @@ std::string format_etcd_config(const Inventory& inventory, const InventoryNode& 
       {"listen-client-urls", inventory.get_http_url(node)},
       {"advertise-client-urls", inventory.get_http_url(node)},
       {"initial-cluster", members},
+      {kEtcdMembersKey, member_urls},
       {"initial-cluster-state", node.is_joining ? "existing" : "new"},
       {"client-transport-security", security},
       {"peer-transport-security", security},

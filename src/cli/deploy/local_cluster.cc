@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
-#include "base/hash.h"
 #include "catalog/etcd_members.h"
 #include "cli/deploy/cluster_files.h"
 #include "cli/deploy/daemon.h"
@@ -23,6 +22,9 @@ constexpr std::chrono::seconds kStartTimeout{120};
 constexpr std::chrono::seconds kStopTimeout{15};
 /// A process that was already running and neither answers nor exits in this time is not restarted.
 constexpr std::chrono::seconds kProbeTimeout{5};
+/// etcd exits if its disk is damaged or lacks acknowledged entries; a later start replaces the
+/// member.
+constexpr int kMaxMemberStartCount = 4;
 
 struct LocalNode {
   LocalNode(const fs::path& directory, InventoryNode& inventory_node)
@@ -31,12 +33,10 @@ struct LocalNode {
         data_directory((get_node_directory(directory, entry) / entry.data_directories.front())
                            .lexically_normal()) {}
 
-  bool has_etcd_data() const { return fs::exists(data_directory / "member" / "wal"); }
-
   InventoryNode& entry;
   Daemon daemon;
   fs::path data_directory;
-  bool is_newly_started = false;
+  int start_count = 0;
 };
 
 /// Serializes the commands that act on one cluster.
@@ -95,7 +95,12 @@ class ClusterStarter {
 
   Status start_cluster() {
     NEARCUT_RETURN_IF_ERROR(save_inventory());
-    NEARCUT_RETURN_IF_ERROR(start_etcd());
+    NEARCUT_RETURN_IF_ERROR(start_members());
+    // Nodes start sooner with etcd, but a member may need their reports before it starts.
+    if (Status status = wait_for_members(kProbeTimeout);
+        !status && status.error().code != ErrorCode::unavailable) {
+      return status;
+    }
     for (LocalNode& node : nodes_) {
       bool has_conflict = false;
       const auto probe = [&] {
@@ -110,6 +115,8 @@ class ClusterStarter {
       }
     }
     NEARCUT_RETURN_IF_ERROR(save_inventory());
+    NEARCUT_RETURN_IF_ERROR(write_client_config());
+    NEARCUT_RETURN_IF_ERROR(wait_for_members(kStartTimeout));
     NEARCUT_RETURN_IF_ERROR(write_client_config());
     return wait_for_nodes();
   }
@@ -158,12 +165,13 @@ class ClusterStarter {
     NEARCUT_RETURN_IF_ERROR(files_.write_node_files(inventory_, node.entry));
     NEARCUT_RETURN_IF_ERROR(create_private_directories(node.data_directory));
     arguments.push_back(files_.get_config_path(node.entry));
-    node.is_newly_started = true;
+    ++node.start_count;
     return node.daemon.start_process(arguments);
   }
 
   Status start_member(LocalNode& member) {
-    return start_process(member, {"etcd", "--config-file"});
+    return start_process(member,
+                         {fs::read_symlink("/proc/self/exe"), "catalog", "run-member", "--config"});
   }
 
   Status start_node(LocalNode& node) {
@@ -183,8 +191,7 @@ class ClusterStarter {
            std::ssize(members_);
   }
 
-  Status start_members_with_data() {
-    std::vector<LocalNode*> stopped_members;
+  Status start_members() {
     for (LocalNode& member : members_) {
       const auto probe = [&] {
         return HttpClient(files_.get_tls_files(member.entry))
@@ -193,57 +200,32 @@ class ClusterStarter {
             .map([](const HttpResponse&) {});
       };
       if (!is_alive(member, probe)) {
-        stopped_members.push_back(&member);
-      }
-    }
-    const bool is_new_cluster = stopped_members.size() == members_.size() &&
-                                std::ranges::none_of(members_, &LocalNode::has_etcd_data);
-    for (LocalNode* member : stopped_members) {
-      member->entry.is_joining &= !is_new_cluster;
-      if (!member->entry.is_joining || member->has_etcd_data()) {
-        NEARCUT_RETURN_IF_ERROR(start_member(*member));
+        NEARCUT_RETURN_IF_ERROR(start_member(member));
       }
     }
     return {};
   }
 
-  Status start_etcd() {
-    NEARCUT_RETURN_IF_ERROR(start_members_with_data());
-    for (LocalNode& member : members_) {
-      Status status = wait_for_member(member);
-      // etcd exits if its data directory is damaged or older than what it has acknowledged.
-      if (!member.daemon.is_running() && member.entry.is_joining) {
-        status = replace_member(member);
+  Status wait_for_members(std::chrono::seconds timeout) {
+    return retry_while_unavailable(timeout, [&]() -> Status {
+      for (LocalNode& member : members_) {
+        if (!member.daemon.is_running() && member.start_count < kMaxMemberStartCount) {
+          NEARCUT_RETURN_IF_ERROR(start_member(member));
+        }
       }
-      NEARCUT_RETURN_IF_ERROR(status);
-      member.entry.is_joining = true;
-    }
-    return {};
-  }
-
-  Status wait_for_member(const LocalNode& member) {
-    return wait_for_check(member, kStartTimeout, [&] {
-      return member.is_newly_started && has_quorum()
-                 ? check_etcd_member(etcd_, inventory_.get_http_url(member.entry))
-                 : Status();
+      for (const LocalNode& member : members_) {
+        Status status = wait_for_check(member, /*timeout=*/{}, [&] {
+          return member.start_count > 0 && has_quorum()
+                     ? check_etcd_member(etcd_, inventory_.get_http_url(member.entry))
+                     : Status();
+        });
+        if (!status && member.start_count < kMaxMemberStartCount) {
+          status.error().code = ErrorCode::unavailable;
+        }
+        NEARCUT_RETURN_IF_ERROR(status);
+      }
+      return {};
     });
-  }
-
-  Status replace_member(LocalNode& member) {
-    if (!has_quorum()) {
-      return make_error(ErrorCode::data_loss,
-                        "the etcd member '{}' cannot start from '{}', and the others have no "
-                        "quorum to replace it; see {}, and 'Loss of the catalog' in the manual",
-                        member.entry.id, member.data_directory.string(),
-                        member.daemon.get_log_path().string());
-    }
-    NEARCUT_RETURN_IF_ERROR(add_etcd_member(etcd_, get_peer_url(member.entry)));
-    if (fs::exists(member.data_directory / "member")) {
-      fs::rename(member.data_directory,
-                 member.data_directory.string() + ".replaced-" + generate_random_hex(4));
-    }
-    NEARCUT_RETURN_IF_ERROR(start_member(member));
-    return wait_for_member(member);
   }
 
   Result<Json> request_status(const LocalNode& node) const {
@@ -262,7 +244,7 @@ class ClusterStarter {
     if (!has_quorum()) {
       return {};
     }
-    if (node.is_newly_started) {
+    if (node.start_count > 0) {
       if (status.at("state") != "ready" || !status.contains("registration_revision")) {
         return make_error(ErrorCode::unavailable, "{}",
                           status.value("reason", "it is not registered in the catalog"));
@@ -281,7 +263,7 @@ class ClusterStarter {
     for (const bool is_second_pass : {false, true}) {
       for (const LocalNode& node : nodes_) {
         const auto check = [&] { return check_serving(node, catalog_revision); };
-        if (node.is_newly_started) {
+        if (node.start_count > 0) {
           NEARCUT_RETURN_IF_ERROR(wait_for_check(node, kStartTimeout, check));
         } else if (is_second_pass) {
           std::ignore = wait_for_check(node, kProbeTimeout, check);

@@ -3,8 +3,8 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
+#include "catalog/etcd_members.h"
 #include "client/retry.h"
-#include "net/address.h"
 
 namespace nearcut {
 namespace {
@@ -51,7 +51,7 @@ Status restart_nodes_in_turn(const Connection& connection, const NodeRestarter& 
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const std::string id = nodes[index].at("id");
     const std::string url = nodes[index].at("http_url");
-    NEARCUT_ASSIGN_OR_RETURN(const Address address, parse_address(url.substr(url.rfind('/') + 1)));
+    NEARCUT_ASSIGN_OR_RETURN(const Address address, parse_url_address(url));
     fmt::print(stderr, "restarting {} ({} of {})\n", id, index + 1, nodes.size());
     NEARCUT_RETURN_IF_ERROR(restart_node(id, address.host));
     NEARCUT_RETURN_IF_ERROR(wait_for_ready_nodes(connection, nodes[index], timeout));

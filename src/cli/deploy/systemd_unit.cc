@@ -88,8 +88,10 @@ std::string get_unit_name(const InventoryNode& node) {
 std::string format_unit(const Inventory& inventory, const InventoryNode& node,
                         const fs::path& config_name) {
   const fs::path directory = get_installed_directory(inventory, node);
-  const std::string program = node.is_metadata() ? inventory.etcd_path + " --config-file"
-                                                 : inventory.nearcut_path + " node --config";
+  const std::string program = node.is_metadata()
+                                  ? fmt::format("{} catalog run-member --etcd {} --config",
+                                                inventory.nearcut_path, inventory.etcd_path)
+                                  : inventory.nearcut_path + " node --config";
   return fmt::format(
       fmt::runtime(kUnitTemplate), fmt::arg("role", node.role), fmt::arg("id", node.id),
       fmt::arg("data_directories", join_data_directories(inventory, node, quote_for_unit)),

@@ -799,6 +799,7 @@ components:
       required: [is_healthy, nodes, replication]
       properties:
         is_healthy: *flag
+        problems: {description: Failures that need an operator and their remedies, type: array, items: *text}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         replication: {$ref: "#/components/schemas/Replication"}
     Node:
@@ -807,7 +808,7 @@ components:
       properties:
         id: *text
         role: {enum: [storage, compute, metadata]}
-        state: {enum: [ready, starting, unreachable]}
+        state: {enum: [ready, starting, unreachable, failed]}
         reason: *text
         rack: *text
         http_url: *text
@@ -820,6 +821,8 @@ components:
         registration_revision: *count
         catalog_revision: *count
         is_catalog_synchronized: *flag
+        has_catalog_conflict: *flag
+        certificate_expiry_time: {description: Unix time in seconds, type: integer}
         memory_bytes: *count
         resident_bytes: *count
         peak_resident_bytes: *count
@@ -839,6 +842,8 @@ components:
             repaired_shard_count: *count
             scrubbed_bytes: *count
         is_leader: *flag
+        has_leader: *flag
+        alarms: *texts
         database_bytes: *count
     Replication:
       type: object

@@ -1,0 +1,32 @@
+# Detecting a foreign or older catalog
+
+## Problem
+
+Nodes took a lower revision for a restore and adopted it, and only `catalog.snapshot` held the catalog's
+identity. Restoring an etcd snapshot, or truncating that file beside an emptied etcd, lost acknowledged
+writes. `tests/faults/test_catalog_rollback.py` reproduces both on the release.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse a lower revision | Leases and replica reports advance a rolled-back etcd past it, and a node that was down sees nothing wrong. |
+| Compare etcd's cluster id and Raft term | The id is a hash of the peer URLs, so it survives; terms are reused too. |
+| Compare the cached records with etcd's | A missing key looks like a deletion. Kept as a second check, for data from before write ids. |
+| One counter per writer | A writer whose own disk is old advances its counter on the rolled-back catalog. |
+| **A unique id per write** | Chosen. A catalog continues a state exactly if it has that state's last id. |
+
+Each transaction below `catalog/` puts its id into `catalog/head`, which nodes cache, and a key into
+`history/v1/`, which they do not. Every transaction also requires the key of the last id that its node
+knows, so a node cannot write to a rolled-back catalog even before it notices. The history keeps 100,000
+writes; a node that is further behind checks only identity, epoch and revision.
+
+A restore writes a later epoch, which is the operator's permission to go back. Epochs start with the time,
+so that a rollback to before a restore is refused too. A running node exits instead of adopting the new
+epoch: its caches are keyed by revisions and version numbers, which a restore reuses.
+
+A node that refuses the catalog keeps running on its snapshot. It used to exit, but then nothing answers
+`cluster status`, and queries stop although all their data are intact.
+
+Directories without a label or an intact snapshot, but with data, accept only a catalog that has the
+node's own record.

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <filesystem>
+#include <string>
+
+namespace nearcut {
+
+/// The last entry of a Raft log. Positions are ordered as Raft's elections order them.
+struct LogPosition {
+  std::uint64_t term = 0;
+  /// 0 for an empty log.
+  std::uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+struct EtcdLog {
+  std::uint64_t member_id = 0;
+  LogPosition position;
+  /// The ids of the last catalog writes in the log, oldest first.
+  std::deque<std::string> write_ids;
+};
+
+/// Reads the write-ahead log of a stopped etcd member up to its first damaged record. A missing
+/// log is empty.
+[[nodiscard]] EtcdLog read_etcd_log(const std::filesystem::path& data_directory);
+
+}  // namespace nearcut

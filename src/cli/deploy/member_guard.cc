@@ -1,0 +1,342 @@
+#include "cli/deploy/member_guard.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/file.h"
+#include "base/log.h"
+#include "catalog/etcd_members.h"
+#include "catalog/member_admission.h"
+#include "net/http_server.h"
+
+namespace nearcut {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::milliseconds;
+
+constexpr milliseconds kProbeTimeout{1000};
+/// etcd reads its whole database to answer the only request that gives a revision without a quorum.
+constexpr milliseconds kRevisionTimeout{10'000};
+constexpr milliseconds kMinPollInterval{20};
+constexpr milliseconds kMaxPollInterval{500};
+constexpr std::size_t kMaxConnectionCount = 4096;
+/// Holds the log position at the last start beside a quorum.
+constexpr const char* kLastStartFile = "last-start";
+constexpr const char* kEffectiveConfigFile = "effective-etcd.yml";
+
+struct MemberConfig {
+  Json document;
+  EtcdMember self;
+  std::vector<EtcdMember> peers;
+  fs::path data_directory;
+  Address client_address;
+  EtcdOptions etcd_options;
+};
+
+Result<MemberConfig> load_member_config(const fs::path& path) try {
+  MemberConfig config;
+  NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_file(path));
+  NEARCUT_ASSIGN_OR_RETURN(config.document, parse_json(text, path.string()));
+  for (const Json& entry : config.document.at(kEtcdMembersKey)) {
+    const std::string name = entry.at("name");
+    EtcdMember& member =
+        name == config.document.at("name") ? config.self : config.peers.emplace_back();
+    member = {.name = name, .peer_url = entry.at("peer_url"), .client_url = entry.at("client_url")};
+    config.etcd_options.endpoints.push_back(member.client_url);
+  }
+  config.data_directory = config.document.at("data-dir").get<std::string>();
+  const Json& security = config.document.at("client-transport-security");
+  config.etcd_options.tls = {security.at("trusted-ca-file"), security.at("cert-file"),
+                             security.at("key-file")};
+  NEARCUT_ASSIGN_OR_RETURN(config.client_address, parse_url_address(config.self.client_url));
+  // etcd checks a peer's certificate against the source address of its connection.
+  NEARCUT_ASSIGN_OR_RETURN(const Address peer_address, parse_url_address(config.self.peer_url));
+  config.etcd_options.source_host = peer_address.host;
+  return config;
+} catch (const Json::exception& error) {
+  return make_error(
+      ErrorCode::invalid_argument,
+      "'{}' is not an etcd configuration of this release's `nearcut cluster init`: {}",
+      path.string(), error.what());
+}
+
+/// Returns the settings with which an empty member named `self` joins `members`.
+Json make_join_settings(const EtcdMember& self, const std::vector<EtcdMember>& members) {
+  std::string list;
+  for (const EtcdMember& member : members) {
+    const std::string& name = member.peer_url == self.peer_url ? self.name : member.name;
+    list += fmt::format("{}{}={}", list.empty() ? "" : ",", name.empty() ? member.id : name,
+                        member.peer_url);
+  }
+  return {{"initial-cluster", list}, {"initial-cluster-state", "existing"}};
+}
+
+class MemberGuard {
+ public:
+  explicit MemberGuard(const MemberConfig& config)
+      : config_(config), log_(read_etcd_log(config.data_directory)) {}
+
+  /// Returns the settings that override those of the configuration file.
+  Result<Json> wait_for_admission() {
+    NEARCUT_ASSIGN_OR_RETURN(const std::unique_ptr<HttpServer> server, start_server());
+    std::string logged_reason;
+    for (milliseconds interval = kMinPollInterval;;
+         interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
+      Result<Json> settings = request_admission();
+      if (settings || settings.error().code != ErrorCode::unavailable) {
+        server->stop();
+        return settings;
+      }
+      const std::string& reason = settings.error().message;
+      if (interval == kMaxPollInterval && std::exchange(logged_reason, reason) != reason) {
+        log_warning("{}: {}", kMemberWaitingMessage, reason);
+      }
+      set_waiting_reason(reason);
+      std::this_thread::sleep_for(interval);
+    }
+  }
+
+ private:
+  Result<std::unique_ptr<HttpServer>> start_server() {
+    NEARCUT_ASSIGN_OR_RETURN(const TlsContext tls, load_tls_context(config_.etcd_options.tls));
+    NEARCUT_ASSIGN_OR_RETURN(
+        auto server, HttpServer::create({config_.client_address, tls, kMaxConnectionCount}));
+    // The handshake has checked that the caller has a certificate of the cluster.
+    const auto add_method = [&](std::string_view method, HttpHandler handler) {
+      server->add_route("POST", fmt::format("/v3/{}", method), kPublicRoute, std::move(handler));
+    };
+    add_method(kGetLogPositionMethod, std::bind_front(&MemberGuard::send_position, this));
+    add_method(kReportWriteMethod, std::bind_front(&MemberGuard::record_report, this));
+    add_method(kAdmitMemberMethod, [this](HttpExchange& exchange) {
+      return exchange.send_json(Json::object()).map([this] { is_admitted_by_operator_ = true; });
+    });
+    add_method("{method...}", [this](HttpExchange&) -> Status {
+      const std::lock_guard lock(mutex_);
+      return make_error(ErrorCode::unavailable, "{}: {}", kMemberWaitingMessage, waiting_reason_);
+    });
+    server->start([](std::string_view) { return User(); });
+    return server;
+  }
+
+  Status send_position(HttpExchange& exchange) {
+    if (is_starting_) {
+      return make_error(ErrorCode::unavailable, "the member may be about to start");
+    }
+    const LogPosition position = observe_self().position;
+    return exchange.send_json({{"term", position.term}, {"index", position.index}});
+  }
+
+  Status record_report(HttpExchange& exchange) {
+    NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json());
+    const WriteReport report{body.at("write_id"), body.at("revision"),
+                             body.at("storage_node_count")};
+    {
+      const std::lock_guard lock(mutex_);
+      reports_[body.at("node_id")] = report;
+    }
+    return exchange.send_json(Json::object());
+  }
+
+  void set_waiting_reason(std::string reason) {
+    const std::lock_guard lock(mutex_);
+    waiting_reason_ = std::move(reason);
+  }
+
+  MemberObservation observe_self() {
+    const std::lock_guard lock(mutex_);
+    return {config_.self.name, MemberState::waiting, log_.position};
+  }
+
+  /// Unlike its client port, etcd's peer port answers before the member has found a leader.
+  Result<Json> call_peer_port(const EtcdMember& peer, const char* path, std::string_view body,
+                              milliseconds timeout) const {
+    return http_client_
+        .send_request(
+            {.url = peer.peer_url + path, .body = as_byte_span(body), .stall_timeout = timeout})
+        .and_then(parse_json_response);
+  }
+
+  MemberObservation observe_peer(const EtcdMember& peer, bool should_read_revision) {
+    MemberObservation observation{.name = peer.name};
+    if (const Result<Json> members = call_peer_port(peer, "/members", "", kProbeTimeout)) {
+      observation.state = MemberState::running;
+      observation.awaits_first_start =
+          std::any_of(members->begin(), members->end(), [&](const Json& member) {
+            return member.value("name", "") == config_.self.name && !member.contains("clientURLs");
+          });
+      if (should_read_revision) {
+        observation.revision = call_peer_port(peer, "/members/hashkv", "{}", kRevisionTimeout)
+                                   .value_or(Json::object())
+                                   .value(Json::json_pointer("/header/revision"), std::int64_t{0});
+      }
+    } else if (const Result<Json> position = etcd_.call_member(
+                   peer.client_url, kGetLogPositionMethod, Json::object(), kProbeTimeout)) {
+      observation.state = MemberState::waiting;
+      observation.position = {position->at("term"), position->at("index")};
+    }
+    return observation;
+  }
+
+  std::vector<MemberObservation> observe_peers(bool should_read_revisions) {
+    std::vector<std::future<MemberObservation>> futures;
+    for (const EtcdMember& peer : config_.peers) {
+      futures.push_back(std::async(std::launch::async, &MemberGuard::observe_peer, this, peer,
+                                   should_read_revisions));
+    }
+    std::vector<MemberObservation> observations;
+    for (auto& future : futures) {
+      observations.push_back(future.get());
+    }
+    return observations;
+  }
+
+  /// Returns the members if a majority of them has applied every committed write.
+  std::optional<std::vector<EtcdMember>> find_quorum(const std::vector<MemberObservation>& peers) {
+    std::size_t current_count = 0;
+    std::vector<EtcdMember> members;
+    for (std::size_t index = 0; index < peers.size(); ++index) {
+      if (peers[index].state != MemberState::running) {
+        continue;
+      }
+      if (auto listed_members = list_etcd_members_at(etcd_, config_.peers[index].client_url)) {
+        members = *std::move(listed_members);
+        ++current_count;
+      }
+    }
+    return current_count > members.size() / 2 ? std::optional(members) : std::nullopt;
+  }
+
+  bool confirm_with_nodes(const MemberObservation& self) {
+    std::unique_lock lock(mutex_);
+    const std::optional<WriteReport> last_write = find_last_write(reports_);
+    lock.unlock();
+    const auto is_admitted = [&] {
+      return is_admitted_by_nodes(self, log_, observe_peers(/*should_read_revisions=*/true),
+                                  *last_write);
+    };
+    // A peer may have started because it saw this member waiting. The second check sees that peer.
+    is_starting_ = last_write && is_admitted();
+    is_starting_ = is_starting_ && is_admitted();
+    return is_starting_;
+  }
+
+  /// Returns ErrorCode::unavailable while the member must wait.
+  Result<Json> request_admission() {
+    const MemberObservation self = observe_self();
+    const std::vector<MemberObservation> peers = observe_peers(/*should_read_revisions=*/false);
+    const Json founder_settings = {{"initial-cluster-state", "new"}};
+    if (is_first_start(self, peers)) {
+      return founder_settings;
+    }
+    if (is_admitted_by_peers(self, peers)) {
+      return Json::object();
+    }
+    if (const auto members = find_quorum(peers)) {
+      return join_quorum(*members);
+    }
+    if (!is_admitted_by_operator_ && !confirm_with_nodes(self)) {
+      return make_error(
+          ErrorCode::unavailable,
+          "its disk may lack writes, and neither the other members nor the storage nodes "
+          "rule that out; start them, or if they are lost, run `nearcut catalog admit-member {}`",
+          config_.self.client_url);
+    }
+    if (self.position.index > 0) {
+      return Json::object();
+    }
+    if (std::ranges::count(peers, MemberState::running, &MemberObservation::state) == 0 ||
+        std::ranges::any_of(peers, &MemberObservation::awaits_first_start)) {
+      return founder_settings;
+    }
+    // Without a quorum the members cannot change, so this one keeps its id.
+    std::vector<EtcdMember> members = config_.peers;
+    members.push_back(config_.self);
+    NEARCUT_RETURN_IF_ERROR(rename_member_directory());
+    return make_join_settings(config_.self, members);
+  }
+
+  Result<Json> join_quorum(const std::vector<EtcdMember>& members) {
+    const auto listed = std::ranges::find(members, config_.self.peer_url, &EtcdMember::peer_url);
+    if (log_.position.index > 0) {
+      if (listed == members.end()) {
+        return make_error(ErrorCode::failed_precondition,
+                          "the etcd member '{}' was removed; empty '{}' to let it join again",
+                          config_.self.name, config_.data_directory.string());
+      }
+      // A member that starts beside a quorum appends to its log, unless etcd exits because its
+      // files are damaged or lack entries that it has acknowledged to the leader.
+      const fs::path path = config_.data_directory / kLastStartFile;
+      const std::string text = fmt::format("version=1 member_id={} term={} index={}\n",
+                                           log_.member_id, log_.position.term, log_.position.index);
+      if (listed->id == std::to_string(log_.member_id) && read_file(path).value_or("") != text) {
+        NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, text));
+        return Json::object();
+      }
+    }
+    NEARCUT_RETURN_IF_ERROR(rename_member_directory());
+    if (listed != members.end() && listed->name.empty()) {
+      return make_join_settings(config_.self, members);
+    }
+    const std::string reason =
+        "it is joining as a new member, because its disk is empty, old or damaged";
+    log_warning("{}: {}", kMemberWaitingMessage, reason);
+    set_waiting_reason(reason);
+    NEARCUT_RETURN_IF_ERROR(add_etcd_member(etcd_, config_.self.peer_url));
+    // The next round makes all peers apply the change before etcd asks one of them for its id.
+    return make_error(ErrorCode::unavailable, "{}", reason);
+  }
+
+  /// Empties the member, and keeps its last files for diagnosis.
+  Status rename_member_directory() {
+    const fs::path directory = config_.data_directory / "member";
+    if (!fs::exists(directory)) {
+      return {};
+    }
+    const fs::path destination =
+        config_.data_directory /
+        (log_.position.index > 0 ? "member.replaced" : "member.incomplete");
+    log_warning("renaming '{}' to '{}'", directory.string(), destination.string());
+    fs::remove_all(destination);
+    fs::rename(directory, destination);
+    const std::lock_guard lock(mutex_);
+    log_ = {};
+    return sync_directory(config_.data_directory);
+  }
+
+  const MemberConfig& config_;
+  EtcdClient etcd_{config_.etcd_options};
+  const HttpClient http_client_{config_.etcd_options.tls, config_.etcd_options.source_host};
+  std::atomic<bool> is_starting_ = false;
+  std::atomic<bool> is_admitted_by_operator_ = false;
+
+  std::mutex mutex_;
+  /// Only the thread of wait_for_admission() changes it.
+  EtcdLog log_;
+  std::map<std::string, WriteReport> reports_;
+  std::string waiting_reason_ = "it is contacting the other members";
+};
+
+}  // namespace
+
+Status run_etcd_member(const fs::path& config_path, const std::string& etcd_program) {
+  std::signal(SIGPIPE, SIG_IGN);
+  NEARCUT_ASSIGN_OR_RETURN(MemberConfig config, load_member_config(config_path));
+  NEARCUT_RETURN_IF_ERROR(create_private_directories(config.data_directory));
+  if (!config.document.value("force-new-cluster", false)) {
+    NEARCUT_ASSIGN_OR_RETURN(const Json settings, MemberGuard(config).wait_for_admission());
+    config.document.update(settings);
+  }
+  const fs::path path = config.data_directory / kEffectiveConfigFile;
+  NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, format_json(config.document, /*indent=*/2)));
+  ::execlp(etcd_program.c_str(), etcd_program.c_str(), "--config-file", path.c_str(), nullptr);
+  const Status status = make_errno_error("start the program", etcd_program);
+  fs::remove(config.data_directory / kLastStartFile);
+  return status;
+}
+
+}  // namespace nearcut

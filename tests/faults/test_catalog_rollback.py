@@ -1,0 +1,151 @@
+"""Nodes refuse an etcd whose catalog is older than theirs, or another one."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import has_exited, start_cluster, wait_until
+from harness.etcd import call_etcd_member
+from harness.gateway import GatewayClient
+from harness.replicas import count_replicas
+
+QUERY = {"dataset": "sst", "variables": ["sst"], "filters": []}
+CONFLICT_MESSAGE = "etcd does not hold the catalog"
+
+
+@pytest.fixture
+def cluster():
+    with start_cluster(
+        2, 1, settings={"garbage_collection_interval_seconds": 1}
+    ) as running_cluster:
+        yield running_cluster
+
+
+def generate_dataset(cluster):
+    cluster.run("generate", "sst", "--days", 3, "--resolution", 5)
+    return cluster.query(QUERY), count_replicas(cluster.get_nodes("storage"))
+
+
+def save_etcd_disks(cluster):
+    for member in cluster.get_nodes("metadata"):
+        cluster.kill_node(member)
+        subprocess.run(["cp", "-a", member["data_dir"], member["data_dir"] + ".old"], check=True)
+    cluster.start()
+
+
+def roll_back_etcd(cluster):
+    for member in cluster.get_nodes("metadata"):
+        if not has_exited(member["pid"]):
+            cluster.kill_node(member)
+        shutil.rmtree(member["data_dir"])
+        subprocess.run(["cp", "-a", member["data_dir"] + ".old", member["data_dir"]], check=True)
+
+
+def assert_start_is_refused(cluster):
+    with pytest.raises(RuntimeError, match=CONFLICT_MESSAGE):
+        cluster.start()
+
+
+def restore_from_snapshots(cluster, nodes):
+    paths = [Path(node["data_dir"], "catalog.snapshot") for node in nodes]
+    cluster.run("catalog", "restore", *paths, "--replace", "--config", nodes[0]["config_path"])
+
+
+def test_running_nodes_refuse_a_rollback_and_their_snapshots_undo_it(cluster):
+    save_etcd_disks(cluster)
+    expected, replicas = generate_dataset(cluster)
+    nodes = cluster.get_nodes("storage", "compute")
+
+    # `cluster up` would restart a node that reports the conflict.
+    with contextlib.ExitStack() as pauses:
+        for node in nodes:
+            pauses.enter_context(cluster.pause_node(node))
+        roll_back_etcd(cluster)
+        cluster.start()
+
+    def count_refusing_nodes():
+        statuses = json.loads(cluster.run("cluster", "status", "--json", check=False).stdout)
+        return sum("rolled back" in status.get("reason", "") for status in statuses["nodes"])
+
+    wait_until(lambda: count_refusing_nodes() == len(nodes), "all nodes refuse the catalog", 60)
+    result = cluster.run("cluster", "status", check=False)
+    assert result.returncode == 1 and "nearcut catalog restore" in result.stderr
+    gateway = GatewayClient(nodes[-1]["http_url"], cluster.read_config()["token"])
+    assert b"\nnearcut_catalog_conflict 1" in gateway.send_request("GET", "/metrics").read()
+    assert gateway.send_request("PUT", "/v1/users/alice", {"roles": ["read"]}).status == 503
+
+    restore_from_snapshots(cluster, nodes)
+    wait_until(lambda: all(has_exited(node["pid"]) for node in nodes), "the nodes exit to restart")
+    cluster.start()
+
+    assert cluster.query(QUERY).equals(expected)
+    assert count_replicas(cluster.get_nodes("storage")) == replicas
+    # The restore is not undone by another rollback.
+    cluster.stop()
+    roll_back_etcd(cluster)
+    assert_start_is_refused(cluster)
+
+
+def test_restarting_nodes_refuse_a_rollback_that_has_passed_their_revision(cluster):
+    save_etcd_disks(cluster)
+    _, replicas = generate_dataset(cluster)
+    member, gateway = cluster.get_nodes("metadata")[0], cluster.get_nodes("compute")[0]
+
+    def get_revision():
+        return int(call_etcd_member(member, "kv/range", key=b"none")["header"]["revision"])
+
+    lost_revision = get_revision()
+    cluster.stop()
+    roll_back_etcd(cluster)
+    # A gateway with an empty disk has no label, and continues the old catalog.
+    shutil.rmtree(gateway["data_dir"])
+    for node in cluster.get_nodes("storage"):
+        Path(node["data_dir"], "catalog.snapshot").unlink()
+    assert_start_is_refused(cluster)
+    while get_revision() < lost_revision + 20:
+        call_etcd_member(member, "kv/put", key=b"unrelated")
+    cluster.stop()
+    assert_start_is_refused(cluster)
+    wait_until(
+        lambda: (
+            int(call_etcd_member(member, "kv/range", key=b"catalog/head")["kvs"][0]["mod_revision"])
+            > lost_revision
+        ),
+        "the gateway has written to the catalog",
+    )
+    cluster.stop()
+
+    assert_start_is_refused(cluster)
+
+    assert count_replicas(cluster.get_nodes("storage")) == replicas
+
+
+@pytest.mark.parametrize("has_labels", [True, False])
+def test_nodes_with_truncated_snapshots_refuse_an_emptied_etcd(cluster, has_labels):
+    expected, replicas = generate_dataset(cluster)
+    cluster.stop()
+    for member in cluster.get_nodes("metadata"):
+        shutil.rmtree(member["data_dir"])
+    nodes = cluster.get_nodes("storage", "compute")
+    backup_path = shutil.copy(Path(nodes[0]["data_dir"], "catalog.snapshot"), cluster.directory)
+    for node in nodes:
+        Path(node["data_dir"], "catalog.snapshot").write_bytes(b"")
+        if not has_labels:
+            Path(node["data_dir"], "catalog.label").unlink(missing_ok=True)
+    # This node creates a new catalog.
+    shutil.rmtree(nodes[-1]["data_dir"])
+
+    assert_start_is_refused(cluster)
+
+    storage_nodes = cluster.get_nodes("storage")
+    wait_until(lambda: all(has_exited(node["pid"]) for node in storage_nodes), "the nodes exit")
+    assert count_replicas(storage_nodes) == replicas
+    cluster.kill_node(cluster.get_nodes("compute")[0])
+    shutil.rmtree(nodes[-1]["data_dir"])
+    cluster.run("catalog", "restore", backup_path, "--replace", "--config", nodes[0]["config_path"])
+    cluster.start()
+    assert cluster.query(QUERY).equals(expected)

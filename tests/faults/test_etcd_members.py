@@ -1,0 +1,291 @@
+"""Failures of etcd members that run under the units of `nearcut cluster init`."""
+
+import contextlib
+import http.server
+import json
+import re
+import shutil
+import ssl
+import subprocess
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import start_cluster, wait_until
+from harness.deployment import start_networked_cluster
+from harness.etcd import call_etcd_member
+from harness.faults import find_etcd_leader
+
+from .scenario import requires_partitions
+
+pytestmark = requires_partitions
+MEBIBYTE = 2**20
+
+
+@pytest.fixture
+def cluster():
+    with start_networked_cluster([{}] * 2, [{}]) as running_cluster:
+        yield running_cluster
+
+
+def get_data_directory(cluster, member):
+    return cluster.get_installed_directory(member) / f"{member['id']}-data"
+
+
+def list_members_with_leader_first(cluster):
+    leader = wait_until(lambda: find_etcd_leader(cluster), "etcd has a leader")
+    return sorted(cluster.get_nodes("metadata"), key=lambda member: member["id"] != leader["id"])
+
+
+def list_user_names(cluster):
+    return [user["name"] for user in cluster.run_json("user", "list")["users"]]
+
+
+def get_status(cluster, node):
+    nodes = json.loads(cluster.run("cluster", "status", "--json", check=False).stdout)["nodes"]
+    return next(status for status in nodes if status["http_url"] == node["http_url"])
+
+
+def read_metric(cluster, series):
+    config = cluster.read_config()
+    context = ssl.create_default_context(cafile=cluster.directory / "credentials/ca.pem")
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    )
+    opener.addheaders = [("Authorization", f"Bearer {config['token']}")]
+    with opener.open(config["endpoints"][0] + "/metrics") as response:
+        return float(response.read().decode().split(f"\n{series} ")[1].split()[0])
+
+
+@contextlib.contextmanager
+def lose_writes(cluster, member, disk_state):
+    """Stops `member` at the exit, with a disk that lacks the writes since the entry."""
+    directory, copy = get_data_directory(cluster, member), cluster.root / f"{member['id']}.old"
+    with cluster.pause_node(member):
+        subprocess.run(["cp", "-a", directory, copy], check=True)
+    yield
+    cluster.kill_node(member)
+    shutil.rmtree(directory)
+    if disk_state != "empty":
+        copy.rename(directory)
+    if disk_state == "damaged":
+        (directory / "member/snap/db").write_bytes(b"x" * MEBIBYTE)
+
+
+@pytest.mark.parametrize("disk_state", ["stale", "empty"])
+def test_members_that_lack_a_write_form_no_quorum(cluster, disk_state):
+    leader, member, lagging_member = list_members_with_leader_first(cluster)
+    with contextlib.ExitStack() as isolation:
+        with lose_writes(cluster, member, disk_state):
+            cluster.kill_node(lagging_member)
+            cluster.run("user", "add", "alice")
+            isolation.enter_context(cluster.pause_node(leader))
+
+        cluster.start_unit(member)
+        cluster.start_unit(lagging_member)
+
+        def has_member_refused():
+            statuses = [get_status(cluster, node) for node in (member, lagging_member)]
+            assert not any(status.get("is_leader") for status in statuses)
+            return any("may lack writes" in status.get("reason", "") for status in statuses)
+
+        wait_until(has_member_refused, "a member waits for evidence")
+
+    cluster.wait_until_healthy()
+    cluster.run("user", "add", "bob")
+    assert list_user_names(cluster) == ["alice", "bob"]
+
+
+@pytest.mark.parametrize("disk_state", ["stale", "damaged"])
+def test_member_catches_up_without_an_operator(cluster, disk_state):
+    leader, member, _ = list_members_with_leader_first(cluster)
+    with lose_writes(cluster, member, disk_state):
+        cluster.run("user", "add", "alice")
+
+    cluster.start_unit(member)
+
+    cluster.wait_until_healthy()
+    cluster.kill_node(leader)
+    cluster.run("user", "add", "bob")
+    assert list_user_names(cluster) == ["alice", "bob"]
+
+
+@pytest.mark.parametrize("disk_state", ["current", "empty"])
+def test_storage_nodes_admit_a_member_while_another_is_down(cluster, disk_state):
+    survivor, member, failed_member = list_members_with_leader_first(cluster)
+    cluster.kill_node(failed_member)
+    with contextlib.ExitStack() as faults:
+        if disk_state != "current":
+            faults.enter_context(lose_writes(cluster, member, disk_state))
+        cluster.run("user", "add", "alice")
+    restarted_members = [survivor, member] if disk_state == "current" else [member]
+
+    for restart_step in (cluster.kill_node, cluster.start_unit):
+        for node in restarted_members:
+            restart_step(node)
+
+    wait_until(lambda: get_status(cluster, member)["state"] == "ready", "the member votes")
+    cluster.run("user", "add", "bob")
+    assert list_user_names(cluster) == ["alice", "bob"]
+
+
+def test_operator_admits_a_member_for_which_there_is_no_evidence(cluster):
+    _, member, failed_member = list_members_with_leader_first(cluster)
+    for node in [*cluster.get_nodes("storage"), failed_member, member]:
+        cluster.kill_node(node)
+    cluster.start_unit(member)
+    command = ["catalog", "admit-member", member["http_url"]]
+    wait_until(
+        lambda: " ".join(command) in get_status(cluster, member)["reason"], "the member waits"
+    )
+
+    cluster.run(*command, "--config", cluster.get_nodes("compute")[0]["config_path"])
+
+    wait_until(lambda: get_status(cluster, member)["state"] == "ready", "the member votes")
+
+
+def test_expired_certificate_of_a_member_causes_a_failover_and_is_reported(cluster):
+    member = cluster.get_nodes("metadata")[0]
+    path = cluster.get_installed_directory(member) / "node.pem"
+    authority = ["-CA", "credentials/ca.pem", "-CAkey", "credentials/ca.key"]
+    command = ["openssl", "x509", "-copy_extensions", "copy"]
+    request = subprocess.check_output(
+        [*command, "-x509toreq", "-in", path, "-key", path.with_suffix(".key")]
+    )
+    # etcd reads its certificate for each new connection.
+    path.write_bytes(
+        subprocess.check_output(
+            [*command, "-req", *authority, "-days", "-1"], input=request, cwd=cluster.directory
+        )
+    )
+    (gateway,) = cluster.get_nodes("compute")
+    cluster.kill_node(gateway)
+    cluster.start_unit(gateway)
+
+    # Each command starts at a random member.
+    for _ in range(20):
+        cluster.run("catalog", "list-members", "--config", gateway["config_path"])
+    wait_until(lambda: cluster.run("cluster", "status", check=False).stdout, "the gateway serves")
+    cluster.run("user", "add", "alice")
+
+    result = cluster.run("cluster", "status", check=False)
+    assert result.returncode == 1
+    assert f"the certificate of '{member['id']}' expired" in result.stderr
+    series = f'nearcut_etcd_certificate_expiry_timestamp_seconds{{member="{member["http_url"]}"}}'
+    own_series = 'nearcut_certificate_expiry_timestamp_seconds{certificate="node"}'
+    assert read_metric(cluster, series) < time.time()
+    assert round((read_metric(cluster, own_series) - time.time()) / 86400) == 825
+
+
+def test_full_database_is_reported_and_reclaimed(cluster):
+    members = cluster.get_nodes("metadata")
+    for member in members:
+        cluster.kill_node(member)
+        path = cluster.get_installed_directory(member) / "etcd.yml"
+        path.write_text(
+            json.dumps(json.loads(path.read_text()) | {"quota-backend-bytes": 4 * MEBIBYTE})
+        )
+    for member in members:
+        cluster.start_unit(member)
+    cluster.wait_until_healthy()
+    wait_until(
+        lambda: (
+            "error" in call_etcd_member(members[0], "kv/put", key=b"large", value=bytes(MEBIBYTE))
+        ),
+        "the database is full",
+    )
+
+    result = cluster.run("cluster", "status", "--json", check=False)
+
+    assert result.returncode == 1 and not json.loads(result.stdout)["is_healthy"]
+    assert "nearcut catalog reclaim-space" in result.stderr
+    assert "reclaim-space" in cluster.run("user", "add", "alice", check=False).stderr
+    assert read_metric(cluster, f'nearcut_etcd_alarms{{member="{members[0]["http_url"]}"}}') >= 1
+    cluster.run(
+        "catalog", "reclaim-space", "--config", cluster.get_nodes("compute")[0]["config_path"]
+    )
+    cluster.wait_until_healthy()
+    cluster.run("user", "add", "alice")
+
+
+def test_corrupt_member_is_reported_and_replaced(cluster):
+    _, member, _ = list_members_with_leader_first(cluster)
+    member_id = call_etcd_member(member, "maintenance/status")["header"]["member_id"]
+    call_etcd_member(
+        member, "maintenance/alarm", action="ACTIVATE", memberID=member_id, alarm="CORRUPT"
+    )
+
+    result = cluster.run("cluster", "status", check=False)
+
+    assert result.returncode == 1
+    assert member_id in result.stderr and "nearcut catalog clear-alarms" in result.stderr
+    cluster.kill_node(member)
+    shutil.rmtree(get_data_directory(cluster, member))
+    cluster.start_unit(member)
+    cluster.run(
+        "catalog", "clear-alarms", "--config", cluster.get_nodes("compute")[0]["config_path"]
+    )
+    cluster.wait_until_healthy()
+    cluster.run("user", "add", "alice")
+
+
+@contextlib.contextmanager
+def start_old_gateway(member, certificate_directory):
+    """Yields the URL of a proxy that limits responses as the gateway of etcd 3.4.16 does."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            if self.path == "/v3/watch":
+                self.send_error(503)
+                return
+            response = call_etcd_member(member, self.path.removeprefix("/v3/"), **request)
+            status, body = 200, json.dumps(response).encode()
+            if len(body) > 4 * MEBIBYTE:
+                status, body = (
+                    429,
+                    b'{"error": "grpc: received message larger than max", "code": 8}',
+                )
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate_directory / "node.pem", certificate_directory / "node.key")
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"https://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_node_loads_a_catalog_that_exceeds_the_response_limit():
+    with start_cluster(2, 1) as cluster:
+        member, node = cluster.get_nodes("metadata")[0], cluster.get_nodes("compute")[0]
+        cluster.kill_node(node)
+        values = [bytes([ord("a") + index]) * MEBIBYTE for index in range(5)]
+        for value in values:
+            call_etcd_member(member, "kv/put", key=b"catalog/large/" + value[:1], value=value)
+        config_path = Path(node["config_path"])
+        snapshot_path = Path(node["data_dir"], "catalog.snapshot")
+
+        with contextlib.ExitStack() as cleanup:
+            url = cleanup.enter_context(start_old_gateway(member, config_path.parent))
+            config_path.write_text(
+                re.sub("etcd_endpoints.*", f'etcd_endpoints = ["{url}"]', config_path.read_text())
+            )
+            process = cleanup.enter_context(cluster.spawn("node", "--config", config_path))
+            cleanup.callback(process.kill)
+
+            def has_saved_catalog():
+                assert process.poll() is None, process.stderr.read()
+                contents = snapshot_path.read_bytes()
+                return all(value in contents for value in values)
+
+            wait_until(has_saved_catalog, "the node has loaded all keys")
