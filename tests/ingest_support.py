@@ -2,6 +2,7 @@
 
 import cftime
 import numpy as np
+import pytest
 import xarray as xr
 
 from harness.reference import decode_values
@@ -66,6 +67,12 @@ def assert_dataset_equals(cluster, dataset_name, *sources):
     np.testing.assert_array_equal(days, expected.time)
     for name in ("lat", "lon", *expected.data_vars):
         np.testing.assert_array_equal(actual[name].values, expected[name].values, err_msg=name)
+
+
+def run_with_config(cluster, config_path, *arguments):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(cluster.environment, "NEARCUT_CONFIG", str(config_path))
+        return cluster.run(*arguments, check=False)
 
 
 def assert_ingest_refused(cluster, dataset_name, arguments, *expected_texts):

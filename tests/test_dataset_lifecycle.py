@@ -9,6 +9,7 @@ import netCDF4
 import numpy as np
 import pytest
 import zarr
+from ingest_support import run_with_config
 
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import GatewayClient
@@ -37,12 +38,6 @@ def write_series(directory, file_count, steps_per_file):
 def assert_dataset_holds(cluster, paths, name="sst"):
     result = cluster.query({**QUERY, "dataset": name})
     assert_matches_reference(result, compute_reference(paths, QUERY))
-
-
-def run_as_user(cluster, user_config_path, *arguments):
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setitem(cluster.environment, "NEARCUT_CONFIG", str(user_config_path))
-        return cluster.run(*arguments, check=False)
 
 
 def test_a_dataset_is_listed_shown_and_deleted(cluster, dataset_name):
@@ -95,13 +90,16 @@ def test_a_restricted_dataset_is_denied_to_other_users(cluster, dataset_name, tm
     ]
 
     for command in commands:
-        assert run_as_user(cluster, tmp_path / allowed_user, *command).returncode == 0
+        assert run_with_config(cluster, tmp_path / allowed_user, *command).returncode == 0
     for command in [*commands, ["dataset", "delete", dataset_name]]:
-        assert "restricted" in run_as_user(cluster, tmp_path / other_user, *command).stderr
-    assert dataset_name not in run_as_user(cluster, tmp_path / other_user, "dataset", "list").stdout
+        assert "restricted" in run_with_config(cluster, tmp_path / other_user, *command).stderr
+    assert (
+        dataset_name
+        not in run_with_config(cluster, tmp_path / other_user, "dataset", "list").stdout
+    )
 
     cluster.run("dataset", "unrestrict", dataset_name)
-    assert run_as_user(cluster, tmp_path / other_user, *commands[1]).returncode == 0
+    assert run_with_config(cluster, tmp_path / other_user, *commands[1]).returncode == 0
 
 
 def test_stored_shards_open_in_zarr(cluster, dataset_name, tmp_path):

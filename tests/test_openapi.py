@@ -18,6 +18,7 @@ INGEST_OPERATIONS = (
     "beginIngest",
     "renewIngest",
     "listDurableSegments",
+    "synthesizeShards",
     "commitIngest",
     "uploadShard",
     "uploadShards",
@@ -123,6 +124,12 @@ def call_dataset_operations(call_operation):
     call_operation("readOpendapVersion", version=1, resource="sst.dds")
     call_operation("readOpendapVersion", version=2, resource="sst.dds", is_failure=True)
     call_operation("restrictDataset", {"allowed_users": ["ada"]}, dataset="sst")
+    for role in ("Ingest", "Register", "Admin"):
+        assert call_operation(f"get{role}WriteToken")
+    call_operation("transferDataset", {"owner": "root"}, dataset="sst")
+    call_operation("deleteDataset", dataset="sst")
+    assert call_operation("restoreVersion", {"version": 1}, dataset="sst")["version"] == 2
+    assert len(call_operation("listVersions", dataset="sst")["versions"]) == 2
     assert call_operation("deleteDataset", dataset="sst", purge=True)["is_purged"]
 
 

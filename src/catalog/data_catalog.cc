@@ -161,4 +161,19 @@ Result<std::shared_ptr<const DataSnapshot>> DataCatalog::update_records(
                     kMaxTransactionAttempts);
 }
 
+Result<std::string> DataCatalog::commit_write(const std::string& log_key, const WriteToken& token,
+                                              const WritePlanner& plan_write) {
+  return nearcut::commit_write(etcd_, cache_, log_key, token, [&]() -> Result<PlannedWrite> {
+    const auto snapshot = get_snapshot();
+    NEARCUT_RETURN_IF_ERROR(snapshot->status);
+    return plan_write(*snapshot);
+  });
+}
+
+Result<std::optional<std::string>> DataCatalog::read_write_response(const std::string& log_key,
+                                                                    std::string_view write_id) {
+  NEARCUT_ASSIGN_OR_RETURN(const KeyValue log, read_write_log(etcd_, log_key));
+  return find_write_response(log, write_id);
+}
+
 }  // namespace nearcut

@@ -12,6 +12,7 @@
 #include "catalog/catalog_cache.h"
 #include "catalog/data_records.pb.h"
 #include "catalog/placement_map.h"
+#include "catalog/write_log.h"
 
 namespace nearcut {
 
@@ -60,6 +61,7 @@ struct DataSnapshot {
 class DataCatalog {
  public:
   using TransactionBuilder = std::function<Result<Transaction>(const DataSnapshot&)>;
+  using WritePlanner = std::function<Result<PlannedWrite>(const DataSnapshot&)>;
 
   DataCatalog(EtcdClient& etcd, CatalogCache& cache) : etcd_(etcd), cache_(cache) {}
 
@@ -74,6 +76,15 @@ class DataCatalog {
   /// reply may have been lost, and return no writes then. Returns the records after the change.
   [[nodiscard]] Result<std::shared_ptr<const DataSnapshot>> update_records(
       const TransactionBuilder& build);
+
+  /// Commits a client's write, as the function of this name in write_log.h does.
+  [[nodiscard]] Result<std::string> commit_write(const std::string& log_key,
+                                                 const WriteToken& token,
+                                                 const WritePlanner& plan_write);
+
+  /// Returns the response of write `write_id` if the log has it. Needs etcd.
+  [[nodiscard]] Result<std::optional<std::string>> read_write_response(const std::string& log_key,
+                                                                       std::string_view write_id);
 
  private:
   EtcdClient& etcd_;

@@ -6,6 +6,8 @@
 namespace nearcut {
 namespace {
 
+constexpr std::size_t kRecordIdBytes = 12;
+
 ExtentRecord convert_to_record(const TimeExtent& extent) {
   ExtentRecord record;
   record.set_time_begin(extent.time.begin);
@@ -55,28 +57,46 @@ void summarize_dataset(const Dataset& dataset, VersionRecord& version) {
   }
 }
 
-/// Makes `next`, which is null for a deletion, the latest version of dataset `name`.
-Transaction replace_latest_version(const DataSnapshot& snapshot, std::string_view name,
-                                   const VersionRecord* next, std::int64_t now) {
-  const std::string key = get_dataset_key(name);
-  Transaction transaction{.conditions = {snapshot.require_unchanged(key)}};
-  DatasetRecord dataset = snapshot.get_dataset(name);
-  if (dataset.has_latest()) {
-    VersionRecord& retired = *dataset.mutable_latest();
-    retired.set_retirement_time(now);
-    transaction.puts.push_back({get_retired_version_key(retired), retired.SerializeAsString()});
-    dataset.clear_latest();
+}  // namespace
+
+std::string generate_record_id() { return generate_random_hex(kRecordIdBytes); }
+
+std::string get_version_owner(const DatasetRecord& record, std::int64_t version) {
+  std::string owner;
+  for (const DatasetRecord::Ownership& ownership : record.owners()) {
+    if (ownership.first_version() <= version) {
+      owner = ownership.user();
+    }
   }
-  if (next != nullptr) {
-    *dataset.mutable_latest() = *next;
-    dataset.mutable_latest()->set_commit_time(now);
-    dataset.set_last_version(next->version());
-  }
-  transaction.puts.push_back({key, dataset.SerializeAsString()});
-  return transaction;
+  return owner;
 }
 
-}  // namespace
+void set_latest_version(DatasetRecord& record, const VersionRecord& version,
+                        const std::string& owner, std::int64_t now) {
+  *record.mutable_latest() = version;
+  record.mutable_latest()->set_commit_time(now);
+  record.set_last_version(version.version());
+  if (get_version_owner(record, version.version()) != owner) {
+    DatasetRecord::Ownership& ownership = *record.add_owners();
+    ownership.set_first_version(version.version());
+    ownership.set_user(owner);
+  }
+}
+
+Transaction build_dataset_transaction(const DataSnapshot& snapshot, std::string_view name,
+                                      const DatasetRecord& record, const Retirement& retirement) {
+  const std::string key = get_dataset_key(name);
+  Transaction transaction{.conditions = {snapshot.require_unchanged(key)}};
+  if (const DatasetRecord& previous = snapshot.get_dataset(name);
+      previous.has_latest() && previous.latest().version() != record.latest().version()) {
+    VersionRecord retired = previous.latest();
+    retired.set_retirement_time(retirement.time);
+    retired.set_is_extended(retirement.is_extended);
+    transaction.puts.push_back({get_retired_version_key(retired), retired.SerializeAsString()});
+  }
+  transaction.puts.push_back({key, record.SerializeAsString()});
+  return transaction;
+}
 
 TimeExtent convert_to_extent(const ExtentRecord& record) {
   return {{record.time_begin(), record.time_end()}, record.generation()};
@@ -127,7 +147,29 @@ Status check_ingest_base(const DataSnapshot& snapshot, const IngestRecord& inges
       (is_append && dataset.latest().uuid() != version.uuid())) {
     return make_changed_dataset_error(version.name(), version.version() - 1);
   }
+  if (dataset.abort_count() != ingest.abort_count()) {
+    return make_error(
+        ErrorCode::failed_precondition,
+        "the ingests of dataset '{}' were aborted, or it was deleted; repeat the ingest",
+        version.name());
+  }
   return {};
+}
+
+Result<PlannedWrite> plan_attempt_opening(const DataSnapshot& snapshot, const std::string& key,
+                                          const IngestRecord& proposal) {
+  NEARCUT_RETURN_IF_ERROR(check_ingest_base(snapshot, proposal));
+  const auto open = snapshot.ingests.find(key);
+  const bool is_joined = open != snapshot.ingests.end();
+  IngestRecord ingest = is_joined ? open->second : proposal;
+  PlannedWrite write{{.conditions = {snapshot.require_unchanged(key)}},
+                     ingest.extent().generation(),
+                     /*has_own_precondition=*/is_joined};
+  if (!is_joined || ingest.renewal_time() < proposal.renewal_time()) {
+    ingest.set_renewal_time(proposal.renewal_time());
+    write.transaction.puts.push_back({key, ingest.SerializeAsString()});
+  }
+  return write;
 }
 
 Result<Transaction> build_commit_transaction(const DataSnapshot& snapshot,
@@ -140,19 +182,17 @@ Result<Transaction> build_commit_transaction(const DataSnapshot& snapshot,
   NEARCUT_ASSIGN_OR_RETURN(const auto entry, snapshot.find_ingest(generation));
   const auto& [key, ingest] = entry;
   NEARCUT_RETURN_IF_ERROR(check_ingest_base(snapshot, ingest));
-  Transaction transaction =
-      replace_latest_version(snapshot, ingest.version().name(), &ingest.version(), now);
+  const VersionRecord& version = ingest.version();
+  DatasetRecord record = snapshot.get_dataset(version.name());
+  const std::string owner =
+      record.has_latest() ? get_version_owner(record, record.last_version()) : ingest.user();
+  set_latest_version(record, version, owner, now);
+  Transaction transaction = build_dataset_transaction(
+      snapshot, version.name(), record, {now, /*is_extended=*/ingest.extent().time_begin() > 0});
   transaction.conditions.push_back(snapshot.require_unchanged(get_placement_key()));
   transaction.conditions.push_back(snapshot.require_unchanged(key));
   transaction.deleted_keys.push_back(key);
   return transaction;
-}
-
-Transaction build_deletion_transaction(const DataSnapshot& snapshot, std::string_view name,
-                                       std::int64_t now) {
-  return snapshot.get_dataset(name).has_latest()
-             ? replace_latest_version(snapshot, name, nullptr, now)
-             : Transaction{};
 }
 
 }  // namespace nearcut

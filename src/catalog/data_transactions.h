@@ -16,6 +16,26 @@ struct IngestPlan {
   std::vector<std::string> blobs;
 };
 
+/// Returns a new dataset uuid or generation.
+[[nodiscard]] std::string generate_record_id();
+
+/// Returns "" if `version` has no owner.
+[[nodiscard]] std::string get_version_owner(const DatasetRecord& record, std::int64_t version);
+
+void set_latest_version(DatasetRecord& record, const VersionRecord& version,
+                        const std::string& owner, std::int64_t now);
+
+struct Retirement {
+  std::int64_t time = 0;
+  bool is_extended = false;
+};
+
+/// Replaces the record of dataset `name`. Retires its latest version unless `record` keeps it.
+[[nodiscard]] Transaction build_dataset_transaction(const DataSnapshot& snapshot,
+                                                    std::string_view name,
+                                                    const DatasetRecord& record,
+                                                    const Retirement& retirement);
+
 [[nodiscard]] TimeExtent convert_to_extent(const ExtentRecord& record);
 
 /// Plans the attempt that writes the last extent of `dataset`. If that extent fills a segment that
@@ -34,15 +54,17 @@ struct IngestPlan {
 /// Versions are immutable, so otherwise validate_append() or validate_replacement() still holds.
 [[nodiscard]] Status check_ingest_base(const DataSnapshot& snapshot, const IngestRecord& ingest);
 
+/// Stores `proposal` at `key`, or renews the attempt that is open there. The response is the
+/// generation of the attempt. Joining undoes nothing, so parallel parts do not exclude each other.
+[[nodiscard]] Result<PlannedWrite> plan_attempt_opening(const DataSnapshot& snapshot,
+                                                        const std::string& key,
+                                                        const IngestRecord& proposal);
+
 /// Publishes the version of attempt `generation`, whose files are durable on the replicas of
 /// `verified_epoch`. Has no writes if the version is committed or the map has another epoch.
 [[nodiscard]] Result<Transaction> build_commit_transaction(const DataSnapshot& snapshot,
                                                            std::string_view generation,
                                                            std::int64_t verified_epoch,
                                                            std::int64_t now);
-
-/// Retires the latest version of dataset `name`, if it has one.
-[[nodiscard]] Transaction build_deletion_transaction(const DataSnapshot& snapshot,
-                                                     std::string_view name, std::int64_t now);
 
 }  // namespace nearcut

@@ -102,6 +102,28 @@ TEST(DatasetValidationTest, RejectsAnAppendThatChangesThePackingOfAnExistingStep
   EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr("packings"));
 }
 
+TEST(DatasetValidationTest, RejectsAnAppendThatChangesOrRemovesTheMeaningOfValues) {
+  const Dataset base = make_daily_dataset(10);
+  for (const auto& [index, name] :
+       {std::pair{0, "units"}, {1, "flag_meanings"}, {1, "flag_values"}}) {
+    Dataset appended = append_days(base, 1, "second");
+    appended.variables[index].attributes.at(name) = "m";
+    EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr(name));
+    appended.variables[index].attributes.erase(name);
+    EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr(name));
+  }
+}
+
+TEST(DatasetValidationTest, RejectsAnAppendThatMovesCellEdges) {
+  const Dataset base = make_daily_dataset(10);
+  Dataset appended = append_days(base, 1, "second");
+  auto lat = std::make_shared<Axis>(*base.grid.lat);
+  lat->lower_bounds[1] += 1;
+  appended.grid.lat = lat;
+
+  EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr("grid"));
+}
+
 TEST(DatasetValidationTest, RejectsOnlyReplacementsThatDiscardData) {
   using enum DataOrigin;
   const Dataset shorter = make_daily_dataset(9);

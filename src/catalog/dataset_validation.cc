@@ -1,10 +1,13 @@
 #include "catalog/dataset_validation.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <set>
 
 #include "base/text.h"
+#include "grid/units.h"
 #include "storage/shard_descriptor.h"
 
 namespace nearcut {
@@ -140,13 +143,95 @@ bool keeps_packings(const Dataset& base, const Dataset& appended) {
       });
 }
 
+std::string format_attribute(const Attributes& attributes, std::string_view name) {
+  if (!attributes.contains(name)) {
+    return "none";
+  }
+  const auto numbers = get_attribute<std::vector<double>>(attributes, name);
+  return numbers.empty() ? fmt::format("'{}'", get_attribute<std::string>(attributes, name))
+                         : fmt::format("[{}]", fmt::join(numbers, ", "));
+}
+
+/// Describes the first attribute of `subject` that differs, among the units and `names`, or returns
+/// "".
+std::string describe_attribute_change(std::string_view subject, const Attributes& stored,
+                                      const Attributes& next,
+                                      const std::vector<std::string_view>& names) {
+  const auto describe_change = [&](std::string_view name) {
+    return fmt::format("{}:{} from {} to {}", subject, name, format_attribute(stored, name),
+                       format_attribute(next, name));
+  };
+  if (format_attribute(stored, "units") != format_attribute(next, "units") &&
+      !are_units_equal(get_comparable_units(stored), get_comparable_units(next))) {
+    return describe_change("units");
+  }
+  const auto changed_name = std::ranges::find_if(names, [&](std::string_view name) {
+    return format_attribute(stored, name) != format_attribute(next, name);
+  });
+  return changed_name == names.end() ? "" : describe_change(*changed_name);
+}
+
+/// One header describes all steps, so an append must keep the meaning of the stored values.
+Status check_appended_attributes(const Dataset& base, const Dataset& appended) {
+  std::string change = describe_attribute_change("level", base.grid.level->attributes,
+                                                 appended.grid.level->attributes, {"positive"});
+  for (std::size_t index = 0; index < base.variables.size() && change.empty(); ++index) {
+    change = describe_attribute_change(base.variables[index].name, base.variables[index].attributes,
+                                       appended.variables[index].attributes,
+                                       {"flag_values", "flag_masks", "flag_meanings"});
+  }
+  return change.empty()
+             ? Status()
+             : make_error(ErrorCode::invalid_argument, "an append to dataset '{}' cannot change {}",
+                          base.name, change);
+}
+
+/// Returns whether `appended` begins with the cells of `base`.
+bool keeps_cells(const Axis& base, const Axis& appended) {
+  const auto keeps_prefix = [&](std::vector<double> Axis::* member) {
+    return (base.*member).empty() == (appended.*member).empty() &&
+           std::ranges::mismatch(base.*member, appended.*member).in1 == (base.*member).end();
+  };
+  return base.is_dimension == appended.is_dimension && base.is_periodic == appended.is_periodic &&
+         std::ranges::all_of(std::array{&Axis::values, &Axis::lower_bounds, &Axis::upper_bounds},
+                             keeps_prefix);
+}
+
+bool has_same_cells(const Axis& base, const Axis& appended) {
+  return base.size() == appended.size() && keeps_cells(base, appended);
+}
+
+/// Describes why `replacement`, which has all variables of `existing`, may hold other quantities.
+std::string describe_quantity_change(const Dataset& existing, const Dataset& replacement) {
+  for (const DatasetVariable& variable : existing.variables) {
+    const Attributes& stored = variable.attributes;
+    const Attributes& next =
+        std::ranges::find(replacement.variables, variable.name, &DatasetVariable::name)->attributes;
+    const bool has_standard_names =
+        stored.contains("standard_name") && next.contains("standard_name");
+    std::string change = describe_attribute_change(
+        variable.name, stored, next, {has_standard_names ? "standard_name" : "long_name"});
+    if (!change.empty()) {
+      return change;
+    }
+  }
+  return describe_attribute_change("level", existing.grid.level->attributes,
+                                   replacement.grid.level->attributes, {});
+}
+
 /// Names the first kind of contents of `existing` that `replacement` lacks, or returns "".
 std::string_view find_absent_contents(const Dataset& existing, const Dataset& replacement) {
   const auto has_variable = [&](const DatasetVariable& variable) {
     return std::ranges::count(replacement.variables, variable.name, &DatasetVariable::name) > 0;
   };
   const auto has_all_values = [&](std::shared_ptr<const Axis> Grid::* axis) {
-    return std::ranges::includes((replacement.grid.*axis)->values, (existing.grid.*axis)->values);
+    // Levels need not ascend.
+    const auto sort_values = [&](const Dataset& dataset) {
+      std::vector<double> values = (dataset.grid.*axis)->values;
+      std::ranges::sort(values);
+      return values;
+    };
+    return std::ranges::includes(sort_values(replacement), sort_values(existing));
   };
   if (!std::ranges::all_of(existing.variables, has_variable)) {
     return "variables";
@@ -175,7 +260,6 @@ Status validate_dataset(const Dataset& dataset) {
 
 Status validate_append(const Dataset& base, const Dataset& appended) {
   const Grid& grid = appended.grid;
-  const std::vector<double>& base_times = base.grid.time->values;
   const std::span earlier_extents(appended.extents.begin(), appended.extents.end() - 1);
   const bool omits_same_steps = base.omitted_step_count == appended.omitted_step_count;
   const std::pair<std::string_view, bool> comparisons[] = {
@@ -186,9 +270,9 @@ Status validate_append(const Dataset& base, const Dataset& appended) {
                      base.layout.chunk_shape == appended.layout.chunk_shape &&
                      base.layout.run_length == appended.layout.run_length},
       {"grid",
-       base.grid.calendar == grid.calendar && base.grid.level->values == grid.level->values &&
-           base.grid.lat->values == grid.lat->values && base.grid.lon->values == grid.lon->values},
-      {"time steps", std::ranges::mismatch(base_times, grid.time->values).in1 == base_times.end()},
+       base.grid.calendar == grid.calendar && has_same_cells(*base.grid.level, *grid.level) &&
+           has_same_cells(*base.grid.lat, *grid.lat) && has_same_cells(*base.grid.lon, *grid.lon)},
+      {"time steps", keeps_cells(*base.grid.time, *grid.time)},
       {"packings", omits_same_steps && keeps_packings(base, appended)},
   };
   for (const auto& [property, is_equal] : comparisons) {
@@ -198,7 +282,7 @@ Status validate_append(const Dataset& base, const Dataset& appended) {
                         base.name);
     }
   }
-  return {};
+  return check_appended_attributes(base, appended);
 }
 
 Status validate_replacement(const Dataset& existing, DataOrigin existing_origin,
@@ -211,13 +295,19 @@ Status validate_replacement(const Dataset& existing, DataOrigin existing_origin,
                             "`nearcut dataset delete` first",
                             existing.name);
   }
-  const std::string_view absent_contents = find_absent_contents(existing, replacement);
-  return absent_contents.empty()
-             ? Status()
-             : make_error(ErrorCode::already_exists,
-                          "dataset '{}' already exists and has {} that these files lack; pass "
-                          "--append to add time steps to it, or --replace to discard its contents",
-                          existing.name, absent_contents);
+  if (const auto contents = find_absent_contents(existing, replacement); !contents.empty()) {
+    return make_error(ErrorCode::already_exists,
+                      "dataset '{}' already exists and has {} that these files lack; pass "
+                      "--append to add time steps to it, or --replace to discard its contents",
+                      existing.name, contents);
+  }
+  if (const auto change = describe_quantity_change(existing, replacement); !change.empty()) {
+    return make_error(ErrorCode::already_exists,
+                      "dataset '{}' already exists, and these files would change {}; choose "
+                      "another name, or pass --replace to discard its contents",
+                      existing.name, change);
+  }
+  return {};
 }
 
 }  // namespace nearcut

@@ -15,13 +15,14 @@ namespace nearcut {
 [[nodiscard]] Status validate_dataset(const Dataset& dataset);
 
 /// Checks that the valid dataset `appended` describes the stored shards of `base` as `base` does,
-/// and adds one extent.
+/// with the same units and flags, and adds one extent.
 [[nodiscard]] Status validate_append(const Dataset& base, const Dataset& appended);
 
 enum class DataOrigin : std::uint8_t { ingested, synthetic };
 
 /// Returns ErrorCode::already_exists if the replacement would discard data. Synthetic data replace
-/// only synthetic data. Ingested data must have every variable, time step and cell of `existing`.
+/// only synthetic data. Ingested data must have every variable, time step and cell of `existing`,
+/// and the same units and standard names (or else long names).
 [[nodiscard]] Status validate_replacement(const Dataset& existing, DataOrigin existing_origin,
                                           const Dataset& replacement,
                                           DataOrigin replacement_origin);

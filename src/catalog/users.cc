@@ -59,6 +59,10 @@ Result<std::string> normalize_user_name(std::string_view name) {
   return to_lower_case(name);
 }
 
+tl::unexpected<Error> make_unknown_user_error(std::string_view name) {
+  return make_error(ErrorCode::not_found, "unknown user '{}'; see `nearcut user list`", name);
+}
+
 std::string generate_token(std::string_view user_name) {
   return fmt::format("{}.{}", user_name, generate_random_hex(kTokenBytes));
 }

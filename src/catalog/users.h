@@ -23,6 +23,8 @@ struct UserRecord {
 /// Returns `name` in lower case, or an error that states the rules for names.
 [[nodiscard]] Result<std::string> normalize_user_name(std::string_view name);
 
+[[nodiscard]] tl::unexpected<Error> make_unknown_user_error(std::string_view name);
+
 /// Returns the user's name, a dot, and 256 random bits.
 [[nodiscard]] std::string generate_token(std::string_view user_name);
 [[nodiscard]] std::string hash_token(std::string_view token);

@@ -2,8 +2,9 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/discard_confirmation.h"
 #include "cli/output.h"
-#include "client/connection.h"
+#include "client/catalog_write.h"
 
 namespace nearcut {
 namespace {
@@ -47,7 +48,7 @@ void print_datasets(const Json& datasets) {
 
 void print_dataset(const Json& dataset) {
   Table rows{{"PROPERTY", "VALUE"}};
-  for (const char* key : {"name", "version", "uuid", "commit_time", "calendar"}) {
+  for (const char* key : {"name", "version", "uuid", "commit_time", "owner", "calendar"}) {
     rows.push_back({key, format_value(dataset.at(key))});
   }
   for (const auto& [name, axis] : dataset.at("axes").items()) {
@@ -104,17 +105,65 @@ Status locate_segment(const Arguments& arguments) {
   return print_resource(arguments, path, print_segment);
 }
 
+void print_versions(const Json& listing) {
+  Table rows{{"VERSION", "COMMITTED", "SHAPE", "SIZE", "OWNER", "EXPIRES"}};
+  for (const Json& version : listing.at("versions")) {
+    rows.push_back({format_value(version.at("version")), format_value(version.at("commit_time")),
+                    format_shape(version.at("shape")),
+                    format_byte_size(version.at("uncompressed_bytes")),
+                    format_value(version.at("owner")), version.value("expiry_time", "")});
+  }
+  print_table(rows);
+}
+
+Status list_versions(const Arguments& arguments) {
+  return print_resource(arguments, get_dataset_path(arguments) + "/versions", print_versions);
+}
+
 Status delete_dataset(const Arguments& arguments) {
-  const std::string query = arguments.has_value("--purge") ? "?purge=true" : "";
-  return request_and_print(arguments,
-                           {.method = "DELETE", .url = get_dataset_path(arguments) + query},
-                           [](const Json& /*response*/) {});
+  const bool is_purge = arguments.has_value("--purge");
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write, CatalogWrite::begin(connection, Role::ingest));
+  NEARCUT_RETURN_IF_ERROR(confirm_discard(
+      connection, arguments,
+      is_purge ? DiscardScope::all_versions_permanently : DiscardScope::latest_version));
+  const std::string path = get_dataset_path(arguments) + (is_purge ? "?purge=true" : "");
+  NEARCUT_ASSIGN_OR_RETURN(const Json response, write.send_json("DELETE", path, nullptr));
+  if (arguments.has_value("--json")) {
+    print_json(response);
+  }
+  return {};
+}
+
+Status restore_version(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write, CatalogWrite::begin(connection, Role::ingest));
+  const std::int64_t version = *arguments.find_integer("--version");
+  NEARCUT_RETURN_IF_ERROR(
+      confirm_discard(connection, arguments, DiscardScope::latest_version, version));
+  NEARCUT_ASSIGN_OR_RETURN(
+      const Json response,
+      write.send_json("POST", get_dataset_path(arguments) + "/restore", {{"version", version}}));
+  if (arguments.has_value("--json")) {
+    print_json(response);
+  }
+  fmt::print(stderr, "the latest version of dataset '{}' is {}, with the contents of version {}\n",
+             arguments.get_text("DATASET"), format_value(response.at("version")), version);
+  return {};
+}
+
+Status transfer_dataset(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_RETURN_IF_ERROR(write_json(connection, Role::admin, "PUT",
+                                     get_dataset_path(arguments) + "/owner",
+                                     {{"owner", arguments.get_text("USER")}}));
+  return {};
 }
 
 Status abort_ingests(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_RETURN_IF_ERROR(
-      connection.request_json("DELETE", get_dataset_path(arguments) + "/ingests"));
+  NEARCUT_RETURN_IF_ERROR(write_json(connection, Role::ingest, "DELETE",
+                                     get_dataset_path(arguments) + "/ingests", nullptr));
   return {};
 }
 
@@ -122,8 +171,8 @@ Status restrict_dataset(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   NEARCUT_ASSIGN_OR_RETURN(
       const Json response,
-      connection.request_json("PUT", get_dataset_path(arguments) + "/access",
-                              {{"allowed_users", arguments.get_texts("USER")}}));
+      write_json(connection, Role::admin, "PUT", get_dataset_path(arguments) + "/access",
+                 {{"allowed_users", arguments.get_texts("USER")}}));
   if (!response.value("exists", false)) {
     fmt::print(stderr, "dataset '{}' does not exist; the setting applies once it is created\n",
                arguments.get_text("DATASET"));
@@ -139,6 +188,12 @@ Command make_dataset_command() {
                           .help = "A version other than the latest",
                           .type = ValueType::integer,
                           .value_name = "N"};
+  const Parameter restored_version{.name = "--version",
+                                   .help = "A version that `nearcut dataset versions` lists",
+                                   .type = ValueType::integer,
+                                   .value_name = "N",
+                                   .is_required = true};
+  const Parameter owner{.name = "USER", .help = "The new owner", .is_required = true};
   const Parameter segment_id{.name = "SEGMENT_ID",
                              .help = "A segment id, as in error messages",
                              .type = ValueType::integer,
@@ -149,7 +204,7 @@ Command make_dataset_command() {
   const Parameter users{
       .name = "USER", .help = "The users with access", .is_required = true, .is_repeated = true};
   return {.name = "dataset",
-          .summary = "List, inspect, restrict and delete datasets",
+          .summary = "List, inspect, restrict, delete and restore datasets",
           .subcommands = {
               {.name = "list",
                .summary = "List the datasets that you may read",
@@ -169,8 +224,23 @@ Command make_dataset_command() {
               {.name = "delete",
                .summary = "Delete a dataset and abort its unfinished ingests",
                .examples = {"nearcut dataset delete sst", "nearcut dataset delete sst --purge"},
-               .parameters = {dataset, purge, make_json_flag()},
+               .parameters = {dataset, purge, make_yes_flag(), make_json_flag()},
                .run = delete_dataset},
+              {.name = "versions",
+               .summary = "List the versions that can be restored, also of a deleted dataset",
+               .examples = {"nearcut dataset versions sst"},
+               .parameters = {dataset, make_json_flag()},
+               .run = list_versions},
+              {.name = "restore",
+               .summary = "Publish an earlier or deleted version again as the latest",
+               .examples = {"nearcut dataset restore sst --version 3"},
+               .parameters = {dataset, restored_version, make_yes_flag(), make_json_flag()},
+               .run = restore_version},
+              {.name = "transfer",
+               .summary = "Name the user who may delete, replace and restore a dataset",
+               .examples = {"nearcut dataset transfer sst alice"},
+               .parameters = {dataset, owner},
+               .run = transfer_dataset},
               {.name = "abort",
                .summary = "Abort a dataset's unfinished ingests and free their space",
                .examples = {"nearcut dataset abort sst"},

@@ -8,6 +8,7 @@
 #include "cli/query_arguments.h"
 #include "cli/segment_shape_option.h"
 #include "cli/source_options.h"
+#include "client/catalog_write.h"
 #include "filters/sandbox/registered_filter.h"
 #include "plan/query.h"
 
@@ -71,13 +72,18 @@ void print_filter(const Json& response) {
 Status register_filter(const Arguments& arguments) {
   const std::filesystem::path path = arguments.get_text("LIBRARY");
   NEARCUT_ASSIGN_OR_RETURN(const std::string code, read_file(path));
-  return request_and_print(
-      arguments,
-      {.method = "POST",
-       .url = "/v1/filters?file=" + encode_url_component(path.filename().string()),
-       .content_type = "application/octet-stream",
-       .body = as_byte_span(code)},
-      print_registration);
+  const HttpRequest request{
+      .method = "POST",
+      .url = "/v1/filters?file=" + encode_url_component(path.filename().string()),
+      .content_type = kBinaryContentType,
+      .body = as_byte_span(code)};
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write,
+                           CatalogWrite::begin(connection, Role::register_filters));
+  NEARCUT_ASSIGN_OR_RETURN(const Json record,
+                           write.send_request(request).and_then(parse_json_response));
+  (arguments.has_value("--json") ? print_json : print_registration)(record);
+  return {};
 }
 
 Status list_filters(const Arguments& arguments) {

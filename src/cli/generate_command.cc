@@ -1,5 +1,6 @@
 #include "catalog/placement_map.h"
 #include "cli/commands.h"
+#include "cli/discard_confirmation.h"
 #include "cli/progress_line.h"
 #include "cli/segment_shape_option.h"
 #include "client/ingest/ingest_session.h"
@@ -7,6 +8,38 @@
 
 namespace nearcut {
 namespace {
+
+/// A node that fails between the synthesis and the commit held the only replica of its shards.
+constexpr int kMaxSynthesisCount = 4;
+
+/// Returns the committed version.
+Result<std::int64_t> synthesize_and_commit(IngestSession& session) {
+  const Dataset& dataset = session.get_dataset();
+  const std::int64_t segment_count = get_segment_count(dataset);
+  const std::int64_t shard_count = segment_count * std::ssize(dataset.variables);
+  ProgressLine progress;
+  const auto show_progress = [&](std::int64_t earlier_count, std::int64_t written_count) {
+    progress.show_fraction(static_cast<double>(earlier_count + written_count) /
+                               static_cast<double>(shard_count * kReplicaCount),
+                           fmt::format("generating {} segments", segment_count));
+  };
+  IngestOutcome outcome;
+  for (int count = 0; count < kMaxSynthesisCount; ++count) {
+    // An equal command may have committed the attempt, which the commit then reports.
+    if (const Status status = session.synthesize_shards(std::bind_front(show_progress, 0));
+        !status && status.error().code != ErrorCode::failed_precondition) {
+      return tl::make_unexpected(status.error());
+    }
+    NEARCUT_ASSIGN_OR_RETURN(outcome, session.commit(std::bind_front(show_progress, shard_count)));
+    if (outcome.committed_version > 0) {
+      return outcome.committed_version;
+    }
+  }
+  return make_error(ErrorCode::unavailable,
+                    "{} shards were lost before their second replica was written; repeat the "
+                    "command to continue",
+                    outcome.missing_shard_count);
+}
 
 Status generate_dataset(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const auto segment_shape, parse_segment_shape(arguments));
@@ -16,31 +49,19 @@ Status generate_dataset(const Arguments& arguments) {
       describe_synthetic_dataset(*arguments.find_integer("--days"),
                                  *arguments.find_number("--resolution"), seed, segment_shape));
   dataset.name = arguments.get_text("DATASET");
-  const std::int64_t segment_count = get_segment_count(dataset);
-  const auto replica_count =
-      static_cast<double>(segment_count * dataset.variables.size() * kReplicaCount);
-
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  std::optional<ProgressLine> progress(std::in_place);
-  const auto show_progress = [&](std::int64_t written_count) {
-    progress->show_fraction(std::min(static_cast<double>(written_count) / replica_count, 1.0),
-                            fmt::format("generating {} segments", segment_count));
+  const auto confirm_replacement = [&] {
+    return confirm_discard(connection, arguments, DiscardScope::latest_version);
   };
-  NEARCUT_ASSIGN_OR_RETURN(const auto session,
-                           IngestSession::begin(connection, {.dataset = dataset,
-                                                             .synthetic_seed = seed,
-                                                             .on_commit_progress = show_progress}));
-  NEARCUT_ASSIGN_OR_RETURN(const IngestOutcome outcome, session->commit());
-  progress.reset();
-  if (outcome.committed_version == 0) {
-    return make_error(ErrorCode::unavailable,
-                      "{} shards were lost before their second replica was written; repeat the "
-                      "command to continue",
-                      outcome.missing_shard_count);
-  }
+  NEARCUT_ASSIGN_OR_RETURN(
+      const auto session,
+      IngestSession::begin(connection, {.dataset = dataset,
+                                        .synthetic_seed = seed,
+                                        .confirm_replacement = confirm_replacement}));
+  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t version, synthesize_and_commit(*session));
   fmt::print(stderr, "generated version {} of dataset '{}': {} x {} x {} cells in {} segments\n",
-             outcome.committed_version, dataset.name, dataset.grid.time->size(),
-             dataset.grid.lat->size(), dataset.grid.lon->size(), segment_count);
+             version, dataset.name, dataset.grid.time->size(), dataset.grid.lat->size(),
+             dataset.grid.lon->size(), get_segment_count(dataset));
   return {};
 }
 
@@ -68,7 +89,8 @@ Command make_generate_command() {
                           .type = ValueType::integer,
                           .value_name = "N",
                           .default_value = "0"},
-                         make_segment_shape_option()},
+                         make_segment_shape_option(),
+                         make_yes_flag()},
           .run = generate_dataset};
 }
 

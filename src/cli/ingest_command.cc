@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "cli/argument_text.h"
 #include "cli/commands.h"
+#include "cli/discard_confirmation.h"
 #include "cli/progress_line.h"
 #include "cli/segment_shape_option.h"
 #include "cli/source_options.h"
@@ -113,7 +114,7 @@ std::string format_summary(const IngestOptions& options, const IngestSummary& su
   return text;
 }
 
-Result<IngestSummary> ingest_with_progress(IngestOptions options) {
+Result<IngestSummary> ingest_with_progress(const Arguments& arguments, IngestOptions options) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   std::optional<ProgressLine> progress(std::in_place);
   options.report_progress = [&](double fraction, std::string_view text) {
@@ -123,12 +124,16 @@ Result<IngestSummary> ingest_with_progress(IngestOptions options) {
     progress.emplace();
     fmt::print(stderr, "warning: {}\n", escape_control_characters(message));
   };
+  options.confirm_replacement = [&] {
+    progress.emplace();
+    return confirm_discard(connection, arguments, DiscardScope::latest_version);
+  };
   return ingest_sources(connection, options);
 }
 
 Status run_ingest(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const IngestOptions options, parse_options(arguments));
-  NEARCUT_ASSIGN_OR_RETURN(const IngestSummary summary, ingest_with_progress(options));
+  NEARCUT_ASSIGN_OR_RETURN(const IngestSummary summary, ingest_with_progress(arguments, options));
   fmt::print(stderr, "{}\n", escape_control_characters(format_summary(options, summary)));
   return {};
 }
@@ -162,8 +167,9 @@ Command make_ingest_command() {
             .type = ValueType::flag},
            {.name = "--replace",
             .help =
-                "Replace the dataset even if the files lack some of its steps, cells or variables",
+                "Discard the whole dataset, even if the files hold less data or other quantities",
             .type = ValueType::flag},
+           make_yes_flag(),
            {.name = "--standard-name",
             .help = "Correct the CF standard_name of a variable; an empty NAME removes it",
             .value_name = "VARIABLE=NAME",

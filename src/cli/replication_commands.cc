@@ -5,7 +5,7 @@
 
 #include "cli/output.h"
 #include "cli/progress_line.h"
-#include "client/connection.h"
+#include "client/catalog_write.h"
 #include "client/retry.h"
 
 namespace nearcut {
@@ -54,16 +54,18 @@ Status drain_node(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   const std::string node_id = arguments.get_text("NODE");
   const bool is_cancel = arguments.has_value("--cancel");
-  NEARCUT_RETURN_IF_ERROR(connection.request_json(
-      is_cancel ? "DELETE" : "PUT", "/v1/replication/draining/" + encode_url_component(node_id)));
+  NEARCUT_RETURN_IF_ERROR(write_json(connection, Role::admin, is_cancel ? "DELETE" : "PUT",
+                                     "/v1/replication/draining/" + encode_url_component(node_id),
+                                     nullptr));
   return arguments.has_value("--wait") && !is_cancel ? wait_until_drained(connection, node_id)
                                                      : Status{};
 }
 
 Status remove_node(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-  NEARCUT_RETURN_IF_ERROR(connection.request_json(
-      "DELETE", "/v1/cluster/nodes/" + encode_url_component(arguments.get_text("NODE"))));
+  NEARCUT_RETURN_IF_ERROR(
+      write_json(connection, Role::admin, "DELETE",
+                 "/v1/cluster/nodes/" + encode_url_component(arguments.get_text("NODE")), nullptr));
   return {};
 }
 

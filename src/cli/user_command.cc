@@ -10,7 +10,7 @@
 #include "cli/argument_text.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "client/connection.h"
+#include "client/catalog_write.h"
 
 namespace nearcut {
 namespace {
@@ -30,7 +30,7 @@ constexpr auto kLimitOptions = std::to_array<LimitOption>({
 Result<Json> send_user_request(const Connection& connection, std::string_view method,
                                const Arguments& arguments, const Json& body) {
   NEARCUT_ASSIGN_OR_RETURN(const std::string name, normalize_user_name(arguments.get_text("NAME")));
-  return connection.request_json(method, "/v1/users/" + name, body);
+  return write_json(connection, Role::admin, method, "/v1/users/" + name, body);
 }
 
 Status change_user(std::string_view method, const Json& body, const Arguments& arguments) {
@@ -159,7 +159,7 @@ Command make_user_command() {
                .summary = "Delete a user",
                .examples = {"nearcut user delete alice"},
                .parameters = {name},
-               .run = std::bind_front(change_user, "DELETE", Json::object())},
+               .run = std::bind_front(change_user, "DELETE", Json())},
           }};
 }
 

@@ -40,8 +40,8 @@ class Connection {
 
   /// Sends `request`, whose `url` is a path such as "/v1/datasets", with the token. It moves on to
   /// the next gateway, trying each once, while one is unreachable, paused or answers 503, so the
-  /// request must be idempotent. Once `on_body` has received bytes, a failure is returned instead,
-  /// and the next request starts at the next gateway.
+  /// request must be a read or part of a CatalogWrite. Once `on_body` has received bytes, a failure
+  /// is returned instead, and the next request starts at the next gateway.
   [[nodiscard]] Result<HttpResponse> send_to_gateway(HttpRequest request) const;
 
   /// Sends `request`, whose `url` is absolute, once, with the token.

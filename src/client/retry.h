@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/result.h"
-#include "net/http_client.h"
+#include "client/connection.h"
 
 namespace nearcut {
 
@@ -38,6 +38,19 @@ template <typename Operation>
     status.error().code = ErrorCode::unavailable;
   }
   return status;
+}
+
+/// Sends the idempotent `request` with retry_during_failover(). Returns a successful response.
+[[nodiscard]] inline Result<HttpResponse> send_during_failover(const Connection& connection,
+                                                               const HttpRequest& request) {
+  return retry_during_failover([&]() -> Result<HttpResponse> {
+    if (request.is_cancelled && request.is_cancelled()) {
+      return make_error(ErrorCode::cancelled, "the request to {} was cancelled", request.url);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(HttpResponse response, connection.send_to_gateway(request));
+    NEARCUT_RETURN_IF_ERROR(check_retryable_response(response));
+    return response;
+  });
 }
 
 }  // namespace nearcut

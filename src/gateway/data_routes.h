@@ -6,8 +6,9 @@
 
 namespace nearcut {
 
-/// /v1/datasets: lists, describes, restricts and deletes datasets.
-void add_dataset_routes(DataContext& data);
+/// /v1/datasets: lists and describes datasets.
+void add_dataset_routes(HttpServer& server, DataCatalog& catalog, CatalogLease& lease,
+                        VersionResolver& resolver);
 
 /// /v1/replication: describes the state of the replicas, and drains and removes nodes.
 void add_replication_routes(DataContext& data);

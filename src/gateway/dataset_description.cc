@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "catalog/data_transactions.h"
 #include "formats/result/description.h"
 #include "storage/segment_store.h"
 
@@ -87,6 +88,7 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
     }
   }
   description["readable_versions"] = readable_versions;
+  description["owner"] = get_version_owner(snapshot.get_dataset(dataset.name), version.version());
   description["allowed_users"] = snapshot.get_dataset(dataset.name).allowed_users();
   return description;
 }

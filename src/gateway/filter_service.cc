@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "service/catalog_lease.h"
+#include "service/write_requests.h"
 
 namespace nearcut {
 namespace {
@@ -115,41 +116,41 @@ Result<Json> FilterService::find_record(const std::string& name,
                     names.empty() ? "there are none" : join_names(names));
 }
 
-Result<Json> FilterService::commit_version(const Json& manifest, const User& user) {
+Result<PlannedWrite> FilterService::plan_registration(const Json& manifest,
+                                                      const User& user) const {
   const std::string name = manifest.at("name");
-  while (true) {
-    NEARCUT_RETURN_IF_ERROR(context_.catalog.refresh(kFiltersPrefix));
-    const auto entries = context_.catalog.list_entries(get_filter_prefix(name));
-    if (!entries.empty()) {
-      Result<Json> latest = parse_record(entries.back());
-      if (!latest || latest->at("manifest").at("code_sha256") == manifest.at("code_sha256")) {
-        return latest;
-      }
-      NEARCUT_RETURN_IF_ERROR(check_owner(entries.front(), user));
+  const auto entries = context_.catalog.list_entries(get_filter_prefix(name));
+  if (!entries.empty()) {
+    NEARCUT_ASSIGN_OR_RETURN(const Json latest, parse_record(entries.back()));
+    if (latest.at("manifest").at("code_sha256") == manifest.at("code_sha256")) {
+      return PlannedWrite{.response = entries.back()->key};
     }
-    const std::int64_t version = std::ssize(entries) + 1;
-    const std::string key = get_version_key(name, version);
-    const Json record = {
-        {"name", name}, {"version", version}, {"user", user.name}, {"manifest", manifest}};
-    NEARCUT_ASSIGN_OR_RETURN(const TransactionResult result,
-                             context_.etcd.commit_transaction(
-                                 {.conditions = {{key, 0}}, .puts = {{key, format_json(record)}}}));
-    if (result.is_committed) {
-      log_info("user '{}' registered version {} of filter '{}'", user.name, version, name);
-      return Result<Json>(tl::in_place, record);
-    }
+    NEARCUT_RETURN_IF_ERROR(check_owner(entries.front(), user));
   }
+  const std::int64_t version = std::ssize(entries) + 1;
+  const std::string key = get_version_key(name, version);
+  const Json record = {
+      {"name", name}, {"version", version}, {"user", user.name}, {"manifest", manifest}};
+  return PlannedWrite{{.conditions = {{key, 0}}, .puts = {{key, format_json(record)}}}, key};
 }
 
 Status FilterService::register_filter(HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const std::string code, exchange.read_text(kMaxFilterCodeBytes));
+  NEARCUT_ASSIGN_OR_RETURN(const WriteToken token, read_write_token(exchange, context_.etcd, code));
   const std::string label =
       escape_control_characters(exchange.find_query_parameter("file").value_or("upload"));
   NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
                            pool_->reserve_memory(label, get_inspection_memory_bytes(code.size())));
   NEARCUT_ASSIGN_OR_RETURN(const Json manifest, inspect_filter_code(label, code));
   NEARCUT_RETURN_IF_ERROR(data_.store_blob(code));
-  NEARCUT_ASSIGN_OR_RETURN(const Json record, commit_version(manifest, exchange.get_user()));
+  const std::string name = manifest.at("name");
+  NEARCUT_ASSIGN_OR_RETURN(
+      const std::string key,
+      commit_write(context_.etcd, context_.catalog, get_write_log_key(ResourceKind::filter, name),
+                   token, [&] { return plan_registration(manifest, exchange.get_user()); }));
+  NEARCUT_ASSIGN_OR_RETURN(const Json record, parse_record(context_.catalog.find_entry(key)));
+  log_info("user '{}' registered version {} of filter '{}'", exchange.get_user().name,
+           format_json(record.at("version")), name);
   NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.publish_writes());
   return exchange.send_json(record);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/periodic_task.h"
+#include "catalog/write_log.h"
 #include "filters/sandbox/registered_filter.h"
 #include "replica/data_service.h"
 
@@ -21,8 +22,8 @@ class FilterService final : public Service {
  private:
   /// Returns the record of `version`, or else of the latest version.
   Result<Json> find_record(const std::string& name, std::optional<std::int64_t> version);
-  /// Returns the record of the latest version, after adding one unless it has `manifest`.
-  Result<Json> commit_version(const Json& manifest, const User& user);
+  /// Adds a version unless the latest one has `manifest`. The response is that version's key.
+  Result<PlannedWrite> plan_registration(const Json& manifest, const User& user) const;
 
   Status register_filter(HttpExchange& exchange);
   Status list_filters(HttpExchange& exchange);

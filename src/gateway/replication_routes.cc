@@ -5,6 +5,8 @@
 #include "catalog/placement_transactions.h"
 #include "gateway/data_routes.h"
 #include "replica/data_messages.h"
+#include "service/catalog_lease.h"
+#include "service/write_requests.h"
 
 namespace nearcut {
 namespace {
@@ -88,6 +90,16 @@ Status show_replication(DataContext& data, HttpExchange& exchange) {
   return exchange.send_json(description);
 }
 
+Status write_node(DataContext& data, const HttpExchange& exchange, std::string_view operation,
+                  const DataCatalog::TransactionBuilder& build) {
+  NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
+                           read_write_token(exchange, data.node.etcd, operation));
+  NEARCUT_RETURN_IF_ERROR(data.catalog.commit_write(
+      get_write_log_key(ResourceKind::node, exchange.get_path_parameter("node")), token,
+      [&](const DataSnapshot& snapshot) { return build(snapshot).map(make_planned_write); }));
+  return data.node.catalog_lease.publish_writes();
+}
+
 Status set_draining(DataContext& data, HttpExchange& exchange, bool is_draining) {
   const NodeId& id = exchange.get_path_parameter("node");
   const auto edit = [&](PlacementMap& map) -> Status {
@@ -102,7 +114,10 @@ Status set_draining(DataContext& data, HttpExchange& exchange, bool is_draining)
     }
     return {};
   };
-  NEARCUT_RETURN_IF_ERROR(update_placement(data.catalog, data.node.membership, edit));
+  NEARCUT_RETURN_IF_ERROR(write_node(
+      data, exchange, is_draining ? "drain" : "cancel drain", [&](const DataSnapshot& snapshot) {
+        return build_placement_transaction(snapshot, *data.node.membership.get_members(), edit);
+      }));
   log_info("user '{}' set draining={} on node '{}'", exchange.get_user().name, is_draining, id);
   return show_replication(data, exchange);
 }
@@ -117,12 +132,12 @@ Status stop_draining(DataContext& data, HttpExchange& exchange) {
 
 Status remove_node(DataContext& data, HttpExchange& exchange) {
   const NodeId& id = exchange.get_path_parameter("node");
-  NEARCUT_RETURN_IF_ERROR(data.catalog.read_snapshot());
-  if (!data.node.membership.find_member(id)) {
-    return make_error(ErrorCode::not_found, "'{}' is not a storage or compute node of this cluster",
-                      id);
-  }
   const auto remove_if_unused = [&](const DataSnapshot& snapshot) -> Result<Transaction> {
+    const CatalogCache::Entry registration = data.node.catalog.find_entry(get_node_record_key(id));
+    if (!registration) {
+      return make_error(ErrorCode::not_found,
+                        "'{}' is not a storage or compute node of this cluster", id);
+    }
     const auto group_count =
         std::ranges::count_if(snapshot.placement->groups,
                               [&](const PlacementGroup& group) { return group.has_holder(id); });
@@ -135,10 +150,11 @@ Status remove_node(DataContext& data, HttpExchange& exchange) {
     if (data.node.rpc.call_and_wait(id, {.type = kProbeReplica}, kWriteRequestTimeout)) {
       return make_error(ErrorCode::failed_precondition, "node '{}' is running; stop it first", id);
     }
-    return Transaction{.conditions = {snapshot.require_unchanged(get_placement_key())},
+    return Transaction{.conditions = {snapshot.require_unchanged(get_placement_key()),
+                                      {registration->key, registration->mod_revision}},
                        .deleted_keys = {get_node_record_key(id), get_node_liveness_key(id)}};
   };
-  NEARCUT_RETURN_IF_ERROR(data.catalog.update_records(remove_if_unused));
+  NEARCUT_RETURN_IF_ERROR(write_node(data, exchange, "remove", remove_if_unused));
   log_info("user '{}' removed node '{}'", exchange.get_user().name, id);
   return {};
 }

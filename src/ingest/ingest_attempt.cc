@@ -1,21 +1,42 @@
 #include "ingest/ingest_attempt.h"
 
 #include "catalog/data_transactions.h"
+#include "catalog/dataset_changes.h"
 
 namespace nearcut {
 
-Result<IngestAttempt> load_ingest_attempt(DataContext& data, const std::string& generation,
+Result<IngestAttempt> load_ingest_attempt(DataCatalog& catalog, VersionResolver& resolver,
+                                          const std::string& generation,
                                           std::int64_t min_placement_epoch) {
-  auto snapshot = data.catalog.get_snapshot();
+  auto snapshot = catalog.get_snapshot();
   if (!snapshot->find_ingest(generation) || snapshot->placement->epoch < min_placement_epoch) {
-    NEARCUT_ASSIGN_OR_RETURN(snapshot, data.catalog.read_snapshot());
+    NEARCUT_ASSIGN_OR_RETURN(snapshot, catalog.read_snapshot());
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto entry, snapshot->find_ingest(generation));
   const IngestRecord& record = entry.second;
-  NEARCUT_ASSIGN_OR_RETURN(
-      auto dataset, data.resolver.load_version(record.version(), record.extent().time_begin()));
+  NEARCUT_ASSIGN_OR_RETURN(auto dataset,
+                           resolver.load_version(record.version(), record.extent().time_begin()));
   return IngestAttempt{record, std::move(dataset), convert_to_extent(record.extent()),
                        std::move(snapshot)};
+}
+
+Result<IngestRecord> find_permitted_ingest(const DataSnapshot& snapshot,
+                                           std::string_view generation, const User& user) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto entry, snapshot.find_ingest(generation));
+  const IngestRecord& ingest = entry.second;
+  NEARCUT_RETURN_IF_ERROR(check_ingest_base(snapshot, ingest));
+  NEARCUT_RETURN_IF_ERROR(check_ingest_permission(snapshot, ingest.version().name(),
+                                                  ingest.extent().time_begin() > 0, user));
+  return ingest;
+}
+
+Status check_ingest_permission(const DataSnapshot& snapshot, const std::string& name,
+                               bool is_append, const User& user) {
+  NEARCUT_RETURN_IF_ERROR(check_dataset_access(snapshot, name, user));
+  const DatasetRecord& record = snapshot.get_dataset(name);
+  return is_append || !record.has_latest()
+             ? Status{}
+             : check_version_owner(snapshot, record.latest(), user, "replace");
 }
 
 }  // namespace nearcut

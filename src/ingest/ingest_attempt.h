@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "replica/data_context.h"
+#include "replica/version_resolver.h"
 
 namespace nearcut {
 
@@ -18,8 +18,19 @@ struct IngestAttempt {
 };
 
 /// Consults etcd only if the cached records lack the attempt or the map of `min_placement_epoch`.
-[[nodiscard]] Result<IngestAttempt> load_ingest_attempt(DataContext& data,
+[[nodiscard]] Result<IngestAttempt> load_ingest_attempt(DataCatalog& catalog,
+                                                        VersionResolver& resolver,
                                                         const std::string& generation,
                                                         std::int64_t min_placement_epoch = 0);
+
+/// Returns the record of attempt `generation` if it can still commit and `user` may continue it.
+[[nodiscard]] Result<IngestRecord> find_permitted_ingest(const DataSnapshot& snapshot,
+                                                         std::string_view generation,
+                                                         const User& user);
+
+/// Any user with access to dataset `name` may create it or append to it, and its owner may replace
+/// it.
+[[nodiscard]] Status check_ingest_permission(const DataSnapshot& snapshot, const std::string& name,
+                                             bool is_append, const User& user);
 
 }  // namespace nearcut

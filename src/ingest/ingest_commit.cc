@@ -1,143 +1,75 @@
 #include "ingest/ingest_commit.h"
 
 #include "base/log.h"
-#include "base/text.h"
 #include "catalog/data_transactions.h"
-#include "catalog/placement_transactions.h"
+#include "ingest/ingest_attempt.h"
 #include "replica/data_messages.h"
-#include "service/catalog_lease.h"
+#include "service/path_parameters.h"
 
 namespace nearcut {
-namespace {
 
-/// The combined responses of all storage nodes.
-struct JobSummary {
-  CommitProgress progress;
-  std::set<NodeId> unreachable_nodes;
-  /// The errors of the nodes that answered, but could not reach etcd or a peer.
-  std::map<NodeId, std::string> isolated_nodes;
-};
-
-Status add_response(const NodeId& id, const CommitJobResponse& response, JobSummary& summary) {
-  CommitProgress& progress = summary.progress;
-  progress.set_is_running(progress.is_running() || response.is_running());
-  progress.set_missing_replica_count(progress.missing_replica_count() +
-                                     response.missing_shard_count());
-  progress.set_written_replica_count(progress.written_replica_count() +
-                                     response.written_shard_count());
-  if (response.error_code().empty()) {
-    return {};
-  }
-  progress.set_is_running(true);
-  switch (const ErrorCode code = parse_error_code(response.error_code())) {
-    case ErrorCode::unavailable:
-      summary.isolated_nodes[id] = response.error_message();
-      return {};
-    // The map or the attempt has changed, which the next call finds in the records.
-    case ErrorCode::cancelled:
-      return {};
-    default:
-      return make_error(code, "node '{}': {}", id, response.error_message());
-  }
-}
-
-/// An unreachable node explains the failures of its peers. Otherwise a link is cut, and excluding
-/// one of its ends is enough; if a live node is excluded already, the cause is another one.
-Result<std::set<NodeId>> choose_nodes_to_exclude(const JobSummary& summary, const PlacementMap& map,
-                                                 const Membership& membership) {
-  if (!summary.unreachable_nodes.empty() || summary.isolated_nodes.empty()) {
-    return summary.unreachable_nodes;
-  }
-  const auto& [isolated_id, message] = *summary.isolated_nodes.begin();
-  for (const auto& [id, epoch] : map.excluded_nodes) {
-    if (const auto member = membership.find_member(id); member && member->is_live) {
-      return make_error(ErrorCode::unavailable, "node '{}': {}", isolated_id, message);
+Result<CommitProgress> IngestCommitter::advance_commit(const CommitRequest& request) const {
+  Result<CommitProgress> progress = advance_open_attempt(request);
+  if (!progress && progress.error().code == ErrorCode::failed_precondition) {
+    NEARCUT_ASSIGN_OR_RETURN(const std::int64_t version, find_earlier_commit(request));
+    if (version > 0) {
+      progress = CommitProgress();
+      progress->set_committed_version(version);
     }
   }
-  return std::set{isolated_id};
-}
-
-Result<CommitProgress> poll_jobs(DataContext& data, const PlacementMap& map,
-                                 const CommitJobRequest& request) {
-  const std::set<NodeId> replica_nodes = list_replica_nodes(map);
-  const std::vector<NodeId> nodes(replica_nodes.begin(), replica_nodes.end());
-  const auto messages = data.node.rpc.call_all_and_wait(
-      nodes, kRunCommitJob, request.SerializeAsString(), kWriteRequestTimeout);
-  JobSummary summary;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    if (!messages[index]) {
-      summary.unreachable_nodes.insert(nodes[index]);
-      continue;
-    }
-    NEARCUT_ASSIGN_OR_RETURN(const auto response,
-                             parse_header<CommitJobResponse>(*messages[index]));
-    NEARCUT_RETURN_IF_ERROR(add_response(nodes[index], response, summary));
-  }
-  NEARCUT_ASSIGN_OR_RETURN(const auto failed_nodes,
-                           choose_nodes_to_exclude(summary, map, data.node.membership));
-  if (!failed_nodes.empty()) {
-    log_warning("writing around storage nodes: {}",
-                join_names({failed_nodes.begin(), failed_nodes.end()}));
-    summary.progress.set_is_running(true);
-    NEARCUT_RETURN_IF_ERROR(
-        update_placement(data.catalog, data.node.membership, [&](PlacementMap& current) {
-          return current.epoch == map.epoch ? exclude_nodes(current, failed_nodes) : Status{};
-        }));
-  }
-  return summary.progress;
-}
-
-/// Does not set the committed version.
-Result<CommitProgress> complete_and_publish(DataContext& data, const std::string& generation,
-                                            const std::string& commit_id) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data.catalog.read_snapshot());
-  NEARCUT_ASSIGN_OR_RETURN(const auto entry, snapshot->find_ingest(generation));
-  NEARCUT_RETURN_IF_ERROR(check_ingest_base(*snapshot, entry.second));
-  const PlacementMap& map = *snapshot->placement;
-  CommitJobRequest request;
-  request.set_generation(generation);
-  request.set_placement_epoch(map.epoch);
-  CommitProgress synthesis;
-  if (entry.second.has_synthetic_seed()) {
-    request.set_is_synthesis(true);
-    NEARCUT_ASSIGN_OR_RETURN(synthesis, poll_jobs(data, map, request));
-    if (synthesis.is_running()) {
-      return synthesis;
-    }
-  }
-  request.set_is_synthesis(false);
-  request.set_commit_id(commit_id);
-  NEARCUT_ASSIGN_OR_RETURN(CommitProgress progress, poll_jobs(data, map, request));
-  progress.set_written_replica_count(progress.written_replica_count() +
-                                     synthesis.written_replica_count());
-  if (!progress.is_running() && progress.missing_replica_count() == 0) {
-    progress.set_is_running(true);
-    NEARCUT_RETURN_IF_ERROR(data.catalog.update_records([&](const DataSnapshot& current) {
-      return build_commit_transaction(current, generation, map.epoch, get_record_time());
-    }));
+  if (progress && progress->committed_version() > 0) {
+    NEARCUT_RETURN_IF_ERROR(lease_.publish_writes());
   }
   return progress;
 }
 
-}  // namespace
-
-Result<CommitProgress> advance_commit(DataContext& data, const std::string& generation,
-                                      const std::string& commit_id) {
-  Result<CommitProgress> progress = complete_and_publish(data, generation, commit_id);
-  // An attempt that is no longer open may have been committed by another request.
-  if (!progress && progress.error().code == ErrorCode::failed_precondition) {
-    NEARCUT_RETURN_IF_ERROR(data.catalog.read_snapshot());
-  }
-  const auto snapshot = data.catalog.get_snapshot();
-  const VersionRecord* version = find_committed_version(*snapshot, generation);
-  if (version == nullptr) {
+Result<CommitProgress> IngestCommitter::advance_open_attempt(const CommitRequest& request) const {
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, catalog_.read_snapshot());
+  NEARCUT_ASSIGN_OR_RETURN(const IngestRecord ingest,
+                           find_permitted_ingest(*snapshot, request.generation, request.user));
+  const PlacementMap& map = *snapshot->placement;
+  NEARCUT_ASSIGN_OR_RETURN(
+      CommitProgress progress,
+      poller_.poll_jobs(kRunCommitJob, map, request.generation, request.commit_id));
+  if (progress.is_running() || progress.missing_replica_count() > 0) {
     return progress;
   }
-  NEARCUT_RETURN_IF_ERROR(data.node.catalog_lease.publish_writes());
-  log_info("committed version {} of dataset '{}'", version->version(), version->name());
-  CommitProgress committed;
-  committed.set_committed_version(version->version());
-  return committed;
+  const VersionRecord& version = ingest.version();
+  const auto plan_commit = [&](const DataSnapshot& current) -> Result<PlannedWrite> {
+    NEARCUT_RETURN_IF_ERROR(find_permitted_ingest(current, request.generation, request.user));
+    NEARCUT_ASSIGN_OR_RETURN(
+        Transaction transaction,
+        build_commit_transaction(current, request.generation, map.epoch, get_record_time()));
+    if (transaction.puts.empty()) {
+      return make_error(ErrorCode::cancelled, "placement_epoch={} is outdated", map.epoch);
+    }
+    return PlannedWrite{std::move(transaction), std::to_string(version.version())};
+  };
+  // The open attempt is the precondition, so the token has no revision.
+  const auto response =
+      catalog_.commit_write(get_write_log_key(ResourceKind::dataset, version.name()),
+                            {.write_id = request.generation}, plan_commit);
+  if (!response && response.error().code == ErrorCode::cancelled) {
+    progress.set_is_running(true);
+    return progress;
+  }
+  NEARCUT_RETURN_IF_ERROR(response);
+  log_info("user '{}' committed version {} of dataset '{}'", request.user.name, version.version(),
+           version.name());
+  progress.set_committed_version(version.version());
+  return progress;
+}
+
+Result<std::int64_t> IngestCommitter::find_earlier_commit(const CommitRequest& request) const {
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, catalog_.read_snapshot());
+  if (const VersionRecord* version = find_committed_version(*snapshot, request.generation)) {
+    return version->version();
+  }
+  NEARCUT_ASSIGN_OR_RETURN(
+      const auto response,
+      catalog_.read_write_response(get_write_log_key(ResourceKind::dataset, request.dataset_name),
+                                   request.generation));
+  return parse_index_parameter("version", response.value_or("0"));
 }
 
 }  // namespace nearcut

@@ -7,11 +7,11 @@
 #include "catalog/dataset_codec.h"
 #include "catalog/dataset_validation.h"
 #include "catalog/placement_transactions.h"
+#include "ingest/ingest_attempt.h"
 
 namespace nearcut {
 namespace {
 
-constexpr std::size_t kIdentifierBytes = 12;
 /// Every node receives each renewal, so clients do not decide how often one is written.
 constexpr std::int64_t kMaxRenewalIntervalSeconds = 10;
 
@@ -25,34 +25,67 @@ bool is_append(const Dataset& dataset) {
   return dataset.extents.size() > 1 || dataset.omitted_step_count > 0;
 }
 
-Status check_append(DataContext& data, const DatasetRecord& record, const Dataset& dataset) {
-  if (!record.has_latest() || record.latest().uuid() != dataset.uuid ||
-      record.last_version() != dataset.version) {
-    return make_changed_dataset_error(dataset.name, dataset.version);
-  }
-  NEARCUT_ASSIGN_OR_RETURN(const auto base, dataset.omitted_step_count > 0
-                                                ? data.resolver.load_suffix(record.latest())
-                                                : data.resolver.load_version(record.latest()));
-  return validate_append(*base, dataset);
+DataOrigin get_origin(bool is_synthetic) {
+  return is_synthetic ? DataOrigin::synthetic : DataOrigin::ingested;
 }
 
-Status check_replacement(DataContext& data, const DatasetRecord& record, const Dataset& dataset,
-                         const BeginIngestRequest& request) {
+/// Equal requests share a key until the dataset changes or its attempts are aborted.
+std::string get_attempt_key(BeginIngestRequest request, const DatasetRecord& record) {
+  // The permission does not change what the attempt writes, so it does not prevent joining it.
+  request.clear_may_discard_data();
+  return get_ingest_key(fmt::format("{}-{}",
+                                    compute_sha256(as_byte_span(request.SerializeAsString())),
+                                    record.last_version() + 1 + record.abort_count()));
+}
+
+}  // namespace
+
+IngestOpener::IngestOpener(DataCatalog& catalog, const Membership& membership,
+                           VersionResolver& resolver, BlobService& blobs,
+                           std::chrono::seconds ingest_timeout)
+    : catalog_(catalog),
+      membership_(membership),
+      resolver_(resolver),
+      blobs_(blobs),
+      renewal_interval_seconds_(
+          std::clamp<std::int64_t>(ingest_timeout.count() / 4, 1, kMaxRenewalIntervalSeconds)) {}
+
+Status IngestOpener::validate_successor(const DataSnapshot& snapshot, const Dataset& dataset,
+                                        const BeginIngestRequest& request, const User& user) const {
+  NEARCUT_RETURN_IF_ERROR(
+      check_ingest_permission(snapshot, dataset.name, is_append(dataset), user));
+  if (request.has_synthetic_seed() && !has_synthetic_structure(dataset)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "dataset '{}' lacks the grid or variables of synthetic data", dataset.name);
+  }
+  const DatasetRecord& record = snapshot.get_dataset(dataset.name);
+  const VersionRecord& latest = record.latest();
+  if (is_append(dataset)) {
+    if (!record.has_latest() || latest.uuid() != dataset.uuid ||
+        latest.version() != dataset.version) {
+      return make_changed_dataset_error(dataset.name, dataset.version);
+    }
+    if (request.has_synthetic_seed() && !latest.is_synthetic()) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "dataset '{}' holds ingested data, to which synthetic steps cannot be appended",
+          dataset.name);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const auto base, dataset.omitted_step_count > 0
+                                                  ? resolver_.load_suffix(latest)
+                                                  : resolver_.load_version(latest));
+    return validate_append(*base, dataset);
+  }
   if (!record.has_latest() || request.may_discard_data()) {
     return {};
   }
-  const auto get_origin = [](bool is_synthetic) {
-    return is_synthetic ? DataOrigin::synthetic : DataOrigin::ingested;
-  };
-  NEARCUT_ASSIGN_OR_RETURN(const auto existing, data.resolver.load_version(record.latest()));
-  return validate_replacement(*existing, get_origin(record.latest().is_synthetic()), dataset,
+  NEARCUT_ASSIGN_OR_RETURN(const auto existing, resolver_.load_version(latest));
+  return validate_replacement(*existing, get_origin(latest.is_synthetic()), dataset,
                               get_origin(request.has_synthetic_seed()));
 }
 
-/// Writes the blobs of `ingest` that `base` does not have. A request that joins the attempt writes
-/// them again, because the one that began it may have failed first.
-Status send_metadata(DataContext& data, const PlacementMap& map, const IngestRecord& ingest,
-                     Dataset dataset, const VersionRecord& base) {
+Status IngestOpener::send_metadata(const PlacementMap& map, const IngestRecord& ingest,
+                                   Dataset dataset, const VersionRecord& base) const {
   dataset.uuid = ingest.version().uuid();
   dataset.extents.back().generation = ingest.extent().generation();
   const IngestPlan plan = plan_ingest_attempt(std::move(dataset), base);
@@ -62,21 +95,18 @@ Status send_metadata(DataContext& data, const PlacementMap& map, const IngestRec
       blobs.emplace_back(blob);
     }
   }
-  NEARCUT_RETURN_IF_ERROR(data.blobs.send_blobs(map, blobs));
+  NEARCUT_RETURN_IF_ERROR(blobs_.send_blobs(map, blobs));
   return {};
 }
 
-}  // namespace
-
-IngestState describe_ingest(const DataContext& data, const IngestRecord& ingest) {
+IngestState IngestOpener::describe_ingest(const IngestRecord& ingest) const {
   IngestState state;
   state.set_uuid(ingest.version().uuid());
   state.set_version(ingest.version().version());
   state.set_generation(ingest.extent().generation());
-  state.set_renewal_interval_seconds(std::clamp<std::int64_t>(
-      data.node.config.ingest_timeout.count() / 4, 1, kMaxRenewalIntervalSeconds));
-  state.set_placement_map(serialize_placement_map(*data.catalog.get_snapshot()->placement));
-  const auto members = data.node.membership.get_members();
+  state.set_renewal_interval_seconds(renewal_interval_seconds_);
+  state.set_placement_map(serialize_placement_map(*catalog_.get_snapshot()->placement));
+  const auto members = membership_.get_members();
   for (const Member& member : *members) {
     if (member.role == NodeRole::storage) {
       IngestState::Node& node = *state.add_storage_nodes();
@@ -87,51 +117,61 @@ IngestState describe_ingest(const DataContext& data, const IngestRecord& ingest)
   return state;
 }
 
-Result<IngestState> open_attempt(DataContext& data, BeginIngestRequest request, const User& user) {
+Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const User& user,
+                                               const WriteToken& token) const {
   NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, parse_dataset(request.dataset()));
-  if (request.has_synthetic_seed() && !has_synthetic_structure(dataset)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "dataset '{}' lacks the grid or variables of synthetic data", dataset.name);
+  NEARCUT_ASSIGN_OR_RETURN(const auto base, update_placement(catalog_, membership_));
+  NEARCUT_RETURN_IF_ERROR(validate_successor(*base, dataset, request, user));
+  if (request.is_dry_run()) {
+    return IngestState();
   }
-  NEARCUT_ASSIGN_OR_RETURN(auto snapshot, update_placement(data.catalog, data.node.membership));
-  NEARCUT_RETURN_IF_ERROR(check_dataset_access(*snapshot, dataset.name, user));
-  const DatasetRecord record = snapshot->get_dataset(dataset.name);
-  if (is_append(dataset)) {
-    NEARCUT_RETURN_IF_ERROR(check_append(data, record, dataset));
-  } else {
-    NEARCUT_RETURN_IF_ERROR(check_replacement(data, record, dataset, request));
-    dataset.uuid = generate_random_hex(kIdentifierBytes);
+  const DatasetRecord& record = base->get_dataset(dataset.name);
+  if (!is_append(dataset)) {
+    dataset.uuid = generate_record_id();
   }
   dataset.version = record.last_version() + 1;
-  dataset.extents.back().generation = generate_random_hex(kIdentifierBytes);
+  dataset.extents.back().generation = generate_record_id();
   IngestRecord proposal = plan_ingest_attempt(dataset, record.latest()).record;
   if (request.has_synthetic_seed()) {
     proposal.set_synthetic_seed(request.synthetic_seed());
     proposal.mutable_version()->set_is_synthetic(true);
   }
-  proposal.set_placement_epoch(snapshot->placement->epoch);
+  proposal.set_placement_epoch(base->placement->epoch);
   proposal.set_renewal_time(get_record_time());
+  proposal.set_user(user.name);
+  proposal.set_abort_count(record.abort_count());
 
-  // The permission does not change what the attempt writes, so it does not prevent joining it.
-  request.clear_may_discard_data();
-  const std::string request_hash = compute_sha256(as_byte_span(request.SerializeAsString()));
-  const std::string key = get_ingest_key(fmt::format("{}-{}", request_hash, dataset.version));
+  const std::string key = get_attempt_key(std::move(request), record);
+  NEARCUT_ASSIGN_OR_RETURN(
+      const std::string generation,
+      catalog_.commit_write(get_write_log_key(ResourceKind::dataset, dataset.name), token,
+                            [&](const DataSnapshot& current) {
+                              return plan_attempt_opening(current, key, proposal);
+                            }));
+  const auto snapshot = catalog_.get_snapshot();
+  NEARCUT_ASSIGN_OR_RETURN(const IngestRecord ingest,
+                           find_permitted_ingest(*snapshot, generation, user));
+  NEARCUT_RETURN_IF_ERROR(
+      send_metadata(*snapshot->placement, ingest, std::move(dataset), record.latest()));
+  IngestState state = describe_ingest(ingest);
+  state.set_is_joined(generation != proposal.extent().generation());
+  return state;
+}
+
+Result<IngestState> IngestOpener::renew_attempt(const std::string& generation,
+                                                const User& user) const {
   IngestRecord ingest;
-  const auto create_unless_open = [&](const DataSnapshot& current) {
-    const auto open = current.ingests.find(key);
-    ingest = open == current.ingests.end() ? proposal : open->second;
-    ingest.set_renewal_time(std::max(ingest.renewal_time(), proposal.renewal_time()));
-    if (open != current.ingests.end() && open->second.renewal_time() == ingest.renewal_time()) {
+  const auto renew_if_due = [&](const DataSnapshot& snapshot) -> Result<Transaction> {
+    NEARCUT_ASSIGN_OR_RETURN(ingest, find_permitted_ingest(snapshot, generation, user));
+    if (get_record_time() - ingest.renewal_time() < renewal_interval_seconds_) {
       return Transaction{};
     }
-    return Transaction{{current.require_unchanged(key)}, {{key, ingest.SerializeAsString()}}};
+    ingest.set_renewal_time(get_record_time());
+    const std::string key = snapshot.find_ingest(generation)->first;
+    return Transaction{{snapshot.require_unchanged(key)}, {{key, ingest.SerializeAsString()}}};
   };
-  NEARCUT_ASSIGN_OR_RETURN(snapshot, data.catalog.update_records(create_unless_open));
-  NEARCUT_RETURN_IF_ERROR(
-      send_metadata(data, *snapshot->placement, ingest, std::move(dataset), record.latest()));
-  IngestState state = describe_ingest(data, ingest);
-  state.set_is_joined(ingest.extent().generation() != proposal.extent().generation());
-  return state;
+  NEARCUT_RETURN_IF_ERROR(catalog_.update_records(renew_if_due));
+  return describe_ingest(ingest);
 }
 
 }  // namespace nearcut

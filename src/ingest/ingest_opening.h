@@ -1,15 +1,46 @@
 #pragma once
 
-#include "replica/data_context.h"
+#include <chrono>
+
+#include "replica/blob_service.h"
+#include "replica/version_resolver.h"
 
 namespace nearcut {
 
-/// Validates `request` against the latest version of its dataset, and begins an attempt or joins
-/// the open one of an equal request. The attempt can commit only as the successor of that version.
-[[nodiscard]] Result<IngestState> open_attempt(DataContext& data, BeginIngestRequest request,
-                                               const User& user);
+/// Begins and renews ingest attempts. Thread-safe and without state.
+class IngestOpener {
+ public:
+  IngestOpener(DataCatalog& catalog, const Membership& membership, VersionResolver& resolver,
+               BlobService& blobs, std::chrono::seconds ingest_timeout);
 
-/// Returns what a client needs to upload the shards of `ingest`.
-[[nodiscard]] IngestState describe_ingest(const DataContext& data, const IngestRecord& ingest);
+  /// Validates `request` against the latest version of its dataset, and begins an attempt or joins
+  /// the open one of an equal request. The attempt can commit only as the successor of that
+  /// version.
+  [[nodiscard]] Result<IngestState> open_attempt(BeginIngestRequest request, const User& user,
+                                                 const WriteToken& token) const;
+
+  [[nodiscard]] Result<IngestState> renew_attempt(const std::string& generation,
+                                                  const User& user) const;
+
+ private:
+  /// Applies all rules on permissions, compatibility and discarding data.
+  [[nodiscard]] Status validate_successor(const DataSnapshot& snapshot, const Dataset& dataset,
+                                          const BeginIngestRequest& request,
+                                          const User& user) const;
+
+  /// Writes the blobs of `ingest` that `base` does not have. A request that joins the attempt
+  /// writes them again, because the one that began it may have failed first.
+  [[nodiscard]] Status send_metadata(const PlacementMap& map, const IngestRecord& ingest,
+                                     Dataset dataset, const VersionRecord& base) const;
+
+  /// Returns what a client needs to upload the shards of `ingest`.
+  [[nodiscard]] IngestState describe_ingest(const IngestRecord& ingest) const;
+
+  DataCatalog& catalog_;
+  const Membership& membership_;
+  VersionResolver& resolver_;
+  BlobService& blobs_;
+  std::int64_t renewal_interval_seconds_;
+};
 
 }  // namespace nearcut

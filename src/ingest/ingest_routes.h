@@ -1,10 +1,21 @@
 #pragma once
 
-#include "replica/data_context.h"
+#include "ingest/ingest_commit.h"
+#include "ingest/ingest_opening.h"
+#include "net/http_server.h"
 
 namespace nearcut {
 
 /// /v1/ingests: begins, renews and commits attempts. The bodies are in catalog/data_records.proto.
-void add_ingest_routes(DataContext& data);
+struct IngestRoutes {
+  /// The handlers hold copies of this object.
+  void add_routes(HttpServer& server) const;
+
+  EtcdClient& etcd;
+  DataCatalog& catalog;
+  Rpc& rpc;
+  IngestOpener opener;
+  IngestCommitter committer;
+};
 
 }  // namespace nearcut

@@ -10,7 +10,7 @@ namespace nearcut {
 namespace {
 
 struct Synthesis {
-  NodeContext& node;
+  const SegmentSynthesizer& synthesizer;
   SegmentStore& store;
   const IngestAttempt& attempt;
   WriteMeter& meter;
@@ -28,7 +28,7 @@ struct Synthesis {
     const std::size_t memory_bytes =
         kMebibyte + get_writer_memory_bytes(sst) + get_writer_memory_bytes(quality);
     NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
-                             node.memory.ingest.reserve_bytes(memory_bytes, kIngestMemoryTimeout));
+                             synthesizer.memory.reserve_bytes(memory_bytes, kIngestMemoryTimeout));
     NEARCUT_ASSIGN_OR_RETURN(StagedShard sst_file, store.stage_shard(sst.key));
     NEARCUT_ASSIGN_OR_RETURN(StagedShard quality_file, store.stage_shard(quality.key));
     NEARCUT_ASSIGN_OR_RETURN(auto sst_writer, ShardWriter::create(sst, sst_file.get_output()));
@@ -47,13 +47,13 @@ struct Synthesis {
     ShardBatch batch(store);
     std::int64_t index = 0;
     std::int64_t claimed_index = next_index++;
-    for (const std::size_t group_index : map.list_node_groups(node.self.id)) {
+    for (const std::size_t group_index : map.list_node_groups(synthesizer.node_id)) {
       const auto write_if_claimed = [&](const SegmentPosition& position) -> Status {
         if (stop_token.stop_requested()) {
           return make_error(ErrorCode::cancelled, "generation was stopped");
         }
         const NodeId& writer = map.groups[group_index].replicas[choose_replica_index(position)];
-        if (writer == node.self.id && index++ == claimed_index && !has_failed) {
+        if (writer == synthesizer.node_id && index++ == claimed_index && !has_failed) {
           NEARCUT_RETURN_IF_ERROR(write_segment(position, batch));
           claimed_index = next_index++;
         }
@@ -68,9 +68,13 @@ struct Synthesis {
 
 }  // namespace
 
-Status synthesize_segments(NodeContext& node, SegmentStore& store, const IngestAttempt& attempt,
-                           WriteMeter& meter, const std::stop_token& stop_token) {
-  Synthesis synthesis{node, store, attempt, meter, stop_token};
+Result<std::int64_t> SegmentSynthesizer::operator()(const IngestAttempt& attempt, WriteMeter& meter,
+                                                    const std::stop_token& stop_token) const {
+  if (!attempt.record.has_synthetic_seed()) {
+    return make_error(ErrorCode::invalid_argument, "ingest attempt '{}' has no synthetic_seed",
+                      attempt.extent.generation);
+  }
+  Synthesis synthesis{*this, store, attempt, meter, stop_token};
   Status first_failure;
   const auto write_segments = [&] {
     const Status status = synthesis.write_claimed_segments();
@@ -79,12 +83,26 @@ Status synthesize_segments(NodeContext& node, SegmentStore& store, const IngestA
     }
   };
   std::vector<std::optional<std::jthread>> threads;
-  for (std::int64_t index = 1; index < node.config.worker_threads; ++index) {
+  for (std::int64_t index = 1; index < thread_count; ++index) {
     threads.push_back(try_start_thread(write_segments));
   }
   write_segments();
   threads.clear();
-  return first_failure;
+  return first_failure.map([] { return std::int64_t{0}; });
+}
+
+void add_synthesis_route(HttpServer& server, DataCatalog& catalog, JobPoller poller) {
+  const auto poll_synthesis = [&catalog, poller](HttpExchange& exchange) -> Status {
+    const std::string& generation = exchange.get_path_parameter("generation");
+    NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, catalog.read_snapshot());
+    NEARCUT_RETURN_IF_ERROR(find_permitted_ingest(*snapshot, generation, exchange.get_user()));
+    NEARCUT_ASSIGN_OR_RETURN(const CommitProgress progress,
+                             poller.poll_jobs(kRunSynthesisJob, *snapshot->placement, generation,
+                                              exchange.get_path_parameter("synthesis_id")));
+    return exchange.send_response(kBinaryContentType, progress.SerializeAsString());
+  };
+  server.add_route("PUT", "/v1/ingests/{generation}/syntheses/{synthesis_id}", Role::ingest,
+                   poll_synthesis);
 }
 
 }  // namespace nearcut

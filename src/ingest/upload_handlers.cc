@@ -82,31 +82,32 @@ class ShardReceiver {
   std::uint64_t remaining_bytes_ = exchange_.get_content_length();
 };
 
-Status receive_upload(DataContext& data, SegmentStore& store, HttpExchange& exchange,
+Status receive_upload(const UploadHandlers& uploads, HttpExchange& exchange,
                       Status (ShardReceiver::*receive)()) {
   NEARCUT_ASSIGN_OR_RETURN(const IngestAttempt attempt,
-                           load_ingest_attempt(data, exchange.get_path_parameter("generation")));
+                           load_ingest_attempt(uploads.catalog, uploads.resolver,
+                                               exchange.get_path_parameter("generation")));
   NEARCUT_RETURN_IF_ERROR(
-      check_dataset_access(*attempt.snapshot, attempt.dataset->name, exchange.get_user()));
+      find_permitted_ingest(*attempt.snapshot, attempt.extent.generation, exchange.get_user()));
   // The buffer, and the chunk that is being verified.
-  const auto reservation =
-      data.node.memory.ingest.reserve_bytes(2 * kShardPieceBytes, kWriteRequestTimeout);
+  const auto reservation = uploads.memory.reserve_bytes(2 * kShardPieceBytes, kWriteRequestTimeout);
   if (!reservation) {
     return make_error(ErrorCode::unavailable, "{}", reservation.error().message);
   }
-  ShardReceiver receiver(store, attempt, exchange);
+  ShardReceiver receiver(uploads.store, attempt, exchange);
   return (receiver.*receive)();
 }
 
-Result<RpcResponse> list_segments(DataContext& data, const SegmentStore& store,
-                                  const IncomingMessage& message) {
+Result<RpcResponse> list_segments(const UploadHandlers& uploads, const IncomingMessage& message) {
   NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<ListSegmentsRequest>(message));
-  NEARCUT_ASSIGN_OR_RETURN(const auto attempt, load_ingest_attempt(data, request.generation()));
+  NEARCUT_ASSIGN_OR_RETURN(
+      const auto attempt,
+      load_ingest_attempt(uploads.catalog, uploads.resolver, request.generation()));
   const Dataset& dataset = *attempt.dataset;
   SegmentList list;
   const auto add_if_complete = [&](const SegmentPosition& position) {
     for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
-      if (!store.contains_shard({dataset.uuid, request.generation(), index, position})) {
+      if (!uploads.store.contains_shard({dataset.uuid, request.generation(), index, position})) {
         return Status{};
       }
     }
@@ -116,7 +117,7 @@ Result<RpcResponse> list_segments(DataContext& data, const SegmentStore& store,
   const PlacementMap& map = *attempt.snapshot->placement;
   const IndexRange time =
       intersect_ranges(attempt.extent.time, {request.time_index(), request.time_index() + 1});
-  for (const std::size_t group_index : map.list_node_groups(data.node.self.id)) {
+  for (const std::size_t group_index : map.list_node_groups(uploads.node_id)) {
     NEARCUT_RETURN_IF_ERROR(map.visit_group_segments(group_index, dataset, time, add_if_complete));
   }
   return RpcResponse{list.SerializeAsString()};
@@ -124,20 +125,16 @@ Result<RpcResponse> list_segments(DataContext& data, const SegmentStore& store,
 
 }  // namespace
 
-void add_upload_handlers(DataContext& data, SegmentStore& store, ThreadPool& pool) {
-  HttpServer& server = data.node.http_server;
+void UploadHandlers::add_handlers(HttpServer& server, Rpc& rpc, ThreadPool& pool) const {
   server.add_route("POST", "/v1/ingests/{generation}/shards", Role::ingest,
-                   [&](HttpExchange& exchange) {
-                     return receive_upload(data, store, exchange, &ShardReceiver::receive_batch);
+                   [*this](HttpExchange& exchange) {
+                     return receive_upload(*this, exchange, &ShardReceiver::receive_batch);
                    });
   server.add_route("PUT", "/v1/ingests/{generation}/shards/{segment_id}/{variable_index}",
-                   Role::ingest, [&](HttpExchange& exchange) {
-                     return receive_upload(data, store, exchange,
-                                           &ShardReceiver::receive_single_shard);
+                   Role::ingest, [*this](HttpExchange& exchange) {
+                     return receive_upload(*this, exchange, &ShardReceiver::receive_single_shard);
                    });
-  set_blocking_handler(data.node.rpc, kListSegments, pool, [&](const IncomingMessage& message) {
-    return list_segments(data, store, message);
-  });
+  set_blocking_handler(rpc, kListSegments, pool, std::bind_front(list_segments, *this));
 }
 
 }  // namespace nearcut

@@ -1,12 +1,21 @@
 #pragma once
 
-#include "replica/data_context.h"
+#include "replica/version_resolver.h"
 #include "storage/segment_store.h"
 
 namespace nearcut {
 
-/// Adds the routes by which a storage node receives shards from clients, and answers kListSegments
-/// on `pool`.
-void add_upload_handlers(DataContext& data, SegmentStore& store, ThreadPool& pool);
+/// Receives a storage node's shards from clients.
+struct UploadHandlers {
+  /// Adds the upload routes, and answers kListSegments on `pool`. The handlers hold copies of this
+  /// object.
+  void add_handlers(HttpServer& server, Rpc& rpc, ThreadPool& pool) const;
+
+  NodeId node_id;
+  DataCatalog& catalog;
+  VersionResolver& resolver;
+  SegmentStore& store;
+  MemoryBudget& memory;
+};
 
 }  // namespace nearcut

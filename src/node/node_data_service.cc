@@ -2,9 +2,12 @@
 
 #include "base/periodic_task.h"
 #include "gateway/data_routes.h"
+#include "gateway/dataset_write_routes.h"
 #include "ingest/ingest_routes.h"
+#include "ingest/segment_synthesis.h"
 #include "node/storage_service.h"
 #include "replica/replica_reader.h"
+#include "service/write_requests.h"
 
 namespace nearcut {
 namespace {
@@ -14,8 +17,8 @@ constexpr std::chrono::seconds kBlobMirrorInterval{60};
 class NodeDataService final : public DataService {
  public:
   explicit NodeDataService(NodeContext& node) : data_(node) {
-    add_ingest_routes(data_);
-    add_dataset_routes(data_);
+    add_write_routes(node);
+    add_dataset_routes(node.http_server, data_.catalog, node.catalog_lease, data_.resolver);
     add_replication_routes(data_);
     node.metrics.add_counter("nearcut_hedged_reads_total",
                              "Remote reads repeated on another replica because of a late reply",
@@ -87,6 +90,23 @@ class NodeDataService final : public DataService {
   }
 
  private:
+  void add_write_routes(NodeContext& node) {
+    HttpServer& server = node.http_server;
+    const NodeConfig& config = node.config;
+    const JobPoller poller(data_.catalog, node.membership, node.rpc);
+    add_write_token_routes(server, node.etcd);
+    add_synthesis_route(server, data_.catalog, poller);
+    const IngestRoutes ingest_routes{node.etcd, data_.catalog, node.rpc,
+                                     IngestOpener(data_.catalog, node.membership, data_.resolver,
+                                                  data_.blobs, config.ingest_timeout),
+                                     IngestCommitter(data_.catalog, node.catalog_lease, poller)};
+    ingest_routes.add_routes(server);
+    const DatasetWriteRoutes dataset_routes{
+        node.etcd,          node.catalog,   data_.catalog,
+        node.catalog_lease, data_.resolver, {config.version_retention, config.discarded_retention}};
+    dataset_routes.add_routes(server);
+  }
+
   DataContext data_;
   /// Null on a compute node.
   std::unique_ptr<StorageService> storage_;

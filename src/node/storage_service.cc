@@ -2,7 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "ingest/replica_completion.h"
+#include "ingest/segment_synthesis.h"
 #include "ingest/upload_handlers.h"
+#include "replica/data_messages.h"
 
 namespace nearcut {
 namespace {
@@ -35,7 +38,15 @@ StorageService::StorageService(DataContext& data, Reservation cache_memory,
       read_server_(data.node, *store_, [this](const ShardDescriptor& shard, const Error&) {
         report_bad_shard(shard);
       }) {
-  add_upload_handlers(data, *store_, listing_pool_);
+  NodeContext& node = data.node;
+  const UploadHandlers uploads{node.self.id, data.catalog, data.resolver, *store_,
+                               node.memory.ingest};
+  uploads.add_handlers(node.http_server, node.rpc, listing_pool_);
+  attempt_jobs_.add_job_type(
+      kRunSynthesisJob,
+      SegmentSynthesizer{node.self.id, *store_, node.memory.ingest, node.config.worker_threads});
+  attempt_jobs_.add_job_type(kRunCommitJob,
+                             std::bind_front(complete_replicas, std::ref(data), std::ref(*store_)));
   add_metrics();
 }
 
@@ -50,7 +61,7 @@ Status StorageService::start() {
 void StorageService::stop() {
   listing_pool_.stop();
   read_server_.stop();
-  commit_jobs_.stop();
+  attempt_jobs_.stop();
   controller_.stop();
   maintainer_.stop();
   scrubber_.stop();

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "ingest/commit_jobs.h"
+#include "ingest/attempt_jobs.h"
 #include "replica/catalog_controller.h"
 #include "replica/read_server.h"
 #include "replica/replica_maintainer.h"
@@ -38,7 +38,7 @@ class StorageService final : public Service {
   Scrubber scrubber_{data_, *store_, repairer_};
   ReplicaMaintainer maintainer_{data_, *store_, repair_meter_, repairer_};
   CatalogController controller_{data_};
-  CommitJobs commit_jobs_{data_, *store_};
+  AttemptJobs attempt_jobs_{data_.node.loop, data_.node.rpc, data_.catalog, data_.resolver};
   ReadServer read_server_;
   ThreadPool listing_pool_{"segment-list", 2};
 };

@@ -5,9 +5,13 @@
 #include "base/log.h"
 #include "catalog/users.h"
 #include "service/catalog_lease.h"
+#include "service/write_requests.h"
 
 namespace nearcut {
 namespace {
+
+/// Receives a user's current entry, or null. Returns the next record, or none for a deletion.
+using UserChange = std::function<Result<std::optional<UserRecord>>(const CatalogCache::Entry&)>;
 
 Result<std::string> get_user_name(const HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(std::string name,
@@ -18,10 +22,6 @@ Result<std::string> get_user_name(const HttpExchange& exchange) {
                       name);
   }
   return name;
-}
-
-tl::unexpected<Error> make_unknown_user_error(std::string_view name) {
-  return make_error(ErrorCode::not_found, "unknown user '{}'; see `nearcut user list`", name);
 }
 
 class UserService final : public Service {
@@ -52,51 +52,57 @@ class UserService final : public Service {
     return exchange.send_json({{"users", users}});
   }
 
-  Result<CatalogCache::Entry> read_current_entry(const std::string& key) {
-    NEARCUT_RETURN_IF_ERROR(context_.catalog.refresh(key));
-    return context_.catalog.find_entry(key);
+  Status write_user(HttpExchange& exchange, const std::string& name, const std::string& operation,
+                    const UserChange& change_record) {
+    NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
+                             read_write_token(exchange, context_.etcd, operation));
+    const std::string key = get_user_key(name);
+    const auto plan_write = [&]() -> Result<PlannedWrite> {
+      const CatalogCache::Entry entry = context_.catalog.find_entry(key);
+      NEARCUT_ASSIGN_OR_RETURN(const auto record, change_record(entry));
+      PlannedWrite write{{.conditions = {{key, entry ? entry->mod_revision : 0}}}};
+      if (record) {
+        write.transaction.puts.push_back({key, serialize_user_record(*record)});
+        write.response = format_json(describe_user(*record));
+      } else {
+        write.transaction.deleted_keys.push_back(key);
+      }
+      return write;
+    };
+    NEARCUT_ASSIGN_OR_RETURN(
+        const std::string response,
+        commit_write(context_.etcd, context_.catalog, get_write_log_key(ResourceKind::user, name),
+                     token, plan_write));
+    log_info("user '{}' {}", exchange.get_user().name,
+             response.empty() ? fmt::format("deleted the user '{}'", name) : "stored " + response);
+    NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.publish_writes());
+    return response.empty() ? Status{} : exchange.send_response(kJsonContentType, response);
   }
 
-  /// Repeating a request changes nothing and succeeds.
   Status store_user(bool is_new, HttpExchange& exchange) {
     NEARCUT_ASSIGN_OR_RETURN(const std::string name, get_user_name(exchange));
     NEARCUT_ASSIGN_OR_RETURN(const Json changes, exchange.read_json());
-    const std::string key = get_user_key(name);
-    UserRecord record{.user = {.name = name, .roles = {Role::read}}};
-    for (TransactionResult result; !result.is_committed;) {
-      NEARCUT_ASSIGN_OR_RETURN(const auto entry, read_current_entry(key));
+    const auto apply_changes = [&](const CatalogCache::Entry& entry) -> UserChange::result_type {
+      UserRecord record{.user = {.name = name, .roles = {Role::read}}};
       if (!is_new) {
         NEARCUT_ASSIGN_OR_RETURN(record,
                                  entry ? parse_user_record(*entry) : make_unknown_user_error(name));
       }
       NEARCUT_RETURN_IF_ERROR(apply_user_changes(changes, record));
-      const std::string value = serialize_user_record(record);
-      if (is_new && entry && entry->value != value) {
+      if (is_new && entry && entry->value != serialize_user_record(record)) {
         return make_error(ErrorCode::already_exists, "the user '{}' already exists", name);
       }
-      NEARCUT_ASSIGN_OR_RETURN(result, context_.etcd.commit_transaction(
-                                           {.conditions = {{key, entry ? entry->mod_revision : 0}},
-                                            .puts = {{key, value}}}));
-    }
-    log_info("user '{}' stored {}", exchange.get_user().name, format_json(describe_user(record)));
-    // A new user invalidates no token, so it is safe if some nodes learn of it later.
-    if (Status status = context_.catalog_lease.publish_writes(); !status && !is_new) {
-      return status;
-    }
-    return exchange.send_json(describe_user(record));
+      return record;
+    };
+    return write_user(exchange, name, (is_new ? "add " : "update ") + format_json(changes),
+                      apply_changes);
   }
 
   Status delete_user(HttpExchange& exchange) {
     NEARCUT_ASSIGN_OR_RETURN(const std::string name, get_user_name(exchange));
-    const std::string key = get_user_key(name);
-    NEARCUT_ASSIGN_OR_RETURN(const auto entry, read_current_entry(key));
-    if (entry) {
-      NEARCUT_RETURN_IF_ERROR(context_.etcd.delete_key(key));
-      log_info("user '{}' deleted the user '{}'", exchange.get_user().name, name);
-    }
-    // An earlier request may have deleted the user and then failed here.
-    NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.publish_writes());
-    return entry ? Status{} : make_unknown_user_error(name);
+    return write_user(exchange, name, "delete", [&](const CatalogCache::Entry& entry) {
+      return entry ? UserChange::result_type(std::nullopt) : make_unknown_user_error(name);
+    });
   }
 
   NodeContext& context_;

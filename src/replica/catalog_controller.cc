@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/dataset_changes.h"
 #include "catalog/record_removal.h"
 
 namespace nearcut {
@@ -76,12 +77,12 @@ Status CatalogController::expire_records() {
   const std::int64_t now = get_record_time();
   const auto snapshot = data_.catalog.get_snapshot();
   const auto is_aborted = [&](const IngestRecord& ingest) {
-    const VersionRecord& version = ingest.version();
     return now - ingest.renewal_time() > config.ingest_timeout.count() ||
-           snapshot->get_dataset(version.name()).last_version() >= version.version();
+           is_ingest_ended(*snapshot, ingest);
   };
   const auto is_expired = [&](const VersionRecord& version) {
-    return now - version.retirement_time() > config.version_retention.count();
+    const VersionRetention retention{config.version_retention, config.discarded_retention};
+    return now > retention.get_expiry_time(version) || is_version_purged(*snapshot, version);
   };
   if (Clock::now() - pruning_time_ >= kPruningInterval) {
     pruning_time_ = Clock::now();

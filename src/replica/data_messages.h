@@ -24,6 +24,7 @@ inline constexpr MessageType kGetDatasetRecord{Channel::data, 6};
 inline constexpr MessageType kListSegments{Channel::data, 7};
 /// CommitJobRequest, CommitJobResponse.
 inline constexpr MessageType kRunCommitJob{Channel::data, 8};
+inline constexpr MessageType kRunSynthesisJob{Channel::data, 16};
 
 /// The unit in which whole shards are received from clients and copied between nodes.
 inline constexpr std::size_t kShardPieceBytes = 512 * kKibibyte;

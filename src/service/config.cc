@@ -98,6 +98,9 @@ void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_seconds("scrub_interval_seconds", config.scrub_interval);
   reader.read_seconds("garbage_collection_interval_seconds", config.garbage_collection_interval);
   reader.read_seconds("version_retention_seconds", config.version_retention);
+  // version_retention_seconds alone applies to all retired versions.
+  reader.read_seconds("version_retention_seconds", config.discarded_retention);
+  reader.read_seconds("discarded_retention_seconds", config.discarded_retention);
   reader.read_seconds("ingest_timeout_seconds", config.ingest_timeout);
 }
 

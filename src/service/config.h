@@ -64,8 +64,9 @@ struct NodeConfig {
   std::chrono::seconds repair_delay{30};
   std::chrono::seconds scrub_interval = std::chrono::days(14);
   std::chrono::seconds garbage_collection_interval{30};
-  /// How long a superseded or deleted version stays readable.
+  /// How long a version stays readable after an append, and after it was deleted or replaced.
   std::chrono::seconds version_retention = std::chrono::days(1);
+  std::chrono::seconds discarded_retention = std::chrono::days(7);
   /// How long an interrupted ingest can be continued.
   std::chrono::seconds ingest_timeout = std::chrono::days(1);
 };

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/text.h"
 #include "net/http_exchange.h"
 
 namespace nearcut {
@@ -23,6 +24,16 @@ namespace nearcut {
 [[nodiscard]] inline Result<std::int64_t> get_path_index(const HttpExchange& exchange,
                                                          std::string_view name) {
   return parse_index_parameter(name, exchange.get_path_parameter(name));
+}
+
+/// An absent query parameter is false.
+[[nodiscard]] inline Result<bool> read_flag_parameter(const HttpExchange& exchange,
+                                                      std::string_view name) {
+  const std::string text = to_lower_case(exchange.find_query_parameter(name).value_or("false"));
+  if (text != "true" && text != "false") {
+    return make_error(ErrorCode::invalid_argument, "{}='{}' is neither true nor false", name, text);
+  }
+  return text == "true";
 }
 
 }  // namespace nearcut

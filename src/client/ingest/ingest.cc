@@ -80,7 +80,8 @@ class SourceIngest {
         IngestSession::begin(connection_, {.dataset = series_.dataset,
                                            .is_append = is_append_,
                                            .may_discard_data = options_.mode == IngestMode::replace,
-                                           .fingerprint = compute_fingerprint()}));
+                                           .fingerprint = compute_fingerprint(),
+                                           .confirm_replacement = options_.confirm_replacement}));
     NEARCUT_RETURN_IF_ERROR(upload_part(*session));
     NEARCUT_RETURN_IF_ERROR(commit_version(*session));
     return summary_;
@@ -240,7 +241,9 @@ class SourceIngest {
     for (const SourceFile& file : series_.files) {
       NEARCUT_RETURN_IF_ERROR(check_source_unchanged(file));
     }
-    NEARCUT_ASSIGN_OR_RETURN(const IngestOutcome outcome, session.commit());
+    NEARCUT_ASSIGN_OR_RETURN(const IngestOutcome outcome, session.commit([this](std::int64_t) {
+      options_.report_progress(1, "committing");
+    }));
     if (outcome.committed_version == 0 && options_.part_count == 1) {
       return make_error(
           ErrorCode::unavailable,

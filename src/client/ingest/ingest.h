@@ -15,7 +15,7 @@
 namespace nearcut {
 
 enum class IngestMode : std::uint8_t {
-  /// Replaces an existing dataset only if the sources have all its variables, steps and cells.
+  /// Replaces an existing dataset only if validate_replacement() accepts the sources.
   create,
   replace,
   /// Steps that the dataset already has must have the same values in the sources.
@@ -42,6 +42,8 @@ struct IngestOptions {
   /// These are called by one thread at a time.
   std::function<void(double fraction, std::string_view text)> report_progress;
   std::function<void(std::string_view message)> report_warning;
+  /// See IngestRequest::confirm_replacement.
+  std::function<Status()> confirm_replacement;
 };
 
 struct IngestSummary {

@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/thread.h"
 #include "catalog/dataset_codec.h"
+#include "client/catalog_write.h"
 #include "client/ingest/shard_uploader.h"
 #include "client/retry.h"
 
@@ -14,30 +15,38 @@ namespace {
 /// A gateway may wait for etcd and for unreachable storage nodes before it answers.
 constexpr std::chrono::seconds kGatewayStallTimeout{60};
 
-Result<std::string> request_bytes(const Connection& connection, HttpRequest request) {
+HttpRequest make_binary_request(HttpRequest request) {
   request.content_type = kBinaryContentType;
   request.stall_timeout = kGatewayStallTimeout;
-  return retry_during_failover([&]() -> Result<std::string> {
-    if (request.is_cancelled && request.is_cancelled()) {
-      return make_error(ErrorCode::cancelled, "the request to {} was cancelled", request.url);
-    }
-    NEARCUT_ASSIGN_OR_RETURN(HttpResponse response, connection.send_to_gateway(request));
-    NEARCUT_RETURN_IF_ERROR(check_retryable_response(response));
-    return std::move(response.body);
-  });
+  return request;
 }
 
 template <typename Message>
-Result<Message> request_message(const Connection& connection, const HttpRequest& request) {
-  NEARCUT_ASSIGN_OR_RETURN(const std::string body, request_bytes(connection, request));
+Result<Message> parse_message(const HttpResponse& response) {
   Message message;
-  if (!message.ParseFromString(body)) {
-    return make_error(ErrorCode::data_loss, "the response to {} is malformed", request.url);
+  if (!message.ParseFromString(response.body)) {
+    return make_error(ErrorCode::data_loss, "the gateway's response is not a {}",
+                      message.GetTypeName());
   }
   return message;
 }
 
-std::string encode_request(const IngestRequest& request) {
+template <typename Message>
+Result<Message> request_message(const Connection& connection, const HttpRequest& request) {
+  return send_during_failover(connection, make_binary_request(request))
+      .and_then(parse_message<Message>);
+}
+
+Result<IngestState> send_begin_request(const CatalogWrite& write,
+                                       const BeginIngestRequest& request) {
+  const std::string body = request.SerializeAsString();
+  return write
+      .send_request(
+          make_binary_request({.method = "POST", .url = "/v1/ingests", .body = as_byte_span(body)}))
+      .and_then(parse_message<IngestState>);
+}
+
+BeginIngestRequest encode_request(const IngestRequest& request) {
   BeginIngestRequest encoded;
   encoded.set_dataset(serialize_dataset(request.dataset));
   encoded.set_fingerprint(compute_sha256(as_byte_span(request.fingerprint)));
@@ -45,7 +54,7 @@ std::string encode_request(const IngestRequest& request) {
   if (request.synthetic_seed) {
     encoded.set_synthetic_seed(*request.synthetic_seed);
   }
-  return encoded.SerializeAsString();
+  return encoded;
 }
 
 class HttpIngestSession final : public IngestSession {
@@ -62,11 +71,17 @@ class HttpIngestSession final : public IngestSession {
     }
     const std::int64_t time_begin = dataset.extents.empty() ? 0 : dataset.extents.back().time.end;
     dataset.extents.push_back({{time_begin, get_step_count(dataset)}, "unassigned"});
-    const std::string body = encode_request(request_);
-    NEARCUT_ASSIGN_OR_RETURN(
-        const auto state,
-        request_message<IngestState>(
-            connection_, {.method = "POST", .url = "/v1/ingests", .body = as_byte_span(body)}));
+    NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write, retry_during_failover([this] {
+                               return CatalogWrite::begin(connection_, Role::ingest);
+                             }));
+    BeginIngestRequest encoded = encode_request(request_);
+    if (!request_.is_append) {
+      encoded.set_is_dry_run(true);
+      NEARCUT_RETURN_IF_ERROR(send_begin_request(write, encoded));
+      NEARCUT_RETURN_IF_ERROR(request_.confirm_replacement());
+      encoded.clear_is_dry_run();
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const IngestState state, send_begin_request(write, encoded));
     dataset.uuid = state.uuid();
     dataset.version = state.version();
     dataset.extents.back().generation = state.generation();
@@ -103,23 +118,31 @@ class HttpIngestSession final : public IngestSession {
     return uploader_.upload_shard(position, shard);
   }
 
-  Result<IngestOutcome> commit() override {
+  Status synthesize_shards(const JobProgressHandler& on_progress) override {
+    NEARCUT_RETURN_IF_ERROR(await_job(path_ + "/syntheses/" + generate_random_hex(8), on_progress));
+    return {};
+  }
+
+  Result<IngestOutcome> commit(const JobProgressHandler& on_progress) override {
     NEARCUT_RETURN_IF_ERROR(uploader_.flush_batches());
-    const HttpRequest request{.method = "PUT", .url = path_ + "/commits/" + generate_random_hex(8)};
-    while (true) {
-      NEARCUT_ASSIGN_OR_RETURN(const auto progress,
-                               request_message<CommitProgress>(connection_, request));
-      if (!progress.is_running()) {
-        return IngestOutcome{progress.committed_version(),
-                             divide_rounding_up(progress.missing_replica_count(), kReplicaCount)};
-      }
-      if (request_.on_commit_progress) {
-        request_.on_commit_progress(progress.written_replica_count());
-      }
-    }
+    const std::string url = fmt::format("{}/commits/{}?dataset={}", path_, generate_random_hex(8),
+                                        encode_url_component(request_.dataset.name));
+    NEARCUT_ASSIGN_OR_RETURN(const CommitProgress progress, await_job(url, on_progress));
+    return IngestOutcome{progress.committed_version(),
+                         divide_rounding_up(progress.missing_replica_count(), kReplicaCount)};
   }
 
  private:
+  Result<CommitProgress> await_job(const std::string& url, const JobProgressHandler& on_progress) {
+    while (true) {
+      auto progress = request_message<CommitProgress>(connection_, {.method = "PUT", .url = url});
+      if (!progress || !progress->is_running()) {
+        return progress;
+      }
+      on_progress(progress->written_replica_count());
+    }
+  }
+
   /// A failed renewal is not reported: if the attempt expires, the next upload or the commit fails.
   void renew_attempt(const std::stop_token& stop_token, std::chrono::seconds interval) {
     const HttpRequest request{.method = "POST", .url = path_ + "/renewal", .is_cancelled = [&] {
@@ -144,7 +167,9 @@ Result<Dataset> fetch_metadata(const Connection& connection, const std::string& 
                                std::string_view query) {
   const std::string url =
       fmt::format("/v1/datasets/{}/metadata?{}", encode_url_component(name), query);
-  return request_bytes(connection, {.url = url}).and_then(parse_dataset);
+  NEARCUT_ASSIGN_OR_RETURN(const HttpResponse response,
+                           send_during_failover(connection, make_binary_request({.url = url})));
+  return parse_dataset(response.body);
 }
 
 }  // namespace

@@ -35,10 +35,12 @@ struct IngestRequest {
   /// files. Requests with equal datasets and fingerprints share one attempt: a repeated ingest
   /// continues it, and many hosts can each upload a part.
   std::string fingerprint;
-  /// If set, `dataset` is from describe_synthetic_dataset() and the commit generates its shards.
+  /// If set, `dataset` is from describe_synthetic_dataset() and synthesize_shards() replaces the
+  /// uploads.
   std::optional<std::uint64_t> synthetic_seed;
-  /// If set, is called during a commit with the number of shard replicas written so far.
-  std::function<void(std::int64_t written_count)> on_commit_progress;
+  /// Is called before a valid request that is no append opens its attempt. Its error cancels the
+  /// ingest. The attempt fails if the dataset changes after the call has begun.
+  std::function<Status()> confirm_replacement;
 };
 
 struct IngestOutcome {
@@ -49,6 +51,9 @@ struct IngestOutcome {
 
 /// The memory that a session holds at most for batches of small shards.
 inline constexpr std::size_t kUploadBufferBytes = 32 * kMebibyte;
+
+/// Receives the number of shard replicas that the storage nodes have written so far.
+using JobProgressHandler = std::function<void(std::int64_t written_count)>;
 
 /// One client's part in an ingest attempt, which it keeps alive in the background. Destroying the
 /// session leaves the attempt open until it expires. Thread-safe.
@@ -73,11 +78,14 @@ class IngestSession {
   /// call returns. Call it from several threads to keep all nodes busy.
   [[nodiscard]] virtual Status upload_shard(const SegmentPosition& position, ByteSpan shard) = 0;
 
+  /// Makes the storage nodes generate one replica of each shard. Idempotent.
+  [[nodiscard]] virtual Status synthesize_shards(const JobProgressHandler& on_progress) = 0;
+
   /// Sends the remaining batches and commits the version if every shard of the attempt, from any
   /// host, is durable on two nodes. Idempotent. No upload may be running.
   ///
   /// Returns ErrorCode::failed_precondition if the dataset has changed or the attempt has expired.
-  [[nodiscard]] virtual Result<IngestOutcome> commit() = 0;
+  [[nodiscard]] virtual Result<IngestOutcome> commit(const JobProgressHandler& on_progress) = 0;
 };
 
 }  // namespace nearcut

@@ -77,6 +77,29 @@ paths:
       summary: Cancel a job unless it has completed or failed
       x-role: read
       responses: *job_responses
+  /v1/write-tokens/ingest:
+    get:
+      operationId: getIngestWriteToken
+      tags: [Writes]
+      summary: &write_token_summary Return a token that makes one write conditional and idempotent
+      x-role: ingest
+      responses: &write_token_responses
+        "200": {description: The value of the header Nearcut-Write-Token, content: {text/plain: {}}}
+        default: *error
+  /v1/write-tokens/register:
+    get:
+      operationId: getRegisterWriteToken
+      tags: [Writes]
+      summary: *write_token_summary
+      x-role: register
+      responses: *write_token_responses
+  /v1/write-tokens/admin:
+    get:
+      operationId: getAdminWriteToken
+      tags: [Writes]
+      summary: *write_token_summary
+      x-role: admin
+      responses: *write_token_responses
   /v1/datasets:
     get:
       operationId: listDatasets
@@ -113,6 +136,13 @@ paths:
       x-role: ingest
       parameters:
         - {name: purge, in: query, description: Also ends the retention of its versions, schema: *flag}
+        - &write_token
+          name: Nearcut-Write-Token
+          in: header
+          description: >-
+            From /v1/write-tokens. A repeated request gets the first response. The status is 412 if
+            another write has changed the resource since the token was issued.
+          schema: *text
       responses:
         "200":
           description: The dataset is deleted
@@ -121,7 +151,66 @@ paths:
               schema:
                 type: object
                 required: [name, is_purged]
-                properties: {name: *text, is_purged: *flag}
+                properties:
+                  name: *text
+                  is_purged: *flag
+                  discarded_version_count: *count
+                  discarded_bytes: {description: Uncompressed size of the largest discarded version, type: integer}
+        default: *error
+  /v1/datasets/{dataset}/versions:
+    get:
+      operationId: listVersions
+      tags: [Datasets]
+      summary: List the versions that can be restored, also of a deleted dataset
+      x-role: ingest
+      parameters: [*dataset]
+      responses:
+        "200":
+          description: The readable versions in ascending order
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [versions, discarded_retention_seconds]
+                properties:
+                  discarded_retention_seconds: *count
+                  versions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        {name: *text, version: *count, uuid: *text, commit_time: *text, expiry_time: *text,
+                         owner: *text, is_latest: *flag, shape: {type: object}, uncompressed_bytes: *count}
+        default: *error
+  /v1/datasets/{dataset}/restore:
+    post:
+      operationId: restoreVersion
+      tags: [Datasets]
+      summary: Publish the contents of a readable version as the latest version
+      x-role: ingest
+      parameters: [*dataset, *write_token]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [version], properties: {version: *count}}}}
+      responses:
+        "200":
+          description: The latest version, which has the contents of `restored_version`
+          content:
+            application/json:
+              schema: {type: object, properties: {name: *text, version: *count, restored_version: *count}}
+        default: *error
+  /v1/datasets/{dataset}/owner:
+    put:
+      operationId: transferDataset
+      tags: [Datasets]
+      summary: Name the user who may delete, replace and restore the dataset
+      x-role: admin
+      parameters: [*dataset, *write_token]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [owner], properties: {owner: *text}}}}
+      responses: &empty_responses
+        "204": {description: Success}
         default: *error
   /v1/datasets/{dataset}/segments/{segment_id}:
     get:
@@ -144,7 +233,7 @@ paths:
       tags: [Datasets]
       summary: Restrict a dataset to named users; an empty list removes the restriction
       x-role: admin
-      parameters: [*dataset]
+      parameters: [*dataset, *write_token]
       requestBody:
         required: true
         content:
@@ -182,10 +271,8 @@ paths:
       tags: [Ingest]
       summary: Abort the unfinished ingests of a dataset
       x-role: ingest
-      parameters: [*dataset]
-      responses: &empty_responses
-        "204": {description: Success}
-        default: *error
+      parameters: [*dataset, *write_token]
+      responses: *empty_responses
   /v1/ingests:
     post:
       operationId: beginIngest
@@ -195,6 +282,7 @@ paths:
         Takes the protobuf message BeginIngestRequest and returns an IngestState. Refuses a version
         that would discard data with `already_exists`, unless `may_discard_data` is set.
       x-role: ingest
+      parameters: [*write_token]
       requestBody: &binary_body {required: true, content: {application/octet-stream: {}}}
       responses: *binary_responses
   /v1/ingests/{generation}/renewal:
@@ -235,13 +323,24 @@ paths:
         - {name: variable_index, in: path, required: true, schema: *count}
       requestBody: *binary_body
       responses: *empty_responses
+  /v1/ingests/{generation}/syntheses/{synthesis_id}:
+    put:
+      operationId: synthesizeShards
+      tags: [Ingest]
+      summary: Start or poll the generation of a synthetic attempt's shards, and return a CommitProgress
+      x-role: ingest
+      parameters: [*generation, {name: synthesis_id, in: path, required: true, schema: *text}]
+      responses: *binary_responses
   /v1/ingests/{generation}/commits/{commit_id}:
     put:
       operationId: commitIngest
       tags: [Ingest]
       summary: Start or poll the commit of an attempt, and return its CommitProgress
       x-role: ingest
-      parameters: [*generation, {name: commit_id, in: path, required: true, schema: *text}]
+      parameters:
+        - *generation
+        - {name: commit_id, in: path, required: true, schema: *text}
+        - {name: dataset, in: query, description: Lets a retry succeed after the version has expired, schema: *text}
       responses: *binary_responses
   /v1/filters:
     get:
@@ -268,6 +367,7 @@ paths:
       x-role: register
       parameters:
         - {name: file, in: query, description: Names the library in errors, schema: *text}
+        - *write_token
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -313,6 +413,7 @@ paths:
       tags: [Users]
       summary: Add a user
       x-role: admin
+      parameters: [*write_token]
       requestBody: &user_body
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/UserChanges"}}}
@@ -326,6 +427,7 @@ paths:
       tags: [Users]
       summary: Change a user's token, roles or limits
       x-role: admin
+      parameters: [*write_token]
       requestBody: *user_body
       responses: *user_responses
     delete:
@@ -333,6 +435,7 @@ paths:
       tags: [Users]
       summary: Delete a user
       x-role: admin
+      parameters: [*write_token]
       responses: *empty_responses
   /v1/cluster:
     get:
@@ -351,6 +454,7 @@ paths:
       tags: [Cluster]
       summary: Remove a stopped node that holds no data
       x-role: admin
+      parameters: [*write_token]
       parameters:
         - &node {name: node, in: path, required: true, schema: *text}
       responses: *empty_responses
@@ -372,12 +476,14 @@ paths:
       tags: [Cluster]
       summary: Move all data off a storage node
       x-role: admin
+      parameters: [*write_token]
       responses: *replication_responses
     delete:
       operationId: stopDraining
       tags: [Cluster]
       summary: Let a storage node hold data again
       x-role: admin
+      parameters: [*write_token]
       responses: *replication_responses
   /v1/node:
     get:
@@ -736,6 +842,7 @@ components:
           type: array
           items: {type: object, properties: {time_begin: *count, time_end: *count, generation: *text}}
         readable_versions: *counts
+        owner: {description: Empty if none is recorded, type: string}
         allowed_users: *texts
     Segment:
       type: object

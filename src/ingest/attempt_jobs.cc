@@ -1,9 +1,7 @@
-#include "ingest/commit_jobs.h"
+#include "ingest/attempt_jobs.h"
 
 #include <optional>
 
-#include "ingest/replica_completion.h"
-#include "ingest/segment_synthesis.h"
 #include "replica/data_messages.h"
 
 namespace nearcut {
@@ -13,7 +11,7 @@ constexpr std::chrono::milliseconds kPollDuration{500};
 
 }  // namespace
 
-struct CommitJobs::Job {
+struct AttemptJobs::Job {
   CommitJobRequest request;
   WriteMeter meter{/*bytes_per_second=*/0};
   std::stop_source stop_source;
@@ -25,9 +23,8 @@ struct CommitJobs::Job {
   std::vector<Rpc::Responder> polls;
 };
 
-CommitJobs::CommitJobs(DataContext& data, SegmentStore& store)
-    : data_(data), store_(store), timer_(data.node.loop) {
-  data.node.rpc.set_handler(kRunCommitJob, std::bind_front(&CommitJobs::poll_job, this));
+AttemptJobs::AttemptJobs(EventLoop& loop, Rpc& rpc, DataCatalog& catalog, VersionResolver& resolver)
+    : loop_(loop), rpc_(rpc), catalog_(catalog), resolver_(resolver), timer_(loop) {
   timer_.run_every(kPollDuration, [this] {
     for (const auto& [key, job] : jobs_) {
       answer_polls(*job);
@@ -36,9 +33,14 @@ CommitJobs::CommitJobs(DataContext& data, SegmentStore& store)
   });
 }
 
-void CommitJobs::stop() {
+void AttemptJobs::add_job_type(MessageType type, Runner runner) {
+  rpc_.set_handler(type, std::bind_front(&AttemptJobs::poll_job, this,
+                                         std::cref(runners_.emplace_back(std::move(runner)))));
+}
+
+void AttemptJobs::stop() {
   timer_.cancel();
-  data_.node.loop.run_and_wait([this] {
+  loop_.run_and_wait([this] {
     for (const auto& [key, job] : jobs_) {
       job->stop_source.request_stop();
     }
@@ -46,35 +48,32 @@ void CommitJobs::stop() {
   pool_.stop();
 }
 
-Result<std::int64_t> CommitJobs::run_job(Job& job) {
+Result<std::int64_t> AttemptJobs::run_job(const Runner& runner, Job& job) {
   const CommitJobRequest& request = job.request;
-  const auto attempt = load_ingest_attempt(data_, request.generation(), request.placement_epoch());
+  const auto attempt =
+      load_ingest_attempt(catalog_, resolver_, request.generation(), request.placement_epoch());
   job.has_read_records = true;
   NEARCUT_RETURN_IF_ERROR(attempt);
   if (attempt->snapshot->placement->epoch != request.placement_epoch()) {
     return make_error(ErrorCode::cancelled, "placement_epoch={} is outdated",
                       request.placement_epoch());
   }
-  const std::stop_token stop_token = job.stop_source.get_token();
-  if (!request.is_synthesis()) {
-    return complete_replicas(data_, store_, *attempt, job.meter, stop_token);
-  }
-  NEARCUT_RETURN_IF_ERROR(synthesize_segments(data_.node, store_, *attempt, job.meter, stop_token));
-  return 0;
+  return runner(*attempt, job.meter, job.stop_source.get_token());
 }
 
-void CommitJobs::poll_job(const IncomingMessage& message, Rpc::Responder respond) {
+void AttemptJobs::poll_job(const Runner& runner, const IncomingMessage& message,
+                           Rpc::Responder respond) {
   auto request = parse_header<CommitJobRequest>(message);
   if (!request) {
     respond(tl::make_unexpected(request.error()));
     return;
   }
-  std::shared_ptr<Job>& job = jobs_[message.header];
+  std::shared_ptr<Job>& job = jobs_[{&runner, message.header}];
   if (!job || job->is_failure_reported) {
     job = std::make_shared<Job>();
     job->request = *std::move(request);
-    pool_.post([this, job] {
-      data_.node.loop.post([this, job, result = run_job(*job)] {
+    pool_.post([this, &runner, job] {
+      loop_.post([this, job, result = run_job(runner, *job)] {
         job->result = result;
         answer_polls(*job);
       });
@@ -86,7 +85,7 @@ void CommitJobs::poll_job(const IncomingMessage& message, Rpc::Responder respond
   }
 }
 
-void CommitJobs::answer_polls(Job& job) {
+void AttemptJobs::answer_polls(Job& job) {
   CommitJobResponse response;
   response.set_written_shard_count(job.meter.shard_count);
   if (!job.result) {
@@ -103,13 +102,13 @@ void CommitJobs::answer_polls(Job& job) {
   }
 }
 
-void CommitJobs::remove_obsolete_jobs() {
+void AttemptJobs::remove_obsolete_jobs() {
   std::erase_if(jobs_, [this](const auto& entry) {
     Job& job = *entry.second;
     if (!job.has_read_records) {
       return false;
     }
-    const auto snapshot = data_.catalog.get_snapshot();
+    const auto snapshot = catalog_.get_snapshot();
     if (snapshot->find_ingest(job.request.generation()) &&
         snapshot->placement->epoch <= job.request.placement_epoch()) {
       return false;

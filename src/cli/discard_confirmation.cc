@@ -1,0 +1,87 @@
+#include "cli/discard_confirmation.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "client/retry.h"
+
+namespace nearcut {
+namespace {
+
+std::string format_count(std::int64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string format_retention(std::chrono::seconds retention) {
+  const auto days = std::chrono::floor<std::chrono::days>(retention);
+  return days.count() > 0 ? format_count(days.count(), "day")
+                          : format_count(retention.count(), "second");
+}
+
+std::uint64_t get_version_bytes(const Json& version) { return version.at("uncompressed_bytes"); }
+
+bool is_retired(const Json& version) { return !version.at("is_latest").get<bool>(); }
+
+Status ask_user() {
+  fmt::print(stderr, "Continue? [y/N] ");
+  std::string line;
+  std::getline(std::cin, line);
+  if (const std::string answer = to_lower_case(trim_whitespace(line));
+      answer != "y" && answer != "yes") {
+    return make_error(ErrorCode::cancelled, "not confirmed; the dataset is unchanged");
+  }
+  return {};
+}
+
+}  // namespace
+
+Parameter make_yes_flag() {
+  return {.name = "-y,--yes",
+          .help = "On a terminal, do not ask before discarding data",
+          .type = ValueType::flag};
+}
+
+Status confirm_discard(const Connection& connection, const Arguments& arguments, DiscardScope scope,
+                       std::optional<std::int64_t> restored_version) {
+  const std::string name = arguments.get_text("DATASET");
+  const HttpRequest request{.url = "/v1/datasets/" + encode_url_component(name) + "/versions"};
+  NEARCUT_ASSIGN_OR_RETURN(const Json listing,
+                           send_during_failover(connection, request).and_then(parse_json_response));
+  auto versions = listing.at("versions").get<std::vector<Json>>();
+  if (restored_version && std::ranges::none_of(versions, [&](const Json& version) {
+        return is_retired(version) && version.at("version") == *restored_version;
+      })) {
+    return {};
+  }
+  if (scope == DiscardScope::latest_version) {
+    std::erase_if(versions, is_retired);
+  }
+  if (versions.empty()) {
+    return {};
+  }
+  const Json& largest = *std::ranges::max_element(versions, {}, get_version_bytes);
+  const std::int64_t number = largest.at("version");
+  const std::string size =
+      fmt::format("{}, {}", format_count(largest.at("shape").value("time", 1), "time step"),
+                  format_byte_size(get_version_bytes(largest)));
+  if (scope == DiscardScope::latest_version) {
+    const std::chrono::seconds retention(
+        listing.at("discarded_retention_seconds").get<std::int64_t>());
+    fmt::print(stderr,
+               "this discards version {0} of dataset '{1}' ({2}); `nearcut dataset restore {1} "
+               "--version {0}` undoes that within {3}\n",
+               number, name, size, format_retention(retention));
+  } else {
+    fmt::print(stderr,
+               "this permanently discards {} of dataset '{}'; the largest is version {} ({})\n",
+               format_count(std::ssize(versions), "version"), name, number, size);
+  }
+  const bool is_terminal = ::isatty(STDIN_FILENO) != 0 && ::isatty(STDERR_FILENO) != 0;
+  return is_terminal && !arguments.has_value("--yes") ? ask_user() : Status{};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,187 @@
+#include "gateway/dataset_write_routes.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "base/text.h"
+#include "catalog/data_transactions.h"
+#include "catalog/dataset_validation.h"
+#include "catalog/record_removal.h"
+#include "catalog/users.h"
+#include "gateway/dataset_description.h"
+#include "service/path_parameters.h"
+#include "service/write_requests.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxBodyBytes = 64 * kKibibyte;
+
+/// Commits and publishes a write to the dataset in the request's path, and returns its response.
+Result<std::string> write_dataset(const DatasetWriteRoutes& routes, const HttpExchange& exchange,
+                                  const std::string& operation,
+                                  const DataCatalog::WritePlanner& plan_write,
+                                  ResourceKind kind = ResourceKind::dataset) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
+  NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
+                           read_write_token(exchange, routes.etcd, operation));
+  const auto plan_if_permitted = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
+    NEARCUT_RETURN_IF_ERROR(check_dataset_access(snapshot, name, exchange.get_user()));
+    return plan_write(snapshot);
+  };
+  NEARCUT_ASSIGN_OR_RETURN(
+      std::string response,
+      routes.catalog.commit_write(get_write_log_key(kind, name), token, plan_if_permitted));
+  log_info("user '{}' changed dataset '{}' with write_id={}: {}", exchange.get_user().name, name,
+           token.write_id, operation);
+  const auto snapshot = routes.catalog.get_snapshot();
+  const RemovalFilter ended_records{
+      [&](const IngestRecord& ingest) {
+        return ingest.version().name() == name && is_ingest_ended(*snapshot, ingest);
+      },
+      [&](const VersionRecord& version) {
+        return version.name() == name && is_version_purged(*snapshot, version);
+      }};
+  NEARCUT_RETURN_IF_ERROR(
+      remove_records(routes.catalog, ended_records, routes.resolver.get_loader()));
+  NEARCUT_RETURN_IF_ERROR(routes.lease.publish_writes());
+  return response;
+}
+
+Status list_versions(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
+  // The list must be at least as new as any write token that the client holds.
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, routes.catalog.read_snapshot());
+  NEARCUT_RETURN_IF_ERROR(check_dataset_access(*snapshot, name, exchange.get_user()));
+  const DatasetRecord& record = snapshot->get_dataset(name);
+  Json versions = Json::array();
+  for (const VersionRecord* version : list_readable_versions(*snapshot, name)) {
+    Json& summary = versions.emplace_back(summarize_version(*version));
+    summary.erase("variable_names");
+    summary["owner"] = get_version_owner(record, version->version());
+    summary["is_latest"] = version == &record.latest();
+    if (version != &record.latest()) {
+      summary["expiry_time"] = format_time_value(
+          Calendar::standard, static_cast<double>(routes.retention.get_expiry_time(*version)));
+    }
+  }
+  return exchange.send_json({{"versions", versions},
+                             {"discarded_retention_seconds", routes.retention.discarded.count()}});
+}
+
+Status delete_dataset(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_ASSIGN_OR_RETURN(const bool is_purge, read_flag_parameter(exchange, "purge"));
+  const auto plan_deletion = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
+    NEARCUT_ASSIGN_OR_RETURN(Transaction transaction,
+                             build_deletion_transaction(snapshot, name, is_purge,
+                                                        exchange.get_user(), get_record_time()));
+    const auto versions = list_deleted_versions(snapshot, name, is_purge);
+    std::uint64_t largest_bytes = 0;
+    for (const VersionRecord* version : versions) {
+      largest_bytes = std::max(largest_bytes, version->uncompressed_bytes());
+    }
+    return PlannedWrite{std::move(transaction),
+                        format_json({{"name", name},
+                                     {"is_purged", is_purge},
+                                     {"discarded_version_count", versions.size()},
+                                     {"discarded_bytes", largest_bytes}})};
+  };
+  NEARCUT_ASSIGN_OR_RETURN(
+      const std::string response,
+      write_dataset(routes, exchange, is_purge ? "purge" : "delete", plan_deletion));
+  return exchange.send_response(kJsonContentType, response);
+}
+
+Status abort_ingests(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  NEARCUT_RETURN_IF_ERROR(
+      write_dataset(routes, exchange, "abort ingests", [&](const DataSnapshot& snapshot) {
+        return build_abort_transaction(snapshot, exchange.get_path_parameter("dataset"),
+                                       exchange.get_user())
+            .map(make_planned_write);
+      }));
+  return {};
+}
+
+Status restore_version(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kMaxBodyBytes));
+  JsonObjectReader reader(body, "the restore request");
+  const auto version = reader.get_required<std::int64_t>("version");
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  const auto plan_restore = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
+    NEARCUT_ASSIGN_OR_RETURN(
+        Transaction transaction,
+        build_restore_transaction(snapshot, name, version, generate_record_id(),
+                                  exchange.get_user(), get_record_time()));
+    const std::int64_t latest_version =
+        snapshot.get_dataset(name).last_version() + (transaction.puts.empty() ? 0 : 1);
+    return PlannedWrite{
+        std::move(transaction),
+        format_json({{"name", name}, {"version", latest_version}, {"restored_version", version}})};
+  };
+  NEARCUT_ASSIGN_OR_RETURN(
+      const std::string response,
+      write_dataset(routes, exchange, fmt::format("restore version {}", version), plan_restore));
+  return exchange.send_response(kJsonContentType, response);
+}
+
+Status transfer_dataset(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kMaxBodyBytes));
+  JsonObjectReader reader(body, "the transfer request");
+  const auto owner_text = reader.get_required<std::string>("owner");
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  NEARCUT_ASSIGN_OR_RETURN(const std::string owner, normalize_user_name(owner_text));
+  const auto plan_transfer = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
+    if (owner != kRootUserName && !routes.cache.find_entry(get_user_key(owner))) {
+      return make_unknown_user_error(owner);
+    }
+    return build_transfer_transaction(snapshot, exchange.get_path_parameter("dataset"), owner)
+        .map(make_planned_write);
+  };
+  NEARCUT_RETURN_IF_ERROR(write_dataset(routes, exchange, "owner=" + owner, plan_transfer));
+  return {};
+}
+
+Status restrict_dataset(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kMaxBodyBytes));
+  JsonObjectReader reader(body, "the access list");
+  auto users = reader.get_required<std::vector<std::string>>("allowed_users");
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  for (std::string& user : users) {
+    NEARCUT_ASSIGN_OR_RETURN(user, normalize_user_name(user));
+  }
+  const auto plan_restriction = [&](const DataSnapshot& snapshot) {
+    DatasetRecord record = snapshot.get_dataset(name);
+    record.mutable_allowed_users()->Assign(users.begin(), users.end());
+    return PlannedWrite{build_dataset_transaction(snapshot, name, record, {})};
+  };
+  NEARCUT_RETURN_IF_ERROR(write_dataset(routes, exchange,
+                                        fmt::format("allowed_users=[{}]", join_names(users)),
+                                        plan_restriction, ResourceKind::access_list));
+  return exchange.send_json(
+      {{"allowed_users", users},
+       {"exists", routes.catalog.get_snapshot()->get_dataset(name).has_latest()}});
+}
+
+}  // namespace
+
+void DatasetWriteRoutes::add_routes(HttpServer& server) const {
+  const auto add_route = [&](const char* method, const char* suffix, Role role,
+                             Status (*handler)(const DatasetWriteRoutes&, HttpExchange&)) {
+    server.add_route(method, std::string("/v1/datasets/{dataset}") + suffix, role,
+                     std::bind_front(handler, *this));
+  };
+  add_route("GET", "/versions", Role::ingest, list_versions);
+  add_route("DELETE", "", Role::ingest, delete_dataset);
+  add_route("DELETE", "/ingests", Role::ingest, abort_ingests);
+  add_route("POST", "/restore", Role::ingest, restore_version);
+  add_route("PUT", "/owner", Role::admin, transfer_dataset);
+  add_route("PUT", "/access", Role::admin, restrict_dataset);
+}
+
+}  // namespace nearcut

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "catalog/data_catalog.h"
+#include "catalog/membership.h"
+#include "net/rpc.h"
+
+namespace nearcut {
+
+/// A gateway's side of AttemptJobs. Thread-safe and without state.
+class JobPoller {
+ public:
+  JobPoller(DataCatalog& catalog, const Membership& membership, Rpc& rpc)
+      : catalog_(catalog), membership_(membership), rpc_(rpc) {}
+
+  /// Starts or polls job `job_id` of attempt `generation` on all replica nodes of `map`, for about
+  /// a second unless a node is unreachable. Writes around failed nodes by changing the map, in
+  /// which case the job counts as running.
+  [[nodiscard]] Result<CommitProgress> poll_jobs(MessageType type, const PlacementMap& map,
+                                                 const std::string& generation,
+                                                 const std::string& job_id) const;
+
+ private:
+  DataCatalog& catalog_;
+  const Membership& membership_;
+  Rpc& rpc_;
+};
+
+}  // namespace nearcut
