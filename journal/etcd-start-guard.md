@@ -43,6 +43,18 @@ That also covers a damaged database.
 A remaining gap in rule 3: a member can forget a vote for the absent member, and vote again in that term.
 That needs an election which the running member missed, and no catalog write after it.
 
+## Cost
+
+`cluster up` with two storage nodes and one gateway, three alternating runs on a loaded 8-core machine:
+
+| | Without the guard | With it |
+|---|---|---|
+| First start | 0.52 to 0.79 s | 0.63 to 1.37 s |
+| Restart of all processes | 0.56 to 0.64 s | 1.26 to 1.38 s |
+
+The third member now starts after the first election. With two of three disks emptied, the cluster
+recovered by itself in 7.4 s.
+
 ## Checked in the source of etcd 3.4.23
 
 - `embed/serve.go` waits for `ReadyNotify` before it serves clients; the peer port answers `/members` and

@@ -22,6 +22,7 @@ constexpr milliseconds kReloadSpreadPerKey{4};
 constexpr milliseconds kMaxReloadSpread{8000};
 constexpr milliseconds kMinSnapshotInterval{250};
 constexpr milliseconds kMinLabelInterval{1000};
+constexpr milliseconds kLabelCheckInterval{5000};
 
 tl::unexpected<Error> make_conflict_error(std::string_view cause) {
   return make_error(
@@ -464,15 +465,25 @@ void CatalogCache::save_labels(const std::stop_token& stop_token,
   set_thread_name("catalog-label");
   std::unique_lock lock(mutex_);
   CatalogLabel label;
+  const std::filesystem::path path = directory / kCatalogLabelFile;
   // An unverified label may be newer than the snapshot that the copy comes from.
-  const auto is_outdated = [&] {
-    return !unverified_labels_.contains(directory) && make_label() != label;
-  };
-  while (entries_changed_.wait(lock, stop_token, is_outdated)) {
+  const auto is_verified = [&] { return !unverified_labels_.contains(directory); };
+  Status status;
+  for (bool is_stopping = false; !is_stopping;) {
+    const bool is_outdated = entries_changed_.wait_for(lock, stop_token, kLabelCheckInterval, [&] {
+      return is_verified() && make_label() != label;
+    });
+    is_stopping = stop_token.stop_requested();
+    if (!is_verified()) {
+      continue;
+    }
     label = make_label();
     lock.unlock();
-    if (const Status status = write_catalog_label(directory / kCatalogLabelFile, label); !status) {
-      log_warning("cannot save the catalog's label: {}", status.error().message);
+    // The disk may have been emptied, or have recovered from a failure.
+    if (std::error_code error; is_outdated || !status || !std::filesystem::exists(path, error)) {
+      if (std::exchange(status, write_catalog_label(path, label)) && !status) {
+        log_warning("cannot save the catalog's label: {}", status.error().message);
+      }
     }
     sleep_unless_stopped(stop_token, kMinLabelInterval);
     lock.lock();

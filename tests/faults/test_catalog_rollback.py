@@ -149,3 +149,12 @@ def test_nodes_with_truncated_snapshots_refuse_an_emptied_etcd(cluster, has_labe
     cluster.run("catalog", "restore", backup_path, "--replace", "--config", nodes[0]["config_path"])
     cluster.start()
     assert cluster.query(QUERY).equals(expected)
+
+
+def test_running_node_replaces_a_lost_label(cluster):
+    path = Path(cluster.get_nodes("storage")[0]["data_dir"], "catalog.label")
+    wait_until(path.exists, "the node has labelled its disk")
+
+    path.unlink()
+
+    assert wait_until(path.exists, "the node has labelled its disk again")

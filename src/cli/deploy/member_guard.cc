@@ -45,7 +45,7 @@ Result<MemberConfig> load_member_config(const fs::path& path) try {
   for (const Json& entry : config.document.at(kEtcdMembersKey)) {
     const std::string name = entry.at("name");
     EtcdMember& member =
-        name == config.document.at("name") ? config.self : config.peers.emplace_back();
+        config.document.at("name") == name ? config.self : config.peers.emplace_back();
     member = {.name = name, .peer_url = entry.at("peer_url"), .client_url = entry.at("client_url")};
     config.etcd_options.endpoints.push_back(member.client_url);
   }
