@@ -22,7 +22,7 @@ constexpr milliseconds kReloadSpreadPerKey{4};
 constexpr milliseconds kMaxReloadSpread{8000};
 constexpr milliseconds kMinSnapshotInterval{250};
 constexpr milliseconds kMinLabelInterval{1000};
-constexpr milliseconds kLabelCheckInterval{5000};
+constexpr milliseconds kFileCheckInterval{5000};
 
 tl::unexpected<Error> make_conflict_error(std::string_view cause) {
   return make_error(
@@ -48,7 +48,9 @@ Status CatalogCache::start() {
   NEARCUT_RETURN_IF_ERROR(load_entries());
   is_started_ = true;
   watch_thread_ = std::jthread(std::bind_front(&CatalogCache::watch_changes, this));
-  snapshot_thread_ = std::jthread(std::bind_front(&CatalogCache::save_snapshots, this));
+  if (!options_.data_directories.empty()) {
+    snapshot_thread_ = std::jthread(std::bind_front(&CatalogCache::save_snapshots, this));
+  }
   for (const std::filesystem::path& directory : options_.data_directories) {
     label_threads_.emplace_back(std::bind_front(&CatalogCache::save_labels, this), directory);
   }
@@ -449,10 +451,19 @@ void CatalogCache::save_snapshots(const std::stop_token& stop_token) {
   set_thread_name("catalog-save");
   std::unique_lock lock(mutex_);
   std::uint64_t change_count = 0;
-  while (entries_changed_.wait(lock, stop_token, [&] { return change_count_ != change_count; })) {
+  const std::filesystem::path path = options_.data_directories.front() / kCatalogSnapshotFile;
+  Status status;
+  for (bool is_stopping = false; !is_stopping;) {
+    entries_changed_.wait_for(lock, stop_token, kFileCheckInterval,
+                              [&] { return change_count_ != change_count; });
+    is_stopping = stop_token.stop_requested();
     change_count = change_count_;
     lock.unlock();
-    if (const Status status = save_snapshot(); !status) {
+    if (std::error_code error; !std::filesystem::exists(path, error)) {
+      const std::lock_guard save_lock(save_mutex_);
+      saved_change_count_ = 0;
+    }
+    if (std::exchange(status, save_snapshot()) && !status) {
       log_warning("cannot save the cached catalog: {}", status.error().message);
     }
     sleep_unless_stopped(stop_token, kMinSnapshotInterval);
@@ -470,7 +481,7 @@ void CatalogCache::save_labels(const std::stop_token& stop_token,
   const auto is_verified = [&] { return !unverified_labels_.contains(directory); };
   Status status;
   for (bool is_stopping = false; !is_stopping;) {
-    const bool is_outdated = entries_changed_.wait_for(lock, stop_token, kLabelCheckInterval, [&] {
+    const bool is_outdated = entries_changed_.wait_for(lock, stop_token, kFileCheckInterval, [&] {
       return is_verified() && make_label() != label;
     });
     is_stopping = stop_token.stop_requested();

@@ -151,10 +151,14 @@ def test_nodes_with_truncated_snapshots_refuse_an_emptied_etcd(cluster, has_labe
     assert cluster.query(QUERY).equals(expected)
 
 
-def test_running_node_replaces_a_lost_label(cluster):
-    path = Path(cluster.get_nodes("storage")[0]["data_dir"], "catalog.label")
-    wait_until(path.exists, "the node has labelled its disk")
+def test_running_node_replaces_a_lost_label_and_snapshot(cluster):
+    directory = Path(cluster.get_nodes("storage")[0]["data_dir"])
+    paths = [directory / "catalog.label", directory / "catalog.snapshot"]
 
-    path.unlink()
+    # In the first round, the catalog may still be changing.
+    for _ in range(2):
+        wait_until(lambda: all(map(Path.exists, paths)), "the node has saved the catalog")
+        for path in paths:
+            path.unlink()
 
-    assert wait_until(path.exists, "the node has labelled its disk again")
+    assert wait_until(lambda: all(map(Path.exists, paths)), "the node has saved the catalog again")
