@@ -225,9 +225,9 @@ Status run_benchmark(const BenchmarkOptions& options) {
   dataset.uuid = "benchmark";
   dataset.extents = {{{0, options.day_count}, "first"}};
   dataset.layout.chunk_shape = to_shape(options.chunk_shape).value_or(dataset.layout.chunk_shape);
-  NEARCUT_ASSIGN_OR_RETURN(const auto store,
-                           SegmentStore::open({.directories = {options.directory}}));
-  return StorageBenchmark(options, std::move(dataset), *store).run_phases();
+  NEARCUT_ASSIGN_OR_RETURN(const DiskSet disks, DiskSet::open({options.directory}, "benchmark"));
+  SegmentStore store(disks);
+  return StorageBenchmark(options, std::move(dataset), store).run_phases();
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 
 #include "base/bytes.h"
 #include "base/file.h"
-#include "base/file_batch.h"
 #include "base/hash.h"
 #include "base/json.h"
 #include "base/text.h"
@@ -64,24 +63,6 @@ TEST(JsonObjectReaderTest, ReportsWrongType) {
   JsonObjectReader reader(object, "filter");
   EXPECT_EQ(reader.get_optional<std::int64_t>("copies"), std::nullopt);
   EXPECT_EQ(reader.check_members().error().message, "filter: 'copies' is 1.5; expected an integer");
-}
-
-TEST(FileBatchTest, PublishesFilesAtCommitAndDiscardsLaterOnes) {
-  constexpr int kFileCount = 40;
-  const std::filesystem::path directory = testing::TempDir() + generate_random_hex(8);
-  std::filesystem::create_directory(directory);
-  {
-    FileBatch batch;
-    for (int index = 0; index < kFileCount; ++index) {
-      ASSERT_TRUE(batch.add_file(directory / std::to_string(index), "committed").has_value());
-    }
-    EXPECT_FALSE(std::filesystem::exists(directory / "0"));
-    ASSERT_TRUE(batch.commit_files().has_value());
-    ASSERT_TRUE(batch.add_file(directory / "0", "discarded").has_value());
-  }
-
-  EXPECT_EQ(*read_file(directory / "0"), "committed");
-  EXPECT_EQ(std::filesystem::remove_all(directory), kFileCount + 1U);
 }
 
 TEST(FileTest, AtomicWriteReplacesContentsAndAppliesMode) {

@@ -1,8 +1,10 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -10,13 +12,21 @@
 #include <system_error>
 #include <utility>
 
-#include "base/file_batch.h"
+#include "base/hash.h"
 
 namespace nearcut {
+namespace {
+
+thread_local int last_error_number = 0;
+
+}  // namespace
+
+int get_last_error_number() { return last_error_number; }
 
 tl::unexpected<Error> make_errno_error(std::string_view operation,
                                        const std::filesystem::path& path) {
   const int error_number = errno;
+  last_error_number = error_number;
   ErrorCode code = ErrorCode::io_error;
   if (error_number == ENOENT) {
     code = ErrorCode::not_found;
@@ -33,6 +43,20 @@ Result<File> File::open(const std::filesystem::path& path, int flags, mode_t mod
     return make_errno_error("open", path);
   }
   return File(descriptor, path.string());
+}
+
+std::optional<Result<File>> File::open_if_cached(const std::string& path, int flags) {
+  const open_how options{.flags = static_cast<std::uint64_t>(flags | O_CLOEXEC),
+                         .resolve = RESOLVE_CACHED};
+  const auto descriptor =
+      static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &options, sizeof(options)));
+  if (descriptor >= 0) {
+    return Result<File>(File(descriptor, path));
+  }
+  if (errno == ENOENT) {
+    return Result<File>(make_errno_error("open", path));
+  }
+  return std::nullopt;
 }
 
 File::File(File&& other) noexcept
@@ -129,9 +153,19 @@ Status create_private_directories(const std::filesystem::path& path) {
 
 Status write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                              mode_t mode) {
-  FileBatch batch;
-  NEARCUT_RETURN_IF_ERROR(batch.add_file(path, contents, mode));
-  return batch.commit_files();
+  const std::string temporary_path =
+      fmt::format("{}.{}.tmp", path.string(), generate_random_hex(6));
+  NEARCUT_ASSIGN_OR_RETURN(const File file,
+                           File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+  Status status = file.write_at(0, as_byte_span(contents)).and_then([&] { return file.sync(); });
+  if (status && ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    status = make_errno_error("replace", path);
+  }
+  if (!status) {
+    ::unlink(temporary_path.c_str());
+    return status;
+  }
+  return sync_directory(path.parent_path());
 }
 
 void raise_open_file_limit() {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -19,12 +20,18 @@ inline constexpr mode_t kDefaultFileMode = 0666;
 [[nodiscard]] tl::unexpected<Error> make_errno_error(std::string_view operation,
                                                      const std::filesystem::path& path);
 
+/// Returns the errno of the calling thread's last make_errno_error().
+[[nodiscard]] int get_last_error_number();
+
 /// Owns a file descriptor. Reads and writes are positional and thread-safe.
 class File {
  public:
   /// `flags` are those of open(2); O_CLOEXEC is added.
   [[nodiscard]] static Result<File> open(const std::filesystem::path& path, int flags,
                                          mode_t mode = kDefaultFileMode);
+  /// Like open(), but returns nothing unless the kernel can resolve `path` from its caches.
+  [[nodiscard]] static std::optional<Result<File>> open_if_cached(const std::string& path,
+                                                                  int flags);
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;
   ~File();

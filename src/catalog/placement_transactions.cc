@@ -76,7 +76,17 @@ Status exclude_nodes(PlacementMap& map, const std::set<NodeId>& node_ids) {
 }
 
 Status write_replica_report(EtcdClient& etcd, const NodeId& node_id, const ReplicaReport& report) {
-  return etcd.put_key(std::string(kReportPrefix) + node_id, report.SerializeAsString());
+  // The condition keeps a write that timed out and arrives late from replacing a newer report.
+  const std::string key = std::string(kReportPrefix) + node_id;
+  NEARCUT_ASSIGN_OR_RETURN(const auto stored, etcd.get_key(key));
+  NEARCUT_ASSIGN_OR_RETURN(
+      const TransactionResult result,
+      etcd.commit_transaction({.conditions = {{key, stored ? stored->mod_revision : 0}},
+                               .puts = {{key, report.SerializeAsString()}}}));
+  if (!result.is_committed) {
+    return make_error(ErrorCode::unavailable, "an earlier write has changed '{}' meanwhile", key);
+  }
+  return {};
 }
 
 Result<ReplicaReports> read_replica_reports(EtcdClient& etcd, const Membership& membership) {

@@ -19,7 +19,7 @@ struct NodeGroupCounts {
 };
 
 std::string_view get_node_state(const PlacementMap& map, const Member& member,
-                                const NodeGroupCounts& counts) {
+                                const NodeGroupCounts& counts, const ReplicaReports& reports) {
   if (map.draining_nodes.contains(member.id)) {
     return counts.assigned + counts.outgoing == 0 ? "drained" : "draining";
   }
@@ -28,6 +28,10 @@ std::string_view get_node_state(const PlacementMap& map, const Member& member,
   }
   if (!member.is_live) {
     return "down";
+  }
+  // A node whose disks cannot hold its groups reports on no map.
+  if (reports.contains(member.id) && reports.at(member.id).group_count() == 0) {
+    return "failed";
   }
   return counts.incomplete > 0 ? "repairing" : "complete";
 }
@@ -41,7 +45,7 @@ Json describe_nodes(const PlacementMap& map, const std::vector<Member>& members,
     }
     const auto report = reports.find(member.id);
     nodes.push_back({{"id", member.id},
-                     {"state", get_node_state(map, member, counts[member.id])},
+                     {"state", get_node_state(map, member, counts[member.id], reports)},
                      {"group_count", counts[member.id].assigned},
                      {"incomplete_group_count", counts[member.id].incomplete},
                      {"outgoing_group_count", counts[member.id].outgoing},
@@ -159,9 +163,38 @@ Status remove_node(DataContext& data, HttpExchange& exchange) {
   return {};
 }
 
+void add_storage_problems(Json& cluster) {
+  std::vector<std::string> problems;
+  for (const Json& node : cluster.at("nodes")) {
+    if (!node.contains("storage")) {
+      continue;
+    }
+    const std::string id = node.at("id");
+    const Json& storage = node.at("storage");
+    for (const Json& disk : storage.value("disks", Json::array())) {
+      if (disk.at("state") != "healthy") {
+        problems.push_back(fmt::format("disk '{}' of node '{}' is {} ({}); repair or replace it",
+                                       disk.at("path").get<std::string>(), id,
+                                       disk.at("state").get<std::string>(),
+                                       disk.value("reason", "")));
+      }
+    }
+    if (const std::int64_t count = storage.at("missing_file_count"); count > 0) {
+      problems.push_back(fmt::format(
+          "node '{}' lacks {} files that no reachable node can supply; start the nodes that are "
+          "down, or restore the files from a backup",
+          id, count));
+    }
+  }
+  for (const std::string& problem : problems) {
+    cluster["problems"].push_back(problem);
+  }
+}
+
 }  // namespace
 
 void add_replication_status(DataContext& data, Json& cluster) {
+  add_storage_problems(cluster);
   const Result<Json> replication = describe_replication(data);
   cluster["replication"] =
       replication ? *replication

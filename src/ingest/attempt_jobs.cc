@@ -13,6 +13,7 @@ constexpr std::chrono::milliseconds kPollDuration{500};
 
 struct AttemptJobs::Job {
   CommitJobRequest request;
+  std::uint64_t disk_epoch = 0;
   WriteMeter meter{/*bytes_per_second=*/0};
   std::stop_source stop_source;
   /// Set once this node's records are as new as the request.
@@ -23,8 +24,9 @@ struct AttemptJobs::Job {
   std::vector<Rpc::Responder> polls;
 };
 
-AttemptJobs::AttemptJobs(EventLoop& loop, Rpc& rpc, DataCatalog& catalog, VersionResolver& resolver)
-    : loop_(loop), rpc_(rpc), catalog_(catalog), resolver_(resolver), timer_(loop) {
+AttemptJobs::AttemptJobs(EventLoop& loop, Rpc& rpc, DataCatalog& catalog, VersionResolver& resolver,
+                         const DiskSet& disks)
+    : loop_(loop), rpc_(rpc), catalog_(catalog), resolver_(resolver), disks_(disks), timer_(loop) {
   timer_.run_every(kPollDuration, [this] {
     for (const auto& [key, job] : jobs_) {
       answer_polls(*job);
@@ -68,10 +70,16 @@ void AttemptJobs::poll_job(const Runner& runner, const IncomingMessage& message,
     respond(tl::make_unexpected(request.error()));
     return;
   }
+  // The gateway writes around a node whose request fails.
+  if (const Result<Disk*> disk = disks_.find_healthy_disk(); !disk) {
+    respond(tl::make_unexpected(disk.error()));
+    return;
+  }
   std::shared_ptr<Job>& job = jobs_[{&runner, message.header}];
   if (!job || job->is_failure_reported) {
     job = std::make_shared<Job>();
     job->request = *std::move(request);
+    job->disk_epoch = disks_.get_epoch();
     pool_.post([this, &runner, job] {
       loop_.post([this, job, result = run_job(runner, *job)] {
         job->result = result;
@@ -86,6 +94,10 @@ void AttemptJobs::poll_job(const Runner& runner, const IncomingMessage& message,
 }
 
 void AttemptJobs::answer_polls(Job& job) {
+  if (job.result && job.disk_epoch != disks_.get_epoch()) {
+    // The next poll repeats the job on the disks that are healthy then.
+    job.result = make_error(ErrorCode::cancelled, "a disk has changed since the job began");
+  }
   CommitJobResponse response;
   response.set_written_shard_count(job.meter.shard_count);
   if (!job.result) {

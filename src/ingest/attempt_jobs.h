@@ -19,7 +19,8 @@ class AttemptJobs {
   using Runner = std::function<Result<std::int64_t>(const IngestAttempt&, WriteMeter&,
                                                     const std::stop_token&)>;
 
-  AttemptJobs(EventLoop& loop, Rpc& rpc, DataCatalog& catalog, VersionResolver& resolver);
+  AttemptJobs(EventLoop& loop, Rpc& rpc, DataCatalog& catalog, VersionResolver& resolver,
+              const DiskSet& disks);
 
   /// Answers the CommitJobRequests of `type`.
   void add_job_type(MessageType type, Runner runner);
@@ -40,6 +41,7 @@ class AttemptJobs {
   Rpc& rpc_;
   DataCatalog& catalog_;
   VersionResolver& resolver_;
+  const DiskSet& disks_;
   std::list<Runner> runners_;
   /// Keyed by the runner and the serialized request.
   std::map<std::pair<const Runner*, std::string>, std::shared_ptr<Job>> jobs_;

@@ -1,6 +1,5 @@
 #include "ingest/replica_completion.h"
 
-#include "base/file_batch.h"
 #include "catalog/data_transactions.h"
 #include "replica/data_messages.h"
 #include "storage/shard_writer.h"
@@ -15,7 +14,8 @@ class ReplicaCompletion {
       : data_(data),
         store_(store),
         attempt_(attempt),
-        copier_(data, store, attempt.snapshot->placement, meter, stop_token,
+        copier_({data.node.self.id, data.node.rpc, data.catalog, data.node.memory.ingest, store},
+                attempt.snapshot->placement, meter, stop_token,
                 [this](std::size_t, const ShardKey&) { ++missing_count_; }) {}
 
   Result<std::int64_t> copy_uploads() {

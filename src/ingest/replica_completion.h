@@ -4,6 +4,7 @@
 #include <stop_token>
 
 #include "ingest/ingest_attempt.h"
+#include "replica/data_context.h"
 #include "replica/shard_copier.h"
 
 namespace nearcut {

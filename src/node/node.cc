@@ -6,8 +6,9 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "base/thread.h"
 #include "catalog/registration.h"
-#include "disk/data_directories.h"
+#include "disk/disk_set.h"
 #include "node/authenticator.h"
 #include "node/services.h"
 #include "node/status_service.h"
@@ -21,6 +22,7 @@ constexpr std::chrono::seconds kConnectTimeout{3};
 /// A node that 1,000 peers dial at once needs about 5 s for their TLS handshakes.
 constexpr std::chrono::seconds kTlsConnectTimeout{10};
 constexpr std::chrono::minutes kIdleConnectionTimeout{15};
+constexpr std::chrono::seconds kBlockedShutdownTimeout{2};
 
 /// Blocks SIGTERM and SIGINT in this thread and in those that it starts.
 class ShutdownSignals {
@@ -48,13 +50,14 @@ class ShutdownSignals {
 
 class Node {
  public:
-  Node(const NodeConfig& config, const MemoryLayout& layout, std::string disk_id)
+  Node(const NodeConfig& config, const MemoryLayout& layout, const DiskSet& disks)
       : config_(config),
         layout_(layout),
+        disks_(disks),
         record_{.id = config.id,
                 .role = config.role,
                 .rack = config.rack,
-                .disk_id = std::move(disk_id),
+                .disk_id = disks.compute_disk_id(),
                 .incarnation = generate_random_hex(8),
                 .memory_bytes = config.memory_bytes,
                 .worker_threads = config.worker_threads} {}
@@ -65,9 +68,13 @@ class Node {
  private:
   Status open_listeners();
   Status start_services();
+  void exit_if_disk_blocks_shutdown(const std::stop_token& stop_token) const;
 
   const NodeConfig& config_;
   const MemoryLayout layout_;
+  const DiskSet& disks_;
+  std::atomic<bool> is_stopping_ = false;
+  std::jthread exit_thread_{std::bind_front(&Node::exit_if_disk_blocks_shutdown, this)};
   NodeRecord record_;
   NodeMemory memory_{layout_};
   std::jthread heap_thread_{trim_heap_periodically, config_.memory_bytes};
@@ -151,7 +158,7 @@ Status Node::start_services() {
                        [this] { return catalog_lease_->get_failure_count(); });
   authenticator_.emplace(config_, catalog_, *catalog_lease_);
   context_.emplace(NodeContext{config_, record_, memory_, loop_, *transport_, *rpc_, *http_server_,
-                               etcd_, catalog_, membership_, *catalog_lease_, metrics_});
+                               etcd_, catalog_, membership_, *catalog_lease_, metrics_, disks_});
   services_.push_back(create_status_service(*context_, services_));
   services_.push_back(create_user_service(*context_));
   NEARCUT_RETURN_IF_ERROR(create_services(*context_, services_));
@@ -167,12 +174,26 @@ Status Node::start_services() {
   return {};
 }
 
+/// The cached catalog and spooled downloads are written by their own threads, which a failed disk
+/// can block. Every stored file survives a crash, so ending the process is safe.
+void Node::exit_if_disk_blocks_shutdown(const std::stop_token& stop_token) const {
+  set_thread_name("exit-monitor");
+  for (bool was_stopping = false; sleep_unless_stopped(stop_token, kBlockedShutdownTimeout);
+       was_stopping = is_stopping_) {
+    if (was_stopping && disks_.has_failed_disk()) {
+      log_warning("node '{}' exits without waiting for a failed disk", config_.id);
+      std::_Exit(EXIT_SUCCESS);
+    }
+  }
+}
+
 Node::~Node() {
   if (context_) {
     http_server_->close_connections(config_.shutdown_grace_period);
     rpc_->stop();
     transport_->stop();
   }
+  is_stopping_ = true;
   etcd_.stop();
   catalog_.stop();
   for (auto service = services_.rbegin(); service != services_.rend(); ++service) {
@@ -198,9 +219,11 @@ Status run_node(const NodeConfig& config) {
   raise_open_file_limit();
   const MemoryLayout layout = compute_memory_layout(config.role, config.memory_bytes);
   configure_allocators(layout);
-  NEARCUT_ASSIGN_OR_RETURN(const DataDirectoryLocks locks,
-                           lock_data_directories(config.data_directories, config.id));
-  return Node(config, layout, locks.disk_id).serve_until_signal(signals);
+  NEARCUT_ASSIGN_OR_RETURN(
+      const DiskSet disks,
+      DiskSet::open(config.data_directories, config.id,
+                    DiskSet::choose_options(config.memory_bytes, config.data_directories.size())));
+  return Node(config, layout, disks).serve_until_signal(signals);
 }
 
 }  // namespace nearcut

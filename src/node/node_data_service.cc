@@ -76,8 +76,9 @@ class NodeDataService final : public DataService {
   Result<std::unique_ptr<RegionReader>> create_reader(const ScanRequest& scan,
                                                       ReadContext& context) override {
     return create_replica_reader(
-        data_, storage_ ? &storage_->get_store() : nullptr,
-        [this](const ShardDescriptor& shard, const Error&) { storage_->report_bad_shard(shard); },
+        {data_.node.self.id, data_.catalog, data_.caller,
+         storage_ ? &storage_->get_store() : nullptr,
+         std::bind_front(&StorageService::report_bad_shard, storage_.get())},
         scan, context);
   }
 

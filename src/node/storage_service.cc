@@ -19,13 +19,13 @@ constexpr std::size_t kMaxCachedFileCount = 256;
 Result<std::unique_ptr<StorageService>> StorageService::create(DataContext& data) {
   const NodeConfig& config = data.node.config;
   MemoryBudget& read_memory = data.node.memory.read;
-  SegmentStoreOptions options{.directories = config.data_directories,
-                              .read_bytes_per_second = config.disk_read_bytes_per_second,
-                              .cache_bytes = read_memory.get_limit_bytes() / kShardCacheDivisor,
-                              .cache_file_count = kMaxCachedFileCount};
+  const SegmentStoreOptions options{
+      .read_bytes_per_second = config.disk_read_bytes_per_second,
+      .cache_bytes = read_memory.get_limit_bytes() / kShardCacheDivisor,
+      .cache_file_count = kMaxCachedFileCount};
   NEARCUT_ASSIGN_OR_RETURN(Reservation cache_memory,
                            read_memory.reserve_bytes(options.cache_bytes));
-  NEARCUT_ASSIGN_OR_RETURN(auto store, SegmentStore::open(std::move(options)));
+  auto store = std::make_unique<SegmentStore>(data.node.disks, options);
   return std::unique_ptr<StorageService>(
       new StorageService(data, std::move(cache_memory), std::move(store)));
 }
@@ -35,9 +35,7 @@ StorageService::StorageService(DataContext& data, Reservation cache_memory,
     : data_(data),
       cache_memory_(std::move(cache_memory)),
       store_(std::move(store)),
-      read_server_(data.node, *store_, [this](const ShardDescriptor& shard, const Error&) {
-        report_bad_shard(shard);
-      }) {
+      read_server_(data.node, *store_, std::bind_front(&StorageService::report_bad_shard, this)) {
   NodeContext& node = data.node;
   const UploadHandlers uploads{node.self.id, data.catalog, data.resolver, *store_,
                                node.memory.ingest};
@@ -68,16 +66,16 @@ void StorageService::stop() {
   repairer_.stop();
 }
 
-Status StorageService::check_ready() const {
-  if (!maintainer_.has_finished_first_check()) {
-    return make_error(ErrorCode::unavailable, "catching up on replicas: copied_shard_count={}",
-                      repair_meter_.shard_count.load());
+Status StorageService::check_ready() const { return maintainer_.check_caught_up(); }
+
+void StorageService::report_bad_shard(const ShardDescriptor& shard, const Error& error) {
+  if (error.code != ErrorCode::cancelled) {
+    repairer_.request_repair(shard);
   }
-  return {};
 }
 
 void StorageService::describe_status(Json& status) const {
-  const DiskUsage usage = store_->get_disk_usage();
+  const DiskUsage usage = node_.disks.get_usage();
   status["storage"] = {{"disk_capacity_bytes", usage.capacity_bytes},
                        {"disk_available_bytes", usage.available_bytes},
                        {"read_bytes", store_->get_read_bytes()},
@@ -86,6 +84,14 @@ void StorageService::describe_status(Json& status) const {
                        {"unknown_path_count", maintainer_.get_unknown_path_count()},
                        {"repaired_shard_count", repair_meter_.shard_count.load()},
                        {"scrubbed_bytes", scrubber_.get_scrubbed_bytes()}};
+  for (const auto& disk : node_.disks.get_disks()) {
+    const auto [state, reason] = disk->get_status();
+    Json description{{"path", disk->get_path().string()}, {"state", get_disk_state_name(state)}};
+    if (state != DiskState::healthy) {
+      description["reason"] = reason;
+    }
+    status["storage"]["disks"].push_back(std::move(description));
+  }
 }
 
 void StorageService::add_metrics() {
@@ -103,15 +109,23 @@ void StorageService::add_metrics() {
   metrics.add_gauge("nearcut_unknown_paths",
                     "Generations and blobs that are kept because the catalog does not know them",
                     [this] { return maintainer_.get_unknown_path_count(); });
+  metrics.add_gauge("nearcut_failed_disks", "Data directories that are not healthy", [this] {
+    return node_.disks.get_disks().size() - node_.disks.list_healthy_disks().size();
+  });
   metrics.add_gauge("nearcut_disk_capacity_bytes", "Size of the data file systems",
-                    [this] { return store_->get_disk_usage().capacity_bytes; });
+                    [this] { return node_.disks.get_usage().capacity_bytes; });
   metrics.add_gauge("nearcut_disk_available_bytes", "Free space of the data file systems",
-                    [this] { return store_->get_disk_usage().available_bytes; });
+                    [this] { return node_.disks.get_usage().available_bytes; });
 }
 
-void StorageService::handle_damage() {
-  // Damage is rarely confined to one file. While the node catches up, absent files are expected.
-  if (maintainer_.has_finished_first_check() && !maintainer_.is_checking()) {
+void StorageService::handle_defect(ShardDefect defect) {
+  // A defect is rarely confined to one file. While the node catches up, absent files are expected.
+  const bool is_unexpected_absence =
+      defect == ShardDefect::absent && maintainer_.check_caught_up() && !maintainer_.is_checking();
+  if (is_unexpected_absence) {
+    maintainer_.request_full_check();
+  }
+  if (is_unexpected_absence || defect == ShardDefect::invalid) {
     scrubber_.request_pass();
   }
 }

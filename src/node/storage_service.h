@@ -4,6 +4,7 @@
 
 #include "ingest/attempt_jobs.h"
 #include "replica/catalog_controller.h"
+#include "replica/data_context.h"
 #include "replica/read_server.h"
 #include "replica/replica_maintainer.h"
 #include "replica/scrubber.h"
@@ -17,28 +18,37 @@ class StorageService final : public Service {
 
   [[nodiscard]] Status start() override;
   void stop() override;
-  /// A node is ready once it has copied the files that it lacks and that other nodes can supply.
+  /// A node is ready while it has a healthy disk and has copied the files that it lacks and that
+  /// other nodes can supply.
   [[nodiscard]] Status check_ready() const override;
   void describe_status(Json& status) const override;
 
   [[nodiscard]] SegmentStore& get_store() { return *store_; }
-  void report_bad_shard(const ShardDescriptor& shard) { repairer_.request_repair(shard); }
+  void report_bad_shard(const ShardDescriptor& shard, const Error& error);
 
  private:
   StorageService(DataContext& data, Reservation cache_memory, std::unique_ptr<SegmentStore> store);
 
   void add_metrics();
-  void handle_damage();
+  void handle_defect(ShardDefect defect);
 
   DataContext& data_;
+  NodeContext& node_ = data_.node;
   const Reservation cache_memory_;
   const std::unique_ptr<SegmentStore> store_;
   WriteMeter repair_meter_{data_.node.config.repair_bytes_per_second};
-  ShardRepairer repairer_{data_, *store_, repair_meter_, [this] { handle_damage(); }};
-  Scrubber scrubber_{data_, *store_, repairer_};
-  ReplicaMaintainer maintainer_{data_, *store_, repair_meter_, repairer_};
-  CatalogController controller_{data_};
-  AttemptJobs attempt_jobs_{data_.node.loop, data_.node.rpc, data_.catalog, data_.resolver};
+  const ShardCopier::Dependencies copying_{node_.self.id, node_.rpc, data_.catalog,
+                                           node_.memory.ingest, *store_};
+  const VersionLoader load_version_ = data_.resolver.get_loader();
+  ShardRepairer repairer_{copying_, load_version_, repair_meter_,
+                          std::bind_front(&StorageService::handle_defect, this)};
+  Scrubber scrubber_{{node_.config, data_.catalog, load_version_, data_.blobs, *store_, repairer_}};
+  ReplicaMaintainer maintainer_{{node_.config, node_.self.incarnation, node_.etcd, node_.catalog,
+                                 node_.membership, load_version_, data_.blobs, copying_,
+                                 repair_meter_, repairer_}};
+  CatalogController controller_{
+      {node_.config, node_.etcd, node_.catalog, data_.catalog, node_.membership, load_version_}};
+  AttemptJobs attempt_jobs_{node_.loop, node_.rpc, data_.catalog, data_.resolver, node_.disks};
   ReadServer read_server_;
   ThreadPool listing_pool_{"segment-list", 2};
 };

@@ -9,10 +9,7 @@
 namespace nearcut {
 
 BlobService::BlobService(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller)
-    : node_(node),
-      catalog_(catalog),
-      caller_(caller),
-      store_(node.config.data_directories.front() / "blobs") {
+    : node_(node), catalog_(catalog), caller_(caller), store_(node.disks) {
   set_blocking_handler(
       node.rpc, kPutBlob, pool_, [this](const IncomingMessage& request) -> Result<RpcResponse> {
         NEARCUT_RETURN_IF_ERROR(store_.write_blob(as_string_view(request.payload.get_bytes())));
@@ -105,7 +102,7 @@ Status BlobService::replicate_blobs(const std::set<std::string>& blob_ids) {
   FileBatch batch;
   Status last_failure;
   for (const std::string& blob_id : blob_ids) {
-    if (store_.read_blob(blob_id)) {
+    if (store_.contains_blob(blob_id)) {
       continue;
     }
     if (const Result<std::string> bytes = load_blob(blob_id)) {

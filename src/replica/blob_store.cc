@@ -1,10 +1,30 @@
 #include "replica/blob_store.h"
 
-#include "base/file.h"
+#include <algorithm>
+#include <set>
+
 #include "base/hash.h"
 #include "storage/shard_descriptor.h"
 
 namespace nearcut {
+namespace {
+
+constexpr std::string_view kBlobDirectory = "blobs";
+
+std::string get_blob_path(const Disk& disk, const std::string& blob_id) {
+  return disk.get_path() / kBlobDirectory / blob_id;
+}
+
+Result<std::string> read_verified_blob(Disk& disk, const std::string& blob_id) {
+  NEARCUT_RETURN_IF_ERROR(validate_identifier("blob_id", blob_id));
+  NEARCUT_ASSIGN_OR_RETURN(std::string bytes, read_file(disk, get_blob_path(disk, blob_id)));
+  if (compute_sha256(as_byte_span(bytes)) != blob_id) {
+    return make_error(ErrorCode::data_loss, "blob {} is corrupt", blob_id);
+  }
+  return bytes;
+}
+
+}  // namespace
 
 Status BlobStore::write_blob(std::string_view bytes) {
   FileBatch batch;
@@ -14,11 +34,8 @@ Status BlobStore::write_blob(std::string_view bytes) {
 
 Status BlobStore::stage_blob(std::string_view bytes, FileBatch& batch) {
   const std::string blob_id = compute_sha256(as_byte_span(bytes));
-  const std::lock_guard lock(mutex_);
-  if (std::error_code error; std::filesystem::create_directory(directory_, error)) {
-    NEARCUT_RETURN_IF_ERROR(sync_directory(directory_.parent_path()));
-  }
-  return batch.add_file(directory_ / blob_id, bytes);
+  NEARCUT_ASSIGN_OR_RETURN(Disk* const disk, disks_.find_healthy_disk());
+  return batch.add_file(*disk, get_blob_path(*disk, blob_id), bytes);
 }
 
 Status BlobStore::commit_blobs(FileBatch& batch) {
@@ -27,32 +44,53 @@ Status BlobStore::commit_blobs(FileBatch& batch) {
 }
 
 Result<std::string> BlobStore::read_blob(const std::string& blob_id) const {
-  NEARCUT_RETURN_IF_ERROR(validate_identifier("blob_id", blob_id));
-  NEARCUT_ASSIGN_OR_RETURN(std::string bytes, read_file(directory_ / blob_id));
-  if (compute_sha256(as_byte_span(bytes)) != blob_id) {
-    return make_error(ErrorCode::data_loss, "blob {} is corrupt", blob_id);
+  Error error{ErrorCode::not_found};
+  for (const auto& disk : disks_.get_disks()) {
+    Result<std::string> bytes = read_verified_blob(*disk, blob_id);
+    if (bytes) {
+      return bytes;
+    }
+    if (error.code == ErrorCode::not_found) {
+      error = std::move(bytes.error());
+    }
   }
-  return bytes;
+  return tl::make_unexpected(error);
+}
+
+bool BlobStore::contains_blob(const std::string& blob_id) const {
+  return std::ranges::any_of(disks_.list_healthy_disks(), [&](Disk* disk) {
+    return read_verified_blob(*disk, blob_id).has_value();
+  });
 }
 
 std::vector<std::string> BlobStore::list_blob_ids() const {
-  std::vector<std::string> ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
-       entry.increment(error)) {
-    ids.push_back(entry->path().filename());
+  std::set<std::string> ids;
+  for (Disk* disk : disks_.list_healthy_disks()) {
+    std::ignore =
+        visit_directory(*disk, disk->get_path() / kBlobDirectory, [&](const std::string& name) {
+          ids.insert(name);
+          return Status{};
+        });
   }
-  return ids;
+  return {ids.begin(), ids.end()};
 }
 
 bool BlobStore::delete_unused_blob(const std::string& blob_id,
                                    std::filesystem::file_time_type check_time) {
   constexpr std::chrono::minutes kGracePeriod{10};
   const std::lock_guard lock(mutex_);
-  std::error_code error;
-  const auto write_time = std::filesystem::last_write_time(directory_ / blob_id, error);
-  return !error && check_time - write_time >= kGracePeriod &&
-         std::filesystem::remove(directory_ / blob_id, error);
+  bool is_deleted = false;
+  for (Disk* disk : disks_.list_healthy_disks()) {
+    const std::string path = get_blob_path(*disk, blob_id);
+    const auto is_old = [path, max_write_time = check_time - kGracePeriod]() -> Result<bool> {
+      std::error_code error;
+      return std::filesystem::last_write_time(path, error) <= max_write_time && !error;
+    };
+    if (disk->run_request(DiskAccess::read, is_old).value_or(false)) {
+      is_deleted |= delete_entry(*disk, path).value_or(false);
+    }
+  }
+  return is_deleted;
 }
 
 }  // namespace nearcut

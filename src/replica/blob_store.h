@@ -7,16 +7,16 @@
 #include <string_view>
 #include <vector>
 
-#include "base/file_batch.h"
-#include "base/result.h"
+#include "disk/disk_set.h"
+#include "disk/file_batch.h"
 
 namespace nearcut {
 
-/// The blob files of one node, each named by its SHA-256 digest. Thread-safe.
+/// The blob files of one node, each named by its SHA-256 digest. New ones go to the first
+/// healthy disk. Listings and deletions skip failed disks. Thread-safe.
 class BlobStore {
  public:
-  /// `directory` is created by the first write. Its parent must exist.
-  explicit BlobStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit BlobStore(const DiskSet& disks) : disks_(disks) {}
 
   /// Stores `bytes` durably and resets the blob's age.
   [[nodiscard]] Status write_blob(std::string_view bytes);
@@ -26,8 +26,11 @@ class BlobStore {
   /// Afterwards, the blobs of other threads that read_blob() has returned are durable too.
   [[nodiscard]] Status commit_blobs(FileBatch& batch);
 
-  /// Returns ErrorCode::not_found or ErrorCode::data_loss unless the blob is intact.
+  /// Returns an error unless a readable disk has the intact blob.
   [[nodiscard]] Result<std::string> read_blob(const std::string& blob_id) const;
+
+  /// Returns whether a healthy disk has the intact blob.
+  [[nodiscard]] bool contains_blob(const std::string& blob_id) const;
 
   [[nodiscard]] std::vector<std::string> list_blob_ids() const;
 
@@ -36,7 +39,7 @@ class BlobStore {
   bool delete_unused_blob(const std::string& blob_id, std::filesystem::file_time_type check_time);
 
  private:
-  const std::filesystem::path directory_;
+  const DiskSet& disks_;
   /// Makes the age check and the deletion atomic.
   std::mutex mutex_;
 };

@@ -56,13 +56,12 @@ void CatalogController::start() {
 }
 
 Status CatalogController::control_catalog() {
-  const auto members = data_.node.membership.get_members();
+  const auto members = node_.membership.get_members();
   const auto controller = std::ranges::find_if(*members, [](const Member& member) {
     return member.role == NodeRole::storage && member.is_live;
   });
-  if (controller == members->end() || controller->id != data_.node.self.id ||
-      !data_.node.catalog.is_synchronized() ||
-      data_.catalog.get_snapshot()->placement->groups.empty()) {
+  if (controller == members->end() || controller->id != node_.config.id ||
+      !node_.cache.is_synchronized() || node_.catalog.get_snapshot()->placement->groups.empty()) {
     contradiction_times_.clear();
     return {};
   }
@@ -73,9 +72,9 @@ Status CatalogController::control_catalog() {
 }
 
 Status CatalogController::expire_records() {
-  const NodeConfig& config = data_.node.config;
+  const NodeConfig& config = node_.config;
   const std::int64_t now = get_record_time();
-  const auto snapshot = data_.catalog.get_snapshot();
+  const auto snapshot = node_.catalog.get_snapshot();
   const auto is_aborted = [&](const IngestRecord& ingest) {
     return now - ingest.renewal_time() > config.ingest_timeout.count() ||
            is_ingest_ended(*snapshot, ingest);
@@ -86,18 +85,18 @@ Status CatalogController::expire_records() {
   };
   if (Clock::now() - pruning_time_ >= kPruningInterval) {
     pruning_time_ = Clock::now();
-    NEARCUT_RETURN_IF_ERROR(prune_removal_records(data_.node.etcd, now));
+    NEARCUT_RETURN_IF_ERROR(prune_removal_records(node_.etcd, now));
   }
-  return remove_records(data_.catalog, {is_aborted, is_expired}, data_.resolver.get_loader());
+  return remove_records(node_.catalog, {is_aborted, is_expired}, node_.load_version);
 }
 
 Status CatalogController::control_placement() {
-  const auto cached = data_.catalog.get_snapshot();
+  const auto cached = node_.catalog.get_snapshot();
   const Transitions transitions = observe_liveness(*cached->placement);
   ReplicaReports reports;
   if (!transitions.returned_nodes.empty() ||
       std::ranges::any_of(cached->placement->groups, &PlacementGroup::is_moving)) {
-    NEARCUT_ASSIGN_OR_RETURN(reports, read_replica_reports(data_.node.etcd, data_.node.membership));
+    NEARCUT_ASSIGN_OR_RETURN(reports, read_replica_reports(node_.etcd, node_.membership));
   }
   Status exclusion_status;
   const auto build = [&](const DataSnapshot& snapshot) {
@@ -107,21 +106,21 @@ Status CatalogController::control_placement() {
       exclusion_status = exclude_nodes(map, transitions.lost_nodes);
       return Status{};
     };
-    return build_placement_transaction(snapshot, *data_.node.membership.get_members(), edit);
+    return build_placement_transaction(snapshot, *node_.membership.get_members(), edit);
   };
   // An idle cluster sends etcd no requests.
   NEARCUT_ASSIGN_OR_RETURN(const Transaction transaction, build(*cached));
   if (!transaction.puts.empty()) {
-    NEARCUT_RETURN_IF_ERROR(data_.catalog.update_records(build));
+    NEARCUT_RETURN_IF_ERROR(node_.catalog.update_records(build));
   }
   return exclusion_status;
 }
 
 CatalogController::Transitions CatalogController::observe_liveness(const PlacementMap& map) {
-  const std::chrono::seconds repair_delay = data_.node.config.repair_delay;
+  const std::chrono::seconds repair_delay = node_.config.repair_delay;
   auto previous_times = std::exchange(contradiction_times_, {});
   Transitions transitions;
-  const auto members = data_.node.membership.get_members();
+  const auto members = node_.membership.get_members();
   for (const Member& member : *members) {
     if (member.role != NodeRole::storage ||
         member.is_live != map.excluded_nodes.contains(member.id)) {

@@ -6,7 +6,8 @@
 
 #include "base/periodic_task.h"
 #include "catalog/placement_transactions.h"
-#include "replica/data_context.h"
+#include "catalog/record_removal.h"
+#include "service/config.h"
 
 namespace nearcut {
 
@@ -18,7 +19,16 @@ namespace nearcut {
 /// at once are harmless.
 class CatalogController {
  public:
-  explicit CatalogController(DataContext& data) : data_(data) {}
+  struct Dependencies {
+    const NodeConfig& config;
+    EtcdClient& etcd;
+    const CatalogCache& cache;
+    DataCatalog& catalog;
+    const Membership& membership;
+    VersionLoader load_version;
+  };
+
+  explicit CatalogController(Dependencies dependencies) : node_(std::move(dependencies)) {}
 
   void start();
   void stop() { task_.stop(); }
@@ -37,7 +47,7 @@ class CatalogController {
   /// Returns the nodes whose liveness has contradicted `map` for long enough.
   [[nodiscard]] Transitions observe_liveness(const PlacementMap& map);
 
-  DataContext& data_;
+  const Dependencies node_;
   /// When each contradiction began, keyed by node id and liveness.
   std::map<std::pair<NodeId, bool>, Clock::time_point> contradiction_times_;
   Clock::time_point pruning_time_ = Clock::now();

@@ -50,6 +50,7 @@ void log_deletion(std::string_view files, std::string_view reason) {
 }  // namespace
 
 Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
+  const std::uint64_t disk_epoch = node_.shards.get_disks().get_epoch();
   // A record precedes its files, so files are listed before the records are read.
   std::vector<std::string> paths;
   std::map<std::string, std::vector<std::string>> generations;
@@ -72,7 +73,8 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
                       "`nearcut catalog resume-gc` resumes it");
   }
   const auto held_groups = find_held_groups(*snapshot->placement, node_.node_id);
-  if (std::exchange(held_groups_, held_groups) != held_groups) {
+  const bool have_disks_changed = std::exchange(disk_epoch_, disk_epoch) != disk_epoch;
+  if (std::exchange(held_groups_, held_groups) != held_groups || have_disks_changed) {
     collected_datasets_.clear();
   }
   std::erase_if(collected_datasets_,

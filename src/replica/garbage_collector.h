@@ -88,6 +88,7 @@ class GarbageCollector {
   std::atomic<std::int64_t> unknown_path_count_ = 0;
   /// Whether this node is a holder, for each group.
   std::vector<bool> held_groups_;
+  std::uint64_t disk_epoch_ = 0;
   std::map<std::string, CollectedDataset> collected_datasets_;
 };
 

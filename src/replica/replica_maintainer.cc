@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "base/file_batch.h"
 #include "base/log.h"
 #include "catalog/placement_transactions.h"
 
@@ -12,15 +11,18 @@ namespace {
 
 constexpr std::chrono::seconds kInterval{1};
 constexpr std::chrono::seconds kMaxRetryDelay{300};
+/// A check that still fails at this retry delay, although every node is live, has met lost
+/// metadata.
+constexpr std::chrono::seconds kPersistentFailureDelay{4};
 
 /// Calls `visitor` once for each distinct extent of the readable versions, and stops at its first
 /// error. A version that cannot be loaded is skipped, and its error is returned at the end.
-Status visit_extents(VersionResolver& resolver, const DataSnapshot& snapshot,
+Status visit_extents(const VersionLoader& load_version, const DataSnapshot& snapshot,
                      const std::function<Status(const Dataset&, const TimeExtent&)>& visitor) {
   std::set<std::tuple<std::string, std::int64_t, std::int64_t>> visited_extents;
   Status metadata_status;
   for (const VersionRecord* version : snapshot.list_versions()) {
-    const auto dataset = resolver.load_version(*version);
+    const auto dataset = load_version(*version);
     if (!dataset) {
       metadata_status = tl::make_unexpected(dataset.error());
       continue;
@@ -36,89 +38,186 @@ Status visit_extents(VersionResolver& resolver, const DataSnapshot& snapshot,
 
 }  // namespace
 
+ReplicaMaintainer::ReplicaMaintainer(Dependencies dependencies)
+    : node_(std::move(dependencies)),
+      collector_({node_.config.id, node_.etcd, node_.cache, catalog_, node_.copying.rpc, store_,
+                  node_.blobs.get_local_store(), node_.load_version}) {}
+
 void ReplicaMaintainer::start() {
   collection_time_ = Clock::now();
-  data_.node.catalog.subscribe(get_placement_key(), [this] { task_.request_run(); });
-  task_.start("replicas", kInterval, [this](const std::stop_token& stop_token) {
-    Status status = maintain_replicas(stop_token);
-    has_finished_first_check_ = true;
-    return status;
-  });
+  node_.cache.subscribe(get_placement_key(), [this] { check_task_.request_run(); });
+  report_task_.start("replica-report", kInterval,
+                     [this](const std::stop_token&) { return publish_report(); });
+  check_task_.start("replicas", kInterval,
+                    std::bind_front(&ReplicaMaintainer::maintain_replicas, this));
+}
+
+void ReplicaMaintainer::stop() {
+  check_task_.stop();
+  report_task_.stop();
+}
+
+Status ReplicaMaintainer::check_caught_up() const {
+  NEARCUT_RETURN_IF_ERROR(check_capacity());
+  if (caught_up_file_epoch_ == get_file_epoch()) {
+    return {};
+  }
+  if (!node_.cache.is_synchronized()) {
+    return make_error(ErrorCode::unavailable, "it cannot check its replicas without etcd");
+  }
+  return make_error(ErrorCode::unavailable,
+                    "catching up on replicas: copied_shard_count={}, missing_file_count={}",
+                    node_.meter.shard_count.load(), missing_file_count_.load());
+}
+
+void ReplicaMaintainer::request_full_check() {
+  ++full_check_request_count_;
+  check_task_.request_run();
+}
+
+std::uint64_t ReplicaMaintainer::get_file_epoch() const {
+  return disks_.get_epoch() + full_check_request_count_;
+}
+
+Status ReplicaMaintainer::check_capacity() const {
+  NEARCUT_RETURN_IF_ERROR(disks_.find_healthy_disk());
+  if (overfull_disk_epoch_ == disks_.get_epoch()) {
+    return make_error(ErrorCode::unavailable,
+                      "the healthy disks have no space for the replicas of a failed disk");
+  }
+  return {};
 }
 
 Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
-  const auto snapshot = data_.catalog.get_snapshot();
-  if (snapshot->placement->groups.empty() || !data_.node.catalog.is_synchronized()) {
+  if (!node_.cache.is_synchronized()) {
     return {};
+  }
+  const auto snapshot = catalog_.get_snapshot();
+  if (snapshot->placement->groups.empty()) {
+    caught_up_file_epoch_ = get_file_epoch();
+    return {};
+  }
+  if (is_repair_delayed()) {
+    return {};
+  }
+  if (!check_capacity()) {
+    return exclude_own_node(*snapshot->placement);
   }
   Status status;
   if (is_check_due(*snapshot)) {
+    const std::uint64_t file_epoch = get_file_epoch();
     is_checking_ = true;
     do {
       status = check_groups(stop_token);
     } while (!status && status.error().code == ErrorCode::cancelled &&
-             !stop_token.stop_requested());
+             file_epoch == get_file_epoch() && !stop_token.stop_requested());
     is_checking_ = false;
   }
-  NEARCUT_RETURN_IF_ERROR(publish_report());
-  if (Clock::now() - collection_time_ >= data_.node.config.garbage_collection_interval) {
+  if (Clock::now() - collection_time_ >= node_.config.garbage_collection_interval) {
     collection_time_ = Clock::now();
     NEARCUT_RETURN_IF_ERROR(collector_.collect_garbage(stop_token));
   }
   return status;
 }
 
+bool ReplicaMaintainer::is_repair_delayed() {
+  if (!disks_.has_failed_disk()) {
+    disk_failure_time_.reset();
+    return false;
+  }
+  if (!disk_failure_time_) {
+    // A disk that fails before the first check failed at an unknown time.
+    disk_failure_time_ =
+        Clock::now() - (check_.map->groups.empty() ? node_.config.repair_delay : Clock::duration{});
+  }
+  return Clock::now() - *disk_failure_time_ < node_.config.repair_delay;
+}
+
+Status ReplicaMaintainer::exclude_own_node(const PlacementMap& map) {
+  if (!map.list_node_groups(node_.config.id).empty()) {
+    NEARCUT_RETURN_IF_ERROR(update_placement(
+        catalog_, node_.membership,
+        [this](PlacementMap& current) { return exclude_nodes(current, {node_.config.id}); }));
+    log_warning("gave all placement groups to other nodes, because the disks cannot hold them");
+  }
+  return {};
+}
+
 bool ReplicaMaintainer::is_full_check_needed(const DataSnapshot& snapshot) const {
   // The epoch decreases when the catalog is restored. An inherited attempt may have been committed
-  // on the response of this node's previous process, whose disk may since have been replaced.
-  return checked_map_->groups.empty() || snapshot.placement->epoch < checked_map_->epoch ||
+  // on a response that this node gave before it lost files.
+  return check_.map->groups.empty() || check_.file_epoch != get_file_epoch() ||
+         snapshot.placement->epoch < check_.map->epoch ||
          std::ranges::any_of(
              inherited_attempts_,
              [&](const std::string& generation) { return !snapshot.find_ingest(generation); });
 }
 
 bool ReplicaMaintainer::is_check_due(const DataSnapshot& snapshot) {
-  const auto members = data_.node.membership.get_members();
-  if (std::exchange(members_, members) != members) {
+  const auto members = node_.membership.get_members();
+  if (std::exchange(members_, members) != members || check_.file_epoch != get_file_epoch()) {
     retry_delay_ = {};
     retry_time_ = {};
   }
-  return snapshot.placement->epoch != checked_map_->epoch || is_full_check_needed(snapshot) ||
-         (!missing_counts_.empty() && Clock::now() >= retry_time_);
+  return snapshot.placement->epoch != check_.map->epoch || is_full_check_needed(snapshot) ||
+         (!check_.missing_counts.empty() && Clock::now() >= retry_time_);
 }
 
 Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
+  const std::uint64_t file_epoch = get_file_epoch();
   // A version that is not in this snapshot commits under its map or a later one, and the commit
   // itself completes the replicas.
-  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, data_.catalog.read_snapshot());
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, catalog_.read_snapshot());
   const PlacementMap& map = *snapshot->placement;
   const bool is_full_check = is_full_check_needed(*snapshot);
   std::erase_if(inherited_attempts_,
                 [&](const std::string& generation) { return !snapshot->find_ingest(generation); });
-  if (checked_map_->groups.empty()) {
+  if (check_.map->groups.empty() || check_.file_epoch != file_epoch) {
+    inherited_attempts_.clear();
     for (const auto& [key, ingest] : snapshot->ingests) {
       inherited_attempts_.push_back(ingest.extent().generation());
     }
   }
-  MissingCounts missing_counts;
-  for (const std::size_t index : map.list_node_groups(data_.node.self.id)) {
-    if (is_full_check || map.groups[index].epoch > checked_map_->epoch ||
-        missing_counts_.contains(index % checked_map_->groups.size())) {
-      missing_counts[index] = 0;
+  ReplicaCheck check{.map = snapshot->placement, .file_epoch = file_epoch};
+  for (const std::size_t index : map.list_node_groups(node_.config.id)) {
+    if (is_full_check || map.groups[index].epoch > check_.map->epoch ||
+        check_.missing_counts.contains(index % check_.map->groups.size())) {
+      check.missing_counts[index] = 0;
     }
   }
-  const Status status =
-      missing_counts.empty() ? Status{} : copy_missing_files(*snapshot, missing_counts, stop_token);
+  const Status status = check.missing_counts.empty()
+                            ? Status{}
+                            : copy_missing_files(*snapshot, check.missing_counts, stop_token);
+  record_check(std::move(check), status);
+  return status;
+}
+
+void ReplicaMaintainer::record_check(ReplicaCheck check, const Status& status) {
   if (status) {
-    std::erase_if(missing_counts, [](const auto& entry) { return entry.second == 0; });
+    std::erase_if(check.missing_counts, [](const auto& entry) { return entry.second == 0; });
+  } else if (status.error().code == ErrorCode::resource_exhausted && disks_.has_failed_disk() &&
+             store_.is_low_on_space()) {
+    overfull_disk_epoch_ = disks_.get_epoch();
   }
-  missing_counts_ = std::move(missing_counts);
-  checked_map_ = snapshot->placement;
-  retry_delay_ = missing_counts_.empty()
+  retry_delay_ = check.missing_counts.empty()
                      ? Clock::duration{}
                      : std::clamp<Clock::duration>(2 * retry_delay_, kInterval, kMaxRetryDelay);
   retry_time_ = Clock::now() + retry_delay_;
-  return status;
+
+  const std::set<NodeId> replica_nodes = list_replica_nodes(*check.map);
+  const auto is_down = [&](const Member& member) {
+    return !member.is_live && replica_nodes.contains(member.id);
+  };
+  const bool are_missing_files_lost =
+      !has_unreachable_source_ && (status || (status.error().code != ErrorCode::cancelled &&
+                                              retry_delay_ >= kPersistentFailureDelay &&
+                                              std::ranges::none_of(*members_, is_down)));
+  if (check.missing_counts.empty() || are_missing_files_lost) {
+    caught_up_file_epoch_ = check.file_epoch;
+  }
+  const std::lock_guard lock(mutex_);
+  check_ = std::move(check);
+  report_task_.request_run();
 }
 
 Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
@@ -126,7 +225,7 @@ Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
                                              const std::stop_token& stop_token) {
   copy_missing_blobs(snapshot, missing_counts);
   ShardCopier copier(
-      data_, store_, snapshot.placement, meter_, stop_token,
+      node_.copying, snapshot.placement, node_.meter, stop_token,
       [&](std::size_t group_index, const ShardKey&) { ++missing_counts.at(group_index); });
   const auto copy_extent = [&](const Dataset& dataset, const TimeExtent& extent) -> Status {
     for (const auto& [group_index, missing_count] : missing_counts) {
@@ -134,9 +233,13 @@ Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
     }
     return {};
   };
-  Status copy_status = visit_extents(data_.resolver, snapshot, copy_extent);
+  Status copy_status = visit_extents(node_.load_version, snapshot, copy_extent);
   // Also after an error, so that the next check does not copy the same shards again.
-  NEARCUT_RETURN_IF_ERROR(copier.commit_copies());
+  const Status commit_status = copier.commit_copies();
+  has_unreachable_source_ = std::ranges::any_of(
+      copier.get_unreachable_nodes(),
+      [&](const NodeId& id) { return !snapshot.placement->excluded_nodes.contains(id); });
+  NEARCUT_RETURN_IF_ERROR(commit_status);
   NEARCUT_RETURN_IF_ERROR(copier.check_running());
   NEARCUT_RETURN_IF_ERROR(write_zarr_metadata(snapshot));
   return copy_status;
@@ -148,11 +251,11 @@ void ReplicaMaintainer::copy_missing_blobs(const DataSnapshot& snapshot,
   std::set<std::string> blob_ids = snapshot.list_committed_blob_ids();
   std::erase_if(blob_ids,
                 [&](const auto& id) { return !missing_counts.contains(map.get_group_index(id)); });
-  if (data_.blobs.replicate_blobs(blob_ids)) {
+  if (node_.blobs.replicate_blobs(blob_ids)) {
     return;
   }
   for (const std::string& blob_id : blob_ids) {
-    if (!data_.blobs.get_local_store().read_blob(blob_id)) {
+    if (!node_.blobs.get_local_store().contains_blob(blob_id)) {
       ++missing_counts[map.get_group_index(blob_id)];
     }
   }
@@ -160,7 +263,7 @@ void ReplicaMaintainer::copy_missing_blobs(const DataSnapshot& snapshot,
 
 Status ReplicaMaintainer::write_zarr_metadata(const DataSnapshot& snapshot) {
   FileBatch batch;
-  Status status = visit_extents(data_.resolver, snapshot,
+  Status status = visit_extents(node_.load_version, snapshot,
                                 [&](const Dataset& dataset, const TimeExtent& extent) {
                                   return store_.add_zarr_metadata(dataset, extent, batch);
                                 });
@@ -169,27 +272,25 @@ Status ReplicaMaintainer::write_zarr_metadata(const DataSnapshot& snapshot) {
 }
 
 Status ReplicaMaintainer::publish_report() {
-  if (checked_map_->groups.empty()) {
-    return {};
-  }
-  MissingCounts missing_counts = missing_counts_;
-  for (const std::size_t group_index : repairer_.list_damaged_groups(*checked_map_)) {
-    ++missing_counts[group_index];
-  }
+  std::unique_lock lock(mutex_);
+  const ReplicaCheck check = check_;
+  lock.unlock();
   ReplicaReport report;
-  report.set_incarnation(data_.node.self.incarnation);
-  report.set_placement_epoch(checked_map_->epoch);
-  report.set_group_count(checked_map_->groups.size());
-  for (const auto& [group_index, missing_count] : missing_counts) {
-    report.add_incomplete_groups(group_index);
-    report.set_missing_file_count(report.missing_file_count() + missing_count);
+  if (check_capacity()) {
+    if (check.map->groups.empty()) {
+      return {};
+    }
+    report = build_replica_report(node_.config.id, check, get_file_epoch(),
+                                  node_.repairer.count_defects(*check.map));
   }
+  report.set_incarnation(node_.incarnation);
   missing_file_count_ = report.missing_file_count();
-  if (report.SerializeAsString() != published_report_) {
-    NEARCUT_RETURN_IF_ERROR(write_replica_report(data_.node.etcd, data_.node.self.id, report));
+  if (report.SerializeAsString() != published_report_ && node_.cache.is_synchronized()) {
+    published_report_.clear();
+    NEARCUT_RETURN_IF_ERROR(write_replica_report(node_.etcd, node_.config.id, report));
     published_report_ = report.SerializeAsString();
-    log_info("checked replicas: placement_epoch={}, incomplete_group_count={}", checked_map_->epoch,
-             missing_counts.size());
+    log_info("checked replicas: placement_epoch={}, incomplete_group_count={}",
+             report.placement_epoch(), report.incomplete_groups_size());
   }
   return {};
 }

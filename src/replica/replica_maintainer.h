@@ -5,34 +5,47 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/periodic_task.h"
+#include "replica/blob_service.h"
 #include "replica/garbage_collector.h"
 #include "replica/shard_repairer.h"
 
 namespace nearcut {
 
-/// Makes a storage node's files match the catalog. After a start and after each change of the map,
-/// it derives the files of the node's groups from the dataset versions, copies those that are
-/// absent, and publishes a ReplicaReport. Between such checks it collects garbage.
+/// Makes a storage node's files match the catalog. After a start and after each change of the map
+/// or of the disks, it derives the files of the node's groups from the dataset versions, and copies
+/// those that no healthy disk has. If the disks cannot hold them, it gives the groups to other
+/// nodes. Between such checks it collects garbage. A second thread publishes the ReplicaReport, so
+/// that a long check never delays the report of a failure.
 class ReplicaMaintainer {
  public:
-  ReplicaMaintainer(DataContext& data, SegmentStore& store, WriteMeter& meter,
-                    const ShardRepairer& repairer)
-      : data_(data),
-        store_(store),
-        meter_(meter),
-        repairer_(repairer),
-        collector_({data.node.self.id, data.node.etcd, data.node.catalog, data.catalog,
-                    data.node.rpc, store, data.blobs.get_local_store(),
-                    data.resolver.get_loader()}) {}
+  struct Dependencies {
+    const NodeConfig& config;
+    std::string incarnation;
+    EtcdClient& etcd;
+    CatalogCache& cache;
+    const Membership& membership;
+    VersionLoader load_version;
+    BlobService& blobs;
+    ShardCopier::Dependencies copying;
+    WriteMeter& meter;
+    const ShardRepairer& repairer;
+  };
+
+  explicit ReplicaMaintainer(Dependencies dependencies);
 
   void start();
-  void stop() { task_.stop(); }
+  void stop();
 
-  /// These are thread-safe.
-  [[nodiscard]] bool has_finished_first_check() const { return has_finished_first_check_; }
+  /// The remaining methods are thread-safe. This one returns an error until the node has, on its
+  /// current disks, all files of the current catalog that other nodes have.
+  [[nodiscard]] Status check_caught_up() const;
+  /// Reports every group as incomplete until it has been checked again.
+  void request_full_check();
   [[nodiscard]] bool is_checking() const { return is_checking_; }
   /// Returns the number of files that are needed here and that no other node could supply.
   [[nodiscard]] std::int64_t get_missing_file_count() const { return missing_file_count_; }
@@ -44,11 +57,21 @@ class ReplicaMaintainer {
   using Clock = std::chrono::steady_clock;
   /// The number of missing files, by group index.
   using MissingCounts = std::map<std::size_t, std::int64_t>;
+  static constexpr std::uint64_t kNoEpoch = UINT64_MAX;
+
+  /// See ReplicaCheck::file_epoch.
+  [[nodiscard]] std::uint64_t get_file_epoch() const;
+  /// Returns an error if the healthy disks cannot hold the node's groups.
+  [[nodiscard]] Status check_capacity() const;
 
   [[nodiscard]] Status maintain_replicas(const std::stop_token& stop_token);
+  /// Returns true while a failed disk may still recover before its replicas are restored.
+  [[nodiscard]] bool is_repair_delayed();
+  [[nodiscard]] Status exclude_own_node(const PlacementMap& map);
   [[nodiscard]] bool is_check_due(const DataSnapshot& snapshot);
   [[nodiscard]] bool is_full_check_needed(const DataSnapshot& snapshot) const;
   [[nodiscard]] Status check_groups(const std::stop_token& stop_token);
+  void record_check(ReplicaCheck check, const Status& status);
   /// Copies the files of the groups in `missing_counts`.
   [[nodiscard]] Status copy_missing_files(const DataSnapshot& snapshot,
                                           MissingCounts& missing_counts,
@@ -57,27 +80,36 @@ class ReplicaMaintainer {
   [[nodiscard]] Status write_zarr_metadata(const DataSnapshot& snapshot);
   [[nodiscard]] Status publish_report();
 
-  DataContext& data_;
-  SegmentStore& store_;
-  WriteMeter& meter_;
-  const ShardRepairer& repairer_;
-  std::atomic<bool> has_finished_first_check_ = false;
+  const Dependencies node_;
+  DataCatalog& catalog_ = node_.copying.catalog;
+  SegmentStore& store_ = node_.copying.store;
+  const DiskSet& disks_ = store_.get_disks();
   std::atomic<bool> is_checking_ = false;
   std::atomic<std::int64_t> missing_file_count_ = 0;
+  std::atomic<std::uint64_t> full_check_request_count_ = 0;
+  std::atomic<std::uint64_t> caught_up_file_epoch_ = kNoEpoch;
+  /// The DiskSet::get_epoch() at which the other disks had no space for the files of a failed one.
+  std::atomic<std::uint64_t> overfull_disk_epoch_ = kNoEpoch;
 
-  /// The remaining members belong to the task's thread.
+  /// Only the thread of `check_task_` writes `check_`, and it reads it without the mutex.
+  std::mutex mutex_;
+  ReplicaCheck check_;
+
+  /// Belongs to the thread of `report_task_`. Empty if the stored report is unknown.
+  std::string published_report_;
+
+  /// The remaining members belong to the thread of `check_task_`.
   GarbageCollector collector_;
   Clock::time_point collection_time_;
-  std::shared_ptr<const PlacementMap> checked_map_ = std::make_shared<PlacementMap>();
-  /// The incomplete groups of `checked_map_`.
-  MissingCounts missing_counts_;
-  /// The ingest attempts that were open during the first check.
+  /// The ingest attempts that were open during the last check of a new file epoch.
   std::vector<std::string> inherited_attempts_;
   std::shared_ptr<const std::vector<Member>> members_;
+  std::optional<Clock::time_point> disk_failure_time_;
+  bool has_unreachable_source_ = false;
   Clock::duration retry_delay_{};
   Clock::time_point retry_time_;
-  std::string published_report_;
-  PeriodicTask task_;
+  PeriodicTask report_task_;
+  PeriodicTask check_task_;
 };
 
 }  // namespace nearcut

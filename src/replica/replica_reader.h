@@ -2,17 +2,25 @@
 
 #include <memory>
 
-#include "replica/data_context.h"
+#include "catalog/data_catalog.h"
 #include "replica/data_service.h"
+#include "replica/hedged_caller.h"
 #include "storage/read_service.h"
 
 namespace nearcut {
 
-/// See DataService::create_reader(). `store` is null, and `report_bad_shard` is never called, on a
-/// compute node.
-[[nodiscard]] std::unique_ptr<RegionReader> create_replica_reader(DataContext& data,
-                                                                  SegmentStore* store,
-                                                                  BadShardHandler report_bad_shard,
+/// Where a node finds the replicas of segments.
+struct ReplicaSources {
+  const NodeId& node_id;
+  const DataCatalog& catalog;
+  HedgedCaller& caller;
+  /// On a compute node this is null, and `report_bad_shard` is never called.
+  SegmentStore* store = nullptr;
+  BadShardHandler report_bad_shard;
+};
+
+/// See DataService::create_reader().
+[[nodiscard]] std::unique_ptr<RegionReader> create_replica_reader(ReplicaSources sources,
                                                                   const ScanRequest& scan,
                                                                   ReadContext& context);
 

@@ -2,31 +2,28 @@
 
 #include <sstream>
 
-#include "base/file.h"
 #include "base/log.h"
 
 namespace nearcut {
 namespace {
 
+constexpr std::string_view kProgressFile = "scrub-progress-v1";
 constexpr std::chrono::seconds kMinCheckInterval{1};
 constexpr std::chrono::seconds kMaxCheckInterval{60};
 constexpr std::chrono::milliseconds kRepairQueuePollInterval{100};
 
 }  // namespace
 
-Scrubber::Scrubber(DataContext& data, SegmentStore& store, ShardRepairer& repairer)
-    : data_(data),
-      store_(store),
-      repairer_(repairer),
-      progress_path_(data.node.config.data_directories.front() / "scrub-progress-v1"),
-      meter_(data.node.config.scrub_bytes_per_second) {
-  std::istringstream(read_file(progress_path_).value_or("")) >> previous_pass_time_ >>
-      next_group_index_;
+Scrubber::Scrubber(Dependencies dependencies)
+    : node_(std::move(dependencies)), meter_(node_.config.scrub_bytes_per_second) {
+  const Result<std::string> progress = node_.store.get_disks().find_healthy_disk().and_then(
+      [](Disk* disk) { return read_file(*disk, disk->get_path() / kProgressFile); });
+  std::istringstream(progress.value_or("")) >> previous_pass_time_ >> next_group_index_;
 }
 
 void Scrubber::start() {
   const auto interval =
-      std::clamp(data_.node.config.scrub_interval, kMinCheckInterval, kMaxCheckInterval);
+      std::clamp(node_.config.scrub_interval, kMinCheckInterval, kMaxCheckInterval);
   task_.start("scrubber", interval, std::bind_front(&Scrubber::scrub_if_due, this));
 }
 
@@ -41,14 +38,14 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
     NEARCUT_RETURN_IF_ERROR(save_progress());
   }
   if (next_group_index_ == 0 && !is_pass_requested_.exchange(false) &&
-      get_record_time() - previous_pass_time_ < data_.node.config.scrub_interval.count()) {
+      get_record_time() - previous_pass_time_ < node_.config.scrub_interval.count()) {
     return {};
   }
-  for (auto snapshot = data_.catalog.get_snapshot();
+  for (auto snapshot = node_.catalog.get_snapshot();
        next_group_index_ < snapshot->placement->groups.size();
-       snapshot = data_.catalog.get_snapshot()) {
+       snapshot = node_.catalog.get_snapshot()) {
     const std::size_t group_index = next_group_index_++;
-    if (snapshot->placement->groups[group_index].has_replica(data_.node.self.id)) {
+    if (snapshot->placement->groups[group_index].has_replica(node_.config.id)) {
       NEARCUT_RETURN_IF_ERROR(scrub_group(*snapshot, group_index, stop_token));
       NEARCUT_RETURN_IF_ERROR(save_progress());
     }
@@ -64,12 +61,12 @@ Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_ind
   std::set<std::string> blob_ids = snapshot.list_committed_blob_ids();
   std::erase_if(blob_ids, [&](const auto& id) { return map.get_group_index(id) != group_index; });
   // Lost metadata of one dataset must not keep the others from being scrubbed.
-  Status metadata_status = data_.blobs.replicate_blobs(blob_ids);
+  Status metadata_status = node_.blobs.replicate_blobs(blob_ids);
   for (const auto& [key, record] : snapshot.datasets) {
     if (!record.has_latest()) {
       continue;
     }
-    const auto dataset = data_.resolver.load_version(record.latest());
+    const auto dataset = node_.load_version(record.latest());
     if (!dataset) {
       metadata_status = tl::make_unexpected(dataset.error());
       continue;
@@ -84,8 +81,8 @@ Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_ind
 }
 
 Status Scrubber::scrub_shard(const ShardDescriptor& shard, const std::stop_token& stop_token) {
-  if (!verify_local_shard(store_, shard, meter_, stop_token)) {
-    while (!repairer_.request_repair(shard) &&
+  if (!verify_local_shard(node_.store, shard, meter_, stop_token)) {
+    while (!node_.repairer.request_repair(shard) &&
            sleep_unless_stopped(stop_token, kRepairQueuePollInterval)) {
     }
   }
@@ -96,8 +93,12 @@ Status Scrubber::scrub_shard(const ShardDescriptor& shard, const std::stop_token
 }
 
 Status Scrubber::save_progress() const {
-  return write_file_atomically(progress_path_,
-                               fmt::format("{} {}\n", previous_pass_time_, next_group_index_));
+  NEARCUT_ASSIGN_OR_RETURN(Disk* const disk, node_.store.get_disks().find_healthy_disk());
+  FileBatch batch;
+  NEARCUT_RETURN_IF_ERROR(
+      batch.add_file(*disk, disk->get_path() / kProgressFile,
+                     fmt::format("{} {}\n", previous_pass_time_, next_group_index_)));
+  return batch.commit_files();
 }
 
 }  // namespace nearcut

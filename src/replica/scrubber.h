@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <cstdint>
-#include <filesystem>
 
 #include "base/periodic_task.h"
+#include "replica/blob_service.h"
 #include "replica/shard_repairer.h"
 
 namespace nearcut {
@@ -13,12 +13,21 @@ namespace nearcut {
 /// rate, and requests repairs. A pass continues after a restart. Thread-safe.
 class Scrubber {
  public:
-  Scrubber(DataContext& data, SegmentStore& store, ShardRepairer& repairer);
+  struct Dependencies {
+    const NodeConfig& config;
+    const DataCatalog& catalog;
+    VersionLoader load_version;
+    BlobService& blobs;
+    SegmentStore& store;
+    ShardRepairer& repairer;
+  };
+
+  explicit Scrubber(Dependencies dependencies);
 
   void start();
   void stop() { task_.stop(); }
 
-  /// Starts a pass now, or after the running one, which may be past the damaged files.
+  /// Starts a pass now, or after the running one, which may be past the corrupt files.
   void request_pass();
 
   [[nodiscard]] std::uint64_t get_scrubbed_bytes() const { return meter_.get_total_bytes(); }
@@ -30,10 +39,7 @@ class Scrubber {
   [[nodiscard]] Status scrub_shard(const ShardDescriptor& shard, const std::stop_token& stop_token);
   [[nodiscard]] Status save_progress() const;
 
-  DataContext& data_;
-  SegmentStore& store_;
-  ShardRepairer& repairer_;
-  const std::filesystem::path progress_path_;
+  const Dependencies node_;
   ReadMeter meter_;
   std::atomic<bool> is_pass_requested_ = false;
   /// These two belong to the task's thread.

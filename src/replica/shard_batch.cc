@@ -12,16 +12,16 @@ constexpr std::int64_t kMaxBatchCellCount = 100'000'000;
 Status ShardBatch::add_shard(StagedShard shard, const ShardDescriptor& expected) {
   NEARCUT_ASSIGN_OR_RETURN(const ShardDescriptor actual, shard.seal());
   NEARCUT_RETURN_IF_ERROR(check_shard_identity(actual, expected));
-  shards_.push_back(std::move(shard));
+  NEARCUT_RETURN_IF_ERROR(SegmentStore::add_shard(std::move(shard), commit_));
   cell_count_ += expected.region.get_cell_count();
-  const bool is_full = shards_.size() >= kMaxBatchShardCount || cell_count_ >= kMaxBatchCellCount;
+  const bool is_full =
+      commit_.locations.size() >= kMaxBatchShardCount || cell_count_ >= kMaxBatchCellCount;
   return is_full ? commit_shards() : Status{};
 }
 
 Status ShardBatch::commit_shards() {
-  std::vector<StagedShard> shards = std::exchange(shards_, {});
   cell_count_ = 0;
-  return shards.empty() ? Status{} : store_.commit_shards(shards);
+  return store_.commit_shards(std::exchange(commit_, {}));
 }
 
 }  // namespace nearcut

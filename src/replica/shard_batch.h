@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "storage/segment_store.h"
 
@@ -22,7 +21,7 @@ class ShardBatch {
 
  private:
   SegmentStore& store_;
-  std::vector<StagedShard> shards_;
+  ShardCommit commit_;
   std::int64_t cell_count_ = 0;
 };
 

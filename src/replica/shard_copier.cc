@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/log.h"
+#include "base/thread.h"
 #include "replica/data_messages.h"
 
 namespace nearcut {
@@ -21,22 +22,21 @@ struct ShardCopier::Piece {
   Block bytes;
 };
 
-ShardCopier::ShardCopier(DataContext& data, SegmentStore& store,
-                         std::shared_ptr<const PlacementMap> map, WriteMeter& meter,
-                         std::stop_token stop_token, MissingShardHandler on_missing_shard)
-    : data_(data),
-      store_(store),
+ShardCopier::ShardCopier(Dependencies dependencies, std::shared_ptr<const PlacementMap> map,
+                         WriteMeter& meter, std::stop_token stop_token,
+                         MissingShardHandler on_missing_shard)
+    : node_(std::move(dependencies)),
       map_(std::move(map)),
       meter_(meter),
       stop_token_(std::move(stop_token)),
       on_missing_shard_(std::move(on_missing_shard)),
-      batch_(store) {}
+      batch_(node_.store) {}
 
 Status ShardCopier::add_absent_shards(std::size_t group_index, const Dataset& dataset,
                                       const TimeExtent& extent) {
   NEARCUT_RETURN_IF_ERROR(check_running());
   return map_->visit_group_shards(group_index, dataset, extent, [&](const ShardDescriptor& shard) {
-    return store_.contains_shard(shard.key) ? Status{} : add_shard(group_index, shard);
+    return node_.store.contains_shard(shard.key) ? Status{} : add_shard(group_index, shard);
   });
 }
 
@@ -52,8 +52,8 @@ Status ShardCopier::commit_copies() {
 }
 
 Status ShardCopier::check_running() const {
-  if (stop_token_.stop_requested() ||
-      data_.catalog.get_snapshot()->placement->epoch != map_->epoch) {
+  if (stop_token_.stop_requested() || node_.store.get_disks().get_epoch() != disk_epoch_ ||
+      node_.catalog.get_snapshot()->placement->epoch != map_->epoch) {
     return make_error(ErrorCode::cancelled, "copying for placement_epoch={} was stopped",
                       map_->epoch);
   }
@@ -73,7 +73,7 @@ Status ShardCopier::copy_queued_shards() {
     }
     // Each node starts after its own id, so nodes that copy together ask different sources.
     while (!shards_by_source.empty()) {
-      const auto next = shards_by_source.upper_bound(data_.node.self.id);
+      const auto next = shards_by_source.upper_bound(node_.node_id);
       const auto entry = shards_by_source.extract(
           next == shards_by_source.end() ? shards_by_source.begin() : next);
       NEARCUT_RETURN_IF_ERROR(copy_from_node(entry.key(), entry.mapped()));
@@ -84,7 +84,7 @@ Status ShardCopier::copy_queued_shards() {
 
 std::vector<NodeId> ShardCopier::list_sources(std::size_t group_index) const {
   std::vector<NodeId> sources = map_->groups[group_index].get_holders();
-  std::erase(sources, data_.node.self.id);
+  std::erase(sources, node_.node_id);
   std::ranges::stable_partition(
       sources, [this](const NodeId& id) { return !map_->excluded_nodes.contains(id); });
   return sources;
@@ -95,7 +95,7 @@ Status ShardCopier::copy_from_node(const NodeId& source, std::span<const QueuedS
     // The first piece, and either a later piece or the chunk that is being verified.
     NEARCUT_ASSIGN_OR_RETURN(
         const Reservation reservation,
-        data_.node.memory.ingest.reserve_bytes(2 * kShardPieceBytes, kIngestMemoryTimeout));
+        node_.memory.reserve_bytes(2 * kShardPieceBytes, kIngestMemoryTimeout));
     NEARCUT_RETURN_IF_ERROR(check_running());
     const Result<Piece> piece = fetch_piece(
         source, shards.first(std::min(shards.size(), kMaxShardsPerRequest)), /*offset=*/0);
@@ -105,11 +105,9 @@ Status ShardCopier::copy_from_node(const NodeId& source, std::span<const QueuedS
     ByteSpan bytes = piece->bytes.get_bytes();
     for (const std::uint64_t size : piece->response.sizes()) {
       const ByteSpan first_bytes = bytes.first(std::min(size, bytes.size()));
-      const Status status = store_shard(source, shards.front(), size, first_bytes);
-      if (!status && status.error().code != ErrorCode::data_loss) {
-        return tl::make_unexpected(status.error());
-      }
-      if (!status) {
+      NEARCUT_ASSIGN_OR_RETURN(const bool is_stored,
+                               store_shard(source, shards.front(), size, first_bytes));
+      if (!is_stored) {
         queue_.push_back(shards.front());
       }
       bytes = bytes.subspan(first_bytes.size());
@@ -128,12 +126,12 @@ Result<ShardCopier::Piece> ShardCopier::fetch_piece(const NodeId& source,
   for (const QueuedShard& shard : shards) {
     add_shard_key(request, shard.descriptor.key);
   }
-  Result<IncomingMessage> message = data_.node.rpc.call_and_wait(
+  Result<IncomingMessage> message = node_.rpc.call_and_wait(
       source, {.type = kFetchShards, .header = request.SerializeAsString()}, kFetchTimeout);
   if (!message) {
     log_warning("cannot copy shards from node '{}': {}", source, message.error().message);
     unreachable_nodes_.insert(source);
-    return make_error(ErrorCode::data_loss, "{}", message.error().message);
+    return make_error(ErrorCode::unavailable, "{}", message.error().message);
   }
   NEARCUT_ASSIGN_OR_RETURN(auto response, parse_header<ShardResponse>(*message));
   if (response.sizes().empty() || response.sizes_size() > std::ssize(shards)) {
@@ -145,28 +143,30 @@ Result<ShardCopier::Piece> ShardCopier::fetch_piece(const NodeId& source,
   return Piece{std::move(response), std::move(message->payload)};
 }
 
-Status ShardCopier::store_shard(const NodeId& source, const QueuedShard& shard, std::uint64_t size,
-                                ByteSpan first_bytes) {
-  const auto make_unreadable_error = [&source] {
-    return make_error(ErrorCode::data_loss, "node '{}' cannot read the shard", source);
-  };
+Result<bool> ShardCopier::store_shard(const NodeId& source, const QueuedShard& shard,
+                                      std::uint64_t size, ByteSpan first_bytes) {
   if (size == 0 || size > get_max_shard_bytes(shard.descriptor)) {
-    return make_unreadable_error();
+    return false;
   }
-  NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, store_.stage_shard(shard.descriptor.key));
+  NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, node_.store.stage_shard(shard.descriptor.key));
   NEARCUT_RETURN_IF_ERROR(staged.write_at(0, first_bytes));
   for (std::uint64_t offset = first_bytes.size(); offset < size;) {
     NEARCUT_RETURN_IF_ERROR(check_running());
-    NEARCUT_ASSIGN_OR_RETURN(const Piece piece, fetch_piece(source, {&shard, 1}, offset));
-    if (piece.bytes.empty()) {
-      return make_unreadable_error();
+    const Result<Piece> piece = fetch_piece(source, {&shard, 1}, offset);
+    if (!piece || piece->bytes.empty()) {
+      return false;
     }
-    NEARCUT_RETURN_IF_ERROR(staged.write_at(offset, piece.bytes.get_bytes()));
-    offset += piece.bytes.size();
+    NEARCUT_RETURN_IF_ERROR(staged.write_at(offset, piece->bytes.get_bytes()));
+    offset += piece->bytes.size();
   }
-  NEARCUT_RETURN_IF_ERROR(batch_.add_shard(std::move(staged), shard.descriptor));
+  const Status status = batch_.add_shard(std::move(staged), shard.descriptor);
+  if (!status && (status.error().code == ErrorCode::data_loss ||
+                  status.error().code == ErrorCode::failed_precondition)) {
+    return false;
+  }
+  NEARCUT_RETURN_IF_ERROR(status);
   ++meter_.shard_count;
-  return {};
+  return true;
 }
 
 }  // namespace nearcut

@@ -9,9 +9,11 @@
 #include <stop_token>
 #include <vector>
 
-#include "replica/data_context.h"
+#include "catalog/data_catalog.h"
+#include "net/rpc.h"
 #include "replica/shard_batch.h"
 #include "storage/read_meter.h"
+#include "stream/memory_budget.h"
 
 namespace nearcut {
 
@@ -28,15 +30,23 @@ struct WriteMeter {
 /// that does not answer is not asked again. Not thread-safe.
 ///
 /// Shards are queued, so that one request covers many groups and extents. The methods return an
-/// error if this node cannot store a shard, and ErrorCode::cancelled once the map's epoch has
-/// changed.
+/// error if this node cannot store a shard, and ErrorCode::cancelled once the epoch of the map or
+/// of the disks has changed.
 class ShardCopier {
  public:
   /// Called for each shard that no holder could supply.
   using MissingShardHandler = std::function<void(std::size_t group_index, const ShardKey& key)>;
 
-  ShardCopier(DataContext& data, SegmentStore& store, std::shared_ptr<const PlacementMap> map,
-              WriteMeter& meter, std::stop_token stop_token, MissingShardHandler on_missing_shard);
+  struct Dependencies {
+    NodeId node_id;
+    Rpc& rpc;
+    DataCatalog& catalog;
+    MemoryBudget& memory;
+    SegmentStore& store;
+  };
+
+  ShardCopier(Dependencies dependencies, std::shared_ptr<const PlacementMap> map, WriteMeter& meter,
+              std::stop_token stop_token, MissingShardHandler on_missing_shard);
 
   /// Queues those shards of `extent` in one group that have no file here.
   [[nodiscard]] Status add_absent_shards(std::size_t group_index, const Dataset& dataset,
@@ -48,7 +58,7 @@ class ShardCopier {
   /// Copies the queued shards. Makes all finished copies visible and durable, also after an error.
   [[nodiscard]] Status commit_copies();
 
-  /// Returns ErrorCode::cancelled after a stop request or a change of the epoch.
+  /// Returns ErrorCode::cancelled after a stop request or a change of an epoch.
   [[nodiscard]] Status check_running() const;
 
   [[nodiscard]] const std::set<NodeId>& get_unreachable_nodes() const { return unreachable_nodes_; }
@@ -66,14 +76,14 @@ class ShardCopier {
   [[nodiscard]] std::vector<NodeId> list_sources(std::size_t group_index) const;
   /// Queues the shards that `source` could not supply again.
   [[nodiscard]] Status copy_from_node(const NodeId& source, std::span<const QueuedShard> shards);
-  /// These two return ErrorCode::data_loss if `source` is at fault.
   [[nodiscard]] Result<Piece> fetch_piece(const NodeId& source, std::span<const QueuedShard> shards,
                                           std::uint64_t offset);
-  [[nodiscard]] Status store_shard(const NodeId& source, const QueuedShard& shard,
-                                   std::uint64_t size, ByteSpan first_bytes);
+  /// Returns false if `source` could not supply the shard.
+  [[nodiscard]] Result<bool> store_shard(const NodeId& source, const QueuedShard& shard,
+                                         std::uint64_t size, ByteSpan first_bytes);
 
-  DataContext& data_;
-  SegmentStore& store_;
+  const Dependencies node_;
+  const std::uint64_t disk_epoch_ = node_.store.get_disks().get_epoch();
   const std::shared_ptr<const PlacementMap> map_;
   WriteMeter& meter_;
   const std::stop_token stop_token_;

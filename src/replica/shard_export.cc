@@ -1,7 +1,5 @@
 #include "replica/shard_export.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
 #include "replica/data_messages.h"
@@ -10,7 +8,7 @@ namespace nearcut {
 namespace {
 
 struct FileRead {
-  File file;
+  DiskFile file;
   int shard_index = 0;
   std::size_t byte_count = 0;
 };
@@ -18,21 +16,26 @@ struct FileRead {
 RpcResponse read_shard_sizes(SegmentStore& store, const ShardRequest& request) {
   ShardResponse response;
   for (const ShardRequest::Key& key : request.keys()) {
-    const auto file = store.open_shard(decode_shard_key(key));
-    response.add_sizes(file ? (*file)->get_size() : 0);
+    const ShardKey shard_key = decode_shard_key(key);
+    const auto file = store.open_shard(shard_key);
+    response.add_sizes(file && store.contains_shard(shard_key) ? (*file)->get_size() : 0);
   }
   return {.header = response.SerializeAsString()};
 }
 
 /// Submits the reads of all files together, so that a busy disk delays the piece once, and not once
 /// per file (journal/repair-syncs.md).
-RpcResponse read_shard_piece(SegmentStore& store, const ShardRequest& request) {
+Result<RpcResponse> read_shard_piece(SegmentStore& store, const ShardRequest& request) {
   ShardResponse response;
   std::vector<FileRead> reads;
   std::size_t piece_bytes = 0;
   for (int index = 0; index < request.keys_size() && piece_bytes < kShardPieceBytes; ++index) {
-    Result<File> file = store.open_raw_shard(decode_shard_key(request.keys(index)));
-    const std::uint64_t size = file ? file->get_size().value_or(0) : 0;
+    Result<DiskFile> file = store.open_raw_shard(decode_shard_key(request.keys(index)));
+    if (!file && file.error().code == ErrorCode::unavailable) {
+      // A node without a healthy disk is like an unreachable one: it may still have the shard.
+      NEARCUT_RETURN_IF_ERROR(store.get_disks().find_healthy_disk());
+    }
+    const std::uint64_t size = file ? file->get_size() : 0;
     if (size <= request.offset()) {
       response.add_sizes(0);
       continue;
@@ -40,12 +43,11 @@ RpcResponse read_shard_piece(SegmentStore& store, const ShardRequest& request) {
     response.add_sizes(size);
     const std::size_t byte_count =
         std::min(size - request.offset(), kShardPieceBytes - piece_bytes);
-    ::posix_fadvise(file->get_descriptor(), static_cast<off_t>(request.offset()),
-                    static_cast<off_t>(byte_count), POSIX_FADV_WILLNEED);
+    file->prefetch_bytes(request.offset(), byte_count);
     reads.push_back({*std::move(file), index, byte_count});
     piece_bytes += byte_count;
   }
-  store.throttle_read(piece_bytes);
+  NEARCUT_RETURN_IF_ERROR(store.throttle_read(piece_bytes));
   Block payload(piece_bytes);
   std::size_t payload_bytes = 0;
   for (const auto& [file, shard_index, byte_count] : reads) {
@@ -56,7 +58,7 @@ RpcResponse read_shard_piece(SegmentStore& store, const ShardRequest& request) {
     }
   }
   payload.truncate(payload_bytes);
-  return {.header = response.SerializeAsString(), .payload = std::move(payload)};
+  return RpcResponse{.header = response.SerializeAsString(), .payload = std::move(payload)};
 }
 
 }  // namespace

@@ -6,7 +6,8 @@
 namespace nearcut {
 
 /// Answers a kFetchShards request with a payload of at most kShardPieceBytes, which the receiver
-/// must verify. A size-only request validates the header and index of each shard.
+/// must verify. A size-only request validates the header and index of each shard, and counts only
+/// those on healthy disks.
 [[nodiscard]] Result<RpcResponse> serve_shard_request(SegmentStore& store,
                                                       const IncomingMessage& message);
 

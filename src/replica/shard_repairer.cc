@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/thread.h"
 
 namespace nearcut {
 namespace {
@@ -10,7 +11,10 @@ namespace {
 constexpr std::size_t kMaxWaitingShardCount = 512;
 /// The shards of a batch share their requests and syncs.
 constexpr std::size_t kMaxBatchShardCount = 64;
-constexpr std::chrono::seconds kRetryInterval{5};
+constexpr std::chrono::seconds kInterval{1};
+/// The pause between two passes over the unrepaired shards grows with their number.
+constexpr std::chrono::seconds kMinRetryDelay{4};
+constexpr std::chrono::milliseconds kRetryDelayPerShard{10};
 constexpr std::chrono::seconds kMinLogInterval{10};
 
 }  // namespace
@@ -28,131 +32,174 @@ Status verify_local_shard(SegmentStore& store, const ShardDescriptor& shard, Rea
 }
 
 void ShardRepairer::start() {
-  task_.start("shard-repair", kRetryInterval, std::bind_front(&ShardRepairer::repair_shards, this));
+  task_.start("shard-repair", kInterval, std::bind_front(&ShardRepairer::repair_shards, this));
 }
 
 bool ShardRepairer::request_repair(const ShardDescriptor& shard) {
   const std::lock_guard lock(mutex_);
-  if (damages_.size() < kMaxWaitingShardCount &&
-      damages_.emplace(shard.key, Damage{shard}).second) {
+  if (unrepaired_shards_.contains_shard(shard.key)) {
+    return true;
+  }
+  if (new_shards_.size() < kMaxWaitingShardCount && new_shards_.emplace(shard.key, shard).second) {
     task_.request_run();
   }
-  return damages_.contains(shard.key);
+  return new_shards_.contains(shard.key);
 }
 
-std::vector<std::size_t> ShardRepairer::list_damaged_groups(const PlacementMap& map) const {
+GroupDefects ShardRepairer::count_defects(const PlacementMap& map) const {
   const std::lock_guard lock(mutex_);
-  std::vector<std::size_t> indices;
-  for (const auto& [key, damage] : damages_) {
-    if (damage.dataset) {
-      indices.push_back(map.get_group_index(*damage.dataset, key.position));
-    }
-  }
-  return indices;
+  GroupDefects defects;
+  copying_shards_.visit_groups(
+      map, [&](std::size_t group_index, ShardDefect) { defects.try_emplace(group_index); });
+  unrepaired_shards_.visit_groups(map, [&](std::size_t group_index, ShardDefect defect) {
+    DefectCounts& counts = defects[group_index];
+    counts.absent_count += defect == ShardDefect::absent ? 1 : 0;
+    counts.invalid_count += defect == ShardDefect::invalid ? 1 : 0;
+  });
+  return defects;
 }
 
 Status ShardRepairer::repair_shards(const std::stop_token& stop_token) {
-  Status last_failure;
-  for (std::vector<Damage> batch = list_next_batch(std::nullopt);
-       !batch.empty() && !stop_token.stop_requested();
-       batch = list_next_batch(batch.back().shard.key)) {
+  for (std::vector<ShardDescriptor> batch = select_next_batch();
+       !batch.empty() && !stop_token.stop_requested(); batch = select_next_batch()) {
     if (Status status = repair_batch(batch, stop_token); !status) {
-      last_failure = std::move(status);
+      last_failure_ = std::move(status);
+    }
+    // A shard that could not be examined is reported again by its next read or scrub.
+    const std::lock_guard lock(mutex_);
+    copying_shards_ = {};
+    for (const ShardDescriptor& shard : batch) {
+      new_shards_.erase(shard.key);
     }
   }
-  log_damage_if_due();
-  return last_failure;
+  log_defects_if_due();
+  return last_failure_;
 }
 
-std::vector<ShardRepairer::Damage> ShardRepairer::list_next_batch(
-    const std::optional<ShardKey>& previous_key) const {
+std::vector<ShardDescriptor> ShardRepairer::select_next_batch() {
   const std::lock_guard lock(mutex_);
-  std::vector<Damage> batch;
-  for (auto entry = previous_key ? damages_.upper_bound(*previous_key) : damages_.begin();
-       entry != damages_.end() && batch.size() < kMaxBatchShardCount; ++entry) {
+  std::vector<ShardDescriptor> batch;
+  for (auto entry = new_shards_.begin();
+       entry != new_shards_.end() && batch.size() < kMaxBatchShardCount; ++entry) {
     batch.push_back(entry->second);
+  }
+  if (!batch.empty() || Clock::now() < retry_time_) {
+    return batch;
+  }
+  for (const CorruptShard& shard : unrepaired_shards_.list_next_shards(
+           last_retried_shard_ ? &*last_retried_shard_ : nullptr, kMaxBatchShardCount)) {
+    batch.push_back(shard.descriptor);
+    last_retried_shard_ = shard;
+  }
+  retried_shard_count_ += std::ssize(batch);
+  if (batch.empty()) {
+    last_retried_shard_.reset();
+    retry_time_ = Clock::now() + kMinRetryDelay +
+                  kRetryDelayPerShard * std::exchange(retried_shard_count_, 0);
   }
   return batch;
 }
 
-Status ShardRepairer::repair_batch(const std::vector<Damage>& batch,
+Status ShardRepairer::repair_batch(const std::vector<ShardDescriptor>& batch,
                                    const std::stop_token& stop_token) {
-  const auto snapshot = data_.catalog.get_snapshot();
+  // The ReplicaMaintainer handles the failure of all disks.
+  if (!node_.store.get_disks().find_healthy_disk()) {
+    return {};
+  }
+  const auto snapshot = node_.catalog.get_snapshot();
   Status last_failure;
-  std::vector<Damage> confirmed_damages;
-  for (const Damage& damage : batch) {
-    const auto dataset = confirm_damage(*snapshot, damage, stop_token);
-    if (!dataset) {
-      last_failure = tl::make_unexpected(dataset.error());
-    } else if (*dataset) {
-      confirmed_damages.push_back({damage.shard, *dataset});
+  std::vector<CorruptShard> replaceable_shards;
+  for (const ShardDescriptor& descriptor : batch) {
+    const auto result = examine_shard(*snapshot, descriptor, stop_token);
+    const std::lock_guard lock(mutex_);
+    if (!result) {
+      last_failure = tl::make_unexpected(result.error());
+    } else if (const std::optional<CorruptShard>& shard = *result; !shard) {
+      unrepaired_shards_.erase_shard(descriptor.key);
+    } else if (shard->defect == ShardDefect::unknown_format) {
+      unrepaired_shards_.insert_shard(*shard);
     } else {
-      const std::lock_guard lock(mutex_);
-      damages_.erase(damage.shard.key);
+      copying_shards_.insert_shard(*shard);
+      replaceable_shards.push_back(*shard);
     }
   }
-  NEARCUT_RETURN_IF_ERROR(replace_shards(snapshot->placement, confirmed_damages, stop_token));
+  NEARCUT_RETURN_IF_ERROR(replace_shards(snapshot->placement, replaceable_shards, stop_token));
   return last_failure;
 }
 
-Result<std::shared_ptr<const Dataset>> ShardRepairer::confirm_damage(
-    const DataSnapshot& snapshot, const Damage& damage, const std::stop_token& stop_token) {
-  const ShardDescriptor& shard = damage.shard;
+Result<std::optional<CorruptShard>> ShardRepairer::examine_shard(
+    const DataSnapshot& snapshot, const ShardDescriptor& shard, const std::stop_token& stop_token) {
   const PlacementMap& map = *snapshot.placement;
   NEARCUT_ASSIGN_OR_RETURN(auto dataset, find_dataset(snapshot, shard));
-  if (!dataset || !map.groups[map.get_group_index(*dataset, shard.key.position)].has_replica(
-                      data_.node.self.id)) {
-    return nullptr;
+  if (!dataset ||
+      !map.groups[map.get_group_index(*dataset, shard.key.position)].has_replica(node_.node_id)) {
+    return std::nullopt;
   }
-  const Status verification = verify_local_shard(store_, shard, meter_.bytes, stop_token);
+  const Status verification = verify_local_shard(node_.store, shard, meter_.bytes, stop_token);
   if (verification) {
-    return nullptr;
+    return std::nullopt;
   }
-  if (!damage.dataset) {
-    ++unlogged_damage_count_;
-    last_damage_description_ =
-        fmt::format("{}: {}", format_shard_key(shard.key), verification.error().message);
-    log_damage_if_due();
-    on_damage_();
+  const Error& error = verification.error();
+  ShardDefect defect = ShardDefect::absent;
+  if (error.code == ErrorCode::data_loss || error.code == ErrorCode::io_error) {
+    defect = ShardDefect::invalid;
+  } else if (error.code == ErrorCode::failed_precondition) {
+    defect = ShardDefect::unknown_format;
+  } else if (node_.store.contains_shard(shard.key)) {
+    return tl::make_unexpected(error);
   }
-  return dataset;
+  report_if_new(shard.key, defect, error);
+  return CorruptShard{shard, std::move(dataset), defect};
 }
 
 Status ShardRepairer::replace_shards(const std::shared_ptr<const PlacementMap>& map,
-                                     const std::vector<Damage>& damages,
+                                     const std::vector<CorruptShard>& shards,
                                      const std::stop_token& stop_token) {
   std::set<ShardKey> missing_keys;
-  ShardCopier copier(data_, store_, map, meter_, stop_token,
+  ShardCopier copier(node_, map, meter_, stop_token,
                      [&](std::size_t, const ShardKey& key) { missing_keys.insert(key); });
   const auto copy_shards = [&]() -> Status {
-    for (const auto& [shard, dataset] : damages) {
+    for (const auto& [descriptor, dataset, defect] : shards) {
       NEARCUT_RETURN_IF_ERROR(
-          copier.add_shard(map->get_group_index(*dataset, shard.key.position), shard));
+          copier.add_shard(map->get_group_index(*dataset, descriptor.key.position), descriptor));
     }
     return copier.commit_copies();
   };
   const Status copy_status = copy_shards();
   Status status = copy_status;
   const std::lock_guard lock(mutex_);
-  for (const auto& [shard, dataset] : damages) {
-    damages_.at(shard.key).dataset = dataset;
-    if (missing_keys.contains(shard.key)) {
-      // Without the key, the message is logged once for all shards of the dataset.
-      status =
-          make_error(ErrorCode::data_loss,
-                     "no other node can supply a damaged shard of dataset '{}'", dataset->name);
-    } else if (copy_status) {
-      damages_.erase(shard.key);
+  for (const CorruptShard& shard : shards) {
+    const bool is_missing = missing_keys.contains(shard.descriptor.key);
+    if (copy_status && !is_missing) {
+      unrepaired_shards_.erase_shard(shard.descriptor.key);
+      continue;
+    }
+    unrepaired_shards_.insert_shard(shard);
+    // The copier has logged the unreachable nodes, which may well have the shard.
+    if (is_missing && copier.get_unreachable_nodes().empty()) {
+      status = make_error(ErrorCode::data_loss,
+                          "no other node can supply a corrupt shard of dataset '{}'",
+                          shard.dataset->name);
     }
   }
   return status;
 }
 
-void ShardRepairer::log_damage_if_due() {
-  const auto now = std::chrono::steady_clock::now();
-  if (unlogged_damage_count_ > 0 && now >= next_log_time_) {
-    log_warning("repairing {} shard(s); the last is {}", std::exchange(unlogged_damage_count_, 0),
-                last_damage_description_);
+void ShardRepairer::report_if_new(const ShardKey& key, ShardDefect defect, const Error& error) {
+  if (const std::lock_guard lock(mutex_); unrepaired_shards_.contains_shard(key)) {
+    return;
+  }
+  ++unlogged_defect_count_;
+  last_defect_description_ = fmt::format("{}: {}", format_shard_key(key), error.message);
+  log_defects_if_due();
+  on_defect_(defect);
+}
+
+void ShardRepairer::log_defects_if_due() {
+  const auto now = Clock::now();
+  if (unlogged_defect_count_ > 0 && now >= next_log_time_) {
+    log_warning("repairing {} shard(s); the last is {}", std::exchange(unlogged_defect_count_, 0),
+                last_defect_description_);
     next_log_time_ = now + kMinLogInterval;
   }
 }
@@ -161,7 +208,7 @@ Result<std::shared_ptr<const Dataset>> ShardRepairer::find_dataset(const DataSna
                                                                    const ShardDescriptor& shard) {
   for (const VersionRecord* version : snapshot.list_versions()) {
     if (version->uuid() == shard.key.dataset_uuid) {
-      NEARCUT_ASSIGN_OR_RETURN(auto dataset, data_.resolver.load_version(*version));
+      NEARCUT_ASSIGN_OR_RETURN(auto dataset, load_version_(*version));
       if (std::ranges::count(find_extents(*dataset, shard.region.time), shard.key.generation,
                              &TimeExtent::generation) > 0) {
         return dataset;

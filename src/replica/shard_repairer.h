@@ -9,6 +9,9 @@
 #include <vector>
 
 #include "base/periodic_task.h"
+#include "catalog/record_removal.h"
+#include "replica/corrupt_shards.h"
+#include "replica/replica_report.h"
 #include "replica/shard_copier.h"
 
 namespace nearcut {
@@ -17,60 +20,67 @@ namespace nearcut {
 [[nodiscard]] Status verify_local_shard(SegmentStore& store, const ShardDescriptor& shard,
                                         ReadMeter& meter, const std::stop_token& stop_token);
 
-/// Replaces local shards that a read or a scrub found missing, stale or corrupt. A damaged file
-/// stays until its replacement is verified. Thread-safe.
+/// Replaces local shards that a read or a scrub found missing, stale or corrupt. A corrupt file
+/// stays until its replacement is verified. Shards that cannot be repaired are retried whenever no
+/// new one waits. Thread-safe.
 class ShardRepairer {
  public:
-  /// `on_damage` is called for each shard whose damage is confirmed.
-  ShardRepairer(DataContext& data, SegmentStore& store, WriteMeter& meter,
-                std::function<void()> on_damage)
-      : data_(data), store_(store), meter_(meter), on_damage_(std::move(on_damage)) {}
+  /// `on_defect` is called once for each shard whose defect is confirmed.
+  ShardRepairer(ShardCopier::Dependencies dependencies, VersionLoader load_version,
+                WriteMeter& meter, std::function<void(ShardDefect)> on_defect)
+      : node_(std::move(dependencies)),
+        load_version_(std::move(load_version)),
+        meter_(meter),
+        on_defect_(std::move(on_defect)) {}
 
   void start();
   void stop() { task_.stop(); }
 
-  /// Never blocks. Returns false if too many shards are waiting already.
+  /// Never blocks. Returns false if too many new shards are waiting already.
   bool request_repair(const ShardDescriptor& shard);
 
-  /// Returns the group index of each damaged shard that no other node could supply so far.
-  [[nodiscard]] std::vector<std::size_t> list_damaged_groups(const PlacementMap& map) const;
+  [[nodiscard]] GroupDefects count_defects(const PlacementMap& map) const;
 
  private:
-  struct Damage {
-    ShardDescriptor shard;
-    /// Set after a failed repair.
-    std::shared_ptr<const Dataset> dataset;
-  };
+  using Clock = std::chrono::steady_clock;
 
   [[nodiscard]] Status repair_shards(const std::stop_token& stop_token);
-  /// Returns copies of the next entries of `damages_` after `previous_key`.
-  [[nodiscard]] std::vector<Damage> list_next_batch(
-      const std::optional<ShardKey>& previous_key) const;
-  /// Removes from `damages_` the shards that are then intact or no longer needed here.
-  [[nodiscard]] Status repair_batch(const std::vector<Damage>& batch,
+  /// Returns new shards, or else the next unrepaired ones if their retry is due.
+  [[nodiscard]] std::vector<ShardDescriptor> select_next_batch();
+  [[nodiscard]] Status repair_batch(const std::vector<ShardDescriptor>& batch,
                                     const std::stop_token& stop_token);
-  /// Returns the dataset of the shard, or null if the shard is intact or no longer needed here.
-  [[nodiscard]] Result<std::shared_ptr<const Dataset>> confirm_damage(
-      const DataSnapshot& snapshot, const Damage& damage, const std::stop_token& stop_token);
+  /// Returns nothing if the shard is intact or no longer needed here.
+  [[nodiscard]] Result<std::optional<CorruptShard>> examine_shard(
+      const DataSnapshot& snapshot, const ShardDescriptor& shard,
+      const std::stop_token& stop_token);
   [[nodiscard]] Status replace_shards(const std::shared_ptr<const PlacementMap>& map,
-                                      const std::vector<Damage>& damages,
+                                      const std::vector<CorruptShard>& shards,
                                       const std::stop_token& stop_token);
-  void log_damage_if_due();
+  void report_if_new(const ShardKey& key, ShardDefect defect, const Error& error);
+  void log_defects_if_due();
   /// Returns null if no version contains the shard.
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> find_dataset(const DataSnapshot& snapshot,
                                                                     const ShardDescriptor& shard);
 
-  DataContext& data_;
-  SegmentStore& store_;
+  const ShardCopier::Dependencies node_;
+  const VersionLoader load_version_;
   WriteMeter& meter_;
-  const std::function<void()> on_damage_;
+  const std::function<void(ShardDefect)> on_defect_;
   mutable std::mutex mutex_;
-  std::map<ShardKey, Damage> damages_;
+  /// A shard stays here until its first repair has ended.
+  std::map<ShardKey, ShardDescriptor> new_shards_;
+  CorruptShardSet copying_shards_;
+  CorruptShardSet unrepaired_shards_;
 
   /// The remaining members belong to the task's thread.
-  std::int64_t unlogged_damage_count_ = 0;
-  std::string last_damage_description_;
-  std::chrono::steady_clock::time_point next_log_time_;
+  std::optional<CorruptShard> last_retried_shard_;
+  std::int64_t retried_shard_count_ = 0;
+  /// Outlasts a run, so that the task logs it once and not at each retry.
+  Status last_failure_;
+  Clock::time_point retry_time_;
+  std::int64_t unlogged_defect_count_ = 0;
+  std::string last_defect_description_;
+  Clock::time_point next_log_time_;
   PeriodicTask task_;
 };
 

@@ -16,6 +16,7 @@
 namespace nearcut {
 
 class CatalogLease;
+class DiskSet;
 
 /// The shared parts of a node. The context and its members outlive every service.
 struct NodeContext {
@@ -32,6 +33,7 @@ struct NodeContext {
   Membership& membership;
   CatalogLease& catalog_lease;
   MetricsRegistry& metrics;
+  const DiskSet& disks;
 };
 
 /// A part of a node. Its constructor registers routes, handlers and metrics; no message or request

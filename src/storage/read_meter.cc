@@ -1,6 +1,9 @@
 #include "storage/read_meter.h"
 
 #include <algorithm>
+#include <thread>
+
+#include "base/blocking_scope.h"
 
 namespace nearcut {
 
@@ -19,6 +22,23 @@ ReadMeter::Clock::duration ReadMeter::schedule_read(std::uint64_t byte_count,
   busy_until_ =
       std::max(busy_until_, now - kMaxCredit) + std::chrono::round<Clock::duration>(read_time);
   return std::max(busy_until_, now) - now;
+}
+
+Status ReadMeter::throttle_read(std::uint64_t byte_count) {
+  constexpr std::chrono::milliseconds kPollInterval{50};
+  Clock::time_point now = Clock::now();
+  const Clock::time_point end_time = now + schedule_read(byte_count, now);
+  if (end_time == now) {
+    return {};
+  }
+  const BlockingScope blocking(WaitCause::local_disk);
+  for (; now < end_time; now = Clock::now()) {
+    if (blocking.is_cancelled()) {
+      return make_error(ErrorCode::cancelled, "the read was cancelled");
+    }
+    std::this_thread::sleep_for(std::min<Clock::duration>(end_time - now, kPollInterval));
+  }
+  return {};
 }
 
 }  // namespace nearcut

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <mutex>
 
+#include "base/result.h"
+
 namespace nearcut {
 
 /// Counts the bytes that a store reads and paces them to a rate limit. Thread-safe.
@@ -17,6 +19,10 @@ class ReadMeter {
 
   /// Records a read that is requested at `now`, and returns how long it must be delayed.
   [[nodiscard]] Clock::duration schedule_read(std::uint64_t byte_count, Clock::time_point now);
+
+  /// Records a read and sleeps for its delay. Returns ErrorCode::cancelled if the work of the
+  /// calling thread is cancelled meanwhile.
+  [[nodiscard]] Status throttle_read(std::uint64_t byte_count);
 
   [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
 

@@ -2,26 +2,21 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "base/result.h"
+#include "disk/disk_set.h"
 #include "storage/shard_file.h"
 #include "storage/staged_shard.h"
 
 namespace nearcut {
 
-class FileBatch;
 class ShardCache;
 
 struct SegmentStoreOptions {
-  /// One directory per disk, used by this store alone. Directories may be added or reordered
-  /// between runs.
-  std::vector<std::filesystem::path> directories;
   /// Limits all reads of shards together. 0 is unlimited.
   std::uint64_t read_bytes_per_second = 0;
   /// Bounds on the cache of open shards and their indexes.
@@ -29,9 +24,10 @@ struct SegmentStoreOptions {
   std::size_t cache_file_count = 64;
 };
 
-struct DiskUsage {
-  std::uint64_t capacity_bytes = 0;
-  std::uint64_t available_bytes = 0;
+/// The shards that one call of SegmentStore::commit_shards() publishes.
+struct ShardCommit {
+  FileBatch files;
+  std::vector<std::pair<ShardKey, Disk*>> locations;
 };
 
 /// Returns the path of a shard below a directory of the store.
@@ -39,10 +35,13 @@ struct DiskUsage {
 
 /// The shard files of one node. Thread-safe. A full disk gives ErrorCode::resource_exhausted, and
 /// an identifier that validate_identifier() rejects gives ErrorCode::invalid_argument.
+///
+/// Writes, listings and deletions skip failed disks, whose files reappear when they recover. A disk
+/// that fails during a call gives ErrorCode::unavailable.
 class SegmentStore {
  public:
-  /// Creates the directories and removes staged files of an earlier process. Lists no shards.
-  [[nodiscard]] static Result<std::unique_ptr<SegmentStore>> open(SegmentStoreOptions options);
+  /// `disks` must outlive the store. Disks may be added or reordered between runs.
+  explicit SegmentStore(const DiskSet& disks, const SegmentStoreOptions& options = {});
   ~SegmentStore();
 
   /// Creates an empty temporary file for the shard.
@@ -51,8 +50,14 @@ class SegmentStore {
   /// Stages and seals a whole shard under the key that its header states.
   [[nodiscard]] Result<StagedShard> stage_shard(ByteSpan shard_bytes);
 
-  /// Seals `shards` and makes them visible and durable, replacing files with the same keys. A large
-  /// batch needs far fewer syncs per shard. After an error, each shard is either whole or absent.
+  /// Seals `shard` and adds it to `commit`. Shards must be added in the order of their staging.
+  [[nodiscard]] static Status add_shard(StagedShard shard, ShardCommit& commit);
+
+  /// Makes the shards visible and durable, replacing files with the same keys. A large commit needs
+  /// far fewer syncs per shard. After an error, each shard is either whole or absent.
+  [[nodiscard]] Status commit_shards(ShardCommit commit);
+
+  /// Moves `shards` into one commit.
   [[nodiscard]] Status commit_shards(std::span<StagedShard> shards);
 
   /// Makes every shard of the generation that contains_shard() finds durable, including those of a
@@ -67,10 +72,10 @@ class SegmentStore {
 
   /// Returns the file of open_shard() without reading or validating it. The caller accounts for its
   /// reads with throttle_read().
-  [[nodiscard]] Result<File> open_raw_shard(const ShardKey& key);
-  void throttle_read(std::uint64_t byte_count);
+  [[nodiscard]] Result<DiskFile> open_raw_shard(const ShardKey& key);
+  [[nodiscard]] Status throttle_read(std::uint64_t byte_count);
 
-  /// Tests for the file without reading it.
+  /// Tests for the file on the healthy disks, without reading it.
   [[nodiscard]] bool contains_shard(const ShardKey& key) const;
 
   [[nodiscard]] Result<std::vector<std::string>> list_dataset_uuids() const;
@@ -86,6 +91,7 @@ class SegmentStore {
   [[nodiscard]] Status delete_shard(const ShardKey& key);
   [[nodiscard]] Status delete_generation(const std::string& dataset_uuid,
                                          const std::string& generation);
+  /// Deletes the directory of a dataset on the disks where it has no generation.
   [[nodiscard]] Status delete_dataset(const std::string& dataset_uuid);
 
   /// Adds a `zarr.json` to `batch` for each directory of shards of `extent` that has none, which
@@ -96,24 +102,23 @@ class SegmentStore {
   /// Returns the bytes read from committed shards since the store was opened.
   [[nodiscard]] std::uint64_t get_read_bytes() const { return read_meter_.get_total_bytes(); }
 
-  /// Sums over the distinct file systems of the directories.
-  [[nodiscard]] DiskUsage get_disk_usage() const;
+  /// Returns true if every healthy disk is nearly full.
+  [[nodiscard]] bool is_low_on_space() const;
+
+  [[nodiscard]] const DiskSet& get_disks() const { return disks_; }
 
  private:
-  explicit SegmentStore(SegmentStoreOptions options);
-
   /// Returns the disk on which attempt `probe_index` looks for the shard.
-  [[nodiscard]] std::size_t get_disk_index(const ShardKey& key, std::size_t probe_index) const;
-  [[nodiscard]] std::size_t choose_disk(const ShardKey& key) const;
-  [[nodiscard]] std::string get_shard_path(const ShardKey& key, std::size_t disk_index) const;
-  [[nodiscard]] Status rename_files(std::span<StagedShard> shards);
-  [[nodiscard]] Status delete_path(const std::string& path);
+  [[nodiscard]] Disk& get_disk(const ShardKey& key, std::size_t probe_index) const;
+  [[nodiscard]] std::size_t get_disk_count() const { return disks_.get_disks().size(); }
+  [[nodiscard]] Result<Disk*> choose_disk(const ShardKey& key) const;
+  [[nodiscard]] Status delete_path(Disk& disk, const std::string& path);
   /// `relative_path` is below the shard directory of every disk.
   [[nodiscard]] Status delete_on_all_disks(const std::string& relative_path);
   [[nodiscard]] Result<std::vector<std::string>> list_identifiers(
       const std::string& relative_path) const;
 
-  const SegmentStoreOptions options_;
+  const DiskSet& disks_;
   ReadMeter read_meter_;
   std::unique_ptr<ShardCache> cache_;
 };

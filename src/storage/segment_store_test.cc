@@ -5,7 +5,6 @@
 #include <set>
 #include <thread>
 
-#include "base/file_batch.h"
 #include "storage/test_support.h"
 
 namespace nearcut::storage_test {
@@ -84,13 +83,28 @@ TEST_F(SegmentStoreTest, NoticesChangesToACachedFile) {
 
 TEST_F(SegmentStoreTest, BoundsOpenFilesAndClosesDeletedOnes) {
   write_dataset(dataset);
-  const std::ptrdiff_t initial_count = count_entries("/proc/self/fd");
+  const auto count_open_shards = [this] {
+    return std::ranges::count_if(fs::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
+      std::error_code error;
+      return fs::read_symlink(entry, error)
+                 .string()
+                 .find((directory.filename() / "0/shards").string()) != std::string::npos;
+    });
+  };
+  // On some file systems, the disk's threads close the files.
+  const auto expect_open_shard_count = [&](int expected_count) {
+    for (int poll = 0; poll < 3000 && count_open_shards() > expected_count; ++poll) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    EXPECT_EQ(count_open_shards(), expected_count);
+  };
   for (const ShardDescriptor& shard : shards) {
     get_value(store->open_shard(shard.key));
   }
-  EXPECT_EQ(count_entries("/proc/self/fd"), initial_count + 8);
-  get_value(store->delete_dataset(dataset.uuid));
-  EXPECT_EQ(count_entries("/proc/self/fd"), initial_count);
+  expect_open_shard_count(8);
+  get_value(store->delete_generation(dataset.uuid, "g0"));
+  get_value(store->delete_generation(dataset.uuid, "g1"));
+  expect_open_shard_count(0);
 }
 
 TEST_F(SegmentStoreTest, FindsShardsAfterDisksAreAdded) {
@@ -120,6 +134,9 @@ TEST_F(SegmentStoreTest, ListsAndDeletesAcrossDisks) {
   get_value(store->delete_generation(dataset.uuid, "g0"));
   EXPECT_THAT(list_keys("g0"), IsEmpty());
   EXPECT_THAT(get_value(store->list_generations(dataset.uuid)), ElementsAre("g1"));
+  get_value(store->delete_dataset(dataset.uuid));
+  EXPECT_TRUE(store->contains_shard(shards.back().key));
+  get_value(store->delete_generation(dataset.uuid, "g1"));
   get_value(store->delete_dataset(dataset.uuid));
   EXPECT_THAT(get_value(store->list_dataset_uuids()), IsEmpty());
 }

@@ -1,33 +1,28 @@
 #include "storage/shard_cache.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 namespace nearcut {
 
 std::size_t ShardCache::Entry::get_memory_bytes() const {
   return ShardFile::get_memory_bytes(file->get_metadata().chunks.size());
 }
 
-Result<std::shared_ptr<const ShardFile>> ShardCache::open_file(const std::string& path) {
-  struct stat status = {};
-  if (::stat(path.c_str(), &status) != 0) {
-    auto error = make_errno_error("open shard", path);
+Result<std::shared_ptr<const ShardFile>> ShardCache::open_file(Disk& disk,
+                                                               const std::string& path) {
+  // If the file changes after this, the version is outdated and the next call opens it again.
+  const Result<FileVersion> version = find_file_version(disk, path);
+  if (!version) {
     evict_files(path);
-    return error;
+    return tl::make_unexpected(version.error());
   }
-  // If the file changes after stat(), this version is outdated and the next call opens it again.
-  const FileVersion version = {static_cast<std::int64_t>(status.st_ino), status.st_size,
-                               status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-  if (auto cached_file = find_file(path, version)) {
+  if (auto cached_file = find_file(path, *version)) {
     return cached_file;
   }
-  NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path, O_RDONLY));
+  NEARCUT_ASSIGN_OR_RETURN(DiskFile file, DiskFile::open(disk, path));
   auto shard = ShardFile::open(std::move(file), read_meter_);
   if (!shard) {
     return make_error(shard.error().code, "'{}': {}", path, shard.error().message);
   }
-  insert_entry({path, version, *shard});
+  insert_entry({path, *version, *shard});
   return shard;
 }
 

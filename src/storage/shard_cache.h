@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <list>
@@ -23,13 +22,13 @@ class ShardCache {
 
   /// Returns the file that is at `path` now. A cached file is used only if its inode, size and
   /// change time are the same.
-  [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_file(const std::string& path);
+  [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_file(Disk& disk,
+                                                                   const std::string& path);
 
   /// Closes the files whose paths start with `path_prefix`, which frees the space of deleted ones.
   void evict_files(std::string_view path_prefix);
 
  private:
-  using FileVersion = std::array<std::int64_t, 4>;
   struct Entry {
     std::string path;
     FileVersion version;

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "base/file.h"
+#include "disk/disk_file.h"
 #include "storage/read_meter.h"
 #include "storage/shard_format.h"
 
@@ -13,7 +13,7 @@ namespace nearcut {
 class ShardFile {
  public:
   /// Reads the metadata of `file`. `read_meter` must outlive the result.
-  [[nodiscard]] static Result<std::shared_ptr<const ShardFile>> open(File file,
+  [[nodiscard]] static Result<std::shared_ptr<const ShardFile>> open(DiskFile file,
                                                                      ReadMeter& read_meter);
 
   /// Returns the memory of an open shard, with an allowance for its descriptor and path.
@@ -22,7 +22,7 @@ class ShardFile {
   }
 
   [[nodiscard]] const ShardMetadata& get_metadata() const { return metadata_; }
-  [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  [[nodiscard]] std::uint64_t get_size() const { return file_.get_size(); }
 
   /// Reads raw bytes, under the store's rate limit. Sets `*has_missed_cache`, unless null, if it
   /// waits for the disk.
@@ -37,11 +37,10 @@ class ShardFile {
   [[nodiscard]] ShardInput get_input() const;
 
  private:
-  ShardFile(File file, std::uint64_t size, ReadMeter& read_meter)
-      : file_(std::move(file)), size_(size), read_meter_(&read_meter) {}
+  ShardFile(DiskFile file, ReadMeter& read_meter)
+      : file_(std::move(file)), read_meter_(&read_meter) {}
 
-  File file_;
-  std::uint64_t size_;
+  DiskFile file_;
   ReadMeter* read_meter_;
   ShardMetadata metadata_;
 };

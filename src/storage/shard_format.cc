@@ -76,10 +76,7 @@ Result<std::size_t> read_prefix(const ShardInput& input) {
   if (const auto magic = decoder.read_number<std::uint64_t>(); magic != kMagic) {
     return make_error(ErrorCode::data_loss, "not a shard: magic={:016x}", magic);
   }
-  if (const auto version = decoder.read_number<std::uint32_t>(); version != kFormatVersion) {
-    return make_error(ErrorCode::data_loss, "unsupported shard format_version={}, expected {}",
-                      version, kFormatVersion);
-  }
+  const auto version = decoder.read_number<std::uint32_t>();
   const std::size_t header_bytes = decoder.read_number<std::uint32_t>();
   if (const auto size = decoder.read_number<std::uint64_t>(); size != input.size) {
     return make_error(ErrorCode::data_loss, "truncated or extended shard: size={}, expected {}",
@@ -89,6 +86,14 @@ Result<std::size_t> read_prefix(const ShardInput& input) {
       header_bytes > std::min<std::uint64_t>(kMaxHeaderBytes, input.size)) {
     return make_error(ErrorCode::data_loss, "corrupt shard header: header_bytes={} with size={}",
                       header_bytes, input.size);
+  }
+  if (version != kFormatVersion) {
+    // Every version has this prefix and ends its header with a checksum, which tells the shard of a
+    // newer release from a corrupt version field.
+    const Result<Block> header = read_section(input, "header", 0, header_bytes);
+    return make_error(header ? ErrorCode::failed_precondition : header.error().code,
+                      "unsupported shard format_version={}, expected {}: {}", version,
+                      kFormatVersion, header ? "upgrade nearcut" : header.error().message);
   }
   return header_bytes;
 }

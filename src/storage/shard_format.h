@@ -45,7 +45,8 @@ struct ShardMetadata {
 };
 
 /// Reads and validates the header and the index. Returns ErrorCode::data_loss if either is
-/// malformed or corrupt, or if `input.size` is not the size that was written.
+/// malformed or corrupt, or if `input.size` is not the size that was written. Returns
+/// ErrorCode::failed_precondition for an intact header of an unknown format version.
 [[nodiscard]] Result<ShardMetadata> read_shard_metadata(const ShardInput& input);
 
 /// Like read_shard_metadata(), and also verifies the checksum of every chunk, so that every byte

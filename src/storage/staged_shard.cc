@@ -1,42 +1,28 @@
 #include "storage/staged_shard.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <cstdio>
 #include <cstring>
 #include <optional>
 #include <utility>
 
-#include "base/file.h"
-#include "base/hash.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {
 
 struct StagedShard::State {
   ShardKey key;
-  std::size_t disk_index = 0;
-  /// Empty once the file has its final name.
-  std::string path;
-  /// Open until the shard is sealed.
-  std::optional<File> file;
-  ShardDescriptor sealed_descriptor;
+  StagedFile staged;
+  std::uint64_t size = 0;
+  std::optional<ShardDescriptor> sealed_descriptor;
   Block buffer;
   std::uint64_t buffer_offset = 0;
   std::size_t buffered_bytes = 0;
 
-  ~State() {
-    if (!path.empty()) {
-      ::unlink(path.c_str());
-    }
-  }
-
   [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes) {
-    if (!file) {
+    if (sealed_descriptor) {
       return make_error(ErrorCode::failed_precondition, "cannot write to sealed shard [{}]",
                         format_shard_key(key));
     }
+    size = std::max(size, offset + bytes.size());
     while (!bytes.empty()) {
       const ByteSpan piece =
           bytes.first(std::min(bytes.size(), kBufferBytes - offset % kBufferBytes));
@@ -54,7 +40,7 @@ struct StagedShard::State {
       buffer_offset = offset;
     }
     if (offset < kBufferBytes || piece.size() == kBufferBytes) {
-      return file->write_at(offset, piece);
+      return staged.file.write_at(offset, piece);
     }
     if (buffer.empty()) {
       buffer = Block(kBufferBytes);
@@ -65,8 +51,8 @@ struct StagedShard::State {
   }
 
   [[nodiscard]] Status flush_buffer() {
-    return file->write_at(buffer_offset,
-                          buffer.get_bytes().first(std::exchange(buffered_bytes, 0)));
+    return staged.file.write_at(buffer_offset,
+                                buffer.get_bytes().first(std::exchange(buffered_bytes, 0)));
   }
 };
 
@@ -75,20 +61,12 @@ StagedShard::StagedShard(StagedShard&&) noexcept = default;
 StagedShard& StagedShard::operator=(StagedShard&&) noexcept = default;
 StagedShard::~StagedShard() = default;
 
-Result<StagedShard> StagedShard::create(const ShardKey& key, const std::string& staging_directory,
-                                        std::size_t disk_index) {
-  std::string path = fmt::format("{}/{}", staging_directory, generate_random_hex(12));
-  auto state = std::make_unique<State>();
-  NEARCUT_ASSIGN_OR_RETURN(state->file, File::open(path, O_RDWR | O_CREAT | O_EXCL));
-  state->key = key;
-  state->disk_index = disk_index;
-  state->path = std::move(path);
-  return StagedShard(std::move(state));
+Result<StagedShard> StagedShard::create(const ShardKey& key, Disk& disk) {
+  NEARCUT_ASSIGN_OR_RETURN(StagedFile staged, StagedFile::create(disk));
+  return StagedShard(std::make_unique<State>(State{key, std::move(staged)}));
 }
 
 const ShardKey& StagedShard::get_key() const { return state_->key; }
-
-std::size_t StagedShard::get_disk_index() const { return state_->disk_index; }
 
 Status StagedShard::write_at(std::uint64_t offset, ByteSpan bytes) {
   return state_->write_at(offset, bytes);
@@ -97,26 +75,19 @@ Status StagedShard::write_at(std::uint64_t offset, ByteSpan bytes) {
 ShardOutput StagedShard::get_output() { return std::bind_front(&State::write_at, state_.get()); }
 
 Result<ShardDescriptor> StagedShard::seal() {
-  if (state_->file) {
+  if (!state_->sealed_descriptor) {
     NEARCUT_RETURN_IF_ERROR(state_->flush_buffer());
     state_->buffer = Block();
-    NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, state_->file->get_size());
-    NEARCUT_ASSIGN_OR_RETURN(state_->sealed_descriptor,
-                             verify_shard({size, std::bind_front(&File::read_at, &*state_->file)}));
-    NEARCUT_RETURN_IF_ERROR(check_shard_key(state_->sealed_descriptor.key, state_->key));
-    state_->file.reset();
+    const auto read_at = [this](std::uint64_t offset, MutableByteSpan destination) {
+      return state_->staged.file.read_at(offset, destination);
+    };
+    NEARCUT_ASSIGN_OR_RETURN(ShardDescriptor descriptor, verify_shard({state_->size, read_at}));
+    NEARCUT_RETURN_IF_ERROR(check_shard_key(descriptor.key, state_->key));
+    state_->sealed_descriptor = std::move(descriptor);
   }
-  return state_->sealed_descriptor;
+  return *state_->sealed_descriptor;
 }
 
-const std::string& StagedShard::get_path() const { return state_->path; }
-
-Status StagedShard::rename_file(const std::string& final_path) {
-  if (std::rename(state_->path.c_str(), final_path.c_str()) != 0) {
-    return make_errno_error("rename a staged shard to", final_path);
-  }
-  state_->path.clear();
-  return {};
-}
+StagedFile StagedShard::take_file() { return std::move(state_->staged); }
 
 }  // namespace nearcut

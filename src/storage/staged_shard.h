@@ -3,19 +3,19 @@
 #include <cstdint>
 #include <memory>
 
-#include "base/result.h"
+#include "disk/file_batch.h"
 #include "storage/shard_format.h"
 
 namespace nearcut {
 
-/// A shard in a temporary file, which is removed unless SegmentStore::commit_shards() takes it.
+/// A shard in a temporary file, which is removed unless a SegmentStore commits it.
 /// Not thread-safe.
 class StagedShard {
  public:
   /// Writes are gathered into aligned ranges of this size, because the page cache then uses large
   /// folios, which are two to three times faster to read. A shard that is larger than this holds
   /// one buffer until it is sealed.
-  static constexpr std::size_t kBufferBytes = 256 * kKibibyte;
+  static constexpr std::size_t kBufferBytes = kDiskPieceBytes;
 
   StagedShard(StagedShard&&) noexcept;
   StagedShard& operator=(StagedShard&&) noexcept;
@@ -28,7 +28,7 @@ class StagedShard {
   /// Returns write_at() as an output for a ShardWriter. It stays valid when this object moves.
   [[nodiscard]] ShardOutput get_output();
 
-  /// Ends writing: verifies every checksum and the key, closes the file descriptor, and returns the
+  /// Ends writing: verifies every checksum and the key, and returns the
   /// descriptor that the file states. Idempotent. Returns ErrorCode::data_loss for a bad shard.
   [[nodiscard]] Result<ShardDescriptor> seal();
 
@@ -37,13 +37,9 @@ class StagedShard {
   struct State;
   explicit StagedShard(std::unique_ptr<State> state);
 
-  /// Creates a file in `staging_directory`, which is on the store's disk `disk_index`.
-  [[nodiscard]] static Result<StagedShard> create(const ShardKey& key,
-                                                  const std::string& staging_directory,
-                                                  std::size_t disk_index);
-  [[nodiscard]] std::size_t get_disk_index() const;
-  [[nodiscard]] const std::string& get_path() const;
-  [[nodiscard]] Status rename_file(const std::string& final_path);
+  [[nodiscard]] static Result<StagedShard> create(const ShardKey& key, Disk& disk);
+  /// Requires a sealed shard.
+  [[nodiscard]] StagedFile take_file();
 
   std::unique_ptr<State> state_;
 };

@@ -127,14 +127,24 @@ inline std::vector<ShardDescriptor> list_shards(const Dataset& dataset) {
 class TestStore {
  public:
   explicit TestStore(int disk_count = 1) { reopen_store(disk_count); }
-  ~TestStore() { std::filesystem::remove_all(directory); }
+  ~TestStore() {
+    close_store();
+    std::filesystem::remove_all(directory);
+  }
+
+  void close_store() {
+    store.reset();
+    disks.reset();
+  }
 
   void reopen_store(int disk_count) {
-    SegmentStoreOptions options{.cache_file_count = 8};
+    close_store();
+    std::vector<std::filesystem::path> directories;
     for (int disk = 0; disk < disk_count; ++disk) {
-      options.directories.push_back(directory / std::to_string(disk));
+      directories.push_back(directory / std::to_string(disk));
     }
-    store = get_value(SegmentStore::open(options));
+    disks = get_value(DiskSet::open(directories, "node"));
+    store = std::make_unique<SegmentStore>(*disks, SegmentStoreOptions{.cache_file_count = 8});
   }
 
   void write_dataset(const Dataset& dataset, const CellFunction& get_bits = get_pattern_bits) {
@@ -154,6 +164,7 @@ class TestStore {
 
   const std::filesystem::path directory =
       testing::TempDir() + "nearcut-store-" + generate_random_hex(8);
+  std::optional<DiskSet> disks;
   std::unique_ptr<SegmentStore> store;
 };
 

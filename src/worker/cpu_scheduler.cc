@@ -13,6 +13,8 @@ using std::chrono::nanoseconds;
 constexpr milliseconds kMaxSavedTime{50};
 /// The excess time, per permit, at which small queries lose their precedence.
 constexpr milliseconds kMaxSmallQueryExcessTime{500};
+/// A holder that ignores a request to yield for this many time slices is stuck in the kernel.
+constexpr int kMaxIgnoredSliceCount = 40;
 
 }  // namespace
 
@@ -34,6 +36,12 @@ void CpuScheduler::end_time_slice() {
   const std::scoped_lock lock(mutex_);
   for (CpuPermit* holder : holders_) {
     charge_holder(*holder);
+  }
+  const auto is_stuck = [](CpuPermit* holder) {
+    return holder->should_yield_ && ++holder->ignored_slice_count_ >= kMaxIgnoredSliceCount;
+  };
+  if (std::erase_if(holders_, is_stuck) > 0) {
+    grant_free_permits();
   }
   if (const CpuPermit* waiter = find_first_waiter()) {
     for (CpuPermit* holder : holders_) {
@@ -100,6 +108,7 @@ void CpuScheduler::remove_holder(CpuPermit& permit) {
   charge_holder(permit);
   permit.is_held_ = false;
   permit.should_yield_ = false;
+  permit.ignored_slice_count_ = 0;
   std::erase(holders_, &permit);
 }
 

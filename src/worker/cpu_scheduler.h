@@ -35,7 +35,7 @@ class CpuScheduler {
       : permit_count_(permit_count), clock_(std::move(clock)) {}
 
   /// Asks each holder that a waiter now precedes to yield. The interval between calls is the time
-  /// slice.
+  /// slice. A holder that does not react for many slices loses its permit to a waiter.
   void end_time_slice();
 
   [[nodiscard]] bool is_saturated() const;
@@ -118,6 +118,7 @@ class CpuPermit final : public BlockingObserver {
   /// 0 for urgent work.
   std::uint64_t sequence_number_;
   std::chrono::steady_clock::time_point charged_until_;
+  int ignored_slice_count_ = 0;
   bool is_held_ = false;
   bool waits_for_disk_ = false;
   bool is_interrupted_ = false;

@@ -71,6 +71,25 @@ TEST_F(CpuSchedulerTest, LimitsSmallQueriesToHalfOfTimeWhileLargeOnesWait) {
   EXPECT_NEAR(counts[0], 1000, 50);
 }
 
+TEST_F(CpuSchedulerTest, GivesThePermitOfAStuckHolderToAWaiter) {
+  CpuPermit stuck(scheduler_, {"ada", "1", true});
+  CpuPermit merge(scheduler_, {"ada", "2", true});
+  stuck.acquire();
+  const std::jthread merge_thread([&] {
+    merge.acquire();
+    merge.release();
+  });
+  wait_for_waiters(1);
+
+  for (int slice = 0; slice < 100; ++slice) {
+    now_ = now_.load() + 25ms;
+    scheduler_.end_time_slice();
+  }
+
+  EXPECT_EQ(get_waiter_count(), 0U);
+  stuck.release();
+}
+
 TEST_F(CpuSchedulerTest, StartsSmallQueryBeforeLargeHolderYields) {
   CpuPermit large(scheduler_, {"ada", "1"});
   CpuPermit small(scheduler_, {"ada", "2", true});

@@ -942,6 +942,14 @@ components:
           properties:
             disk_capacity_bytes: *count
             disk_available_bytes: *count
+            disks:
+              type: array
+              items:
+                type: object
+                properties:
+                  path: *text
+                  state: {enum: [healthy, unwritable, slow, blocked, failing, replaced]}
+                  reason: *text
             read_bytes: *count
             is_repairing: *flag
             missing_file_count: *count
@@ -969,7 +977,7 @@ components:
             type: object
             properties:
               id: *text
-              state: {enum: [complete, repairing, down, excluded, draining, drained]}
+              state: {enum: [complete, repairing, failed, down, excluded, draining, drained]}
               group_count: *count
               incomplete_group_count: *count
               outgoing_group_count: *count

@@ -1,0 +1,265 @@
+#include "disk/data_directory.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <vector>
+
+#include "base/hash.h"
+#include "base/log.h"
+
+namespace nearcut {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kLabelFile = "label";
+constexpr std::string_view kProbeFile = "probe";
+constexpr std::size_t kSectorBytes = 4096;
+/// Lets the program that empties or exchanges a directory finish before it is attached again.
+constexpr int kMismatchCountBeforeAttaching = 8;
+
+struct alignas(kSectorBytes) Sector {
+  std::array<char, kSectorBytes> bytes{};
+};
+
+/// Has no effect on a file system without direct I/O.
+void bypass_page_cache(const File& file) { ::fcntl(file.get_descriptor(), F_SETFL, O_DIRECT); }
+
+std::string append_checksum(std::string_view line) {
+  return fmt::format("{}\n{:08x}\n", line, compute_crc32c(as_byte_span(line)));
+}
+
+/// Returns the line that names the directory and its node. A directory with a missing or corrupt
+/// label counts as a new disk.
+Result<std::string> read_or_create_label(const fs::path& path, const std::string& node_id) {
+  const std::string prefix = fmt::format("nearcut data directory version=1 node={} id=", node_id);
+  Result<std::string> stored = read_file(path);
+  if (!stored && stored.error().code != ErrorCode::not_found) {
+    return stored;
+  }
+  const std::string contents = stored.value_or("");
+  std::string label = contents.substr(0, contents.find('\n'));
+  if (contents != append_checksum(label)) {
+    label = prefix + generate_random_hex(16);
+    NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, append_checksum(label)));
+  }
+  if (!label.starts_with(prefix)) {
+    return make_error(ErrorCode::failed_precondition,
+                      "node '{}' cannot use another node's directory: '{}' reads '{}'", node_id,
+                      path.string(), label);
+  }
+  return label;
+}
+
+/// Returns the devices of `directory` and of its ancestors, innermost first, where they exist.
+std::vector<dev_t> list_path_devices(const fs::path& directory) {
+  std::vector<dev_t> devices;
+  for (fs::path path = directory;; path = path.parent_path()) {
+    if (struct stat status = {}; ::stat(path.c_str(), &status) == 0) {
+      devices.push_back(status.st_dev);
+    }
+    if (!path.has_relative_path()) {
+      return devices;
+    }
+  }
+}
+
+CacheAccess detect_cache_access(const File& file) {
+  char byte = 0;
+  const iovec vector{&byte, 1};
+  if (::preadv2(file.get_descriptor(), &vector, 1, 0, RWF_NOWAIT) >= 0 || errno == EAGAIN) {
+    return CacheAccess::nonblocking_calls;
+  }
+  struct statfs status = {};
+  return ::fstatfs(file.get_descriptor(), &status) == 0 && status.f_type == TMPFS_MAGIC
+             ? CacheAccess::memory_only
+             : CacheAccess::none;
+}
+
+}  // namespace
+
+Result<FileVersion> read_file_version(const File& file, const std::string& path) {
+  struct stat status = {};
+  if (::fstat(file.get_descriptor(), &status) != 0) {
+    return make_errno_error("stat", path);
+  }
+  return FileVersion{status.st_dev, status.st_ino, static_cast<std::uint64_t>(status.st_size),
+                     status.st_ctim.tv_sec * std::nano::den + status.st_ctim.tv_nsec};
+}
+
+Status DataDirectory::attach_directory() {
+  NEARCUT_RETURN_IF_ERROR(lock_directory());
+  const fs::path label_path = path_ / kLabelFile;
+  NEARCUT_ASSIGN_OR_RETURN(std::string label, read_or_create_label(label_path, node_id_));
+  NEARCUT_ASSIGN_OR_RETURN(const File label_file, File::open(label_path, O_RDONLY));
+  NEARCUT_ASSIGN_OR_RETURN(const FileVersion version, read_file_version(label_file, label_path));
+  NEARCUT_RETURN_IF_ERROR(measure_usage());
+  cache_access_ = detect_cache_access(label_file);
+  // An unwritable disk is still attached for reading, and probe_writes() reports it.
+  std::error_code ignored_error;
+  fs::remove_all(path_ / kStagingDirectory, ignored_error);
+  fs::create_directory(path_ / kStagingDirectory, ignored_error);
+  has_probe_file_ = File::open(path_ / kProbeFile, O_WRONLY | O_CREAT, kOwnerOnlyMode).has_value();
+  const std::lock_guard lock(mutex_);
+  label_ = std::move(label);
+  label_version_ = version;
+  watched_paths_.fill({});
+  return {};
+}
+
+Status DataDirectory::check_identity() const {
+  NEARCUT_RETURN_IF_ERROR(open_attached_label());
+  return {};
+}
+
+Status DataDirectory::probe_reads() {
+  Status status = verify_label();
+  if (status) {
+    mismatch_count_ = 0;
+    check_watched_file();
+    return measure_usage();
+  }
+  const ErrorCode code = status.error().code;
+  if ((code == ErrorCode::not_found || code == ErrorCode::failed_precondition) &&
+      ++mismatch_count_ >= kMismatchCountBeforeAttaching) {
+    NEARCUT_RETURN_IF_ERROR(attach_directory());
+  }
+  return status;
+}
+
+Status DataDirectory::probe_writes(bool should_sync) {
+  const Result<File> file =
+      File::open(path_ / kProbeFile, O_WRONLY | (has_probe_file_ ? 0 : O_CREAT), kOwnerOnlyMode);
+  if (!file) {
+    if (file.error().code == ErrorCode::not_found) {
+      // The directory is being emptied. probe_reads() attaches it again.
+      const std::lock_guard lock(mutex_);
+      label_version_ = {};
+    }
+    return tl::make_unexpected(file.error());
+  }
+  bypass_page_cache(*file);
+  const Sector sector;
+  NEARCUT_RETURN_IF_ERROR(file->write_at(0, std::as_bytes(std::span(sector.bytes))));
+  if (should_sync && ::fdatasync(file->get_descriptor()) != 0) {
+    return make_errno_error("sync", path_ / kProbeFile);
+  }
+  return {};
+}
+
+void DataDirectory::watch_file(const std::string& path) {
+  const std::size_t index = compute_crc32c(as_byte_span(path)) % watched_paths_.size();
+  const std::lock_guard lock(mutex_);
+  watched_paths_[index] = path;
+}
+
+void DataDirectory::unwatch_files(std::string_view path_prefix) {
+  const std::lock_guard lock(mutex_);
+  for (std::string& path : watched_paths_) {
+    if (path.starts_with(path_prefix)) {
+      path.clear();
+    }
+  }
+}
+
+std::string DataDirectory::get_label() const {
+  const std::lock_guard lock(mutex_);
+  return label_;
+}
+
+dev_t DataDirectory::get_device() const {
+  const std::lock_guard lock(mutex_);
+  return label_version_.device;
+}
+
+DiskUsage DataDirectory::get_usage() const {
+  const std::lock_guard lock(mutex_);
+  return usage_;
+}
+
+Status DataDirectory::lock_directory() {
+  locked_directory_.reset();
+  const std::vector<dev_t> devices = list_path_devices(path_);
+  if (!devices.empty()) {
+    if (enclosing_devices_.contains(devices.front())) {
+      return make_error(ErrorCode::failed_precondition, "the file system of '{}' is not mounted",
+                        path_.string());
+    }
+    enclosing_devices_ = {devices.begin(), devices.end()};
+    enclosing_devices_.erase(devices.front());
+  }
+  NEARCUT_RETURN_IF_ERROR(create_private_directories(path_));
+  NEARCUT_ASSIGN_OR_RETURN(File directory, File::open(path_, O_RDONLY | O_DIRECTORY));
+  if (::flock(directory.get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the data directory '{}' is used by another process, or is listed twice",
+                      path_.string());
+  }
+  locked_directory_ = std::move(directory);
+  return {};
+}
+
+Result<File> DataDirectory::open_attached_label() const {
+  const fs::path path = path_ / kLabelFile;
+  NEARCUT_ASSIGN_OR_RETURN(File file, File::open(path, O_RDONLY));
+  NEARCUT_ASSIGN_OR_RETURN(const FileVersion version, read_file_version(file, path));
+  if (const std::lock_guard lock(mutex_); version == label_version_) {
+    return file;
+  }
+  return make_error(ErrorCode::failed_precondition, "'{}' is not the attached label",
+                    path.string());
+}
+
+Status DataDirectory::verify_label() const {
+  NEARCUT_ASSIGN_OR_RETURN(const File file, open_attached_label());
+  bypass_page_cache(file);
+  Sector sector;
+  const ssize_t byte_count =
+      TEMP_FAILURE_RETRY(::pread(file.get_descriptor(), sector.bytes.data(), kSectorBytes, 0));
+  if (byte_count < 0) {
+    return make_errno_error("read", path_ / kLabelFile);
+  }
+  if (std::string_view(sector.bytes.data(), byte_count) != append_checksum(get_label())) {
+    return make_error(ErrorCode::failed_precondition, "the label of '{}' has changed",
+                      path_.string());
+  }
+  return {};
+}
+
+Status DataDirectory::measure_usage() {
+  struct statvfs status = {};
+  if (::statvfs(path_.c_str(), &status) != 0) {
+    return make_errno_error("measure the file system of", path_);
+  }
+  const std::lock_guard lock(mutex_);
+  usage_ = {status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+  return {};
+}
+
+void DataDirectory::check_watched_file() {
+  std::unique_lock lock(mutex_);
+  std::string path;
+  for (std::size_t count = 0; count < watched_paths_.size() && path.empty(); ++count) {
+    watch_index_ = (watch_index_ + 1) % watched_paths_.size();
+    path = watched_paths_[watch_index_];
+  }
+  lock.unlock();
+  if (path.empty() || ::access(path.c_str(), F_OK) == 0 || errno != ENOENT) {
+    return;
+  }
+  lock.lock();
+  if (watched_paths_[watch_index_] == path) {
+    watched_paths_.fill({});
+    ++loss_count_;
+    lock.unlock();
+    log_warning("checking all replicas, because '{}' has disappeared", path);
+  }
+}
+
+}  // namespace nearcut

@@ -1,0 +1,192 @@
+#include "disk/disk_file.h"
+
+#include <fcntl.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+
+#include "stream/block_pool.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxNamesPerRequest = 128;
+
+/// Returns `convert(file)`, from the calling thread if the kernel has cached `path`.
+template <typename Convert>
+std::invoke_result_t<Convert, File> open_and_convert(Disk& disk, const std::string& path, int flags,
+                                                     const Convert& convert) {
+  NEARCUT_RETURN_IF_ERROR(disk.check_access(DiskAccess::read));
+  if (disk.get_directory().get_cache_access() != CacheAccess::none) {
+    if (std::optional<Result<File>> file = File::open_if_cached(path, flags)) {
+      return std::move(*file).and_then(convert);
+    }
+  }
+  return disk.run_request(DiskAccess::read, [path, flags, convert] {
+    return File::open(path, flags).and_then(convert);
+  });
+}
+
+/// Lists a directory in several requests.
+class DirectoryListing {
+ public:
+  explicit DirectoryListing(std::string path) : path_(std::move(path)) {}
+
+  /// Returns fewer than kMaxNamesPerRequest names at the end.
+  Result<std::vector<std::string>> read_names() {
+    std::vector<std::string> names;
+    std::error_code error;
+    if (!std::exchange(is_open_, true)) {
+      entry_ = std::filesystem::directory_iterator(path_, error);
+    }
+    for (; !error && entry_ != end(entry_) && names.size() < kMaxNamesPerRequest;
+         entry_.increment(error)) {
+      names.push_back(entry_->path().filename());
+    }
+    if (error && error != std::errc::no_such_file_or_directory &&
+        error != std::errc::not_a_directory) {
+      errno = error.value();
+      return make_errno_error("list", path_);
+    }
+    return names;
+  }
+
+ private:
+  const std::string path_;
+  bool is_open_ = false;
+  std::filesystem::directory_iterator entry_;
+};
+
+}  // namespace
+
+Result<DiskFile> DiskFile::open(Disk& disk, const std::string& path) {
+  // O_NONBLOCK has no effect on a regular file.
+  return open_and_convert(
+      disk, path, O_RDONLY | O_NONBLOCK,
+      [owner = &disk, closer = disk.get_file_closer()](File file) -> Result<DiskFile> {
+        NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+        return DiskFile(owner, std::move(file), closer, size);
+      });
+}
+
+Result<DiskFile> DiskFile::create(Disk& disk, const std::string& path) {
+  return disk.run_request(
+      DiskAccess::write, [owner = &disk, closer = disk.get_file_closer(), path] {
+        constexpr int kFlags = O_RDWR | O_CREAT | O_EXCL;
+        Result<File> file = File::open(path, kFlags);
+        if (!file && file.error().code == ErrorCode::not_found) {
+          ::mkdir(std::filesystem::path(path).parent_path().c_str(), S_IRWXU);
+          file = File::open(path, kFlags);
+        }
+        return std::move(file).map(
+            [&](File created) { return DiskFile(owner, std::move(created), closer, /*size=*/0); });
+      });
+}
+
+Status DiskFile::read_at(std::uint64_t offset, MutableByteSpan destination,
+                         bool* has_missed_cache) const {
+  NEARCUT_RETURN_IF_ERROR(disk_->check_access(DiskAccess::read));
+  const CacheAccess cache_access = disk_->get_directory().get_cache_access();
+  if (cache_access == CacheAccess::memory_only) {
+    return file_->read_at(offset, destination);
+  }
+  std::size_t read_bytes = 0;
+  if (cache_access == CacheAccess::nonblocking_calls) {
+    const iovec vector{destination.data(), destination.size()};
+    read_bytes = std::max<ssize_t>(
+        0, ::preadv2(file_->get_descriptor(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT));
+    if (read_bytes < destination.size() && has_missed_cache != nullptr) {
+      *has_missed_cache = true;
+    }
+  }
+  while (read_bytes < destination.size()) {
+    const auto read_piece = [file = file_, piece_offset = offset + read_bytes,
+                             byte_count = std::min(destination.size() - read_bytes,
+                                                   kDiskPieceBytes)]() -> Result<Block> {
+      Block piece(byte_count);
+      NEARCUT_RETURN_IF_ERROR(file->read_at(piece_offset, piece.get_bytes()));
+      return piece;
+    };
+    NEARCUT_ASSIGN_OR_RETURN(const Block piece, disk_->run_request(DiskAccess::read, read_piece));
+    std::ranges::copy(piece.get_bytes(), destination.data() + read_bytes);
+    read_bytes += piece.size();
+  }
+  return {};
+}
+
+Status DiskFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
+  while (!bytes.empty()) {
+    const auto piece = std::make_shared<Block>(
+        copy_to_block(bytes.first(std::min(bytes.size(), kDiskPieceBytes))));
+    NEARCUT_RETURN_IF_ERROR(disk_->run_request(DiskAccess::write, [file = file_, offset, piece] {
+      return file->write_at(offset, piece->get_bytes());
+    }));
+    offset += piece->size();
+    bytes = bytes.subspan(piece->size());
+  }
+  return {};
+}
+
+void DiskFile::prefetch_bytes(std::uint64_t offset, std::uint64_t byte_count) const {
+  // A length of 0 would select the rest of the file.
+  if (byte_count > 0 && disk_->check_access(DiskAccess::read)) {
+    disk_->post_request(DiskAccess::read, [file = file_, offset, byte_count] {
+      ::posix_fadvise(file->get_descriptor(), static_cast<off_t>(offset),
+                      static_cast<off_t>(byte_count), POSIX_FADV_WILLNEED);
+    });
+  }
+}
+
+Result<FileVersion> find_file_version(Disk& disk, const std::string& path) {
+  return open_and_convert(disk, path, O_PATH,
+                          [path](const File& file) { return read_file_version(file, path); });
+}
+
+Result<std::string> read_file(Disk& disk, const std::string& path) {
+  NEARCUT_ASSIGN_OR_RETURN(const DiskFile file, DiskFile::open(disk, path));
+  std::string contents(file.get_size(), '\0');
+  NEARCUT_RETURN_IF_ERROR(file.read_at(0, std::as_writable_bytes(std::span(contents))));
+  return contents;
+}
+
+Status visit_directory(Disk& disk, const std::string& path,
+                       const std::function<Status(const std::string&)>& visitor) {
+  const auto read_names = [listing = std::make_shared<DirectoryListing>(path)] {
+    return listing->read_names();
+  };
+  std::vector<std::string> names;
+  do {
+    NEARCUT_ASSIGN_OR_RETURN(names, disk.run_request(DiskAccess::read, read_names));
+    for (const std::string& name : names) {
+      NEARCUT_RETURN_IF_ERROR(visitor(name));
+    }
+  } while (names.size() == kMaxNamesPerRequest);
+  return {};
+}
+
+Status delete_tree(Disk& disk, const std::string& path) {
+  NEARCUT_ASSIGN_OR_RETURN(const bool is_deleted, delete_entry(disk, path));
+  if (!is_deleted) {
+    NEARCUT_RETURN_IF_ERROR(visit_directory(
+        disk, path, [&](const std::string& name) { return delete_tree(disk, path + "/" + name); }));
+    NEARCUT_RETURN_IF_ERROR(delete_entry(disk, path));
+  }
+  return {};
+}
+
+Result<bool> delete_entry(Disk& disk, const std::string& path) {
+  disk.unwatch_files(path);
+  return disk.run_request(DiskAccess::write, [path]() -> Result<bool> {
+    if (std::remove(path.c_str()) == 0 || errno == ENOENT) {
+      return true;
+    }
+    if (errno == ENOTEMPTY) {
+      return false;
+    }
+    return make_errno_error("delete", path);
+  });
+}
+
+}  // namespace nearcut

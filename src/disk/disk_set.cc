@@ -1,0 +1,85 @@
+#include "disk/disk_set.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace nearcut {
+
+Result<DiskSet> DiskSet::open(const std::vector<std::filesystem::path>& directories,
+                              const std::string& node_id, DiskOptions options) {
+  DiskSet disks;
+  Status status = make_error(ErrorCode::invalid_argument, "a node needs a data directory");
+  for (const std::filesystem::path& path : directories) {
+    auto directory = std::make_shared<DataDirectory>(path, node_id);
+    const Status attachment = directory->attach_directory();
+    if (!attachment && attachment.error().code == ErrorCode::failed_precondition) {
+      return tl::make_unexpected(attachment.error());
+    }
+    if (!status) {
+      status = attachment;
+    }
+    disks.disks_.push_back(std::make_unique<Disk>(std::move(directory), attachment, options));
+  }
+  NEARCUT_RETURN_IF_ERROR(status);
+  return disks;
+}
+
+DiskOptions DiskSet::choose_options(std::uint64_t node_memory_bytes, std::size_t disk_count) {
+  constexpr std::size_t kMemoryDivisor = 64;
+  const std::size_t disk_bytes = node_memory_bytes / kMemoryDivisor / disk_count;
+  return {.max_running_count = std::clamp<std::size_t>(disk_bytes / (2 * kDiskPieceBytes), 2, 16)};
+}
+
+std::vector<Disk*> DiskSet::list_healthy_disks() const {
+  std::vector<Disk*> healthy_disks;
+  for (const auto& disk : disks_) {
+    if (disk->is_healthy()) {
+      healthy_disks.push_back(disk.get());
+    }
+  }
+  return healthy_disks;
+}
+
+Result<Disk*> DiskSet::find_healthy_disk() const {
+  Error last_error;
+  for (const auto& disk : disks_) {
+    const Status status = disk->check_access(DiskAccess::write);
+    if (status) {
+      return disk.get();
+    }
+    last_error = status.error();
+  }
+  return tl::make_unexpected(last_error);
+}
+
+std::uint64_t DiskSet::get_epoch() const {
+  std::uint64_t epoch = 0;
+  for (const auto& disk : disks_) {
+    epoch += disk->get_epoch();
+  }
+  return epoch;
+}
+
+DiskUsage DiskSet::get_usage() const {
+  DiskUsage total;
+  std::set<dev_t> devices;
+  for (const Disk* disk : list_healthy_disks()) {
+    if (devices.insert(disk->get_directory().get_device()).second) {
+      const DiskUsage usage = disk->get_directory().get_usage();
+      total.capacity_bytes += usage.capacity_bytes;
+      total.available_bytes += usage.available_bytes;
+    }
+  }
+  return total;
+}
+
+std::string DiskSet::compute_disk_id() const {
+  std::string labels;
+  for (const auto& disk : disks_) {
+    labels += disk->get_directory().get_label();
+  }
+  return compute_sha256(as_byte_span(labels)).substr(0, 16);
+}
+
+}  // namespace nearcut
