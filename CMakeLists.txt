@@ -31,6 +31,7 @@ foreach(module base grid stream filters disk storage formats net catalog plan sc
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tests/simulation EXCLUDE_FROM_ALL)
+add_subdirectory(tests/cluster_simulation EXCLUDE_FROM_ALL)
 add_subdirectory(tests/faults EXCLUDE_FROM_ALL)
 add_subdirectory(bench/native)
 add_subdirectory(examples/filters)

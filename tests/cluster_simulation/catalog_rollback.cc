@@ -1,0 +1,89 @@
+#include "cluster_simulation/catalog_rollback.h"
+
+#include <algorithm>
+
+#include "catalog/backup.h"
+#include "catalog/catalog_files.h"
+#include "cluster_simulation/os/random.h"
+#include "cluster_simulation/report.h"
+
+namespace nearcut::cluster_simulation {
+namespace {
+
+constexpr const char* kOldBackupPath = "/backups/old";
+constexpr const char* kCurrentBackupPath = "/backups/current";
+
+void require_success(const Status& status) {
+  if (!status) {
+    report_violation("no recovery", status.error().message);
+  }
+}
+
+}  // namespace
+
+CatalogRollback::CatalogRollback(Cluster& cluster) : cluster_(cluster) {
+  mount_file_system("backups");
+}
+
+void CatalogRollback::roll_back_etcd() {
+  if (std::exchange(has_rolled_back_, true)) {
+    return;
+  }
+  const EtcdStore snapshot = draw_one_in(5) ? EtcdStore() : cluster_.etcd.store;
+  sleep_for(draw_duration(1s, 8s));
+  count_event("fault: etcd rollback",
+              fmt::format("from revision {} to {}", cluster_.etcd.store.get_revision(),
+                          snapshot.get_revision()));
+  cluster_.machines.front().stop_service();
+  cluster_.etcd.store = snapshot;
+  cluster_.machines.front().start_service();
+}
+
+void CatalogRollback::resolve_conflict() {
+  if (!has_rolled_back_) {
+    report_violation("no recovery", "a node refuses a catalog that was not rolled back");
+  }
+  count_event("catalog restore", "from the nodes' snapshots");
+  std::vector<std::filesystem::path> paths;
+  for (const Machine& machine : cluster_.machines) {
+    for (const FileSystem* disk : machine.disks) {
+      paths.emplace_back(
+          fmt::format("/{}/{}/{}", disk->name, kDataDirectoryName, kCatalogSnapshotFile));
+    }
+  }
+  std::erase_if(paths, [](const auto& path) { return !std::filesystem::exists(path); });
+  restore_latest_backup(paths);
+}
+
+void CatalogRollback::save_old_backup() {
+  has_old_backup_ = back_up_catalog(etcd_, kOldBackupPath).has_value() && !has_rolled_back_;
+}
+
+bool CatalogRollback::restore_old_backup_temporarily() {
+  if (!has_old_backup_) {
+    return false;
+  }
+  count_event("fault: old backup restored");
+  require_success(back_up_catalog(etcd_, kCurrentBackupPath));
+  restore_latest_backup({kOldBackupPath});
+  sleep_for(cluster_.get_common_config().garbage_collection_interval + 4s);
+  count_event("catalog restore", "from the current backup");
+  restore_latest_backup({kCurrentBackupPath});
+  return true;
+}
+
+void CatalogRollback::restore_latest_backup(const std::vector<std::filesystem::path>& paths) {
+  std::vector<Machine*> nodes = cluster_.storage_nodes;
+  nodes.insert(nodes.end(), cluster_.gateways.begin(), cluster_.gateways.end());
+  for (Machine* node : nodes) {
+    node->stop_service();
+  }
+  require_success(select_latest_backup(paths).and_then([&](const std::filesystem::path& path) {
+    record_log_line("restoring " + path.string());
+    return restore_catalog(etcd_, path, /*should_replace=*/true);
+  }));
+  std::ranges::for_each(nodes, &Machine::start_service);
+  require_success(resume_garbage_collection(etcd_));
+}
+
+}  // namespace nearcut::cluster_simulation

@@ -1,0 +1,174 @@
+#include "cluster_simulation/dataset_client.h"
+
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "client/query/query_stream.h"
+#include "cluster_simulation/os/random.h"
+#include "cluster_simulation/os/scheduler.h"
+#include "cluster_simulation/report.h"
+#include "grid/axis_factory.h"
+#include "storage/segment_layout.h"
+#include "storage/shard_writer.h"
+#include "storage/test_shard_output.h"
+
+namespace nearcut::cluster_simulation {
+namespace {
+
+constexpr std::int64_t kLatCount = 2;
+constexpr std::int64_t kLonCount = 4;
+/// Exceeds the cell count of every dataset.
+constexpr std::int64_t kValuesPerWrite = 1'000'000;
+
+/// Calls `visitor` with the time index and the row-major dataset index of each cell of `region`.
+void visit_cells(const Region& region, const auto& visitor) {
+  for (std::int64_t time = region.time.begin; time < region.time.end; ++time) {
+    for (std::int64_t lat = region.lat.begin; lat < region.lat.end; ++lat) {
+      for (std::int64_t lon = region.lon.begin; lon < region.lon.end; ++lon) {
+        visitor(time, (time * kLatCount + lat) * kLonCount + lon);
+      }
+    }
+  }
+}
+
+double compute_cell_value(WriteId write_id, std::int64_t cell_index) {
+  return static_cast<double>(write_id * kValuesPerWrite + cell_index);
+}
+
+Result<std::string> encode_shard(const ShardDescriptor& descriptor, const StepWrites& steps) {
+  const Region& region = descriptor.region;
+  std::vector<double> values;
+  visit_cells(region, [&](std::int64_t time, std::int64_t cell_index) {
+    values.push_back(compute_cell_value(steps[time], cell_index));
+  });
+  std::string shard;
+  NEARCUT_ASSIGN_OR_RETURN(ShardWriter writer,
+                           ShardWriter::create(descriptor, make_memory_output(shard)));
+  NEARCUT_RETURN_IF_ERROR(writer.add_cells(
+      region, {values.data(), region.lon.size(), region.lat.size() * region.lon.size()}));
+  NEARCUT_RETURN_IF_ERROR(writer.finish());
+  return shard;
+}
+
+class ResultChecker final : public ResultConsumer {
+ public:
+  Status accept_description(const ResultDescription& description) override {
+    const std::int64_t version = description.origin.dataset_version;
+    if (contents_.version != 0) {
+      count_event("resumed query");
+      if (version != contents_.version) {
+        report_violation("wrong result", fmt::format("a query of version {} resumed at version {}",
+                                                     contents_.version, version));
+      }
+    }
+    contents_.version = version;
+    contents_.steps.resize(description.axes[kTimeAxis].size());
+    is_received_.resize(description.get_cell_count());
+    return count_frame();
+  }
+
+  Status accept_progress(const QueryProgress& progress) override {
+    if (progress.queue_position > 0 && !std::exchange(was_queued_, true)) {
+      count_event("queued query");
+    }
+    return {};
+  }
+
+  Status accept_buffer(const ResultBufferView& buffer, Block) override {
+    const std::byte* bytes = buffer.values.data();
+    visit_cells(buffer.header.region, [&](std::int64_t time, std::int64_t cell_index) {
+      double value = 0;
+      std::memcpy(&value, std::exchange(bytes, bytes + sizeof(value)), sizeof(value));
+      WriteId& write_id = contents_.steps.at(time);
+      if (write_id == 0 && value > 0) {
+        write_id = static_cast<WriteId>(value) / kValuesPerWrite;
+      }
+      if (value != compute_cell_value(write_id, cell_index) || is_received_.at(cell_index)) {
+        report_violation("wrong result",
+                         fmt::format("cell {} of write {} is repeated or has the wrong value {}",
+                                     cell_index, write_id, value));
+      }
+      is_received_[cell_index] = true;
+    });
+    return count_frame();
+  }
+
+  const DatasetContents& get_complete_contents() const {
+    if (const auto count = std::ranges::count(is_received_, false); count > 0) {
+      report_violation("wrong result", fmt::format("a complete result lacks {} cells", count));
+    }
+    return contents_;
+  }
+
+  /// The stream is interrupted when this reaches 0.
+  std::int64_t remaining_frame_count = -1;
+
+ private:
+  Status count_frame() {
+    return --remaining_frame_count != 0 ? Status{}
+                                        : make_error(ErrorCode::cancelled, "interrupted");
+  }
+
+  DatasetContents contents_;
+  std::vector<bool> is_received_;
+  bool was_queued_ = false;
+};
+
+}  // namespace
+
+Dataset draw_empty_dataset(const std::string& name) {
+  Dataset dataset;
+  dataset.name = name;
+  dataset.grid.time = std::make_shared<Axis>(Axis{.name = "time"});
+  dataset.grid.level = std::make_shared<Axis>(make_absent_axis("level"));
+  dataset.grid.lat = std::make_shared<Axis>(make_latitude_axis({.values = {0, 1}}));
+  dataset.grid.lon = std::make_shared<Axis>(make_longitude_axis({.values = {0, 1, 2, 3}}));
+  dataset.variables = {{.name = "value", .stored_type = DataType::float64, .packings = {{}}}};
+  const BlockShape segment_shape{draw_integer(2, 4), draw_integer(1, 2), draw_choice({2, 4})};
+  dataset.layout = choose_segment_layout(dataset.grid, dataset.variables, segment_shape).value();
+  dataset.layout.run_length = draw_integer(1, 2);
+  return dataset;
+}
+
+Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection, Dataset base,
+                                                    const StepWrites& steps) {
+  const auto time_axis = std::make_shared<Axis>(*base.grid.time);
+  for (std::int64_t index = get_step_count(base); index < std::ssize(steps); ++index) {
+    time_axis->values.push_back(static_cast<double>(index) * kSecondsPerDay);
+  }
+  base.grid.time = time_axis;
+  IngestRequest request;
+  request.is_append = !base.extents.empty();
+  request.may_discard_data = !request.is_append;
+  request.fingerprint = std::to_string(steps.back());
+  request.confirm_replacement = [] { return Status{}; };
+  request.dataset = std::move(base);
+  NEARCUT_ASSIGN_OR_RETURN(auto session, IngestSession::begin(connection, std::move(request)));
+  const Dataset& dataset = session->get_dataset();
+  const TimeExtent& extent = dataset.extents.back();
+  for (std::int64_t id = get_segment_times(dataset, extent.time).begin * get_tile_count(dataset);
+       id < get_segment_count(dataset); ++id) {
+    const SegmentPosition position = get_segment_position(dataset, id);
+    const std::string shard =
+        encode_shard(describe_shard(dataset, /*variable_index=*/0, position, extent), steps)
+            .value();
+    NEARCUT_RETURN_IF_ERROR(session->upload_shard(position, as_byte_span(shard)));
+  }
+  return session;
+}
+
+Result<DatasetContents> query_dataset(const Connection& connection, const std::string& name,
+                                      bool should_interrupt) {
+  QueryRequest request{.query_text = format_json({{"dataset", name}}), .job_id = generate_job_id()};
+  ResultChecker checker;
+  checker.remaining_frame_count = should_interrupt ? draw_integer(1, 4) : -1;
+  Result<Json> statistics = stream_query(connection, request, checker, [] { return false; });
+  if (checker.remaining_frame_count == 0) {
+    sleep_for(draw_duration(0s, 4s));
+    statistics = stream_query(connection, request, checker, [] { return false; });
+  }
+  NEARCUT_RETURN_IF_ERROR(statistics);
+  return checker.get_complete_contents();
+}
+
+}  // namespace nearcut::cluster_simulation

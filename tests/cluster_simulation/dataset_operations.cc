@@ -1,0 +1,109 @@
+#include "cluster_simulation/dataset_operations.h"
+
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/catalog_write.h"
+#include "cluster_simulation/os/random.h"
+#include "cluster_simulation/os/scheduler.h"
+#include "cluster_simulation/report.h"
+
+namespace nearcut::cluster_simulation {
+namespace {
+
+/// Calls `send_write`, which makes `steps` the latest version, and records the write in the model.
+Status record_write(DatasetModel& dataset, StepWrites steps, const auto& send_write) {
+  record_log_line(fmt::format("writing {} to '{}'", steps, dataset.name));
+  dataset.latest.begin_write(std::move(steps));
+  NEARCUT_RETURN_IF_ERROR(send_write());
+  dataset.latest.acknowledge_last_write();
+  return {};
+}
+
+Status ingest_steps(const Connection& connection, DatasetModel& dataset, Dataset base,
+                    const StepWrites& steps) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto session, upload_steps(connection, std::move(base), steps));
+  if (draw_one_in(4)) {
+    sleep_for(draw_duration(0s, 3s));
+  }
+  return record_write(dataset, steps, [&]() -> Status {
+    NEARCUT_ASSIGN_OR_RETURN(const IngestOutcome outcome, session->commit([](std::int64_t) {}));
+    if (outcome.committed_version == 0) {
+      return make_error(ErrorCode::unavailable, "{} shards are missing",
+                        outcome.missing_shard_count);
+    }
+    return {};
+  });
+}
+
+Status append_steps(const Connection& connection, DatasetModel& dataset, WriteId write_id) {
+  Result<DatasetContents> base = read_dataset(connection, dataset);
+  if (!base && base.error().code == ErrorCode::not_found) {
+    return replace_dataset(connection, dataset, write_id);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(DatasetContents contents, std::move(base));
+  NEARCUT_ASSIGN_OR_RETURN(Dataset suffix, fetch_dataset_suffix(connection, dataset.name));
+  if (suffix.version != contents.version) {
+    return make_error(ErrorCode::failed_precondition, "the version changed from {} to {}",
+                      contents.version, suffix.version);
+  }
+  contents.steps.insert(contents.steps.end(), draw_integer(1, 3), write_id);
+  return ingest_steps(connection, dataset, std::move(suffix), contents.steps);
+}
+
+Status delete_dataset(const Connection& connection, DatasetModel& dataset, WriteId) {
+  const std::string path = fmt::format("/v1/datasets/{}?purge={}", dataset.name, draw_one_in(2));
+  return record_write(dataset, {},
+                      [&] { return write_json(connection, Role::ingest, "DELETE", path, {}); });
+}
+
+Status restore_version(const Connection& connection, DatasetModel& dataset, WriteId) {
+  if (dataset.versions.empty()) {
+    return make_error(ErrorCode::not_found, "no version has been read");
+  }
+  const auto version = draw_element(dataset.versions);
+  return record_write(dataset, version.second, [&] {
+    return write_json(connection, Role::ingest, "POST", "/v1/datasets/" + dataset.name + "/restore",
+                      {{"version", version.first}});
+  });
+}
+
+constexpr WriteOperation<DatasetModel> kWrites[] = {{"replace", 3, replace_dataset},
+                                                    {"append", 5, append_steps},
+                                                    {"delete", 1, delete_dataset},
+                                                    {"restore", 1, restore_version}};
+
+}  // namespace
+
+Status replace_dataset(const Connection& connection, DatasetModel& dataset, WriteId write_id) {
+  return ingest_steps(connection, dataset, draw_empty_dataset(dataset.name),
+                      StepWrites(draw_integer(1, 5), write_id));
+}
+
+std::span<const WriteOperation<DatasetModel>> list_dataset_writes() { return kWrites; }
+
+Result<DatasetContents> read_dataset(const Connection& connection, DatasetModel& dataset,
+                                     bool should_interrupt) {
+  const std::size_t index = dataset.latest.get_acknowledged_index();
+  Result<DatasetContents> contents = query_dataset(connection, dataset.name, should_interrupt);
+  const auto permitted_values = dataset.latest.list_permitted_values(index);
+  // The version of a running query may expire or be purged after a concurrent write.
+  if (!contents && (contents.error().code != ErrorCode::not_found || permitted_values.size() > 1)) {
+    return contents;
+  }
+  const StepWrites steps = contents ? contents->steps : StepWrites{};
+  if (!dataset.latest.is_permitted(steps, index)) {
+    report_violation(
+        "stale read",
+        fmt::format("dataset '{}' has the writes {}; expected one of {}{}", dataset.name, steps,
+                    permitted_values, contents ? "" : ": " + contents.error().message));
+  }
+  if (contents && dataset.versions.emplace(contents->version, steps).first->second != steps) {
+    report_violation("wrong result", fmt::format("version {} of dataset '{}' has changed to {}",
+                                                 contents->version, dataset.name, steps));
+  }
+  return contents;
+}
+
+}  // namespace nearcut::cluster_simulation

@@ -1,0 +1,223 @@
+#include "cluster_simulation/faults.h"
+
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/catalog_write.h"
+#include "cluster_simulation/blocking_socket.h"
+#include "cluster_simulation/os/network.h"
+#include "cluster_simulation/os/random.h"
+#include "cluster_simulation/report.h"
+
+namespace nearcut::cluster_simulation {
+namespace {
+
+constexpr int kHostCount = 20;
+constexpr std::size_t kMaxStorageNodeCount = 5;
+
+/// Blocks network links during its lifetime.
+class BlockedLinks {
+ public:
+  ~BlockedLinks() {
+    for (const auto link : links_) {
+      get_network_conditions().blocked_links.erase(link);
+    }
+  }
+
+  void block_link(int source_host, int destination_host) {
+    links_.push_back(get_network_conditions().blocked_links.emplace(source_host, destination_host));
+  }
+
+  void separate_hosts(int first_host, int second_host) {
+    block_link(first_host, second_host);
+    block_link(second_host, first_host);
+  }
+
+  void isolate_host(int host) {
+    for (int other_host = 0; other_host < kHostCount; ++other_host) {
+      if (other_host != host) {
+        separate_hosts(host, other_host);
+      }
+    }
+  }
+
+ private:
+  std::vector<decltype(NetworkConditions::blocked_links)::iterator> links_;
+};
+
+Machine& draw_machine(const FaultContext& context, const std::string& fault_name) {
+  Machine& machine = draw_element(context.cluster.machines);
+  count_event("fault: " + fault_name, machine.name);
+  return machine;
+}
+
+void stop_service(const FaultContext& context) {
+  const bool is_graceful = draw_one_in(3);
+  Machine& machine = draw_machine(context, is_graceful ? "terminate" : "kill");
+  machine.stop_service(is_graceful ? 5s : 0s);
+  context.wait_during_fault();
+  machine.start_service();
+}
+
+void cut_power(const FaultContext& context) {
+  std::vector<Machine*> machines;
+  if (!context.is_single_fault && draw_one_in(3)) {
+    count_event("fault: power loss", "all storage nodes");
+    machines = context.cluster.storage_nodes;
+  } else {
+    machines = {&draw_machine(context, "power loss")};
+  }
+  BlockedLinks links;
+  for (Machine* machine : machines) {
+    links.isolate_host(machine->host);
+    machine->stop_service();
+    for (FileSystem* disk : machine->disks) {
+      drop_unsynced_writes(*disk->root);
+    }
+  }
+  context.wait_during_fault();
+  std::ranges::for_each(machines, &Machine::start_service);
+}
+
+void pause_service(const FaultContext& context) {
+  Process& process = *draw_machine(context, "pause").process;
+  pause_process(process);
+  context.wait_during_fault();
+  resume_process(process);
+}
+
+void isolate_machine(const FaultContext& context) {
+  BlockedLinks links;
+  links.isolate_host(draw_machine(context, "isolation").host);
+  context.wait_during_fault();
+}
+
+/// Cuts some machines off from etcd or from all others. Clients still reach both sides.
+void partition_network(const FaultContext& context) {
+  const auto& machines = context.cluster.machines;
+  std::set<int> hosts{draw_element(machines).host};
+  if (!context.is_single_fault) {
+    hosts.insert({draw_element(context.cluster.gateways)->host, draw_element(machines).host});
+  }
+  const std::string_view kind = draw_choice({"both ways", "outgoing", "incoming", "from etcd"});
+  count_event("fault: partition", fmt::format("hosts {}, {}", hosts, kind));
+  BlockedLinks links;
+  for (const int host : hosts) {
+    for (const Machine& other : machines) {
+      if (hosts.contains(other.host) || (kind == "from etcd" && &other != &machines.front())) {
+        continue;
+      }
+      if (kind != "incoming") {
+        links.block_link(host, other.host);
+      }
+      if (kind != "outgoing") {
+        links.block_link(other.host, host);
+      }
+    }
+  }
+  context.wait_during_fault();
+}
+
+void remove_etcd_quorum(const FaultContext& context) {
+  count_event("fault: etcd quorum loss");
+  ++context.cluster.etcd.quorum_loss_count;
+  context.wait_during_fault();
+  --context.cluster.etcd.quorum_loss_count;
+}
+
+void revoke_etcd_leases(const FaultContext& context) {
+  count_event("fault: etcd lease revocation");
+  context.cluster.etcd.revoke_all_leases();
+}
+
+void roll_back_etcd(const FaultContext& context) {
+  if (!context.is_single_fault) {
+    context.rollback.roll_back_etcd();
+  }
+}
+
+void fail_disk(const FaultContext& context) {
+  static constexpr std::pair<DiskFault, const char*> kDiskFaults[] = {
+      {DiskFault::io_error, "EIO"},        {DiskFault::sporadic_io_error, "sporadic EIO"},
+      {DiskFault::read_only, "read-only"}, {DiskFault::full, "full"},
+      {DiskFault::blocked, "blocked"},     {DiskFault::slow, "slow"}};
+  const auto [fault, name] = draw_element(kDiskFaults);
+  const Machine& machine =
+      *draw_element(draw_one_in(6) ? context.cluster.gateways : context.cluster.storage_nodes);
+  FileSystem& disk = *draw_element(machine.disks);
+  count_event(fmt::format("fault: disk {}", name), disk.name);
+  disk.set_fault(fault);
+  context.wait_during_fault();
+  disk.set_fault(DiskFault::none);
+}
+
+void empty_disk(const FaultContext& context) { context.damage.empty_disk(); }
+void revert_disk(const FaultContext& context) { context.damage.revert_disk(); }
+void corrupt_files(const FaultContext& context) { context.damage.corrupt_files(); }
+
+void add_storage_node(const FaultContext& context) {
+  if (context.cluster.storage_nodes.size() < kMaxStorageNodeCount) {
+    count_event("fault: new node");
+    context.cluster.add_storage_node();
+  }
+}
+
+/// Either request may fail, so the node may stay drained.
+void drain_node(const FaultContext& context) {
+  const std::string& id = draw_element(context.cluster.storage_nodes)->name;
+  count_event("fault: drain", id);
+  const Connection connection = context.cluster.connect_client();
+  const std::string path = "/v1/replication/draining/" + id;
+  std::ignore = write_json(connection, Role::admin, "PUT", path, {});
+  context.wait_during_fault();
+  std::ignore = write_json(connection, Role::admin, "DELETE", path, {});
+}
+
+struct FaultKind {
+  int weight;
+  void (*inject)(const FaultContext&);
+};
+
+constexpr FaultKind kFaultKinds[] = {
+    {3, stop_service},      {2, cut_power},          {3, pause_service},      {1, isolate_machine},
+    {5, partition_network}, {1, remove_etcd_quorum}, {1, revoke_etcd_leases}, {5, fail_disk},
+    {2, empty_disk},        {1, revert_disk},        {1, corrupt_files},      {1, add_storage_node},
+    {2, drain_node},        {1, roll_back_etcd}};
+
+bool is_write_request(std::string_view request) {
+  return std::ranges::any_of(std::array{"PUT /", "PATCH /", "DELETE /", "POST /v1/datasets",
+                                        "POST /v1/ingests", "POST /v3/kv/txn"},
+                             [&](const char* prefix) { return request.starts_with(prefix); });
+}
+
+Status repeat_request(const Endpoint& server, const std::string& request) {
+  count_event("fault: repeated request", request.substr(0, request.find('\r')));
+  NEARCUT_ASSIGN_OR_RETURN(Socket socket,
+                           Socket::connect_to({format_host(server.host), server.port},
+                                              format_host(get_current_process()->host), {}));
+  NEARCUT_RETURN_IF_ERROR(send_text(socket, request));
+  std::string response;
+  return receive_text(socket, response);
+}
+
+}  // namespace
+
+void inject_random_fault(const FaultContext& context) {
+  draw_weighted_element(kFaultKinds).inject(context);
+}
+
+void start_repeating_requests(std::int64_t period) {
+  get_network_conditions().observe_request = [period, process = get_current_process()](
+                                                 const Endpoint& server,
+                                                 const std::string& request) {
+    if (is_write_request(request) && draw_one_in(period)) {
+      start_thread(*process, [=] {
+        sleep_for(draw_duration(0s, get_network_conditions().max_delay));
+        std::ignore = repeat_request(server, request);
+      });
+    }
+  };
+}
+
+}  // namespace nearcut::cluster_simulation

@@ -1,0 +1,127 @@
+#include "cluster_simulation/scenario.h"
+
+#include <thread>
+
+#include "cluster_simulation/faults.h"
+#include "cluster_simulation/os/network.h"
+#include "cluster_simulation/os/random.h"
+#include "cluster_simulation/report.h"
+#include "cluster_simulation/workload.h"
+#include "cluster_simulation/wrappers.h"
+
+namespace nearcut::cluster_simulation {
+namespace {
+
+constexpr auto kFaultPhaseDuration = 20s;
+/// Exceeds the longest delay between a node's attempts to repair its replicas.
+constexpr auto kRecoveryTimeout = 400s;
+
+class Scenario {
+ public:
+  [[noreturn]] void run_phases() {
+    wait_for_recovery();
+    workload_.start_clients();
+    start_repeating_requests(draw_choice({0, 3, 10}));
+    sleep_for(draw_duration(0s, 5s));
+    if (draw_one_in(6)) {
+      rollback_.save_old_backup();
+    }
+    if (draw_one_in(4)) {
+      inject_single_faults();
+    } else {
+      inject_overlapping_faults();
+    }
+    record_log_line("all faults have ended");
+    get_network_conditions().observe_request = {};
+    workload_.stop_clients();
+    wait_for_recovery();
+    workload_.require_readable_datasets("lost write");
+    if (rollback_.restore_old_backup_temporarily()) {
+      wait_for_recovery();
+      workload_.require_readable_datasets("lost write");
+    }
+    workload_.require_successful_ingest();
+    check_redundancy();
+    report_success();
+  }
+
+ private:
+  static Duration draw_fault_duration() { return draw_duration(0s, draw_choice({1s, 6s, 16s})); }
+
+  /// Every dataset must be readable during each fault.
+  void inject_single_faults() {
+    const auto wait_during_fault = [this] {
+      sleep_for(draw_fault_duration());
+      workload_.require_readable_datasets("unavailable during a single fault");
+    };
+    for (const Time end_time = get_time() + kFaultPhaseDuration; get_time() < end_time;) {
+      inject_random_fault(
+          {cluster_, damage_, rollback_, wait_during_fault, /*is_single_fault=*/true});
+      wait_for_recovery();
+    }
+  }
+
+  void inject_overlapping_faults() {
+    NetworkConditions& network = get_network_conditions();
+    network.delay_period = draw_choice({0, 200, 2000});
+    network.reset_period = draw_choice({0, 200, 2000});
+    const FaultContext context{cluster_, damage_, rollback_,
+                               [] { sleep_for(draw_fault_duration()); }};
+    std::vector<std::jthread> threads(draw_integer(2, 10));
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        sleep_for(draw_duration(0s, kFaultPhaseDuration));
+        inject_random_fault(context);
+      });
+    }
+    threads.clear();
+    network.delay_period = network.reset_period = 0;
+  }
+
+  /// Waits until the cluster reports itself as healthy.
+  void wait_for_recovery() {
+    damage_.wait_for_detection();
+    const Connection connection = cluster_.connect_client();
+    const Time deadline = get_time() + kRecoveryTimeout;
+    Duration interval = 200ms;
+    for (Status status; !(status = cluster_.check_health(connection)); interval += interval / 2) {
+      if (get_time() > deadline) {
+        workload_.require_readable_datasets("lost write");
+        report_violation("no recovery", status.error().message);
+      }
+      if (status.error().code == ErrorCode::failed_precondition) {
+        rollback_.resolve_conflict();
+      }
+      sleep_for(interval);
+    }
+  }
+
+  /// A cluster that reports itself as healthy must survive the loss of any storage node.
+  void check_redundancy() {
+    Machine& machine = *draw_element(cluster_.storage_nodes);
+    record_log_line("removing " + machine.name);
+    machine.stop_service();
+    workload_.require_readable_datasets("falsely healthy");
+  }
+
+  Cluster cluster_;
+  DiskDamage damage_{cluster_};
+  CatalogRollback rollback_{cluster_};
+  Workload workload_{cluster_};
+};
+
+}  // namespace
+
+void run_seed(std::uint64_t seed, bool is_verbose) {
+  random_state = mix_bits(0, seed);
+  begin_report(seed, is_verbose);
+  wrapper_options.are_all_queries_large = draw_one_in(2);
+  get_network_conditions().max_latency = draw_choice({200us, 2000us, 20'000us});
+  get_network_conditions().window_bytes = draw_choice({2 * kKibibyte, kMebibyte, kMebibyte});
+  run_scheduler(
+      {.switch_period = draw_choice({0, 4, 50}), .stall_period = draw_choice({0, 2000, 20'000})},
+      [] { Scenario().run_phases(); });
+  std::abort();
+}
+
+}  // namespace nearcut::cluster_simulation

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <string>
+
+#include "cluster_simulation/dataset_operations.h"
+#include "cluster_simulation/user_operations.h"
+
+namespace nearcut::cluster_simulation {
+
+/// Clients that write and read concurrently: one writer per resource, and several readers.
+class Workload {
+ public:
+  explicit Workload(const Cluster& cluster) : cluster_(cluster) {}
+
+  void start_clients();
+
+  /// Waits until each client has ended its operation.
+  void stop_clients();
+
+  /// Reads every dataset, and reports a violation of the kind `kind` if a read keeps failing.
+  void require_readable_datasets(std::string_view kind);
+  void require_successful_ingest();
+
+ private:
+  /// Starts a process that repeats `run_step`, with random intervals.
+  void start_client(const std::string& name, std::function<void(const Connection&)> run_step);
+  template <typename Resource>
+  void start_writer(Resource& resource, std::span<const WriteOperation<Resource>> operations);
+  void run_queries(const Connection& connection);
+
+  const Cluster& cluster_;
+  std::array<DatasetModel, 2> datasets_{{{"first"}, {"second"}}};
+  UserModel user_{"analyst"};
+  WriteId last_write_id_ = 0;
+  std::vector<Thread*> client_threads_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace nearcut::cluster_simulation
