@@ -41,16 +41,16 @@ std::optional<FileNameTime> convert_fields(Fields fields) {
   for (const char letter : {'m', 'd'}) {
     text += fields.contains(letter) ? fmt::format("-{:02}", fields[letter]) : "";
   }
-  const bool has_time_of_day = fields.contains('H');
-  if (has_time_of_day) {
+  if (fields.contains('H')) {
     text += fmt::format("T{}:{}:{}", fields['H'], fields['M'], fields['S']);
   }
   const Result<TimePeriod> period = parse_time_period(Calendar::standard, text);
   if (!period) {
     return std::nullopt;
   }
+  const bool has_day = fields.contains('d');
   return FileNameTime{period->inclusive_min,
-                      has_time_of_day ? std::nullopt : std::optional(period->exclusive_max)};
+                      has_day ? std::nullopt : std::optional(period->exclusive_max)};
 }
 
 /// Matches `pattern` at `offset`. A match neither starts nor ends inside a number.

@@ -11,7 +11,7 @@ namespace nearcut {
 /// A time in the standard calendar.
 struct FileNameTime {
   double start = 0;
-  /// The exclusive end of a day, month or year. A time of day has none.
+  /// The exclusive end of a month or year. A date has none, because it may label a longer period.
   std::optional<double> end;
 
   bool operator==(const FileNameTime&) const = default;
