@@ -412,11 +412,13 @@ void CatalogCache::apply_events(std::vector<WatchEvent> events, std::int64_t rev
 
 void CatalogCache::watch_changes(const std::stop_token& stop_token) {
   set_thread_name("catalog-watch");
-  const auto apply_new_events = [this](std::vector<WatchEvent> events) {
+  bool is_watch_refused = false;
+  const auto apply_new_events = [&](std::vector<WatchEvent> events) {
     if (events.empty()) {
       // etcd may have been rolled back since the keys were loaded.
       is_watching_ = has_write({}, get_label().write_id, {}).value_or(false);
       if (!is_watching_) {
+        is_watch_refused = true;
         is_synchronized_ = false;
       }
     }
@@ -440,8 +442,9 @@ void CatalogCache::watch_changes(const std::stop_token& stop_token) {
     // Loading all keys advances the revision, which etcd may have compacted meanwhile.
     if (record_contact(reload_entries({}))) {
       std::ignore = etcd_.watch_prefix(kCatalogPrefix, get_revision() + 1, apply_new_events, [&] {
-        return stop_token.stop_requested() || !is_synchronized_;
+        return stop_token.stop_requested() || is_watch_refused || !is_synchronized_;
       });
+      is_watch_refused = false;
       is_watching_ = false;
     }
   } while (sleep_unless_stopped(stop_token, draw_reload_delay()));
