@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "catalog/data_catalog.h"
 #include "catalog/membership.h"
 #include "catalog/snapshot.h"
 
@@ -84,8 +85,10 @@ Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool
     previous_epoch = replaced_epoch->value;
   }
   NEARCUT_RETURN_IF_ERROR(etcd.commit_transaction({.deleted_prefixes = {""}}));
+  // An ingest attempt may have committed after the backup, so its expiry must not end its files.
   std::erase_if(backup.entries, [](const KeyValue& entry) {
-    return is_transient(entry) || entry.key == kCatalogHeadKey || entry.key == kCatalogEpochKey;
+    return is_transient(entry) || entry.key == kCatalogHeadKey || entry.key == kCatalogEpochKey ||
+           entry.key.starts_with(get_ingest_key(""));
   });
   backup.entries.push_back({std::string(kGarbageCollectionSuspendedKey), "restore"});
   backup.entries.push_back({std::string(kCatalogEpochKey), make_catalog_epoch(previous_epoch)});
