@@ -60,6 +60,17 @@ std::set<NodeId> list_replica_nodes(const PlacementMap& map) {
   return node_ids;
 }
 
+std::vector<NodeId> list_live_storage_nodes(const Membership& membership) {
+  const auto members = membership.get_members();
+  std::vector<NodeId> node_ids;
+  for (const Member& member : *members) {
+    if (member.role == NodeRole::storage && member.is_live) {
+      node_ids.push_back(member.id);
+    }
+  }
+  return node_ids;
+}
+
 Status exclude_nodes(PlacementMap& map, const std::set<NodeId>& node_ids) {
   const std::set<NodeId> replica_nodes = list_replica_nodes(map);
   std::vector<NodeId> failed_nodes;

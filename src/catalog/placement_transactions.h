@@ -25,6 +25,8 @@ using PlacementEdit = std::function<Status(PlacementMap&)>;
 /// Returns the nodes that are replicas of at least one group.
 [[nodiscard]] std::set<NodeId> list_replica_nodes(const PlacementMap& map);
 
+[[nodiscard]] std::vector<NodeId> list_live_storage_nodes(const Membership& membership);
+
 /// A PlacementEdit that moves all groups away from `node_ids`. Returns ErrorCode::unavailable, with
 /// no change, if they are half of the replica nodes or more: the fault is then probably the
 /// caller's or the network's, and the other nodes could not hold the data.

@@ -52,8 +52,12 @@ Result<std::string> BlobService::load_blob(const std::string& blob_id) {
   if (map->groups.empty()) {
     return make_error(ErrorCode::unavailable, "cannot read blob {}: no placement map", blob_id);
   }
-  const auto response =
-      caller_.call_any(map->groups[map->get_group_index(blob_id)].get_holders(), kGetBlob, blob_id);
+  return fetch_blob(map->groups[map->get_group_index(blob_id)].get_holders(), blob_id);
+}
+
+Result<std::string> BlobService::fetch_blob(std::vector<NodeId> sources,
+                                            const std::string& blob_id) {
+  const auto response = caller_.call_any(std::move(sources), kGetBlob, blob_id);
   if (!response) {
     return make_error(ErrorCode::unavailable, "no replica of blob {} can be read: {}", blob_id,
                       response.error().message);
@@ -98,14 +102,19 @@ Result<std::set<NodeId>> BlobService::send_blobs(const PlacementMap& map,
   return unreachable;
 }
 
-Status BlobService::replicate_blobs(const std::set<std::string>& blob_ids) {
+Status BlobService::replicate_blobs(const std::set<std::string>& blob_ids,
+                                    const std::vector<NodeId>& fallback_sources) {
   FileBatch batch;
   Status last_failure;
   for (const std::string& blob_id : blob_ids) {
     if (store_.contains_blob(blob_id)) {
       continue;
     }
-    if (const Result<std::string> bytes = load_blob(blob_id)) {
+    Result<std::string> bytes = load_blob(blob_id);
+    if (!bytes && !fallback_sources.empty()) {
+      bytes = fetch_blob(fallback_sources, blob_id);
+    }
+    if (bytes) {
       NEARCUT_RETURN_IF_ERROR(store_.stage_blob(*bytes, batch));
     } else {
       last_failure = tl::make_unexpected(bytes.error());

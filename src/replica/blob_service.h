@@ -29,8 +29,9 @@ class BlobService {
                                                     const std::vector<std::string_view>& blobs);
 
   /// Copies the blobs that are not intact on this node. If some cannot be read, it copies the
-  /// others and returns the last error.
-  [[nodiscard]] Status replicate_blobs(const std::set<std::string>& blob_ids);
+  /// others and returns the last error. `fallback_sources` are asked after a blob's holders.
+  [[nodiscard]] Status replicate_blobs(const std::set<std::string>& blob_ids,
+                                       const std::vector<NodeId>& fallback_sources = {});
 
   /// Makes the local store a copy of all committed blobs. Gateways keep one, so that planning does
   /// not depend on any pair of storage nodes.
@@ -41,6 +42,9 @@ class BlobService {
   void stop() { pool_.stop(); }
 
  private:
+  [[nodiscard]] Result<std::string> fetch_blob(std::vector<NodeId> sources,
+                                               const std::string& blob_id);
+
   NodeContext& node_;
   DataCatalog& catalog_;
   HedgedCaller& caller_;

@@ -227,6 +227,7 @@ Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
   ShardCopier copier(
       node_.copying, snapshot.placement, node_.meter, stop_token,
       [&](std::size_t group_index, const ShardKey&) { ++missing_counts.at(group_index); });
+  copier.set_fallback_sources(list_live_storage_nodes(node_.membership));
   const auto copy_extent = [&](const Dataset& dataset, const TimeExtent& extent) -> Status {
     for (const auto& [group_index, missing_count] : missing_counts) {
       NEARCUT_RETURN_IF_ERROR(copier.add_absent_shards(group_index, dataset, extent));
@@ -251,7 +252,7 @@ void ReplicaMaintainer::copy_missing_blobs(const DataSnapshot& snapshot,
   std::set<std::string> blob_ids = snapshot.list_committed_blob_ids();
   std::erase_if(blob_ids,
                 [&](const auto& id) { return !missing_counts.contains(map.get_group_index(id)); });
-  if (node_.blobs.replicate_blobs(blob_ids)) {
+  if (node_.blobs.replicate_blobs(blob_ids, list_live_storage_nodes(node_.membership))) {
     return;
   }
   for (const std::string& blob_id : blob_ids) {

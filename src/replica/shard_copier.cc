@@ -85,8 +85,14 @@ Status ShardCopier::copy_queued_shards() {
 std::vector<NodeId> ShardCopier::list_sources(std::size_t group_index) const {
   std::vector<NodeId> sources = map_->groups[group_index].get_holders();
   std::erase(sources, node_.node_id);
-  std::ranges::stable_partition(
+  const auto excluded_sources = std::ranges::stable_partition(
       sources, [this](const NodeId& id) { return !map_->excluded_nodes.contains(id); });
+  if (std::none_of(sources.begin(), excluded_sources.begin(),
+                   [this](const NodeId& id) { return unreachable_nodes_.contains(id); })) {
+    std::ranges::copy_if(fallback_ids_, std::back_inserter(sources), [&](const NodeId& id) {
+      return !map_->groups[group_index].has_holder(id);
+    });
+  }
   return sources;
 }
 

@@ -48,6 +48,10 @@ class ShardCopier {
   ShardCopier(Dependencies dependencies, std::shared_ptr<const PlacementMap> map, WriteMeter& meter,
               std::stop_token stop_token, MissingShardHandler on_missing_shard);
 
+  /// These nodes are asked last, while all holders that are not excluded answer. A node keeps a
+  /// moved shard for some time, and a restored map may not name the nodes that have it.
+  void set_fallback_sources(std::vector<NodeId> node_ids) { fallback_ids_ = std::move(node_ids); }
+
   /// Queues those shards of `extent` in one group that have no file here.
   [[nodiscard]] Status add_absent_shards(std::size_t group_index, const Dataset& dataset,
                                          const TimeExtent& extent);
@@ -72,7 +76,7 @@ class ShardCopier {
   };
 
   [[nodiscard]] Status copy_queued_shards();
-  /// Returns the other holders of the group, in the order in which they are asked.
+  /// Returns the sources of the group's shards, in the order in which they are asked.
   [[nodiscard]] std::vector<NodeId> list_sources(std::size_t group_index) const;
   /// Queues the shards that `source` could not supply again.
   [[nodiscard]] Status copy_from_node(const NodeId& source, std::span<const QueuedShard> shards);
@@ -91,6 +95,7 @@ class ShardCopier {
   std::vector<QueuedShard> queue_;
   ShardBatch batch_;
   std::set<NodeId> unreachable_nodes_;
+  std::vector<NodeId> fallback_ids_;
 };
 
 }  // namespace nearcut
