@@ -1,6 +1,7 @@
 #include "cluster_simulation/catalog_rollback.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/backup.h"
 #include "catalog/catalog_files.h"
@@ -34,6 +35,7 @@ void CatalogRollback::roll_back_etcd() {
   count_event("fault: etcd rollback",
               fmt::format("from revision {} to {}", cluster_.etcd.store.get_revision(),
                           snapshot.get_revision()));
+  identity_ = cluster_.etcd.store.get_value(std::string(kCatalogIdentityKey));
   cluster_.machines.front().stop_service();
   cluster_.etcd.store = snapshot;
   cluster_.machines.front().start_service();
@@ -44,14 +46,22 @@ void CatalogRollback::resolve_conflict() {
     report_violation("no recovery", "a node refuses a catalog that was not rolled back");
   }
   count_event("catalog restore", "from the nodes' snapshots");
+  stop_nodes();
   std::vector<std::filesystem::path> paths;
   for (const Machine& machine : cluster_.machines) {
     for (const FileSystem* disk : machine.disks) {
-      paths.emplace_back(
-          fmt::format("/{}/{}/{}", disk->name, kDataDirectoryName, kCatalogSnapshotFile));
+      const std::filesystem::path directory = fmt::format("/{}/{}", disk->name, kDataDirectoryName);
+      const auto snapshot = read_catalog_snapshot(directory / kCatalogSnapshotFile);
+      const auto label = read_catalog_label(directory / kCatalogLabelFile);
+      if (snapshot && make_catalog_label(*snapshot).identity == identity_) {
+        paths.push_back(directory / kCatalogSnapshotFile);
+      } else if (snapshot || (label && label->identity != identity_)) {
+        // The node has only ever known a wrong catalog.
+        std::filesystem::remove(directory / kCatalogSnapshotFile);
+        std::filesystem::remove(directory / kCatalogLabelFile);
+      }
     }
   }
-  std::erase_if(paths, [](const auto& path) { return !std::filesystem::exists(path); });
   restore_latest_backup(paths);
 }
 
@@ -65,24 +75,27 @@ bool CatalogRollback::restore_old_backup_temporarily() {
   }
   count_event("fault: old backup restored");
   require_success(back_up_catalog(etcd_, kCurrentBackupPath));
+  stop_nodes();
   restore_latest_backup({kOldBackupPath});
   sleep_for(cluster_.get_common_config().garbage_collection_interval + 4s);
   count_event("catalog restore", "from the current backup");
+  stop_nodes();
   restore_latest_backup({kCurrentBackupPath});
   return true;
 }
 
-void CatalogRollback::restore_latest_backup(const std::vector<std::filesystem::path>& paths) {
-  std::vector<Machine*> nodes = cluster_.storage_nodes;
-  nodes.insert(nodes.end(), cluster_.gateways.begin(), cluster_.gateways.end());
-  for (Machine* node : nodes) {
-    node->stop_service();
+void CatalogRollback::stop_nodes() {
+  for (Machine& node : cluster_.machines | std::views::drop(1)) {
+    node.stop_service();
   }
+}
+
+void CatalogRollback::restore_latest_backup(const std::vector<std::filesystem::path>& paths) {
   require_success(select_latest_backup(paths).and_then([&](const std::filesystem::path& path) {
     record_log_line("restoring " + path.string());
     return restore_catalog(etcd_, path, /*should_replace=*/true);
   }));
-  std::ranges::for_each(nodes, &Machine::start_service);
+  std::ranges::for_each(cluster_.machines | std::views::drop(1), &Machine::start_service);
   require_success(resume_garbage_collection(etcd_));
 }
 

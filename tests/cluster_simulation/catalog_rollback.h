@@ -25,11 +25,14 @@ class CatalogRollback {
   [[nodiscard]] bool restore_old_backup_temporarily();
 
  private:
-  /// Stops the nodes, restores the latest of `paths`, starts them and resumes garbage collection.
+  void stop_nodes();
+  /// Restores the latest of `paths`, starts the nodes and resumes garbage collection.
   void restore_latest_backup(const std::vector<std::filesystem::path>& paths);
 
   Cluster& cluster_;
   EtcdClient etcd_{cluster_.get_etcd_options()};
+  /// The catalog's identity before the rollback.
+  std::string identity_;
   bool has_rolled_back_ = false;
   bool has_old_backup_ = false;
 };

@@ -35,6 +35,7 @@ NodeConfig draw_common_config() {
   config.scrub_interval = draw_seconds(10, 20);
   config.garbage_collection_interval = draw_seconds(1, 6);
   config.version_retention = draw_seconds(3, 60);
+  config.discarded_retention = draw_seconds(3, 60);
   config.ingest_timeout = draw_seconds(10, 60);
   return config;
 }

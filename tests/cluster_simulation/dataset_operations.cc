@@ -62,6 +62,7 @@ Status restore_version(const Connection& connection, DatasetModel& dataset, Writ
   if (dataset.versions.empty()) {
     return make_error(ErrorCode::not_found, "no version has been read");
   }
+  dataset.has_restore_request = true;
   const auto version = draw_element(dataset.versions);
   return record_write(dataset, version.second, [&] {
     return write_json(connection, Role::ingest, "POST", "/v1/datasets/" + dataset.name + "/restore",

@@ -14,6 +14,7 @@ struct DatasetModel {
   RegisterModel<StepWrites> latest;
   /// The contents of each version that a read has returned.
   std::map<std::int64_t, StepWrites> versions;
+  bool has_restore_request = false;
 };
 
 [[nodiscard]] std::span<const WriteOperation<DatasetModel>> list_dataset_writes();

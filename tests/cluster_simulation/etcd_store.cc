@@ -114,6 +114,10 @@ void EtcdStore::renew_all_leases() {
   }
 }
 
+std::string EtcdStore::get_value(const std::string& key) const {
+  return decode_base64(entries_.at(key).encoded_value).value();
+}
+
 std::vector<EtcdStore::Entry> EtcdStore::select_entries(const Json& request) const {
   if (const std::int64_t revision = get_etcd_integer(request, "revision");
       revision > 0 && revision < revision_) {

@@ -1,5 +1,7 @@
 #include "cluster_simulation/report.h"
 
+#include <unistd.h>
+
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
@@ -25,7 +27,7 @@ Report report;
   document["event_counts"] = report.event_counts;
   fmt::print("{}\n", format_json(document));
   std::fflush(stdout);
-  std::_Exit(exit_status);
+  _exit(exit_status);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ class Scenario {
     workload_.start_clients();
     start_repeating_requests(draw_choice({0, 3, 10}));
     sleep_for(draw_duration(0s, 5s));
-    if (draw_one_in(6)) {
+    if (draw_one_in(2)) {
       rollback_.save_old_backup();
     }
     if (draw_one_in(4)) {
@@ -36,7 +36,8 @@ class Scenario {
     workload_.stop_clients();
     wait_for_recovery();
     workload_.require_readable_datasets("lost write");
-    if (rollback_.restore_old_backup_temporarily()) {
+    // The old catalog would let a version expire that was restored after the backup.
+    if (!workload_.has_restore_request() && rollback_.restore_old_backup_temporarily()) {
       wait_for_recovery();
       workload_.require_readable_datasets("lost write");
     }
@@ -118,6 +119,7 @@ void run_seed(std::uint64_t seed, bool is_verbose) {
   wrapper_options.are_all_queries_large = draw_one_in(2);
   get_network_conditions().max_latency = draw_choice({200us, 2000us, 20'000us});
   get_network_conditions().window_bytes = draw_choice({2 * kKibibyte, kMebibyte, kMebibyte});
+  mount_file_system("");
   run_scheduler(
       {.switch_period = draw_choice({0, 4, 50}), .stall_period = draw_choice({0, 2000, 20'000})},
       [] { Scenario().run_phases(); });

@@ -5,8 +5,8 @@
 #include <csignal>
 
 #include "cluster_simulation/os/clock.h"
+#include "cluster_simulation/os/descriptor.h"
 #include "cluster_simulation/os/random.h"
-#include "cluster_simulation/os/replacement.h"
 
 namespace nearcut::cluster_simulation {
 namespace {
@@ -60,6 +60,11 @@ REPLACE_FUNCTION(unsigned, _ZNSt13random_device9_M_getvalEv) {
 }
 
 REPLACE_FUNCTION(int, pthread_sigmask, int, const sigset_t*, sigset_t*) { return 0; }
+
+REPLACE_FUNCTION(void, _Exit, int) {
+  kill_process(*get_current_process());
+  wait_for_keys({}, kNoDeadline);
+}
 
 /// A node signals only itself, with SIGTERM.
 REPLACE_FUNCTION(int, kill, pid_t, int) {
