@@ -2,13 +2,15 @@
 
 import contextlib
 import json
+import os
+import signal
 
 import pytest
 
 import nearcut
 from harness.cluster import REPOSITORY_DIRECTORY, start_cluster, wait_until
 from harness.faults import enter_network_namespace, isolate_nodes, partition_node
-from harness.gateway import add_user, list_gateway_clients
+from harness.gateway import GatewayClient, add_user, list_gateway_clients
 from harness.network import can_create_namespaces
 from harness.reference import assert_bit_identical
 from harness.registered_filters import compile_filter
@@ -174,3 +176,24 @@ def test_user_queries_the_latest_version_after_all_nodes_restart_without_etcd(ow
         )
 
         assert_bit_identical(own_cluster.query(QUERY), expected)
+
+
+def test_writes_continue_after_most_witnesses_have_failed_one_after_another():
+    with start_cluster(storage_count=8, compute_count=1) as cluster:
+        nodes = cluster.get_nodes("storage")
+
+        def is_witness(node):
+            client = GatewayClient(node["http_url"], cluster.read_config()["token"])
+            return b"\nnearcut_catalog_witness 1" in client.send_request("GET", "/metrics").read()
+
+        def wait_for_witnesses():
+            wait_until(lambda: sum(map(is_witness, nodes)) == 5, "five running nodes are witnesses")
+
+        add_user(cluster, "alice")
+        wait_for_witnesses()
+        for witness in list(filter(is_witness, nodes))[:3]:
+            os.kill(witness["pid"], signal.SIGTERM)
+            nodes.remove(witness)
+            wait_for_witnesses()
+            # This returns once the replacement is complete.
+            cluster.run("user", "rotate", "alice")

@@ -156,6 +156,8 @@ Status Node::start_services() {
   metrics_.add_counter("nearcut_catalog_unconfirmed_requests_total",
                        "Requests refused because the cached catalog may be outdated",
                        [this] { return catalog_lease_->get_failure_count(); });
+  metrics_.add_gauge("nearcut_catalog_witness", "1 if writes and leases depend on this node",
+                     [this] { return catalog_lease_->is_witness(); });
   authenticator_.emplace(config_, catalog_, *catalog_lease_);
   context_.emplace(NodeContext{config_, record_, memory_, loop_, *transport_, *rpc_, *http_server_,
                                etcd_, catalog_, membership_, *catalog_lease_, metrics_, disks_});

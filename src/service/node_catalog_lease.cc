@@ -102,6 +102,12 @@ Status NodeCatalogLease::confirm_catalog() {
   return renewal_status_;
 }
 
+bool NodeCatalogLease::is_witness() {
+  const auto view = get_view();
+  return std::ranges::count(view->record.current().witness_ids(), node_id_) > 0 ||
+         std::ranges::count(view->record.former().witness_ids(), node_id_) > 0;
+}
+
 nanoseconds NodeCatalogLease::get_time() {
   timespec time{};
   ::clock_gettime(CLOCK_BOOTTIME, &time);

@@ -28,6 +28,9 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   [[nodiscard]] Status confirm_catalog() override;
   [[nodiscard]] Status publish_writes() override { return protocol_.publish_writes(); }
 
+  /// Includes a former witness whose replacement is not complete.
+  [[nodiscard]] bool is_witness();
+
   /// Counts the calls of confirm_catalog() that failed.
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
 

@@ -126,8 +126,11 @@ def read_after_second_failure(workload, target_node):
         workload.change_client.observe_state(subject)
 
 
-def run_scenario(sources, role, fault, **cluster_options):
-    """Returns the violations. A kill or partition lasts until the queries and two appends end."""
+def run_scenario(sources, role, fault, inject_fault=None, **cluster_options):
+    """Returns the violations. A kill or partition lasts until the queries and two appends end.
+
+    `inject_fault` defaults to the entry `fault` of FAULTS.
+    """
     with start_workload(sources, **cluster_options) as workload:
         if fault == "restart_with_stale_disk":
             save_stale_disks(workload.cluster)
@@ -137,7 +140,7 @@ def run_scenario(sources, role, fault, **cluster_options):
             )
             print(f"{fault=}, target_node={target_node['id']}, time={datetime.datetime.now()}")
             ingest_count = len(workload.history.ingests)
-            with FAULTS[fault](workload, target_node):
+            with (inject_fault or FAULTS[fault])(workload, target_node):
                 workload.wait_for_scans()
                 workload.wait_for_ingests(ingest_count + 2)
         workload.record_processes([target_node] if fault == "kill" else [])
