@@ -25,6 +25,17 @@ The etcd read also preceded every query, so a paused etcd leader stalled small q
 
 Only the chosen combination was built.
 
+## Measurements
+
+3 storage nodes and 2 gateways on one busy 8-core machine; a user's token; 80 tiny queries at 20 per second over
+HTTP for each case; three runs of each build, alternately. Times are milliseconds.
+
+| | ab8f75c | Lease |
+|---|---|---|
+| Median query, no fault | 7.7 to 8.7 | 3.9 to 5.2 |
+| Slowest query while the etcd leader is paused | 478 to 995 | 10 to 17 |
+| Median of 20 `PUT /v1/users/NAME` | 21 to 25 | 29 to 36 |
+
 ## Why it is safe
 
 A write is published by putting an empty key after it. A cache is a prefix of etcd's history, so one that
