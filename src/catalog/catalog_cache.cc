@@ -189,8 +189,9 @@ Status CatalogCache::fence_transaction(Transaction& transaction) const {
   return {};
 }
 
-bool CatalogCache::try_refresh(std::string_view prefix) {
-  return is_synchronized_ && refresh(prefix, kQuickRefreshTimeout);
+Status CatalogCache::refresh_quickly(std::string_view prefix) {
+  return is_synchronized_ ? refresh(prefix, kQuickRefreshTimeout)
+                          : make_error(ErrorCode::unavailable, "the catalog (etcd) is unavailable");
 }
 
 void CatalogCache::subscribe(std::string prefix, std::function<void()> on_change) {

@@ -78,10 +78,9 @@ class CatalogCache {
   [[nodiscard]] Status refresh(std::string_view prefix = kCatalogPrefix,
                                std::optional<std::chrono::milliseconds> timeout = {});
 
-  /// A refresh() for callers that continue with the cached keys if etcd is unavailable: it waits at
-  /// most about a second, and not at all while is_synchronized() is false. Returns whether it
-  /// succeeded.
-  bool try_refresh(std::string_view prefix);
+  /// A refresh() that waits at most about a second, and fails at once while is_synchronized() is
+  /// false. Requests that need no etcd use CatalogLease::confirm_catalog() instead.
+  [[nodiscard]] Status refresh_quickly(std::string_view prefix);
 
   /// Calls `on_change` after keys below `prefix` have changed, until stop(). Calls come from any
   /// thread, one at a time. `on_change` may read the cache, but must not block or refresh it.

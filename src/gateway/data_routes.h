@@ -1,6 +1,8 @@
 #pragma once
 
-#include "replica/data_context.h"
+#include "catalog/membership.h"
+#include "net/http_server.h"
+#include "replica/version_resolver.h"
 
 // Each function is defined in the source file of its routes.
 
@@ -10,10 +12,19 @@ namespace nearcut {
 void add_dataset_routes(HttpServer& server, DataCatalog& catalog, CatalogLease& lease,
                         VersionResolver& resolver);
 
+struct ReplicationDependencies {
+  EtcdClient& etcd;
+  CatalogCache& cache;
+  DataCatalog& catalog;
+  const Membership& membership;
+  CatalogLease& lease;
+  Rpc& rpc;
+};
+
 /// /v1/replication: describes the state of the replicas, and drains and removes nodes.
-void add_replication_routes(DataContext& data);
+void add_replication_routes(HttpServer& server, const ReplicationDependencies& node);
 
 /// Sets the member "replication" of `cluster` to the body of GET /v1/replication.
-void add_replication_status(DataContext& data, Json& cluster);
+void add_replication_status(const ReplicationDependencies& node, Json& cluster);
 
 }  // namespace nearcut

@@ -55,14 +55,13 @@ Json describe_nodes(const PlacementMap& map, const std::vector<Member>& members,
   return nodes;
 }
 
-Result<Json> describe_replication(DataContext& data) {
-  data.node.catalog.try_refresh(kCatalogPrefix);
-  if (!data.node.catalog.is_synchronized()) {
+Result<Json> describe_replication(const ReplicationDependencies& node) {
+  if (!node.cache.refresh_quickly(kCatalogPrefix)) {
     return make_error(ErrorCode::unavailable, "the replication state needs etcd");
   }
-  const auto snapshot = data.catalog.get_snapshot();
+  const auto snapshot = node.catalog.get_snapshot();
   NEARCUT_ASSIGN_OR_RETURN(const ReplicaReports reports,
-                           read_replica_reports(data.node.etcd, data.node.membership));
+                           read_replica_reports(node.etcd, node.membership));
   const PlacementMap& map = *snapshot->placement;
   std::map<NodeId, NodeGroupCounts> counts;
   std::int64_t degraded_count = 0;
@@ -86,28 +85,28 @@ Result<Json> describe_replication(DataContext& data) {
       {"degraded_group_count", degraded_count},
       {"moving_group_count", moving_count},
       {"open_ingest_count", snapshot->ingests.size()},
-      {"nodes", describe_nodes(map, *data.node.membership.get_members(), reports, counts)}};
+      {"nodes", describe_nodes(map, *node.membership.get_members(), reports, counts)}};
 }
 
-Status show_replication(DataContext& data, HttpExchange& exchange) {
-  NEARCUT_ASSIGN_OR_RETURN(const Json description, describe_replication(data));
+Status show_replication(const ReplicationDependencies& node, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json description, describe_replication(node));
   return exchange.send_json(description);
 }
 
-Status write_node(DataContext& data, const HttpExchange& exchange, std::string_view operation,
-                  const DataCatalog::TransactionBuilder& build) {
+Status write_node(const ReplicationDependencies& node, const HttpExchange& exchange,
+                  std::string_view operation, const DataCatalog::TransactionBuilder& build) {
   NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
-                           read_write_token(exchange, data.node.etcd, operation));
-  NEARCUT_RETURN_IF_ERROR(data.catalog.commit_write(
+                           read_write_token(exchange, node.etcd, operation));
+  NEARCUT_RETURN_IF_ERROR(node.catalog.commit_write(
       get_write_log_key(ResourceKind::node, exchange.get_path_parameter("node")), token,
       [&](const DataSnapshot& snapshot) { return build(snapshot).map(make_planned_write); }));
-  return data.node.catalog_lease.publish_writes();
+  return node.lease.publish_writes();
 }
 
-Status set_draining(DataContext& data, HttpExchange& exchange, bool is_draining) {
+Status set_draining(const ReplicationDependencies& node, HttpExchange& exchange, bool is_draining) {
   const NodeId& id = exchange.get_path_parameter("node");
   const auto edit = [&](PlacementMap& map) -> Status {
-    const auto member = data.node.membership.find_member(id);
+    const auto member = node.membership.find_member(id);
     if (!member || member->role != NodeRole::storage) {
       return make_error(ErrorCode::not_found, "'{}' is not a storage node of this cluster", id);
     }
@@ -119,25 +118,25 @@ Status set_draining(DataContext& data, HttpExchange& exchange, bool is_draining)
     return {};
   };
   NEARCUT_RETURN_IF_ERROR(write_node(
-      data, exchange, is_draining ? "drain" : "cancel drain", [&](const DataSnapshot& snapshot) {
-        return build_placement_transaction(snapshot, *data.node.membership.get_members(), edit);
+      node, exchange, is_draining ? "drain" : "cancel drain", [&](const DataSnapshot& snapshot) {
+        return build_placement_transaction(snapshot, *node.membership.get_members(), edit);
       }));
   log_info("user '{}' set draining={} on node '{}'", exchange.get_user().name, is_draining, id);
-  return show_replication(data, exchange);
+  return show_replication(node, exchange);
 }
 
-Status start_draining(DataContext& data, HttpExchange& exchange) {
-  return set_draining(data, exchange, /*is_draining=*/true);
+Status start_draining(const ReplicationDependencies& node, HttpExchange& exchange) {
+  return set_draining(node, exchange, /*is_draining=*/true);
 }
 
-Status stop_draining(DataContext& data, HttpExchange& exchange) {
-  return set_draining(data, exchange, /*is_draining=*/false);
+Status stop_draining(const ReplicationDependencies& node, HttpExchange& exchange) {
+  return set_draining(node, exchange, /*is_draining=*/false);
 }
 
-Status remove_node(DataContext& data, HttpExchange& exchange) {
+Status remove_node(const ReplicationDependencies& node, HttpExchange& exchange) {
   const NodeId& id = exchange.get_path_parameter("node");
   const auto remove_if_unused = [&](const DataSnapshot& snapshot) -> Result<Transaction> {
-    const CatalogCache::Entry registration = data.node.catalog.find_entry(get_node_record_key(id));
+    const CatalogCache::Entry registration = node.cache.find_entry(get_node_record_key(id));
     if (!registration) {
       return make_error(ErrorCode::not_found,
                         "'{}' is not a storage or compute node of this cluster", id);
@@ -151,14 +150,14 @@ Status remove_node(DataContext& data, HttpExchange& exchange) {
           "node '{0}' holds {1} placement groups; run `nearcut cluster drain {0} --wait` first", id,
           group_count);
     }
-    if (data.node.rpc.call_and_wait(id, {.type = kProbeReplica}, kWriteRequestTimeout)) {
+    if (node.rpc.call_and_wait(id, {.type = kProbeReplica}, kWriteRequestTimeout)) {
       return make_error(ErrorCode::failed_precondition, "node '{}' is running; stop it first", id);
     }
     return Transaction{.conditions = {snapshot.require_unchanged(get_placement_key()),
                                       {registration->key, registration->mod_revision}},
                        .deleted_keys = {get_node_record_key(id), get_node_liveness_key(id)}};
   };
-  NEARCUT_RETURN_IF_ERROR(write_node(data, exchange, "remove", remove_if_unused));
+  NEARCUT_RETURN_IF_ERROR(write_node(node, exchange, "remove", remove_if_unused));
   log_info("user '{}' removed node '{}'", exchange.get_user().name, id);
   return {};
 }
@@ -193,19 +192,22 @@ void add_storage_problems(Json& cluster) {
 
 }  // namespace
 
-void add_replication_status(DataContext& data, Json& cluster) {
+void add_replication_status(const ReplicationDependencies& node, Json& cluster) {
   add_storage_problems(cluster);
-  const Result<Json> replication = describe_replication(data);
+  const Result<Json> replication = describe_replication(node);
   cluster["replication"] =
       replication ? *replication
                   : Json{{"state", "unknown"}, {"reason", replication.error().message}};
 }
 
-void add_replication_routes(DataContext& data) {
-  data.add_route("GET", "/v1/replication", Role::read, show_replication);
-  data.add_route("PUT", "/v1/replication/draining/{node}", Role::admin, start_draining);
-  data.add_route("DELETE", "/v1/replication/draining/{node}", Role::admin, stop_draining);
-  data.add_route("DELETE", "/v1/cluster/nodes/{node}", Role::admin, remove_node);
+void add_replication_routes(HttpServer& server, const ReplicationDependencies& node) {
+  server.add_route("GET", "/v1/replication", Role::read, std::bind_front(show_replication, node));
+  server.add_route("PUT", "/v1/replication/draining/{node}", Role::admin,
+                   std::bind_front(start_draining, node));
+  server.add_route("DELETE", "/v1/replication/draining/{node}", Role::admin,
+                   std::bind_front(stop_draining, node));
+  server.add_route("DELETE", "/v1/cluster/nodes/{node}", Role::admin,
+                   std::bind_front(remove_node, node));
 }
 
 }  // namespace nearcut

@@ -9,13 +9,14 @@ namespace {
 
 class ReplicaCompletion {
  public:
-  ReplicaCompletion(DataContext& data, SegmentStore& store, const IngestAttempt& attempt,
-                    WriteMeter& meter, const std::stop_token& stop_token)
-      : data_(data),
-        store_(store),
+  ReplicaCompletion(const ShardCopier::Dependencies& node, BlobService& blobs,
+                    const IngestAttempt& attempt, WriteMeter& meter,
+                    const std::stop_token& stop_token)
+      : node_(node),
+        blobs_(blobs),
+        store_(node.store),
         attempt_(attempt),
-        copier_({data.node.self.id, data.node.rpc, data.catalog, data.node.memory.ingest, store},
-                attempt.snapshot->placement, meter, stop_token,
+        copier_(node, attempt.snapshot->placement, meter, stop_token,
                 [this](std::size_t, const ShardKey&) { ++missing_count_; }) {}
 
   Result<std::int64_t> copy_uploads() {
@@ -60,9 +61,9 @@ class ReplicaCompletion {
       }
     }
     std::erase_if(blob_ids, [this](const std::string& blob_id) {
-      return !map_.groups[map_.get_group_index(blob_id)].has_replica(data_.node.self.id);
+      return !map_.groups[map_.get_group_index(blob_id)].has_replica(node_.node_id);
     });
-    NEARCUT_RETURN_IF_ERROR(data_.blobs.replicate_blobs(blob_ids));
+    NEARCUT_RETURN_IF_ERROR(blobs_.replicate_blobs(blob_ids));
     FileBatch batch;
     for (const TimeExtent& extent : find_extents(dataset_, attempt_.extent.time)) {
       NEARCUT_RETURN_IF_ERROR(store_.add_zarr_metadata(dataset_, extent, batch));
@@ -96,9 +97,9 @@ class ReplicaCompletion {
   Status merge_shards(const std::vector<ShardDescriptor>& tails, const ShardDescriptor& target,
                       ShardBatch& batch) {
     // The indexes of the tails together are as large as the writer's.
-    NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
-                             data_.node.memory.ingest.reserve_bytes(
-                                 2 * get_writer_memory_bytes(target), kIngestMemoryTimeout));
+    NEARCUT_ASSIGN_OR_RETURN(
+        const Reservation reservation,
+        node_.memory.reserve_bytes(2 * get_writer_memory_bytes(target), kIngestMemoryTimeout));
     std::vector<std::shared_ptr<const ShardFile>> files;
     std::vector<ShardInput> inputs;
     for (const ShardDescriptor& tail : tails) {
@@ -112,22 +113,23 @@ class ReplicaCompletion {
     return batch.add_shard(std::move(staged), target);
   }
 
-  DataContext& data_;
+  const ShardCopier::Dependencies& node_;
+  BlobService& blobs_;
   SegmentStore& store_;
   const IngestAttempt& attempt_;
   const Dataset& dataset_ = *attempt_.dataset;
   const PlacementMap& map_ = *attempt_.snapshot->placement;
-  const std::vector<std::size_t> group_indices_ = map_.list_node_groups(data_.node.self.id);
+  const std::vector<std::size_t> group_indices_ = map_.list_node_groups(node_.node_id);
   std::int64_t missing_count_ = 0;
   ShardCopier copier_;
 };
 
 }  // namespace
 
-Result<std::int64_t> complete_replicas(DataContext& data, SegmentStore& store,
+Result<std::int64_t> complete_replicas(const ShardCopier::Dependencies& node, BlobService& blobs,
                                        const IngestAttempt& attempt, WriteMeter& meter,
                                        const std::stop_token& stop_token) {
-  ReplicaCompletion completion(data, store, attempt, meter, stop_token);
+  ReplicaCompletion completion(node, blobs, attempt, meter, stop_token);
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t missing_count, completion.copy_uploads());
   if (missing_count == 0) {
     NEARCUT_RETURN_IF_ERROR(completion.compact_tails());

@@ -4,7 +4,7 @@
 #include <stop_token>
 
 #include "ingest/ingest_attempt.h"
-#include "replica/data_context.h"
+#include "replica/blob_service.h"
 #include "replica/shard_copier.h"
 
 namespace nearcut {
@@ -13,7 +13,8 @@ namespace nearcut {
 /// durable here: copies those that only another holder has, and compacts tail shards.
 ///
 /// Returns the number of the attempt's shards that no holder has.
-[[nodiscard]] Result<std::int64_t> complete_replicas(DataContext& data, SegmentStore& store,
+[[nodiscard]] Result<std::int64_t> complete_replicas(const ShardCopier::Dependencies& node,
+                                                     BlobService& blobs,
                                                      const IngestAttempt& attempt,
                                                      WriteMeter& meter,
                                                      const std::stop_token& stop_token);

@@ -16,17 +16,17 @@ constexpr std::chrono::seconds kBlobMirrorInterval{60};
 
 class NodeDataService final : public DataService {
  public:
-  explicit NodeDataService(NodeContext& node) : data_(node) {
+  explicit NodeDataService(NodeContext& node) : node_(node) {
     add_write_routes(node);
-    add_dataset_routes(node.http_server, data_.catalog, node.catalog_lease, data_.resolver);
-    add_replication_routes(data_);
+    add_dataset_routes(node.http_server, catalog_, node.catalog_lease, resolver_);
+    add_replication_routes(node.http_server, replication_);
     node.metrics.add_counter("nearcut_hedged_reads_total",
                              "Remote reads repeated on another replica because of a late reply",
-                             [this] { return data_.caller.get_hedge_count(); });
+                             [this] { return caller_.get_hedge_count(); });
   }
 
   Status open_storage() {
-    NEARCUT_ASSIGN_OR_RETURN(storage_, StorageService::create(data_));
+    NEARCUT_ASSIGN_OR_RETURN(storage_, StorageService::create(node_, catalog_, blobs_, resolver_));
     return {};
   }
 
@@ -34,9 +34,9 @@ class NodeDataService final : public DataService {
     if (storage_) {
       return storage_->start();
     }
-    data_.node.catalog.subscribe(std::string(kDataPrefix), [this] { blob_mirror_.request_run(); });
+    node_.catalog.subscribe(std::string(kDataPrefix), [this] { blob_mirror_.request_run(); });
     blob_mirror_.start("blob-mirror", kBlobMirrorInterval,
-                       [this](const std::stop_token&) { return data_.blobs.mirror_blobs(); });
+                       [this](const std::stop_token&) { return blobs_.mirror_blobs(); });
     return {};
   }
 
@@ -45,7 +45,7 @@ class NodeDataService final : public DataService {
       storage_->stop();
     }
     blob_mirror_.stop();
-    data_.blobs.stop();
+    blobs_.stop();
   }
 
   Status check_ready() const override { return storage_ ? storage_->check_ready() : Status{}; }
@@ -56,59 +56,65 @@ class NodeDataService final : public DataService {
     }
   }
 
-  void describe_cluster_status(Json& cluster) override { add_replication_status(data_, cluster); }
+  void describe_cluster_status(Json& cluster) override {
+    add_replication_status(replication_, cluster);
+  }
 
   Result<std::shared_ptr<const Dataset>> resolve_dataset(
       const std::string& name, std::optional<std::int64_t> version) override {
-    NEARCUT_ASSIGN_OR_RETURN(const VersionRecord record,
-                             data_.resolver.find_version(name, version));
-    return data_.resolver.load_version(record);
+    NEARCUT_ASSIGN_OR_RETURN(const VersionRecord record, resolver_.find_version(name, version));
+    return resolver_.load_version(record);
   }
 
   Status check_dataset_access(const std::string& name, const User& user) const override {
-    return nearcut::check_dataset_access(*data_.catalog.get_snapshot(), name, user);
+    return nearcut::check_dataset_access(*catalog_.get_snapshot(), name, user);
   }
 
   std::shared_ptr<const PlacementMap> get_placement_map() const override {
-    return data_.catalog.get_snapshot()->placement;
+    return catalog_.get_snapshot()->placement;
   }
 
   Result<std::unique_ptr<RegionReader>> create_reader(const ScanRequest& scan,
                                                       ReadContext& context) override {
     return create_replica_reader(
-        {data_.node.self.id, data_.catalog, data_.caller,
-         storage_ ? &storage_->get_store() : nullptr,
+        {node_.self.id, catalog_, caller_, storage_ ? &storage_->get_store() : nullptr,
          std::bind_front(&StorageService::report_bad_shard, storage_.get())},
         scan, context);
   }
 
   Result<std::string> store_blob(std::string_view bytes) override {
-    return data_.blobs.store_blob(bytes);
+    return blobs_.store_blob(bytes);
   }
 
   Result<std::string> load_blob(const std::string& blob_id) override {
-    return data_.blobs.load_blob(blob_id);
+    return blobs_.load_blob(blob_id);
   }
 
  private:
   void add_write_routes(NodeContext& node) {
     HttpServer& server = node.http_server;
     const NodeConfig& config = node.config;
-    const JobPoller poller(data_.catalog, node.membership, node.rpc);
+    const JobPoller poller(catalog_, node.membership, node.rpc);
     add_write_token_routes(server, node.etcd);
-    add_synthesis_route(server, data_.catalog, poller);
-    const IngestRoutes ingest_routes{node.etcd, data_.catalog, node.rpc,
-                                     IngestOpener(data_.catalog, node.membership, data_.resolver,
-                                                  data_.blobs, config.ingest_timeout),
-                                     IngestCommitter(data_.catalog, node.catalog_lease, poller)};
+    add_synthesis_route(server, catalog_, poller);
+    const IngestRoutes ingest_routes{
+        node.etcd, catalog_, node.rpc,
+        IngestOpener(catalog_, node.membership, resolver_, blobs_, config.ingest_timeout),
+        IngestCommitter(catalog_, node.catalog_lease, poller)};
     ingest_routes.add_routes(server);
     const DatasetWriteRoutes dataset_routes{
-        node.etcd,          node.catalog,   data_.catalog,
-        node.catalog_lease, data_.resolver, {config.version_retention, config.discarded_retention}};
+        node.etcd,          node.catalog, catalog_,
+        node.catalog_lease, resolver_,    {config.version_retention, config.discarded_retention}};
     dataset_routes.add_routes(server);
   }
 
-  DataContext data_;
+  NodeContext& node_;
+  DataCatalog catalog_{node_.etcd, node_.catalog};
+  HedgedCaller caller_{node_.rpc};
+  BlobService blobs_{node_.rpc, node_.membership, node_.disks, catalog_, caller_};
+  VersionResolver resolver_{catalog_, node_.catalog_lease, blobs_, node_.config.memory_bytes};
+  const ReplicationDependencies replication_{node_.etcd,       node_.catalog,       catalog_,
+                                             node_.membership, node_.catalog_lease, node_.rpc};
   /// Null on a compute node.
   std::unique_ptr<StorageService> storage_;
   PeriodicTask blob_mirror_;

@@ -16,35 +16,40 @@ constexpr std::size_t kMaxCachedFileCount = 256;
 
 }  // namespace
 
-Result<std::unique_ptr<StorageService>> StorageService::create(DataContext& data) {
-  const NodeConfig& config = data.node.config;
-  MemoryBudget& read_memory = data.node.memory.read;
+Result<std::unique_ptr<StorageService>> StorageService::create(NodeContext& node,
+                                                               DataCatalog& catalog,
+                                                               BlobService& blobs,
+                                                               VersionResolver& resolver) {
+  const NodeConfig& config = node.config;
+  MemoryBudget& read_memory = node.memory.read;
   const SegmentStoreOptions options{
       .read_bytes_per_second = config.disk_read_bytes_per_second,
       .cache_bytes = read_memory.get_limit_bytes() / kShardCacheDivisor,
       .cache_file_count = kMaxCachedFileCount};
   NEARCUT_ASSIGN_OR_RETURN(Reservation cache_memory,
                            read_memory.reserve_bytes(options.cache_bytes));
-  auto store = std::make_unique<SegmentStore>(data.node.disks, options);
-  return std::unique_ptr<StorageService>(
-      new StorageService(data, std::move(cache_memory), std::move(store)));
+  auto store = std::make_unique<SegmentStore>(node.disks, options);
+  return std::unique_ptr<StorageService>(new StorageService(
+      node, catalog, blobs, resolver, std::move(cache_memory), std::move(store)));
 }
 
-StorageService::StorageService(DataContext& data, Reservation cache_memory,
+StorageService::StorageService(NodeContext& node, DataCatalog& catalog, BlobService& blobs,
+                               VersionResolver& resolver, Reservation cache_memory,
                                std::unique_ptr<SegmentStore> store)
-    : data_(data),
+    : node_(node),
+      catalog_(catalog),
+      blobs_(blobs),
+      resolver_(resolver),
       cache_memory_(std::move(cache_memory)),
       store_(std::move(store)),
-      read_server_(data.node, *store_, std::bind_front(&StorageService::report_bad_shard, this)) {
-  NodeContext& node = data.node;
-  const UploadHandlers uploads{node.self.id, data.catalog, data.resolver, *store_,
-                               node.memory.ingest};
+      read_server_(node, *store_, std::bind_front(&StorageService::report_bad_shard, this)) {
+  const UploadHandlers uploads{node.self.id, catalog, resolver, *store_, node.memory.ingest};
   uploads.add_handlers(node.http_server, node.rpc, listing_pool_);
   attempt_jobs_.add_job_type(
       kRunSynthesisJob,
       SegmentSynthesizer{node.self.id, *store_, node.memory.ingest, node.config.worker_threads});
   attempt_jobs_.add_job_type(kRunCommitJob,
-                             std::bind_front(complete_replicas, std::ref(data), std::ref(*store_)));
+                             std::bind_front(complete_replicas, copying_, std::ref(blobs)));
   add_metrics();
 }
 
@@ -95,7 +100,7 @@ void StorageService::describe_status(Json& status) const {
 }
 
 void StorageService::add_metrics() {
-  MetricsRegistry& metrics = data_.node.metrics;
+  MetricsRegistry& metrics = node_.metrics;
   metrics.add_counter("nearcut_disk_read_bytes_total", "Bytes read from shard files",
                       [this] { return store_->get_read_bytes(); });
   metrics.add_counter("nearcut_repaired_shards_total", "Shards copied here by repairs and moves",

@@ -4,17 +4,21 @@
 
 #include "ingest/attempt_jobs.h"
 #include "replica/catalog_controller.h"
-#include "replica/data_context.h"
 #include "replica/read_server.h"
 #include "replica/replica_maintainer.h"
 #include "replica/scrubber.h"
+#include "replica/version_resolver.h"
+#include "service/context.h"
 
 namespace nearcut {
 
 /// The parts of the data service that only a storage node has.
 class StorageService final : public Service {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<StorageService>> create(DataContext& data);
+  [[nodiscard]] static Result<std::unique_ptr<StorageService>> create(NodeContext& node,
+                                                                      DataCatalog& catalog,
+                                                                      BlobService& blobs,
+                                                                      VersionResolver& resolver);
 
   [[nodiscard]] Status start() override;
   void stop() override;
@@ -27,28 +31,32 @@ class StorageService final : public Service {
   void report_bad_shard(const ShardDescriptor& shard, const Error& error);
 
  private:
-  StorageService(DataContext& data, Reservation cache_memory, std::unique_ptr<SegmentStore> store);
+  StorageService(NodeContext& node, DataCatalog& catalog, BlobService& blobs,
+                 VersionResolver& resolver, Reservation cache_memory,
+                 std::unique_ptr<SegmentStore> store);
 
   void add_metrics();
   void handle_defect(ShardDefect defect);
 
-  DataContext& data_;
-  NodeContext& node_ = data_.node;
+  NodeContext& node_;
+  DataCatalog& catalog_;
+  BlobService& blobs_;
+  VersionResolver& resolver_;
   const Reservation cache_memory_;
   const std::unique_ptr<SegmentStore> store_;
-  WriteMeter repair_meter_{data_.node.config.repair_bytes_per_second};
-  const ShardCopier::Dependencies copying_{node_.self.id, node_.rpc, data_.catalog,
-                                           node_.memory.ingest, *store_};
-  const VersionLoader load_version_ = data_.resolver.get_loader();
+  WriteMeter repair_meter_{node_.config.repair_bytes_per_second};
+  const ShardCopier::Dependencies copying_{node_.self.id, node_.rpc, catalog_, node_.memory.ingest,
+                                           *store_};
+  const VersionLoader load_version_ = resolver_.get_loader();
   ShardRepairer repairer_{copying_, load_version_, repair_meter_,
                           std::bind_front(&StorageService::handle_defect, this)};
-  Scrubber scrubber_{{node_.config, data_.catalog, load_version_, data_.blobs, *store_, repairer_}};
+  Scrubber scrubber_{{node_.config, catalog_, load_version_, blobs_, *store_, repairer_}};
   ReplicaMaintainer maintainer_{{node_.config, node_.self.incarnation, node_.etcd, node_.catalog,
-                                 node_.membership, load_version_, data_.blobs, copying_,
-                                 repair_meter_, repairer_}};
+                                 node_.membership, load_version_, blobs_, copying_, repair_meter_,
+                                 repairer_}};
   CatalogController controller_{
-      {node_.config, node_.etcd, node_.catalog, data_.catalog, node_.membership, load_version_}};
-  AttemptJobs attempt_jobs_{node_.loop, node_.rpc, data_.catalog, data_.resolver, node_.disks};
+      {node_.config, node_.etcd, node_.catalog, catalog_, node_.membership, load_version_}};
+  AttemptJobs attempt_jobs_{node_.loop, node_.rpc, catalog_, resolver_, node_.disks};
   ReadServer read_server_;
   ThreadPool listing_pool_{"segment-list", 2};
 };

@@ -8,15 +8,16 @@
 
 namespace nearcut {
 
-BlobService::BlobService(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller)
-    : node_(node), catalog_(catalog), caller_(caller), store_(node.disks) {
+BlobService::BlobService(Rpc& rpc, const Membership& membership, const DiskSet& disks,
+                         DataCatalog& catalog, HedgedCaller& caller)
+    : rpc_(rpc), membership_(membership), catalog_(catalog), caller_(caller), store_(disks) {
   set_blocking_handler(
-      node.rpc, kPutBlob, pool_, [this](const IncomingMessage& request) -> Result<RpcResponse> {
+      rpc, kPutBlob, pool_, [this](const IncomingMessage& request) -> Result<RpcResponse> {
         NEARCUT_RETURN_IF_ERROR(store_.write_blob(as_string_view(request.payload.get_bytes())));
         return RpcResponse{};
       });
   set_blocking_handler(
-      node.rpc, kGetBlob, pool_, [this](const IncomingMessage& request) -> Result<RpcResponse> {
+      rpc, kGetBlob, pool_, [this](const IncomingMessage& request) -> Result<RpcResponse> {
         NEARCUT_ASSIGN_OR_RETURN(const std::string bytes, store_.read_blob(request.header));
         return RpcResponse{.payload = copy_to_block(as_byte_span(bytes)),
                            .lane = Lane::interactive};
@@ -26,7 +27,7 @@ BlobService::BlobService(NodeContext& node, DataCatalog& catalog, HedgedCaller& 
 Result<std::string> BlobService::store_blob(std::string_view bytes) {
   const std::string blob_id = compute_sha256(as_byte_span(bytes));
   const std::string pin_key = get_pinned_blob_key(blob_id);
-  NEARCUT_RETURN_IF_ERROR(update_placement(catalog_, node_.membership));
+  NEARCUT_RETURN_IF_ERROR(update_placement(catalog_, membership_));
   std::set<NodeId> unreachable;
   const auto pin_or_exclude = [&](const DataSnapshot& snapshot) -> Result<Transaction> {
     NEARCUT_ASSIGN_OR_RETURN(unreachable, send_blobs(*snapshot.placement, {bytes}));
@@ -35,7 +36,7 @@ Result<std::string> BlobService::store_blob(std::string_view bytes) {
                          .puts = {{pin_key, ""}}};
     }
     return build_placement_transaction(
-        snapshot, *node_.membership.get_members(),
+        snapshot, *membership_.get_members(),
         [&](PlacementMap& map) { return exclude_nodes(map, unreachable); });
   };
   do {
@@ -86,7 +87,7 @@ Result<std::set<NodeId>> BlobService::send_blobs(const PlacementMap& map,
         continue;
       }
       const auto response =
-          node_.rpc.call_and_wait(id, {.type = kPutBlob, .payload = block}, kWriteRequestTimeout);
+          rpc_.call_and_wait(id, {.type = kPutBlob, .payload = block}, kWriteRequestTimeout);
       if (!response && response.error().code != ErrorCode::unavailable) {
         return make_error(response.error().code, "node '{}': {}", id, response.error().message);
       }

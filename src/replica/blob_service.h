@@ -17,7 +17,8 @@ namespace nearcut {
 /// Thread-safe.
 class BlobService {
  public:
-  BlobService(NodeContext& node, DataCatalog& catalog, HedgedCaller& caller);
+  BlobService(Rpc& rpc, const Membership& membership, const DiskSet& disks, DataCatalog& catalog,
+              HedgedCaller& caller);
 
   /// See DataService::store_blob() and DataService::load_blob().
   [[nodiscard]] Result<std::string> store_blob(std::string_view bytes);
@@ -45,7 +46,8 @@ class BlobService {
   [[nodiscard]] Result<std::string> fetch_blob(std::vector<NodeId> sources,
                                                const std::string& blob_id);
 
-  NodeContext& node_;
+  Rpc& rpc_;
+  const Membership& membership_;
   DataCatalog& catalog_;
   HedgedCaller& caller_;
   BlobStore store_;

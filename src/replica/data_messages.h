@@ -18,8 +18,6 @@ inline constexpr MessageType kFetchShards{Channel::data, 3};
 inline constexpr MessageType kPutBlob{Channel::data, 4};
 /// The header is a blob id, and the response's payload the blob.
 inline constexpr MessageType kGetBlob{Channel::data, 5};
-/// The header is a dataset name; the response is the newest DatasetRecord that the node can obtain.
-inline constexpr MessageType kGetDatasetRecord{Channel::data, 6};
 /// ListSegmentsRequest, SegmentList.
 inline constexpr MessageType kListSegments{Channel::data, 7};
 /// CommitJobRequest, CommitJobResponse.

@@ -24,7 +24,6 @@ constexpr MessageType kGetCatalog{Channel::node, 11};
 constexpr milliseconds kRenewalInterval = kLeaseDuration / 4;
 constexpr milliseconds kMaintenanceInterval{250};
 constexpr milliseconds kMaintenanceRetryDelay{5000};
-constexpr milliseconds kQuickRefreshTimeout{1000};
 constexpr milliseconds kFetchTimeout{2000};
 /// A change usually arrives through etcd's watch, which costs less than a copy of the catalog.
 constexpr milliseconds kWatchTimeout{50};
@@ -136,13 +135,7 @@ LeaseConfiguration NodeCatalogLease::select_configuration(const LeaseConfigurati
 }
 
 Status NodeCatalogLease::refresh_catalog(bool is_quick) {
-  if (!is_quick) {
-    return catalog_.refresh();
-  }
-  if (!catalog_.is_synchronized()) {
-    return make_error(ErrorCode::unavailable, "node '{}' cannot reach etcd", node_id_);
-  }
-  return catalog_.refresh(kCatalogPrefix, kQuickRefreshTimeout);
+  return is_quick ? catalog_.refresh_quickly(kCatalogPrefix) : catalog_.refresh();
 }
 
 Status NodeCatalogLease::fetch_catalog(const NodeId& peer_id, const CatalogVersion& version) {

@@ -12,7 +12,6 @@ namespace {
 
 constexpr std::size_t kMaxListedSegmentCount = 8;
 constexpr std::size_t kMaxListedRangeCount = 32;
-constexpr std::chrono::milliseconds kRefreshTimeout{1000};
 
 std::vector<IndexRange> convert_to_ranges(std::span<const std::int64_t> sorted_ids) {
   std::vector<IndexRange> ranges;
@@ -94,7 +93,7 @@ Status PlacementCheck::confirm_failure(std::span<const Source> sources,
                                        std::span<const std::int64_t> segment_ids,
                                        const Error& failure) const {
   // Moves are not acknowledged writes, so the CatalogLease does not rule out an outdated map.
-  if (!catalog_.is_synchronized() || !catalog_.refresh(get_placement_key(), kRefreshTimeout)) {
+  if (!catalog_.refresh_quickly(get_placement_key())) {
     return make_error(ErrorCode::unavailable,
                       "this gateway cannot reach etcd, so segments may have moved: {}",
                       failure.message);

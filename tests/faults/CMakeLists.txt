@@ -4,7 +4,7 @@ set(MERGE_PARTIALS_SYMBOL
 set(WRITE_BUFFER_SYMBOL
     _ZN7nearcut19ResultStreamEncoder12write_bufferESt4spanIKSt4byteLm18446744073709551615EE)
 set(COMPLETE_REPLICAS_SYMBOL
-    _ZN7nearcut17complete_replicasERNS_11DataContextERNS_12SegmentStoreERKNS_13IngestAttemptERNS_10WriteMeterERKSt10stop_token)
+    _ZN7nearcut17complete_replicasERKNS_11ShardCopier12DependenciesERNS_11BlobServiceERKNS_13IngestAttemptERNS_10WriteMeterERKSt10stop_token)
 
 add_executable(nearcut_mutant mutations.cc sync_hooks.cc ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
 target_link_libraries(nearcut_mutant PRIVATE nearcut_cli)

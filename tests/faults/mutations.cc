@@ -54,19 +54,19 @@ Status drop_buffer(ResultStreamEncoder* encoder, ByteSpan frame) {
 }
 
 /// The second replica of each group confirms an append although it lacks the shards.
-Result<std::int64_t> omit_second_replica(DataContext& data, SegmentStore& store,
+Result<std::int64_t> omit_second_replica(const ShardCopier::Dependencies& node, BlobService& blobs,
                                          const IngestAttempt& attempt, WriteMeter& meter,
                                          const std::stop_token& stop_token) {
-  auto missing_count = call_complete_replicas(data, store, attempt, meter, stop_token);
+  auto missing_count = call_complete_replicas(node, blobs, attempt, meter, stop_token);
   if (!is_selected("omit_second_replica") || attempt.extent.time.begin == 0) {
     return missing_count;
   }
   const PlacementMap& map = *attempt.snapshot->placement;
-  for (const std::size_t index : map.list_node_groups(data.node.self.id)) {
-    if (map.groups[index].replicas[1] == data.node.self.id) {
+  for (const std::size_t index : map.list_node_groups(node.node_id)) {
+    if (map.groups[index].replicas[1] == node.node_id) {
       NEARCUT_RETURN_IF_ERROR(map.visit_group_shards(
           index, *attempt.dataset, attempt.extent,
-          [&](const ShardDescriptor& shard) { return store.delete_shard(shard.key); }));
+          [&](const ShardDescriptor& shard) { return node.store.delete_shard(shard.key); }));
     }
   }
   return missing_count;
