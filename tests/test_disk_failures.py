@@ -144,6 +144,7 @@ def test_replicas_of_a_failed_disk_are_restored_on_the_other_disk(own_cluster, f
         wait_until_replicated(own_cluster)
         assert get_disk_states(own_cluster, node) == ["failing", "healthy"]
         assert not get_cluster_status(own_cluster)["is_healthy"]
+        wait_until((second_directory / "catalog.snapshot").exists, "the catalog is saved again")
         own_cluster.kill_node(node)
         with run_node(own_cluster, node):
             wait_until(lambda: get_readiness_code(node) == 200, "the node runs on one disk")

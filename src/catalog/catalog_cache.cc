@@ -8,6 +8,7 @@
 #include "base/thread.h"
 #include "catalog/catalog_files.h"
 #include "catalog/membership.h"
+#include "disk/disk_file.h"
 
 namespace nearcut {
 namespace {
@@ -48,17 +49,20 @@ Status CatalogCache::start() {
   NEARCUT_RETURN_IF_ERROR(load_entries());
   is_started_ = true;
   watch_thread_ = std::jthread(std::bind_front(&CatalogCache::watch_changes, this));
-  if (!options_.data_directories.empty()) {
+  if (options_.disks != nullptr) {
     snapshot_thread_ = std::jthread(std::bind_front(&CatalogCache::save_snapshots, this));
-  }
-  for (const std::filesystem::path& directory : options_.data_directories) {
-    label_threads_.emplace_back(std::bind_front(&CatalogCache::save_labels, this), directory);
+    for (const auto& disk : options_.disks->get_disks()) {
+      label_threads_.emplace_back(std::bind_front(&CatalogCache::save_labels, this),
+                                  std::ref(*disk));
+    }
   }
   return {};
 }
 
 Status CatalogCache::load_entries() {
-  NEARCUT_ASSIGN_OR_RETURN(CatalogFiles files, read_catalog_files(options_.data_directories));
+  NEARCUT_ASSIGN_OR_RETURN(CatalogFiles files, options_.disks != nullptr
+                                                   ? read_catalog_files(*options_.disks)
+                                                   : CatalogFiles{});
   {
     const std::lock_guard lock(mutex_);
     unverified_labels_ = files.labels;
@@ -87,12 +91,21 @@ Status CatalogCache::load_entries() {
   const std::string saved_epoch = get_label().epoch;
   std::ignore = reload_entries(kQuickRefreshTimeout);
   if (const std::string epoch = get_label().epoch; epoch != saved_epoch) {
-    const std::filesystem::path path = options_.data_directories.front() /
-                                       fmt::format("{}.before-{}", kCatalogSnapshotFile, epoch);
-    log_warning("adopting the restored catalog; '{}' keeps the previous one", path.string());
-    return write_catalog_snapshot(path, *std::move(files.snapshot));
+    const std::string name = fmt::format("{}.before-{}", kCatalogSnapshotFile, epoch);
+    log_warning("adopting the restored catalog; '{}' in the data directory keeps the previous one",
+                name);
+    return write_snapshot_file(name, *std::move(files.snapshot));
   }
   return {};
+}
+
+Status CatalogCache::write_snapshot_file(std::string_view name, CatalogSnapshot snapshot) const {
+  NEARCUT_ASSIGN_OR_RETURN(Disk* const disk, options_.disks->find_healthy_disk());
+  return disk->run_request(
+      DiskAccess::sync,
+      [path = disk->get_path() / name, contents = serialize_catalog_snapshot(std::move(snapshot))] {
+        return write_file_atomically(path, contents, kOwnerOnlyMode);
+      });
 }
 
 void CatalogCache::stop() {
@@ -151,9 +164,8 @@ Status CatalogCache::save_snapshot() {
   std::unique_lock lock(mutex_);
   const std::uint64_t change_count = change_count_;
   lock.unlock();
-  if (change_count != saved_change_count_ && !options_.data_directories.empty()) {
-    NEARCUT_RETURN_IF_ERROR(write_catalog_snapshot(
-        options_.data_directories.front() / kCatalogSnapshotFile, copy_snapshot()));
+  if (change_count != saved_change_count_ && options_.disks != nullptr) {
+    NEARCUT_RETURN_IF_ERROR(write_snapshot_file(kCatalogSnapshotFile, copy_snapshot()));
     saved_change_count_ = change_count;
   }
   return {};
@@ -455,7 +467,7 @@ void CatalogCache::save_snapshots(const std::stop_token& stop_token) {
   set_thread_name("catalog-save");
   std::unique_lock lock(mutex_);
   std::uint64_t change_count = 0;
-  const std::filesystem::path path = options_.data_directories.front() / kCatalogSnapshotFile;
+  std::uint64_t saved_disk_epoch = 0;
   Status status;
   for (bool is_stopping = false; !is_stopping;) {
     entries_changed_.wait_for(lock, stop_token, kFileCheckInterval,
@@ -463,7 +475,10 @@ void CatalogCache::save_snapshots(const std::stop_token& stop_token) {
     is_stopping = stop_token.stop_requested();
     change_count = change_count_;
     lock.unlock();
-    if (std::error_code error; !std::filesystem::exists(path, error)) {
+    const std::uint64_t disk_epoch = options_.disks->get_epoch();
+    const Result<Disk*> disk = options_.disks->find_healthy_disk();
+    if (std::exchange(saved_disk_epoch, disk_epoch) != disk_epoch || !disk ||
+        !find_file_version(**disk, (*disk)->get_path() / kCatalogSnapshotFile)) {
       const std::lock_guard save_lock(save_mutex_);
       saved_change_count_ = 0;
     }
@@ -475,14 +490,13 @@ void CatalogCache::save_snapshots(const std::stop_token& stop_token) {
   }
 }
 
-void CatalogCache::save_labels(const std::stop_token& stop_token,
-                               const std::filesystem::path& directory) {
+void CatalogCache::save_labels(const std::stop_token& stop_token, Disk& disk) {
   set_thread_name("catalog-label");
   std::unique_lock lock(mutex_);
   CatalogLabel label;
-  const std::filesystem::path path = directory / kCatalogLabelFile;
+  const std::filesystem::path path = disk.get_path() / kCatalogLabelFile;
   // An unverified label may be newer than the snapshot that the copy comes from.
-  const auto is_verified = [&] { return !unverified_labels_.contains(directory); };
+  const auto is_verified = [&] { return !unverified_labels_.contains(disk.get_path()); };
   Status status;
   for (bool is_stopping = false; !is_stopping;) {
     const bool is_outdated = entries_changed_.wait_for(lock, stop_token, kFileCheckInterval, [&] {
@@ -495,8 +509,9 @@ void CatalogCache::save_labels(const std::stop_token& stop_token,
     label = make_label();
     lock.unlock();
     // The disk may have been emptied, or have recovered from a failure.
-    if (std::error_code error; is_outdated || !status || !std::filesystem::exists(path, error)) {
-      if (std::exchange(status, write_catalog_label(path, label)) && !status) {
+    if (is_outdated || !status || !find_file_version(disk, path)) {
+      const auto write_label = std::bind_front(write_catalog_label, path, label);
+      if (std::exchange(status, disk.run_request(DiskAccess::sync, write_label)) && !status) {
         log_warning("cannot save the catalog's label: {}", status.error().message);
       }
     }

@@ -19,10 +19,13 @@
 
 namespace nearcut {
 
+class Disk;
+class DiskSet;
+
 struct CatalogCacheOptions {
   std::string node_id;
-  /// The first holds the snapshot, and each a label. Nothing is saved if there is none.
-  std::vector<std::filesystem::path> data_directories;
+  /// The first healthy disk holds the snapshot, and each a label. Nothing is saved if this is null.
+  const DiskSet* disks = nullptr;
   /// Is called if the catalog is restored after start(). Only a new cache adopts that catalog, so
   /// that no state derived from the old one outlives it.
   std::function<void()> on_restore;
@@ -93,6 +96,7 @@ class CatalogCache {
   };
 
   Status load_entries();
+  Status write_snapshot_file(std::string_view name, CatalogSnapshot snapshot) const;
   Status record_contact(Status status);
   Status await_changes(std::string_view prefix, std::optional<std::chrono::milliseconds> timeout);
   std::int64_t count_entries(std::string_view prefix) const;
@@ -109,7 +113,7 @@ class CatalogCache {
   void apply_events(std::vector<WatchEvent> events, std::int64_t revision);
   void watch_changes(const std::stop_token& stop_token);
   void save_snapshots(const std::stop_token& stop_token);
-  void save_labels(const std::stop_token& stop_token, const std::filesystem::path& directory);
+  void save_labels(const std::stop_token& stop_token, Disk& disk);
 
   EtcdClient& etcd_;
   const CatalogCacheOptions options_;

@@ -23,27 +23,47 @@ Result<std::optional<T>> skip_unreadable_file(Result<T> contents) {
   return std::nullopt;
 }
 
-bool has_stored_data(const fs::path& directory) {
-  return std::ranges::any_of(std::array{"shards", "blobs"}, [&](const char* name) {
+bool has_stored_data(const std::unique_ptr<Disk>& disk) {
+  const auto find_data = [directory = disk->get_path()]() -> Result<bool> {
     std::error_code error;
-    return !fs::is_empty(directory / name, error) && !error;
-  });
+    return fs::exists(directory / kCatalogSnapshotFile, error) ||
+           std::ranges::any_of(std::array{"shards", "blobs"}, [&](const char* name) {
+             return !fs::is_empty(directory / name, error) && !error;
+           });
+  };
+  return disk->run_request(DiskAccess::read, find_data).value_or(false);
+}
+
+template <typename T>
+Result<std::optional<T>> read_if_readable(Disk& disk, std::string_view name,
+                                          Result<T> (*read_contents)(const fs::path&)) {
+  return skip_unreadable_file(
+      disk.run_request(DiskAccess::read, std::bind_front(read_contents, disk.get_path() / name)));
+}
+
+bool is_newer_snapshot(const CatalogSnapshot& snapshot, const CatalogSnapshot& other) {
+  const std::string epoch = make_catalog_label(snapshot).epoch;
+  const std::string other_epoch = make_catalog_label(other).epoch;
+  return epoch == other_epoch ? snapshot.revision > other.revision
+                              : is_later_epoch(epoch, other_epoch);
 }
 
 }  // namespace
 
-Result<CatalogFiles> read_catalog_files(const std::vector<fs::path>& data_directories) {
+Result<CatalogFiles> read_catalog_files(const DiskSet& disks) {
   CatalogFiles files;
-  if (data_directories.empty()) {
-    return files;
+  for (const auto& disk : disks.get_disks()) {
+    NEARCUT_ASSIGN_OR_RETURN(auto snapshot,
+                             read_if_readable(*disk, kCatalogSnapshotFile, read_catalog_snapshot));
+    if (snapshot && (!files.snapshot || is_newer_snapshot(*snapshot, *files.snapshot))) {
+      files.snapshot = std::move(snapshot);
+    }
   }
-  const fs::path snapshot_path = data_directories.front() / kCatalogSnapshotFile;
-  NEARCUT_ASSIGN_OR_RETURN(files.snapshot,
-                           skip_unreadable_file(read_catalog_snapshot(snapshot_path)));
   std::string identity = files.snapshot ? make_catalog_label(*files.snapshot).identity : "";
-  for (const fs::path& directory : data_directories) {
-    NEARCUT_ASSIGN_OR_RETURN(
-        const auto label, skip_unreadable_file(read_catalog_label(directory / kCatalogLabelFile)));
+  for (const auto& disk : disks.get_disks()) {
+    const fs::path& directory = disk->get_path();
+    NEARCUT_ASSIGN_OR_RETURN(const auto label,
+                             read_if_readable(*disk, kCatalogLabelFile, read_catalog_label));
     if (!label) {
       continue;
     }
@@ -57,10 +77,8 @@ Result<CatalogFiles> read_catalog_files(const std::vector<fs::path>& data_direct
     identity = label->identity;
     files.labels[directory] = *label;
   }
-  std::error_code error;
   files.has_unlabeled_data =
-      identity.empty() &&
-      (fs::exists(snapshot_path, error) || std::ranges::any_of(data_directories, has_stored_data));
+      identity.empty() && std::ranges::any_of(disks.get_disks(), has_stored_data);
   return files;
 }
 

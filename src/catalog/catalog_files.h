@@ -4,17 +4,18 @@
 #include <map>
 #include <optional>
 #include <string_view>
-#include <vector>
 
 #include "catalog/catalog_label.h"
+#include "disk/disk_set.h"
 
 namespace nearcut {
 
-/// The file in a node's first data directory that holds its copy of the catalog.
+/// The file on a node's first healthy disk that holds its copy of the catalog.
 inline constexpr std::string_view kCatalogSnapshotFile = "catalog.snapshot";
 
 /// What the data directories of one node record of the catalog.
 struct CatalogFiles {
+  /// The newest one.
   std::optional<CatalogSnapshot> snapshot;
   /// By data directory.
   std::map<std::filesystem::path, CatalogLabel> labels;
@@ -24,7 +25,6 @@ struct CatalogFiles {
 
 /// Skips unreadable files with a warning. Returns ErrorCode::failed_precondition if a file has an
 /// unknown format version, or if the directories belong to different catalogs.
-[[nodiscard]] Result<CatalogFiles> read_catalog_files(
-    const std::vector<std::filesystem::path>& data_directories);
+[[nodiscard]] Result<CatalogFiles> read_catalog_files(const DiskSet& disks);
 
 }  // namespace nearcut

@@ -55,20 +55,36 @@ void FileCloser::operator()(const File* file) const {
   }
 }
 
-Disk::Disk(std::shared_ptr<DataDirectory> directory, const Status& attachment, DiskOptions options)
-    : directory_(std::move(directory)),
+Disk::Disk(std::filesystem::path path, std::string node_id, DiskOptions options)
+    : directory_(std::make_shared<DataDirectory>(std::move(path), std::move(node_id))),
       options_(options),
       reads_{RequestQueue::create("disk-read", options.max_running_count),
              AccessHealth(kReadStallTickCount * options.tick_interval)},
       writes_{RequestQueue::create("disk-write", options.max_running_count),
-              AccessHealth(kWriteStallTickCount * options.tick_interval)} {
-  if (!attachment) {
-    record_failure(reads_, attachment.error());
+              AccessHealth(kWriteStallTickCount * options.tick_interval)} {}
+
+Status Disk::start() {
+  const auto request =
+      make_request(DiskAccess::read, std::bind_front(&DataDirectory::attach_directory, directory_));
+  request->is_probe = true;
+  reads_.queue->submit_request(request);
+  const bool is_finished =
+      reads_.queue->wait_for_request(*request, kWriteStallTickCount * options_.tick_interval);
+  std::unique_lock lock(mutex_);
+  if (!is_finished) {
+    reads_.probe = request;
+    reads_.health.record_failure(DiskState::blocked, "attaching the directory has timed out");
+    publish_state();
+  } else if (!request->status) {
+    record_failure(reads_, request->status.error());
   }
-  monitor_.start("disk-monitor", options.tick_interval, [this](const std::stop_token&) {
+  lock.unlock();
+  Status status = is_finished ? request->status : check_access(DiskAccess::read);
+  monitor_.start("disk-monitor", options_.tick_interval, [this](const std::stop_token&) {
     monitor_health();
     return Status{};
   });
+  return status;
 }
 
 Disk::~Disk() {

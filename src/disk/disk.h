@@ -44,9 +44,12 @@ struct FileCloser {
 /// Thread-safe.
 class Disk {
  public:
-  /// `attachment` is the result of DataDirectory::attach_directory().
-  Disk(std::shared_ptr<DataDirectory> directory, const Status& attachment, DiskOptions options);
+  Disk(std::filesystem::path path, std::string node_id, DiskOptions options);
   ~Disk();
+
+  /// Attaches the directory and starts to monitor it. After an error, which is that of
+  /// DataDirectory::attach_directory() or a timeout, it is a failed disk that may recover.
+  [[nodiscard]] Status start();
 
   /// Runs `function` (see DiskRequest::function) and returns its Result. No lock may be held on a
   /// thread with a BlockingObserver.

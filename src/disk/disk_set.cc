@@ -11,15 +11,14 @@ Result<DiskSet> DiskSet::open(const std::vector<std::filesystem::path>& director
   DiskSet disks;
   Status status = make_error(ErrorCode::invalid_argument, "a node needs a data directory");
   for (const std::filesystem::path& path : directories) {
-    auto directory = std::make_shared<DataDirectory>(path, node_id);
-    const Status attachment = directory->attach_directory();
+    const Status attachment =
+        disks.disks_.emplace_back(std::make_unique<Disk>(path, node_id, options))->start();
     if (!attachment && attachment.error().code == ErrorCode::failed_precondition) {
       return tl::make_unexpected(attachment.error());
     }
     if (!status) {
       status = attachment;
     }
-    disks.disks_.push_back(std::make_unique<Disk>(std::move(directory), attachment, options));
   }
   NEARCUT_RETURN_IF_ERROR(status);
   return disks;

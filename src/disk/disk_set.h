@@ -12,8 +12,8 @@ namespace nearcut {
 /// The disks of one node. Thread-safe; only open() blocks.
 class DiskSet {
  public:
-  /// Attaches the directories. A directory with an I/O error starts as a failed disk, unless all
-  /// have one. Returns ErrorCode::failed_precondition for a directory that another process uses or
+  /// Attaches the directories. One that fails or blocks starts as a failed disk, unless all
+  /// do. Returns ErrorCode::failed_precondition for a directory that another process uses or
   /// that belongs to another node.
   [[nodiscard]] static Result<DiskSet> open(const std::vector<std::filesystem::path>& directories,
                                             const std::string& node_id, DiskOptions options = {});

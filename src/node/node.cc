@@ -81,10 +81,9 @@ class Node {
   EventLoop loop_{"network"};
   EtcdClient etcd_{make_etcd_options(config_)};
   /// After a restore the node stops, and its supervisor starts it again.
-  CatalogCache catalog_{etcd_,
-                        {.node_id = config_.id,
-                         .data_directories = config_.data_directories,
-                         .on_restore = [] { ::kill(::getpid(), SIGTERM); }}};
+  CatalogCache catalog_{etcd_, {.node_id = config_.id, .disks = &disks_, .on_restore = [] {
+                                  ::kill(::getpid(), SIGTERM);
+                                }}};
   Membership membership_{catalog_};
   MetricsRegistry metrics_;
   std::unique_ptr<HttpServer> http_server_;
@@ -176,7 +175,7 @@ Status Node::start_services() {
   return {};
 }
 
-/// The cached catalog and spooled downloads are written by their own threads, which a failed disk
+/// Spooled bodies and downloads are written by their own threads, which a failed disk
 /// can block. Every stored file survives a crash, so ending the process is safe.
 void Node::exit_if_disk_blocks_shutdown(const std::stop_token& stop_token) const {
   set_thread_name("exit-monitor");
