@@ -195,7 +195,7 @@ OPERATION_PAIRS = {
     ),
     "marine_heatwave": OperationPair(
         lambda query: query.marine_heatwave(
-            window_days=1, smoothing_days=1, max_gap_days=0
+            window_days=1, smoothing_days=1, max_gap_days=0, max_missing_days=0
         ).reduce_time("sum"),
         count_heatwave_days,
         input_form="series",

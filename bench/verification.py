@@ -68,9 +68,12 @@ def compute_mean_and_count(
 def select_cells(first_edge: float, spacing: float, bounds: list[float]) -> tuple[np.ndarray, Axis]:
     """Returns the indices and the axis of the cells of a regular, unbounded axis in `bounds`."""
     low, high = ((bound - first_edge) / spacing - 0.5 for bound in bounds)
-    indices = np.arange(np.ceil(low), np.floor(high) + 1, dtype=np.int64)
+    tolerance = min(1e-4 / spacing, 0.01)
+    indices = np.arange(np.ceil(low - tolerance), np.floor(high + tolerance) + 1, dtype=np.int64)
     lower_edges = first_edge + indices * spacing
-    return indices, Axis(lower_edges + spacing / 2, lower_edges, lower_edges + spacing, 1e-9)
+    return indices, Axis(
+        lower_edges + spacing / 2, lower_edges, lower_edges + spacing, 1e-9, (bounds[0], bounds[1])
+    )
 
 
 class MainJobReference:

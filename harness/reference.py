@@ -8,14 +8,18 @@ import dataclasses
 import warnings
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import cftime
 import netCDF4
 import numpy as np
 import scipy.sparse
 import xarray as xr
+from numpy.typing import ArrayLike
 
 from harness.cluster import JsonObject
+
+MASK_FUNCTIONS = {"abs": abs, "isnan": np.isnan, "where": lambda test, x, y: x if test else y}
 
 
 @dataclasses.dataclass
@@ -23,7 +27,26 @@ class Axis:
     centres: np.ndarray
     lower_edges: np.ndarray
     upper_edges: np.ndarray
+    # 2 ulp of the largest stored coordinate.
     overlap_tolerance: float
+    # The interval that target cells must overlap.
+    box_extent: tuple[float, float] = (-np.inf, np.inf)
+
+    def get_tolerances(self, target_width: ArrayLike = np.inf) -> np.ndarray:
+        """Returns the coordinate tolerance of each cell."""
+        widths = np.minimum(self.upper_edges - self.lower_edges, target_width)
+        return np.maximum(np.minimum(1e-4, widths / 100), self.overlap_tolerance)
+
+
+class MissingOperand(float):
+    """NaN that also passes through the operators that only integers have."""
+
+    def _propagate(self, *_: object) -> Any:
+        return self
+
+    __and__ = __rand__ = __or__ = __ror__ = __xor__ = __rxor__ = __invert__ = _propagate
+    __lshift__ = __rlshift__ = __rshift__ = __rrshift__ = _propagate
+    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = _propagate
 
 
 @dataclasses.dataclass
@@ -77,13 +100,15 @@ def select_axis(
         shifts = [720, 360, 0, -360, -720]
     # The smallest shift that puts a cell inside the bounds is assigned last.
     cell_shifts = np.full(centres.size, np.nan)
+    two_ulp = 2 * float(np.spacing(np.abs(stored).max()))
+    tolerances = Axis(centres, lower, upper, two_ulp).get_tolerances()
     for shift in shifts:
-        low, high = np.array([first - shift, last - shift]).astype(stored.dtype)
-        cell_shifts[(stored >= low) & (stored <= high)] = shift
+        distances = np.maximum(first - shift - centres, centres - (last - shift))
+        cell_shifts[distances <= tolerances] = shift
     indices = np.argsort(centres + cell_shifts)[: np.isfinite(cell_shifts).sum()]
     centres, lower, upper = ((values + cell_shifts)[indices] for values in (centres, lower, upper))
-    tolerance = 2 * float(np.spacing(np.abs(stored).max()))
-    return order[indices], Axis(centres, lower, upper, tolerance)
+    extent = (first, last) if first != last else (-np.inf, np.inf)
+    return order[indices], Axis(centres, lower, upper, two_ulp, extent)
 
 
 def read_field(paths: Sequence[Path], names: Sequence[str], query: JsonObject) -> Field:
@@ -102,7 +127,9 @@ def read_field(paths: Sequence[Path], names: Sequence[str], query: JsonObject) -
             ]
             time = file[time_name]
             calendar = getattr(time, "calendar", "standard")
-            for index, date in enumerate(cftime.num2date(time[:], time.units, calendar)):
+            has_bounds = getattr(time, "bounds", None) in file.variables
+            midpoints = file[time.bounds][:].mean(axis=1) if has_bounds else time[:]
+            for index, date in enumerate(cftime.num2date(midpoints, time.units, calendar)):
                 text = date.isoformat()
                 if first_date <= text and text[: len(last_date)] <= last_date:
                     steps.append((date, [array[index] for array in values]))
@@ -119,16 +146,22 @@ def get_magnitude(values: np.ndarray) -> float:
 
 
 def get_expression_names(expression: str) -> list[str]:
-    return [node.id for node in ast.walk(ast.parse(expression)) if isinstance(node, ast.Name)]
+    names = [node.id for node in ast.walk(ast.parse(expression)) if isinstance(node, ast.Name)]
+    return [name for name in names if name not in MASK_FUNCTIONS]
+
+
+def convert_operand(number: float) -> float:
+    if np.isnan(number):
+        return MissingOperand(number)
+    return int(number) if number.is_integer() else number
 
 
 def apply_mask(field: Field, parameters: JsonObject) -> Field:
     """Lets Python evaluate the expression, once per distinct combination of operands."""
     names = sorted(set(get_expression_names(parameters["keep"])))
     code = compile(parameters["keep"], "mask", "eval")
-    is_kept = np.all([~np.isnan(field.variables[name]) for name in names], axis=0)
-    operands = [field.variables[name][is_kept] for name in names]
-    keys = np.zeros(is_kept.sum(), np.int64)
+    operands = [field.variables[name].ravel() for name in names]
+    keys = np.zeros(operands[0].size, np.int64)
     for values in operands:
         distinct_values, codes = np.unique(values, return_inverse=True)
         keys = keys * distinct_values.size + codes
@@ -136,9 +169,9 @@ def apply_mask(field: Field, parameters: JsonObject) -> Field:
     outcomes = []
     for index in first_indices:
         numbers = [float(values[index]) for values in operands]
-        scope = [int(number) if number.is_integer() else number for number in numbers]
-        outcomes.append(bool(eval(code, dict(zip(names, scope, strict=True)))))
-    is_kept[is_kept.copy()] = np.array(outcomes, bool)[inverse]
+        scope = dict(zip(names, map(convert_operand, numbers), strict=True))
+        outcomes.append(bool(eval(code, dict(MASK_FUNCTIONS), scope)))
+    is_kept = np.array(outcomes, bool)[inverse].reshape(field.variables[names[0]].shape)
     masked = {name: np.where(is_kept, values, np.nan) for name, values in field.variables.items()}
     return dataclasses.replace(field, variables=masked)
 
@@ -149,8 +182,11 @@ def compute_overlaps(
     """Returns the fraction of each target cell that each source cell covers, and the targets."""
     span = (axis.upper_edges - axis.lower_edges).sum()
     is_whole_circle = is_longitude and abs(span - 360) < 1e-3
-    first_index = np.floor((axis.lower_edges[0] + axis.overlap_tolerance) / resolution + 0.5)
+    box_lower, box_upper = axis.box_extent
+    tolerance = axis.get_tolerances(resolution).min()
+    first_index = np.floor((axis.lower_edges[0] + tolerance) / resolution + 0.5)
     if is_whole_circle:
+        first_index = max(first_index, np.ceil((box_lower - tolerance) / resolution - 0.5))
         indices = first_index + np.arange(round(360 / resolution))
     else:
         indices = np.arange(first_index - 1, np.ceil(axis.upper_edges[-1] / resolution) + 1)
@@ -163,15 +199,19 @@ def compute_overlaps(
             return high - low
         return np.cos(np.radians(high + low) / 2) * np.sin(np.radians(high - low) / 2)
 
+    tolerances = axis.get_tolerances((upper - lower)[:, None])
     areas = np.zeros((indices.size, axis.centres.size))
     for shift in (-360, 0, 360) if is_whole_circle else (0,):
         low = np.maximum(lower[:, None], axis.lower_edges + shift)
         high = np.minimum(upper[:, None], axis.upper_edges + shift)
-        areas += np.where(high - low >= axis.overlap_tolerance, measure_area(low, high), 0)
-    is_target = areas.any(axis=1)
+        areas += np.where(high - low >= tolerances, measure_area(low, high), 0)
+    is_in_box = np.minimum(upper, box_upper) - np.maximum(lower, box_lower) >= tolerance
+    is_target = areas.any(axis=1) & (is_in_box | (box_upper - box_lower >= 360))
     lower, upper = lower[is_target], upper[is_target]
     fractions = scipy.sparse.csr_array(areas[is_target] / measure_area(lower, upper)[:, None])
-    return fractions, Axis((lower + upper) / 2, lower, upper, axis.overlap_tolerance)
+    return fractions, Axis(
+        (lower + upper) / 2, lower, upper, axis.overlap_tolerance, axis.box_extent
+    )
 
 
 def apply_regrid(field: Field, parameters: JsonObject) -> Field:

@@ -260,7 +260,7 @@ def test_queries_complete_when_their_plans_exceed_the_plan_pools(keep):
     queries = [
         {
             **LARGE_QUERY,
-            "box": {"lat": [0, 0.2], "lon": [index, 300 + index]},
+            "box": {"lat": [0, 0.25], "lon": [index, 300 + index]},
             "filters": [
                 {"name": "mask", "keep": keep},
                 {"name": "regrid", "resolution": 0.05},

@@ -82,7 +82,7 @@ def draw_filters(generator, is_whole_circle):
         elif "reduce_time" in names[:index]:
             parameters = {"keep": "sst_mean > 289.123456"}
         elif "regrid" in names[:index]:
-            parameters = {"keep": "quality_level > 2.34567 and sst < 300.98765"}
+            parameters = {"keep": "wind > 7.34567 and sst < 300.98765"}
         else:
             parameters = {"keep": generator.choice(MASKS)}
         filters.append({"name": name, **parameters})

@@ -1,5 +1,6 @@
 """Compares the spatial reducers and selections with xarray, NumPy and Shapely."""
 
+import itertools
 import json
 
 import numpy as np
@@ -15,6 +16,7 @@ SAMPLE_SEGMENT_SHAPES = {
     "tas_noleap_gaussian.nc": "5,20,50",
     "oisst_l4_20050101.nc": "1,250,500",
 }
+COORDINATE_TOLERANCE = 1e-4
 TRIANGLE = shapely.Polygon([(150.3, -30.1), (230.2, -22.4), (175.7, 41.3)])
 GEOMETRIES = {
     "across_the_antimeridian": TRIANGLE,
@@ -59,10 +61,10 @@ def compute_areas(source):
 
 def find_inside_cells(geometry, values):
     lon, lat = np.meshgrid(values.lon.astype(float), values.lat.astype(float))
-    # A centre is on the boundary if it is so at the precision of its stored type.
-    outline = geometry.buffer(2 * float(np.spacing(values.lon.values.max())), join_style="mitre")
+    offsets = (-COORDINATE_TOLERANCE, 0, COORDINATE_TOLERANCE)
     is_inside = [
-        shapely.intersects_xy(outline | geometry, lon + turn, lat) for turn in (-360, 0, 360)
+        shapely.intersects_xy(geometry, lon + turn + lon_offset, lat + lat_offset)
+        for turn, lon_offset, lat_offset in itertools.product((-360, 0, 360), offsets, offsets)
     ]
     return xr.DataArray(np.any(is_inside, axis=0), dims=("lat", "lon"))
 
@@ -81,8 +83,10 @@ def draw_positions(source, count):
     generator = np.random.default_rng(3)
     lat = generator.uniform(*source.values.lat.values[[0, -1]], count)
     lon = generator.uniform(-180, 360, count)
-    rows = np.abs(source.values.lat.values - lat[:, None]).argmin(axis=1)
-    columns = np.abs((source.values.lon.values - lon[:, None] + 180) % 360 - 180).argmin(axis=1)
+    # A tie within the tolerance goes to the northern or eastern cell.
+    north, east = (values[:, None] + COORDINATE_TOLERANCE for values in (lat, lon))
+    rows = np.abs(source.values.lat.values - north).argmin(axis=1)
+    columns = np.abs((source.values.lon.values - east + 180) % 360 - 180).argmin(axis=1)
     return lat, lon, rows, columns
 
 

@@ -6,7 +6,6 @@ import cftime
 import netCDF4
 import numpy as np
 import pytest
-import scipy.ndimage
 import xarray as xr
 from analysis_support import (
     SAMPLE_VARIABLES,
@@ -216,7 +215,7 @@ def test_duration_weights_come_from_the_bounds(cluster, samples_directory):
 @pytest.mark.parametrize("limit", [{"min_valid_fraction": 29 / 30}, {"min_count": 30}])
 def test_minimum_coverage_applies_to_each_period(daily, limit):
     months = daily.values.sel(time="2019").resample(time="MS")
-    sizes = xr.ones_like(daily.values.sel(time="2019")).resample(time="MS").sum()
+    sizes = months.count().time.dt.days_in_month
     is_covered = months.count() >= limit.get("min_count", sizes * 29 / 30)
 
     daily.assert_matches(
@@ -227,12 +226,20 @@ def test_minimum_coverage_applies_to_each_period(daily, limit):
     )
 
 
+def compute_rolling_mean(values, window, **options):
+    """Inserts the days that a daily series lacks."""
+    is_daily = np.diff(values.time.values).min().days == 1
+    complete = values.resample(time="D").mean() if is_daily else values
+    means = complete.rolling(time=window, **options).mean()
+    return means.sel(time=values.time, method="ffill")
+
+
 @pytest.mark.parametrize("center", [True, False])
 @pytest.mark.parametrize(("window", "min_count"), [(1, None), (4, None), (31, 20), (DAYS.size, 1)])
 def test_rolling_mean_matches_xarray(daily, window, min_count, center):
     daily.assert_matches(
         daily.select().rolling_mean(window, center=center, min_count=min_count),
-        values=daily.values.rolling(time=window, center=center, min_periods=min_count).mean(),
+        values=compute_rolling_mean(daily.values, window, center=center, min_periods=min_count),
     )
 
 
@@ -242,7 +249,9 @@ def test_anomaly_and_rolling_mean_in_every_calendar(source):
     source.assert_matches(
         query.anomaly("season"), anomaly=compute_anomaly(values, values, "season")
     )
-    source.assert_matches(query.rolling_mean(5), values=values.rolling(time=5, center=True).mean())
+    source.assert_matches(
+        query.rolling_mean(5), values=compute_rolling_mean(values, 5, center=True)
+    )
 
 
 @pytest.mark.parametrize("group_by", ["calendar_day", "month", "none"])
@@ -307,8 +316,8 @@ def compute_heatwave_days(values, baseline, percentile, window_days, smoothing_d
     ]
     thresholds = np.where(np.isnan(raw), np.nan, smooth)[find_calendar_days(values)]
     days = [(date - values.time.values[0]).days for date in values.time.values]
-    is_above = np.zeros((days[-1] + 1, *values.shape[1:]), bool)
-    is_above[days] = values > thresholds
+    is_above = np.full((days[-1] + 1, *values.shape[1:]), np.nan)
+    is_above[days] = np.where(np.isnan(values + thresholds), np.nan, values > thresholds)
     flags = np.apply_along_axis(mark_heatwaves, 0, is_above, **lengths)[days]
     return np.where(np.isnan(values + thresholds), np.nan, flags)
 
@@ -317,14 +326,19 @@ def compute_percentile(values, percentile):
     return np.nanpercentile(np.insert(values, 0, np.nan, axis=0), percentile, axis=0)
 
 
-def mark_heatwaves(is_above, min_duration_days, max_gap_days):
+def mark_heatwaves(is_above, min_duration_days, max_gap_days, max_missing_days=20):
+    """`is_above` is NaN on missing days."""
     flags = np.zeros(is_above.size)
     previous_end = -np.inf
-    for (run,) in scipy.ndimage.find_objects(scipy.ndimage.label(is_above)[0]):
-        if run.stop - run.start >= min_duration_days:
-            is_joined = run.start - previous_end <= max_gap_days
-            flags[previous_end if is_joined else run.start : run.stop] = 1
-            previous_end = run.stop
+    days = np.flatnonzero(is_above == 1)
+    is_break = (np.diff(np.cumsum(is_above == 0)[days]) > 0) | (
+        np.diff(days) > max_missing_days + 1
+    )
+    for run in np.split(days, np.flatnonzero(is_break) + 1):
+        if run.size >= min_duration_days:
+            is_joined = run[0] - previous_end <= max_gap_days
+            flags[previous_end if is_joined else run[0] : run[-1] + 1] = 1
+            previous_end = run[-1] + 1
     return flags
 
 
@@ -333,7 +347,8 @@ def mark_heatwaves(is_above, min_duration_days, max_gap_days):
     [
         {},
         {"percentile": 60, "window_days": 1, "smoothing_days": 1, "max_gap_days": 0},
-        {"percentile": 31.7, "min_duration_days": 2, "max_gap_days": 9},
+        {"percentile": 31.7, "min_duration_days": 2, "max_gap_days": 9, "max_missing_days": 1},
+        {"percentile": 50, "max_missing_days": 0},
     ],
 )
 def test_marine_heatwave_days_match_numpy(daily, definition):

@@ -37,6 +37,7 @@ class HeatwaveDefinition(Placement, total=False):
     smoothing_days: int
     min_duration_days: int
     max_gap_days: int
+    max_missing_days: int
 
 
 @runtime_checkable
@@ -73,7 +74,7 @@ class FilterMethods(abc.ABC):
         return self.filter("decode", **options)
 
     def mask(self, keep: str, **options: Unpack[Placement]) -> Self:
-        """Keeps the cells where the expression `keep` is true."""
+        """Keeps the cells where the expression `keep` is true. Missing operands act as NaN."""
         return self.filter("mask", keep=keep, **options)
 
     def derive(

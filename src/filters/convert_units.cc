@@ -1,6 +1,7 @@
 // The filter `convert_units`: linear conversion of decoded values.
 
 #include "filters/common/column_kernels.h"
+#include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 #include "grid/units.h"
@@ -75,7 +76,7 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
   for (const std::size_t index : variable_indices) {
     StreamVariable& variable = schema.variables[index];
     const Result<UnitConversion> conversion = find_variable_conversion(
-        variable, source_units.value_or(get_text_attribute(variable, "units")), target_units,
+        variable, source_units.value_or(get_comparable_units(variable.attributes)), target_units,
         is_difference);
     if (!conversion) {
       return make_error(conversion.error().code,
@@ -85,6 +86,9 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
     conversions.push_back({index, *conversion});
     variable = make_computed_variable(variable);
     variable.attributes["units"] = target_units;
+    if (is_difference) {
+      set_scale_kind(variable, *is_difference ? ScaleKind::difference : ScaleKind::on_scale);
+    }
   }
   return std::make_unique<ConvertUnitsPlan>(std::move(schema), std::move(conversions));
 }

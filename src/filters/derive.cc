@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 #include "filters/expression/compiler.h"
 #include "filters/expression/evaluator.h"
 #include "filters/expression/parser.h"
 #include "filters/expression/program_builder.h"
+#include "filters/expression/scale_kind.h"
 #include "filters/registry.h"
 
 namespace nearcut {
@@ -107,8 +109,8 @@ Result<std::unique_ptr<FilterPlan>> create_derive_plan(const FilterArguments& ar
   StreamVariable variable{.name = parameters.get_required<std::string>("variable"),
                           .is_output = parameters.get_optional<bool>("output").value_or(true)};
   const auto text = parameters.get_required<std::string>("expression");
-  variable.attributes["long_name"] =
-      parameters.get_optional<std::string>("long_name").value_or(text);
+  const auto long_name = parameters.get_optional<std::string>("long_name");
+  variable.attributes["long_name"] = long_name.value_or(text);
   if (const auto units = parameters.get_optional<std::string>("units")) {
     variable.attributes["units"] = *units;
   }
@@ -118,6 +120,14 @@ Result<std::unique_ptr<FilterPlan>> create_derive_plan(const FilterArguments& ar
   NEARCUT_RETURN_IF_ERROR(check_derived_name(variable.name, schema.grid));
   NEARCUT_ASSIGN_OR_RETURN(const ExpressionProgram program, compile_expression(text, schema));
   set_result_types(program, schema, variable);
+  // A name such as "anomaly" decides for `sst - 300`. The default long_name must not decide.
+  if (is_temperature_difference(program, schema)) {
+    set_scale_kind(variable, ScaleKind::difference);
+  } else {
+    set_scale_kind(variable,
+                   infer_scale_kind({.name = variable.name,
+                                     .attributes = {{"long_name", long_name.value_or("")}}}));
+  }
   const std::size_t index =
       std::ranges::find(schema.variables, variable.name, &StreamVariable::name) -
       schema.variables.begin();

@@ -1,6 +1,7 @@
 // The filter `difference`: one variable less another, which usually comes from a second dataset.
 
 #include "filters/common/column_kernels.h"
+#include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 #include "grid/units.h"
@@ -69,8 +70,8 @@ class DifferencePlan final : public FilterPlan {
 
 Result<UnitConversion> find_operand_conversion(const StreamVariable& variable,
                                                const StreamVariable& other) {
-  const std::string units = get_text_attribute(variable, "units");
-  const std::string other_units = get_text_attribute(other, "units");
+  const std::string units = get_comparable_units(variable.attributes);
+  const std::string other_units = get_comparable_units(other.attributes);
   if (units.empty() || other_units.empty() || are_units_equal(units, other_units)) {
     return UnitConversion();
   }
@@ -91,7 +92,13 @@ Result<std::unique_ptr<FilterPlan>> create_difference_plan(const FilterArguments
   StreamVariable& variable = schema.variables[pair.variable_index];
   NEARCUT_ASSIGN_OR_RETURN(const UnitConversion conversion,
                            find_operand_conversion(variable, schema.variables[pair.other_index]));
-  variable = make_difference_variable(make_related_variable(variable, "difference", "difference"));
+  // A temperature less its bias is still a temperature.
+  const bool keeps_scale =
+      infer_scale_kind(schema.variables[pair.other_index]) == ScaleKind::difference;
+  variable = make_related_variable(variable, "difference", "difference");
+  if (!keeps_scale) {
+    set_scale_kind(variable, ScaleKind::difference);
+  }
   variable.is_output = true;
   return std::make_unique<DifferencePlan>(std::move(schema), DifferenceSettings{pair, conversion});
 }

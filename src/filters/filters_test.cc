@@ -87,11 +87,12 @@ TEST(MaskTest, ReportsOnlyConstraintsThatTheConditionImplies) {
   EXPECT_THAT(get_constraints("flags >= 4 and 1 <= v <= 2"),
               ElementsAre(FieldsAre(0, 1, 2, true), FieldsAre(1, 4, kInfinity, true)));
   EXPECT_THAT(get_constraints("flags == 2 or flags == 5"), ElementsAre(FieldsAre(1, 2, 5, false)));
-  EXPECT_THAT(get_constraints("not flags >= 4"),
+  EXPECT_THAT(get_constraints("flags * 2 >= 4"),
               ElementsAre(FieldsAre(1, -kInfinity, kInfinity, false)));
-  EXPECT_THAT(get_constraints("flags >= 4 or v >= 1"),
-              ElementsAre(FieldsAre(0, -kInfinity, kInfinity, false),
-                          FieldsAre(1, -kInfinity, kInfinity, false)));
+  for (const char* keep :
+       {"not flags >= 4", "flags >= 4 or v >= 1", "flags != 4", "isnan(v)", "isnan(v + 1)"}) {
+    EXPECT_TRUE(get_constraints(keep).empty()) << keep;
+  }
 }
 
 void append_two_pass_statistics(std::vector<double> samples, TestResult& statistics) {
@@ -158,7 +159,9 @@ TEST(ReduceTimeTest, DescribesItsOutputs) {
   EXPECT_FALSE(chain.get_schema().grid.time->is_dimension);
   EXPECT_THAT(chain.get_schema().grid.time->upper_bounds, ElementsAre(4 * 86400));
   EXPECT_EQ(chain.get_variable("v_var").attributes,
-            (Attributes{{"cell_methods", "time: variance"}, {"units", "(m s-1)^2"}}));
+            (Attributes{{"cell_methods", "time: variance"},
+                        {"units", "(m s-1)^2"},
+                        {"units_metadata", "temperature: difference"}}));
   EXPECT_EQ(get_text_attribute(chain.get_variable("v_count"), "units"), "1");
   EXPECT_EQ(chain.get_variable("v_count").output_type, DataType::int32);
   EXPECT_EQ(chain.get_variable("flags_mean").output_type, DataType::float32);

@@ -6,6 +6,7 @@
 
 #include "filters/common/gather.h"
 #include "filters/registry.h"
+#include "grid/coordinates.h"
 
 namespace nearcut {
 namespace {
@@ -15,8 +16,9 @@ Result<std::int64_t> find_level(const Axis& axis, double value, bool accepts_nea
   const auto nearest = std::ranges::min_element(
       axis.values, {}, [&](double level) { return std::abs(level - value); });
   const bool is_float32 = axis.stored_type == DataType::float32;
-  if (accepts_nearest || *nearest == (is_float32 ? static_cast<float>(value) : value)) {
-    return nearest - axis.values.begin();
+  if (const std::int64_t index = nearest - axis.values.begin();
+      accepts_nearest || std::abs(*nearest - value) <= get_level_tolerance(axis, index)) {
+    return index;
   }
   return make_error(
       ErrorCode::invalid_argument,

@@ -57,9 +57,10 @@ class MaskPlan final : public FilterPlan {
   std::vector<ValueConstraint> get_value_constraints() const override {
     std::vector<ValueConstraint> constraints;
     for (const std::size_t variable_index : condition_.list_variable_indices()) {
-      const ValueRange range = condition_.get_implied_range(variable_index);
-      constraints.push_back({variable_index, range.inclusive_min, range.inclusive_max,
-                             condition_.uses_only_implied_range(variable_index)});
+      if (const auto range = condition_.get_implied_range(variable_index)) {
+        constraints.push_back({variable_index, range->inclusive_min, range->inclusive_max,
+                               condition_.uses_only_implied_range(variable_index)});
+      }
     }
     return constraints;
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/json.h"
+#include "grid/box.h"
 #include "stream/filter.h"
 
 namespace nearcut {
@@ -22,6 +23,12 @@ struct FilterArguments {
   /// Outlives the FilterPlan.
   const Schema& input_schema;
   const DatasetResolver& resolve_dataset;
+  /// The box that selected the input.
+  Box box = {};
+  /// The dataset's time axis, if that of the input is a range of it.
+  const Axis* dataset_time = nullptr;
+  /// Asks `regrid` for the columns of filters/regrid/coverage.h.
+  bool needs_coverage = false;
 };
 
 struct FilterDefinition {

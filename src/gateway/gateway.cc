@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "formats/result/output_attributes.h"
 #include "gateway/query_reports.h"
 #include "gateway/request_planner.h"
 #include "gateway/stored_sizes.h"
@@ -205,6 +206,9 @@ class QueryRun {
         describe_result({report_.job_id, plan.computation_id, plan.pinned_versions, plan.query_text,
                          dataset.name, dataset.uuid, dataset.version},
                         plan.result_schema, tiling.time_edges, tiling.lat_edges, tiling.lon_edges));
+    for (const Source& source : plan.sources) {
+      add_provenance_attributes(source.scan.dataset->attributes, description.attributes);
+    }
     return sink_.accept_description(std::move(description));
   }
 

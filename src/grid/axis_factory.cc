@@ -88,4 +88,20 @@ double compute_overlap_tolerance(const std::vector<double>& stored_values, DataT
   return std::ldexp(2 * epsilon, std::ilogb(max_magnitude));
 }
 
+double get_coordinate_tolerance(const Axis& axis, double cell_width) {
+  // Coordinates whose decimal forms differ by exactly 1e-4 are distinct, however they round.
+  constexpr double kMaxNoiseDegrees = 1e-4 - 1e-12;
+  constexpr double kMaxNoiseFraction = 0.01;
+  return std::max(axis.overlap_tolerance,
+                  std::min(kMaxNoiseDegrees, kMaxNoiseFraction * cell_width));
+}
+
+double get_coordinate_tolerance(const Axis& axis) {
+  double width = kFullCircle;
+  for (std::size_t index = 0; index < axis.lower_bounds.size(); ++index) {
+    width = std::min(width, axis.upper_bounds[index] - axis.lower_bounds[index]);
+  }
+  return get_coordinate_tolerance(axis, width);
+}
+
 }  // namespace nearcut

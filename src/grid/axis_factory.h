@@ -25,4 +25,11 @@ namespace nearcut {
 [[nodiscard]] double compute_overlap_tolerance(const std::vector<double>& stored_values,
                                                DataType stored_type);
 
+/// Returns the distance in degrees below which two latitudes or longitudes are equal: 1e-4 or 1% of
+/// `cell_width`, whichever is less, but at least 2 ulp of the largest stored coordinate of `axis`.
+[[nodiscard]] double get_coordinate_tolerance(const Axis& axis, double cell_width);
+
+/// Returns the tolerance for the narrowest cell of `axis`.
+[[nodiscard]] double get_coordinate_tolerance(const Axis& axis);
+
 }  // namespace nearcut

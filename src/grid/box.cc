@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/text.h"
+#include "grid/axis_factory.h"
+#include "grid/coordinates.h"
 
 namespace nearcut {
 namespace {
@@ -14,8 +17,16 @@ constexpr double kMaxLongitudeBound = 1e6;
 /// Covers the float64 rounding of a decimal longitude that is written in the other convention.
 constexpr double kConventionTolerance = 2e-13;
 
-double round_to_stored_precision(const Axis& axis, double value) {
-  return axis.stored_type == DataType::float32 ? static_cast<float>(value) : value;
+double get_cell_tolerance(const Axis& axis, std::int64_t index) {
+  return get_coordinate_tolerance(axis, axis.upper_bounds[index] - axis.lower_bounds[index]);
+}
+
+/// Returns the first index of `axis` for which `is_before` is false.
+template <typename Predicate>
+std::int64_t find_partition_index(const Axis& axis, const Predicate& is_before) {
+  const auto indices = std::views::iota(std::int64_t{0}, axis.size());
+  return static_cast<std::int64_t>(std::ranges::partition_point(indices, is_before) -
+                                   indices.begin());
 }
 
 std::string format_coordinate(const Axis& axis, double value) {
@@ -42,60 +53,75 @@ std::string describe_extent(const Grid& grid) {
 
 /// An empty string leaves that end of the range open.
 Result<IndexRange> find_time_range(const Grid& grid, const std::array<std::string, 2>& bounds) {
-  const std::vector<double>& values = grid.time->values;
-  IndexRange range{0, grid.time->size()};
-  if (!bounds[0].empty()) {
-    NEARCUT_ASSIGN_OR_RETURN(const TimePeriod first, parse_time_period(grid.calendar, bounds[0]));
-    range.begin = std::ranges::lower_bound(values, first.inclusive_min) - values.begin();
+  const Axis& time = *grid.time;
+  const auto find_steps = [&](TimePeriod period, const auto& get_time) {
+    const auto count_steps_before = [&](double limit) {
+      return find_partition_index(time,
+                                  [&](std::int64_t step) { return get_time(time, step) < limit; });
+    };
+    return IndexRange{count_steps_before(period.inclusive_min),
+                      count_steps_before(period.exclusive_max)};
+  };
+  const auto get_coordinate = [](const Axis& axis, std::int64_t step) { return axis.values[step]; };
+  bool are_bounds_coordinates = true;
+  for (const std::string& bound : bounds) {
+    if (!bound.empty()) {
+      NEARCUT_ASSIGN_OR_RETURN(const TimePeriod period, parse_time_period(grid.calendar, bound));
+      are_bounds_coordinates &= period.exclusive_max - period.inclusive_min < kSecondsPerDay &&
+                                !find_steps(period, get_coordinate).empty();
+    }
   }
-  if (!bounds[1].empty()) {
-    NEARCUT_ASSIGN_OR_RETURN(const TimePeriod last, parse_time_period(grid.calendar, bounds[1]));
-    range.end = std::ranges::lower_bound(values, last.exclusive_max) - values.begin();
+  NEARCUT_ASSIGN_OR_RETURN(const TimePeriod extent, parse_time_bounds(grid.calendar, bounds));
+  const IndexRange labelled = find_steps(extent, get_coordinate);
+  const IndexRange centred = find_steps(extent, get_step_midpoint);
+  // "2020-01-01" names the monthly mean that has this coordinate.
+  const bool names_longer_step =
+      centred.empty() && labelled.size() == 1 &&
+      extent.exclusive_max - extent.inclusive_min <
+          (time.upper_bounds[labelled.begin] - time.lower_bounds[labelled.begin]) / 2;
+  return are_bounds_coordinates || names_longer_step ? labelled : centred;
+}
+
+/// Accepts `bounds` in either order.
+IndexRange find_coordinate_range(const Axis& axis, const Bounds& bounds,
+                                 double (*get_tolerance)(const Axis&, std::int64_t)) {
+  const auto is_selected = [&](std::int64_t index) {
+    const double tolerance = get_tolerance(axis, index);
+    return std::ranges::min(bounds) - axis.values[index] <= tolerance &&
+           axis.values[index] - std::ranges::max(bounds) <= tolerance;
+  };
+  IndexRange range;
+  while (range.begin < axis.size() && !is_selected(range.begin)) {
+    ++range.begin;
+  }
+  range.end = range.begin;
+  while (range.end < axis.size() && is_selected(range.end)) {
+    ++range.end;
   }
   return range;
 }
 
-/// Accepts `bounds` in either order.
-IndexRange find_coordinate_range(const Axis& axis, const Bounds& bounds) {
-  const double first = round_to_stored_precision(axis, bounds[0]);
-  const double second = round_to_stored_precision(axis, bounds[1]);
-  const auto is_selected = [&](double value) {
-    return (first <= value && value <= second) || (second <= value && value <= first);
-  };
-  const auto begin = std::ranges::find_if(axis.values, is_selected);
-  const auto end = std::find_if_not(begin, axis.values.end(), is_selected);
-  return {begin - axis.values.begin(), end - axis.values.begin()};
-}
-
-/// Compares the longitude `value` + 360 * `turn` with `bound`, at the stored precision.
-std::partial_ordering compare_longitude(const Axis& axis, double value, std::int64_t turn,
+/// Compares the centre of cell `index`, plus 360 * `turn`, with `bound`.
+std::partial_ordering compare_longitude(const Axis& axis, std::int64_t index, std::int64_t turn,
                                         double bound) {
-  const auto is_equal = [&](double stored_value, std::int64_t stored_turn) {
-    const double stored_bound = bound - kFullCircle * static_cast<double>(stored_turn);
-    return std::abs(round_to_stored_precision(axis, stored_bound) - stored_value) <=
-           (turn == 0 ? 0 : kConventionTolerance);
-  };
-  // Ingest adds 360 to the cells that follow a seam inside the axis.
-  if (is_equal(value, turn) || (value >= 180 && is_equal(value - kFullCircle, turn + 1))) {
-    return std::partial_ordering::equivalent;
-  }
-  return value <=> bound - kFullCircle * static_cast<double>(turn);
+  const double distance = axis.values[index] - (bound - kFullCircle * static_cast<double>(turn));
+  return std::abs(distance) <= std::max(get_cell_tolerance(axis, index), kConventionTolerance)
+             ? std::partial_ordering::equivalent
+             : distance <=> 0;
 }
 
 /// Returns the cells whose centre equals `bound` on the axis repeated around the circle, where
 /// index i + size is 360 degrees east of index i. An empty range marks the position of `bound`.
 IndexRange locate_longitude(const Axis& axis, double bound) {
   auto turn = static_cast<std::int64_t>(std::floor((bound - axis.values.front()) / kFullCircle));
-  const auto is_west = [&](double value) {
-    return compare_longitude(axis, value, turn, bound) < 0;
-  };
-  auto cell = std::ranges::partition_point(axis.values, is_west);
-  if (cell == axis.values.end()) {
-    cell = axis.values.begin();
+  std::int64_t cell = find_partition_index(
+      axis, [&](std::int64_t index) { return compare_longitude(axis, index, turn, bound) < 0; });
+  if (cell == axis.size()) {
+    cell = 0;
     ++turn;
   }
-  const std::int64_t index = turn * axis.size() + (cell - axis.values.begin());
-  return {index, index + (compare_longitude(axis, *cell, turn, bound) == 0 ? 1 : 0)};
+  const std::int64_t index = turn * axis.size() + cell;
+  return {index, index + (compare_longitude(axis, cell, turn, bound) == 0 ? 1 : 0)};
 }
 
 /// Returns indices on the repeated axis of locate_longitude().
@@ -173,9 +199,11 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
 Result<Selection> select_box(const Grid& grid, const Box& box) {
   const auto find_times = [&](const auto& bounds) { return find_time_range(grid, bounds); };
   const auto find_levels = [&](Bounds bounds) {
-    return find_coordinate_range(*grid.level, bounds);
+    return find_coordinate_range(*grid.level, bounds, get_level_tolerance);
   };
-  const auto find_rows = [&](Bounds bounds) { return find_coordinate_range(*grid.lat, bounds); };
+  const auto find_rows = [&](Bounds bounds) {
+    return find_coordinate_range(*grid.lat, bounds, get_cell_tolerance);
+  };
   const auto find_columns = [&](Bounds bounds) { return find_longitude_range(*grid.lon, bounds); };
 
   Selection selection;

@@ -8,6 +8,7 @@ Result<std::optional<BaselineExtension>> BaselineExtension::create_extension(
     const Grid& dataset_grid, const Box& box, const DateBounds& baseline) {
   NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset_grid, box));
   NEARCUT_ASSIGN_OR_RETURN(const IndexRange steps, find_baseline_steps(dataset_grid, baseline));
+  NEARCUT_RETURN_IF_ERROR(check_baseline_extent(dataset_grid, baseline));
   if (!box.time || intersect_ranges(steps, selection.time) == steps) {
     return std::nullopt;
   }
@@ -16,6 +17,17 @@ Result<std::optional<BaselineExtension>> BaselineExtension::create_extension(
   extension.extended_box_ = box;
   extension.extended_box_.time = {(steps.begin < selection.time.begin ? baseline : *box.time)[0],
                                   (steps.end > selection.time.end ? baseline : *box.time)[1]};
+  // A pair of coordinates selects by coordinate, but one of them next to a date selects by
+  // midpoint.
+  NEARCUT_ASSIGN_OR_RETURN(const IndexRange extended,
+                           find_baseline_steps(dataset_grid, extension.extended_box_.time));
+  const IndexRange needed{std::min(steps.begin, selection.time.begin),
+                          std::max(steps.end, selection.time.end)};
+  if (extended != needed) {
+    extension.extended_box_.time = {
+        format_time_value(dataset_grid.calendar, dataset_grid.time->values[needed.begin]),
+        format_time_value(dataset_grid.calendar, dataset_grid.time->values[needed.end - 1])};
+  }
   extension.box_step_count_ = time.size();
   extension.midpoints_ = {get_step_midpoint(time, 0), get_step_midpoint(time, time.size() - 1)};
   return extension;

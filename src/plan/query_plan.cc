@@ -6,7 +6,9 @@
 
 #include "base/hash.h"
 #include "base/text.h"
+#include "filters/regrid/coverage.h"
 #include "plan/baseline_extension.h"
+#include "plan/chain_rules.h"
 #include "plan/query.h"
 #include "plan/sources.h"
 #include "plan/tiling.h"
@@ -17,26 +19,8 @@ namespace {
 
 /// Increase this when a change to a filter, the tiling or the result frames can alter a result's
 /// bytes: cursors and nodes of different kernel versions then refuse each other.
-constexpr int kKernelVersion = 2;
+constexpr int kKernelVersion = 3;
 constexpr std::int64_t kMaxCopyCount = 10000;
-
-/// An element of the query's "filters".
-struct FilterRequest {
-  FilterDefinition definition;
-  JsonObjectReader parameters;
-  Placement placement = Placement::automatic;
-  std::int64_t copy_count = 0;
-  std::vector<std::string> referenced_names;
-  std::optional<DateBounds> baseline;
-};
-
-std::vector<std::string> get_variable_names(const Schema& schema) {
-  std::vector<std::string> names;
-  for (const StreamVariable& variable : schema.variables) {
-    names.push_back(variable.name);
-  }
-  return names;
-}
 
 Schema project_schema(const Schema& schema, const std::vector<std::size_t>& columns) {
   Schema projected = schema;
@@ -47,7 +31,7 @@ Schema project_schema(const Schema& schema, const std::vector<std::size_t>& colu
   return projected;
 }
 
-/// Returns the columns that are outputs or that one of `consumers` mentions.
+/// Returns the columns that are outputs or coverages, or that one of `consumers` mentions.
 std::vector<std::size_t> get_needed_columns(const Schema& schema,
                                             std::span<const FilterRequest> consumers) {
   const std::vector<std::string> names = get_variable_names(schema);
@@ -61,7 +45,8 @@ std::vector<std::size_t> get_needed_columns(const Schema& schema,
   }
   std::vector<std::size_t> columns;
   for (std::size_t column = 0; column < names.size(); ++column) {
-    if (is_referenced[column] || schema.variables[column].is_output) {
+    if (is_referenced[column] || schema.variables[column].is_output ||
+        is_coverage_column(schema.variables[column])) {
       columns.push_back(column);
     }
   }
@@ -90,31 +75,34 @@ void order_placements(std::vector<Stage>& stages) {
   }
 }
 
-/// Passes the constraints of the filters that directly follow `decode` to the readers.
-void push_down_constraints(QueryPlan& plan) {
+/// Passes the constraints of the masks that directly follow `decode` to the readers.
+void push_down_constraints(std::span<const FilterRequest> filters, QueryPlan& plan) {
   std::vector<std::pair<ScanRequest*, std::size_t>> scan_by_column;
   for (Source& source : plan.sources) {
     for (std::size_t index = 0; index < source.scan.variable_indices.size(); ++index) {
       scan_by_column.emplace_back(&source.scan, index);
     }
   }
-  for (const Stage& stage : std::span(plan.stages).subspan(1)) {
-    const std::vector<ValueConstraint> constraints = stage.plan->get_value_constraints();
-    if (constraints.empty()) {
-      return;
-    }
+  const Schema& source_schema = *plan.stages.front().input_schema;
+  std::vector<bool> is_read_by_earlier_mask(scan_by_column.size());
+  for (std::size_t index = 1; index < filters.size() && plan.stages[index].name == "mask";
+       ++index) {
+    const Stage& stage = plan.stages[index];
     const std::vector<std::size_t>& later_columns =
         &stage == &plan.stages.back() ? plan.result_columns : (&stage + 1)->input_columns;
-    for (ValueConstraint constraint : constraints) {
-      const std::string& name = stage.input_schema->variables[constraint.variable_index].name;
-      const auto [scan, index] =
-          scan_by_column[*find_variable(*plan.stages.front().input_schema, name)];
-      constraint.is_only_use =
-          constraint.is_only_use &&
-          std::ranges::count(later_columns, constraint.variable_index) == 0 &&
-          std::ranges::count(scan->constraints, index, &ValueConstraint::variable_index) == 0;
-      constraint.variable_index = index;
+    for (ValueConstraint constraint : stage.plan->get_value_constraints()) {
+      const std::size_t column = *find_variable(
+          source_schema, stage.input_schema->variables[constraint.variable_index].name);
+      const auto [scan, scan_index] = scan_by_column[column];
+      constraint.is_only_use = constraint.is_only_use && !is_read_by_earlier_mask[column] &&
+                               std::ranges::count(later_columns, constraint.variable_index) == 0;
+      constraint.variable_index = scan_index;
       scan->constraints.push_back(constraint);
+    }
+    for (const std::string& name : filters[index].referenced_names) {
+      is_read_by_earlier_mask[*find_variable(
+          source_schema,
+          stage.input_schema->variables[*find_variable(*stage.input_schema, name)].name)] = true;
     }
   }
 }
@@ -134,7 +122,7 @@ class Planner {
     NEARCUT_RETURN_IF_ERROR(plan_stages(query));
     NEARCUT_RETURN_IF_ERROR(plan_result(query));
     order_placements(plan_.stages);
-    push_down_constraints(plan_);
+    push_down_constraints(filters_, plan_);
     choose_tiling(plan_);
     plan_.computation_id = compute_identity(document);
     return std::make_shared<const QueryPlan>(std::move(plan_));
@@ -258,6 +246,7 @@ class Planner {
   }
 
   Status plan_stages(Query query) {
+    const Box requested_box = query.box;
     NEARCUT_RETURN_IF_ERROR(include_baseline(query.dataset_name, query.box));
     const DatasetResolver resolver = [this](const std::string& name) {
       return resolve_dataset(name);
@@ -266,6 +255,7 @@ class Planner {
     for (const FilterRequest& filter : std::span(filters_).subspan(1)) {
       std::ranges::copy(filter.referenced_names, std::back_inserter(request.referenced_names));
       request.outputs_referenced_flags &= filter.definition.name == "mask";
+      request.averages_variables |= is_averaging_filter(filter);
     }
     NEARCUT_ASSIGN_OR_RETURN(const Schema source_schema,
                              plan_sources(query, request, resolver, plan_));
@@ -273,7 +263,10 @@ class Planner {
       plan_.selected_bytes =
           plan_.selected_bytes / source_schema.grid.time->size() * extension_->get_box_step_count();
     }
+    NEARCUT_RETURN_IF_ERROR(check_flag_order(filters_, source_schema));
+    filters_.front().referenced_names = get_variable_names(source_schema);
     const Schema* schema = &source_schema;
+    const Axis* dataset_time = plan_.sources.front().scan.dataset->grid.time.get();
     for (std::size_t index = 0; index < filters_.size(); ++index) {
       FilterRequest& filter = filters_[index];
       Stage stage{.name = filter.definition.name,
@@ -282,9 +275,15 @@ class Planner {
       stage.input_columns = get_needed_columns(*schema, std::span(filters_).subspan(index));
       stage.input_schema =
           std::make_shared<const Schema>(project_schema(*schema, stage.input_columns));
+      NEARCUT_RETURN_IF_ERROR(check_averaged_directions(filter, *stage.input_schema));
+      NEARCUT_ASSIGN_OR_RETURN(const bool needs_coverage, needs_coverage_columns(filters_, index));
       auto filter_plan =
-          filter.definition.create_plan({filter.parameters, *stage.input_schema, resolver});
+          filter.definition.create_plan({filter.parameters, *stage.input_schema, resolver,
+                                         query.box, dataset_time, needs_coverage});
       if (!filter_plan) {
+        if (index > 0 && stage.input_columns.empty()) {
+          NEARCUT_RETURN_IF_ERROR(check_output_names(query));
+        }
         const bool has_all_variables =
             std::ranges::all_of(filter.referenced_names, [&](const std::string& name) {
               return find_variable(*stage.input_schema, name).has_value();
@@ -294,8 +293,13 @@ class Planner {
       }
       stage.plan = *std::move(filter_plan);
       schema = &stage.plan->get_output_schema();
-      if (extension_ && schema->grid.time != stage.input_schema->grid.time) {
-        extension_->align_with_axis(*schema->grid.time);
+      if (stage.name == "crop_time") {
+        query.box = requested_box;
+      } else if (schema->grid.time != stage.input_schema->grid.time) {
+        dataset_time = nullptr;
+        if (extension_) {
+          extension_->align_with_axis(*schema->grid.time);
+        }
       }
       if (schema->variables.size() > kMaxVariableCount) {
         return make_error(ErrorCode::invalid_argument,
@@ -319,15 +323,30 @@ class Planner {
     return error;
   }
 
-  Status plan_result(const Query& query) {
-    const Schema& schema = plan_.stages.back().plan->get_output_schema();
+  /// Requires that the dataset has each of the query's "variables", or that a stage creates it.
+  Status check_output_names(const Query& query) const {
+    std::vector<std::string> valid_names =
+        get_stored_variable_names(*plan_.sources.front().scan.dataset);
+    for (const StreamVariable& variable : plan_.stages.back().plan->get_output_schema().variables) {
+      if (variable.is_output && !find_name(valid_names, variable.name)) {
+        valid_names.push_back(variable.name);
+      }
+    }
     for (const std::string& name : query.variable_names) {
       if (std::ranges::none_of(plan_.stages, [&](const Stage& stage) {
             return find_variable(stage.plan->get_output_schema(), name).has_value();
           })) {
-        return tl::make_unexpected(add_dataset_variables(find_variable(schema, name).error()));
+        return make_error(ErrorCode::invalid_argument,
+                          "unknown variable '{}' in dataset '{}'; valid variables: {}", name,
+                          query.dataset_name, join_names(valid_names));
       }
     }
+    return {};
+  }
+
+  Status plan_result(const Query& query) {
+    NEARCUT_RETURN_IF_ERROR(check_output_names(query));
+    const Schema& schema = plan_.stages.back().plan->get_output_schema();
     plan_.result_columns = get_needed_columns(schema, {});
     if (plan_.result_columns.empty()) {
       return make_error(ErrorCode::invalid_argument,

@@ -15,6 +15,8 @@ namespace {
 
 using testing::HasSubstr;
 
+constexpr std::string_view kValueMask = R"({"name": "mask", "keep": "not sst < 290"})";
+constexpr std::string_view kIntegral = R"({"name": "reduce_space", "statistics": ["sum"]})";
 constexpr std::string_view kMask = R"({"name": "mask", "keep": "quality_level >= 4"})";
 constexpr std::string_view kRegrid = R"({"name": "regrid", "resolution": 7.2})";
 constexpr std::string_view kReduce = R"({"name": "reduce_time", "statistics": ["mean", "std"]})";
@@ -137,7 +139,8 @@ Frames compute_result_segment(const QueryPlan& plan, std::int64_t segment_id,
 TEST(ExecutorTest, EveryOrderAndCutGivesTheSameFramesWithinDeclaredMemory) {
   for (const auto& order : {std::vector{kMask, kRegrid, kReduce},
                             {kMask, kReduce, kRegrid},
-                            {kRegrid, kMask, kReduce},
+                            {kMask, kRegrid, kValueMask, kReduce},
+                            {kMask, kRegrid, kIntegral},
                             {kMask, kRegrid}}) {
     const auto plan = plan_query(make_query(order), make_small_catalog()).value();
     for (std::int64_t segment_id = 0; segment_id < plan->result_tiling.get_tile_count();

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "filters/common/quantity.h"
 #include "filters/time/periods.h"
 #include "filters/time/time_axis.h"
 
@@ -54,18 +55,27 @@ Source make_source(std::shared_ptr<const Dataset> dataset, const Selection& sele
           selection.lon.begin};
 }
 
+StreamVariable describe_stored_variable(const DatasetVariable& stored) {
+  const bool keeps_type = stored.is_flag || stored.stored_type == DataType::float64;
+  return {.name = stored.name,
+          .column_type = stored.stored_type,
+          .output_type = keeps_type ? stored.stored_type : DataType::float32,
+          .attributes = stored.attributes,
+          .stored_variable = &stored};
+}
+
 void add_variable(Source& source, std::size_t variable_index, std::string name, bool is_output,
                   Schema& schema) {
-  const DatasetVariable& stored = source.scan.dataset->variables[variable_index];
-  const bool keeps_type = stored.is_flag || stored.stored_type == DataType::float64;
   source.scan.variable_indices.push_back(variable_index);
-  schema.variables.push_back({.name = std::move(name),
-                              .column_type = stored.stored_type,
-                              .output_type = keeps_type ? stored.stored_type : DataType::float32,
-                              .is_output = is_output,
-                              .attributes = stored.attributes,
-                              .stored_variable = &stored,
-                              .stored_time_offset = source.time_offset});
+  StreamVariable& variable = schema.variables.emplace_back(
+      describe_stored_variable(source.scan.dataset->variables[variable_index]));
+  variable.name = std::move(name);
+  variable.is_output = is_output;
+  variable.stored_time_offset = source.time_offset;
+}
+
+bool is_second_dataset_reference(const std::string& reference) {
+  return reference.find(':') != std::string::npos;
 }
 
 Status add_primary_variables(const Query& query, const SourceVariableRequest& request,
@@ -92,14 +102,29 @@ Status add_primary_variables(const Query& query, const SourceVariableRequest& re
   for (std::size_t index = 0; index < names.size(); ++index) {
     const bool is_auxiliary = is_referenced[index] && dataset.variables[index].is_flag &&
                               !request.outputs_referenced_flags && names.size() > 1;
-    if (query.variable_names.empty() || is_referenced[index]) {
-      add_once(index, query.variable_names.empty() && !is_auxiliary);
+    const bool is_output =
+        query.variable_names.empty() && !is_auxiliary &&
+        !(request.averages_variables &&
+          is_categorical_variable(describe_stored_variable(dataset.variables[index])));
+    if (is_output || is_referenced[index]) {
+      add_once(index, is_output);
     }
   }
-  if (schema.variables.empty()) {
-    return make_unknown_variable_error(dataset, query.variable_names.front());
+  if (!schema.variables.empty()) {
+    return {};
   }
-  return {};
+  if (std::ranges::any_of(request.referenced_names, is_second_dataset_reference)) {
+    // Tasks follow the segments of the query's dataset, so they read one of its variables.
+    add_once(0, /*is_output=*/false);
+    return {};
+  }
+  if (query.variable_names.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "dataset '{}' has only flag variables ({}), which are averaged only if "
+                      "'variables' names them",
+                      dataset.name, join_names(names));
+  }
+  return make_unknown_variable_error(dataset, query.variable_names.front());
 }
 
 Status check_same_axis(const Axis& expected, const Axis& actual, const auto& is_same_cell,
@@ -136,7 +161,11 @@ Status check_same_times(Calendar calendar, const Axis& expected, const Axis& act
   return check_same_axis(
       expected, actual,
       [&](std::int64_t step) {
-        return std::abs(expected.values[step] - actual.values[step]) <= 0.5 ||
+        const double distance =
+            expected.lower_bounds.empty() || actual.lower_bounds.empty()
+                ? expected.values[step] - actual.values[step]
+                : get_step_midpoint(expected, step) - get_step_midpoint(actual, step);
+        return std::abs(distance) <= 0.5 ||
                (unit && get_period_number(calendar, *unit, get_step_midpoint(expected, step)) ==
                             get_period_number(calendar, *unit, get_step_midpoint(actual, step)));
       },
@@ -211,6 +240,14 @@ void set_input_sizes(const Schema& schema, QueryPlan& plan) {
 
 }  // namespace
 
+std::vector<std::string> get_variable_names(const Schema& schema) {
+  std::vector<std::string> names;
+  for (const StreamVariable& variable : schema.variables) {
+    names.push_back(variable.name);
+  }
+  return names;
+}
+
 std::vector<std::string> get_stored_variable_names(const Dataset& dataset) {
   std::vector<std::string> names;
   for (const DatasetVariable& variable : dataset.variables) {
@@ -227,7 +264,7 @@ Result<Schema> plan_sources(const Query& query, const SourceVariableRequest& req
   plan.sources.push_back(make_source(dataset, selection));
   NEARCUT_RETURN_IF_ERROR(add_primary_variables(query, request, plan.sources.front(), schema));
   for (const std::string& reference : request.referenced_names) {
-    if (reference.find(':') != std::string::npos) {
+    if (is_second_dataset_reference(reference)) {
       NEARCUT_RETURN_IF_ERROR(add_second_source(reference, query, resolve_dataset, plan, schema));
     }
   }

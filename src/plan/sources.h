@@ -13,12 +13,16 @@ struct SourceVariableRequest {
   std::vector<std::string> referenced_names;
   /// Whether the flag variables among them are outputs of a query that omits "variables".
   bool outputs_referenced_flags = true;
+  /// Whether a filter averages all variables. Only "variables" then makes a flag variable an
+  /// output.
+  bool averages_variables = false;
 };
 
 /// Sets the sources of `plan` and their sizes, and returns the schema of stream 0.
 [[nodiscard]] Result<Schema> plan_sources(const Query& query, const SourceVariableRequest& request,
                                           const DatasetResolver& resolve_dataset, QueryPlan& plan);
 
+[[nodiscard]] std::vector<std::string> get_variable_names(const Schema& schema);
 [[nodiscard]] std::vector<std::string> get_stored_variable_names(const Dataset& dataset);
 
 /// Returns the indices of the `variable_names` that `reference` needs: the variable itself, or

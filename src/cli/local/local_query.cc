@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "client/query/destination.h"
+#include "formats/result/output_attributes.h"
 #include "plan/executor.h"
 
 namespace nearcut {
@@ -74,9 +75,10 @@ Status write_result(const QueryPlan& plan, const LocalDataset& local, OutputForm
   const ResultOrigin origin{.query_text = plan.query_text,
                             .dataset_name = local.dataset->name,
                             .dataset_version = local.dataset->version};
-  NEARCUT_ASSIGN_OR_RETURN(const ResultDescription description,
+  NEARCUT_ASSIGN_OR_RETURN(ResultDescription description,
                            describe_result(origin, plan.result_schema, tiling.time_edges,
                                            tiling.lat_edges, tiling.lon_edges));
+  add_provenance_attributes(local.dataset->attributes, description.attributes);
   NEARCUT_ASSIGN_OR_RETURN(const auto writer,
                            open_result_writer(format, description, path, WriterMode::create));
   LocalExecutor executor(plan, local, *writer);

@@ -5,21 +5,9 @@
 #include <limits>
 #include <set>
 
+#include "filters/common/quantity.h"
+
 namespace nearcut {
-namespace {
-
-constexpr const char* kDifferenceMetadata = "temperature: difference";
-
-bool has_cell_method(const StreamVariable& variable, const std::string& method) {
-  return get_text_attribute(variable, "cell_methods").find(": " + method) != std::string::npos;
-}
-
-bool is_difference_variable(const StreamVariable& variable) {
-  return has_cell_method(variable, "standard_deviation") ||
-         get_text_attribute(variable, "units_metadata") == kDifferenceMetadata;
-}
-
-}  // namespace
 
 std::string get_text_attribute(const StreamVariable& variable, std::string_view name) {
   return get_attribute<std::string>(variable.attributes, name);
@@ -105,9 +93,7 @@ StreamVariable make_related_variable(const StreamVariable& source, std::string_v
   variable.attributes = {{"long_name", fmt::format("{} of {}", title, source.name)}};
   if (units.empty()) {
     units = get_text_attribute(source, "units");
-    if (is_difference_variable(source)) {
-      variable = make_difference_variable(std::move(variable));
-    }
+    set_scale_kind(variable, infer_scale_kind(source));
   }
   if (!units.empty()) {
     variable.attributes["units"] = std::move(units);
@@ -116,7 +102,7 @@ StreamVariable make_related_variable(const StreamVariable& source, std::string_v
 }
 
 StreamVariable make_difference_variable(StreamVariable variable) {
-  variable.attributes["units_metadata"] = kDifferenceMetadata;
+  set_scale_kind(variable, ScaleKind::difference);
   return variable;
 }
 
@@ -128,13 +114,25 @@ Result<UnitConversion> find_variable_conversion(const StreamVariable& variable,
     return make_error(ErrorCode::invalid_argument, "it has no units; state them with 'from'");
   }
   NEARCUT_ASSIGN_OR_RETURN(auto conversion, find_unit_conversion(units, target_units));
-  if (is_difference.value_or(is_difference_variable(variable))) {
-    conversion.offset = 0;
+  // UDUNITS drops the offset of a product such as "degC day".
+  if (conversion.offset == 0 &&
+      find_temperature_origin(units) == find_temperature_origin(target_units)) {
+    return conversion;
   }
-  if (conversion.offset != 0 && has_cell_method(variable, "sum")) {
+  const ScaleKind kind = infer_scale_kind(variable);
+  if (is_difference.value_or(kind == ScaleKind::difference)) {
+    conversion.offset = 0;
+  } else if (has_cell_method(variable, "sum")) {
     return make_error(ErrorCode::invalid_argument,
                       "the conversion from '{}' to '{}' has an offset, so it must precede the sum",
                       units, target_units);
+  } else if (!is_difference && kind == ScaleKind::ambiguous && conversion.offset != 0) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "its metadata does not tell whether it is a temperature or a difference, to which "
+        "the offset from '{}' to '{}' does not apply; set 'difference' to true or false in "
+        "'convert_units'",
+        units, target_units);
   }
   return conversion;
 }

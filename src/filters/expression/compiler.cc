@@ -57,6 +57,7 @@ constexpr Signature kFunctions[] = {
     {"exp", Opcode::exponential, real},
     {"floor", Opcode::floor, real},
     {"hypot", Opcode::hypotenuse, real},
+    {"isnan", Opcode::test_nan, real},
     {"log", Opcode::logarithm, real},
     {"log10", Opcode::decimal_logarithm, real},
     {"max", Opcode::maximum},
@@ -155,12 +156,18 @@ Result<ExpressionProgram> compile_flag_test(const SyntaxNode& node, const Schema
   if (!flag) {
     return make_expression_error(node.token.offset, flag.error().message);
   }
+  const ExpressionProgram is_valid{
+      boolean,
+      {{.opcode = Opcode::test_range, .variable_index = value.instructions[0].variable_index}}};
   if (flag->bit_mask) {
     value =
         build_operation(Opcode::bit_and, integer, {value, build_integer_constant(*flag->bit_mask)});
   }
-  return build_operation(flag->value ? Opcode::equal : Opcode::not_equal, integer,
-                         {value, build_integer_constant(flag->value.value_or(0))});
+  const ExpressionProgram test =
+      build_operation(flag->value ? Opcode::equal : Opcode::not_equal, integer,
+                      {value, build_integer_constant(flag->value.value_or(0))});
+  // `!=` is true for a missing operand, but no flag is set in it.
+  return flag->value ? test : build_operation(Opcode::bit_and, boolean, {test, is_valid});
 }
 
 Result<ExpressionProgram> compile_operation(const SyntaxNode& node,

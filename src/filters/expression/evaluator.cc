@@ -15,7 +15,7 @@ constexpr std::size_t kSlotSize = 512;
 
 ExpressionEvaluator::ExpressionEvaluator(const ExpressionProgram& program)
     : program_(program),
-      variable_indices_(program.list_variable_indices()),
+      validity_(program),
       block_word_count_(program.count_numeric_instructions() == 0
                             ? kSlotSize
                             : kSlotSize / kCellsPerValidityWord) {
@@ -26,18 +26,17 @@ ExpressionEvaluator::ExpressionEvaluator(const ExpressionProgram& program)
 
 void ExpressionEvaluator::allocate_scratch(Arena& arena) {
   stack_ = arena.allocate_array<std::uint64_t>(program_.get_max_stack_depth() * kSlotSize);
+  validity_.allocate_scratch(kSlotSize / kCellsPerValidityWord, arena);
 }
 
 void ExpressionEvaluator::evaluate_condition(const Buffer& input, std::uint64_t* output) {
-  run_program(input, 1, output);
-  clear_missing_operands(input, std::span(output, get_word_count(input)));
+  run_program(input, 1, output, nullptr);
 }
 
 void ExpressionEvaluator::evaluate_values(const Buffer& input, MutableColumn output) {
-  run_program(input, kCellsPerValidityWord, output.values);
   const std::span validity(output.validity, get_word_count(input));
   set_all_valid(input.lon.size(), validity);
-  clear_missing_operands(input, validity);
+  run_program(input, kCellsPerValidityWord, output.values, output.validity);
   if (program_.result_type == ExpressionType::real) {
     select_stored_range({.values = output.values, .validity = output.validity}, kFiniteValues, {},
                         validity);
@@ -45,7 +44,7 @@ void ExpressionEvaluator::evaluate_values(const Buffer& input, MutableColumn out
 }
 
 void ExpressionEvaluator::run_program(const Buffer& input, std::size_t elements_per_word,
-                                      void* output) {
+                                      void* output, std::uint64_t* validity) {
   const std::size_t total_word_count = get_word_count(input);
   // The result must fit in a slot too, also when it is a condition that was widened to integers.
   const std::size_t max_word_count = std::min(block_word_count_, kSlotSize / elements_per_word);
@@ -54,8 +53,11 @@ void ExpressionEvaluator::run_program(const Buffer& input, std::size_t elements_
     std::size_t depth = 0;
     for (std::size_t index = 0; index < program_.instructions.size(); ++index, ++depth) {
       depth -= get_operand_count(program_.instructions[index].opcode);
-      run_instruction(index, input, first_word,
-                      {&stack_[depth * kSlotSize], kSlotSize, word_count});
+      run_instruction(index, input, first_word, depth, word_count);
+    }
+    if (validity != nullptr) {
+      intersect_bitmaps(validity + first_word, validity_.get_result(),
+                        {validity + first_word, word_count});
     }
     std::memcpy(static_cast<std::uint64_t*>(output) + first_word * elements_per_word, stack_.data(),
                 word_count * elements_per_word * sizeof(std::uint64_t));
@@ -63,11 +65,27 @@ void ExpressionEvaluator::run_program(const Buffer& input, std::size_t elements_
 }
 
 void ExpressionEvaluator::run_instruction(std::size_t index, const Buffer& input,
-                                          std::size_t first_word, OperandSlots slots) {
+                                          std::size_t first_word, std::size_t depth,
+                                          std::size_t word_count) {
   const Instruction& instruction = program_.instructions[index];
+  const OperandSlots slots{&stack_[depth * kSlotSize], kSlotSize, word_count};
   if (get_operand_count(instruction.opcode) != 0) {
-    return apply_operation(instruction.opcode, instruction.type, slots);
+    return validity_.is_needed() ? validity_.apply_instruction(depth, instruction, slots)
+                                 : apply_operation(instruction.opcode, instruction.type, slots);
   }
+  load_operand(index, input, first_word, slots);
+  if (validity_.is_needed()) {
+    validity_.load_slot(depth, instruction,
+                        instruction.opcode == Opcode::load_constant
+                            ? nullptr
+                            : input.columns[instruction.variable_index].validity + first_word,
+                        word_count);
+  }
+}
+
+void ExpressionEvaluator::load_operand(std::size_t index, const Buffer& input,
+                                       std::size_t first_word, OperandSlots slots) {
+  const Instruction& instruction = program_.instructions[index];
   if (instruction.opcode == Opcode::load_constant) {
     return fill_slot(instruction.type, instruction.constant_bits, slots);
   }
@@ -84,6 +102,9 @@ void ExpressionEvaluator::run_instruction(std::size_t index, const Buffer& input
     select_stored_range(column, get_stored_range(index, column), {}, bitmap);
   } else if (instruction.opcode == Opcode::test_bits) {
     select_bit_pattern(column, instruction.bit_mask, instruction.constant_bits, bitmap);
+  } else if (instruction.opcode == Opcode::test_missing) {
+    std::transform(column.validity, column.validity + slots.word_count, slots.first,
+                   std::bit_not());
   } else if (instruction.type == ExpressionType::integer) {
     unpack_integer_column(column, {reinterpret_cast<std::int64_t*>(slots.first), cell_count});
   } else {
@@ -100,13 +121,6 @@ ValueRange ExpressionEvaluator::get_stored_range(std::size_t instruction_index,
               find_stored_range(decoded_range, column.scale, column.offset)};
   }
   return cached.range;
-}
-
-void ExpressionEvaluator::clear_missing_operands(const Buffer& input,
-                                                 std::span<std::uint64_t> bitmap) const {
-  for (const std::size_t variable_index : variable_indices_) {
-    intersect_bitmaps(bitmap.data(), input.columns[variable_index].validity, bitmap);
-  }
 }
 
 }  // namespace nearcut

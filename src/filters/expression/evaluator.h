@@ -5,11 +5,12 @@
 #include <vector>
 
 #include "filters/expression/program.h"
+#include "filters/expression/validity_stack.h"
 
 namespace nearcut {
 
-/// Runs a program on buffers, in blocks whose operands stay in the L1 cache. A result is missing
-/// where any variable that the program reads is missing.
+/// Runs a program on buffers, in blocks whose operands stay in the L1 cache. ValidityStack has the
+/// rules for missing operands.
 class ExpressionEvaluator {
  public:
   /// `program` must outlive the evaluator.
@@ -17,7 +18,8 @@ class ExpressionEvaluator {
 
   void allocate_scratch(Arena& arena);
 
-  /// For a boolean program, writes the bitmap of the cells whose result is true and not missing.
+  /// For a boolean program, writes the bitmap of the cells whose result is true. Padding bits
+  /// are arbitrary.
   void evaluate_condition(const Buffer& input, std::uint64_t* output);
 
   /// For an integer or real program, writes int64 or float64 values. A result that is not finite is
@@ -32,15 +34,18 @@ class ExpressionEvaluator {
     ValueRange range;
   };
 
-  /// Writes `elements_per_word` 64-bit elements of the result for each validity word.
-  void run_program(const Buffer& input, std::size_t elements_per_word, void* output);
+  /// Writes `elements_per_word` 64-bit elements of the result for each validity word, and
+  /// that word unless `validity` is null.
+  void run_program(const Buffer& input, std::size_t elements_per_word, void* output,
+                   std::uint64_t* validity);
   void run_instruction(std::size_t index, const Buffer& input, std::size_t first_word,
-                       OperandSlots slots);
+                       std::size_t depth, std::size_t word_count);
+  void load_operand(std::size_t index, const Buffer& input, std::size_t first_word,
+                    OperandSlots slots);
   [[nodiscard]] ValueRange get_stored_range(std::size_t instruction_index, const Column& column);
-  void clear_missing_operands(const Buffer& input, std::span<std::uint64_t> bitmap) const;
 
   const ExpressionProgram& program_;
-  std::vector<std::size_t> variable_indices_;
+  ValidityStack validity_;
   std::size_t block_word_count_;
   std::vector<StoredRange> stored_ranges_;
   std::span<std::uint64_t> stack_;

@@ -96,7 +96,15 @@ TEST(ExpressionTest, DefinesResultsWherePythonRaisesOrOperandsAreMissing) {
                                                   {"sqrt(x)", kMissing},
                                                   {"sqrt(x) >= 0", 0},
                                                   {"sqrt(x) != 0", 1},
-                                                  {"j > 0 or absent > 0", kMissing}};
+                                                  {"j > 0 or absent > 0", kMissing},
+                                                  {"not absent > 0", kMissing},
+                                                  {"isnan(absent) + isnan(sqrt(x))", 2},
+                                                  {"isnan(absent * 2) and not isnan(i)", 1},
+                                                  {"isnan(absent) or absent < 1", 1},
+                                                  {"isnan(i) or absent < 1", kMissing},
+                                                  {"where(isnan(absent), i, absent)", -7},
+                                                  {"where(j, absent, 1)", kMissing},
+                                                  {"where(absent > 0, 1, 1)", kMissing}};
   for (const auto& test_case : cases) {
     SCOPED_TRACE(test_case.first);
     for_each_simd_target([&] {
@@ -243,7 +251,7 @@ std::string generate_expression(std::mt19937_64& generator, int depth) {
       "({} and {})",       "({} or {})",  "(not {})",        "(~{})",         "(-{})",
       "where({}, {}, {})", "min({}, {})", "max({}, {})",     "abs({})",       "sqrt({})",
       "exp({})",           "log({})",     "sin({})",         "atan2({}, {})", "round({})",
-      "floor({})",         "ceil({})"};
+      "floor({})",         "ceil({})",    "isnan({})"};
   if (depth == 0 || generator() % 6 == 0) {
     return kLeaves[generator() % std::size(kLeaves)];
   }

@@ -314,6 +314,8 @@ void apply_real_operation(Opcode opcode, OperandSlots slots) {
 void apply_operation(Opcode opcode, ExpressionType operand_type, OperandSlots slots) {
   if (opcode == Opcode::select) {
     select_cells(slots);
+  } else if (opcode == Opcode::test_nan) {
+    apply_comparison<double>(Opcode::not_equal, {slots.first, 0, slots.word_count});
   } else if (operand_type == ExpressionType::boolean) {
     apply_boolean_operation(opcode, slots);
   } else if (operand_type == ExpressionType::integer) {

@@ -15,6 +15,7 @@ enum class Opcode : std::uint8_t {
   load_variable,
   test_range,
   test_bits,
+  test_missing,
   // One operand.
   promote,
   invert,
@@ -32,6 +33,7 @@ enum class Opcode : std::uint8_t {
   cosine,
   to_radians,
   to_degrees,
+  test_nan,
   // Two operands.
   bit_and,
   bit_or,

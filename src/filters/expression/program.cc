@@ -10,6 +10,40 @@ bool reads_variable(const Instruction& instruction) {
   return get_operand_count(instruction.opcode) == 0 && instruction.opcode != Opcode::load_constant;
 }
 
+/// For an instruction with numeric operands, returns whether a missing operand always makes the
+/// result missing or false.
+bool requires_valid_operands(const Instruction& instruction) {
+  constexpr Opcode kExceptions[] = {Opcode::not_equal, Opcode::numeric_and, Opcode::numeric_or,
+                                    Opcode::select, Opcode::test_nan};
+  return instruction.type != ExpressionType::boolean &&
+         std::ranges::count(kExceptions, instruction.opcode) == 0;
+}
+
+using ImpliedRange = std::optional<ValueRange>;
+
+/// `operands` have the ranges that hold where each is true, or for a number, where it is valid.
+ImpliedRange combine_implied_ranges(const Instruction& instruction,
+                                    std::span<const ImpliedRange> operands) {
+  const auto range_count = std::ranges::count_if(operands, &ImpliedRange::has_value);
+  if (range_count == 0) {
+    return std::nullopt;
+  }
+  if (requires_valid_operands(instruction)) {
+    return ValueRange();
+  }
+  const ValueRange left = operands.front().value_or(ValueRange());
+  const ValueRange right = operands.back().value_or(ValueRange());
+  if (instruction.opcode == Opcode::bit_and) {
+    return ValueRange{std::max(left.inclusive_min, right.inclusive_min),
+                      std::min(left.inclusive_max, right.inclusive_max)};
+  }
+  if (instruction.opcode == Opcode::bit_or && range_count == 2) {
+    return ValueRange{std::min(left.inclusive_min, right.inclusive_min),
+                      std::max(left.inclusive_max, right.inclusive_max)};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<std::size_t> ExpressionProgram::list_variable_indices() const {
@@ -49,19 +83,14 @@ double ExpressionProgram::estimate_nanoseconds_per_cell() const {
   return nanoseconds;
 }
 
-ValueRange ExpressionProgram::get_implied_range(std::size_t variable_index) const {
-  std::vector<ValueRange> stack;
+std::optional<ValueRange> ExpressionProgram::get_implied_range(std::size_t variable_index) const {
+  std::vector<ImpliedRange> stack;
   for (const Instruction& instruction : instructions) {
     const std::size_t first = stack.size() - get_operand_count(instruction.opcode);
-    ValueRange range;
-    if (instruction.opcode == Opcode::test_range && instruction.variable_index == variable_index) {
+    ImpliedRange range = combine_implied_ranges(instruction, std::span(stack).subspan(first));
+    if (reads_variable(instruction) && instruction.variable_index == variable_index &&
+        instruction.opcode != Opcode::test_missing) {
       range = instruction.range;
-    } else if (instruction.opcode == Opcode::bit_and) {
-      range = {std::max(stack[first].inclusive_min, stack.back().inclusive_min),
-               std::min(stack[first].inclusive_max, stack.back().inclusive_max)};
-    } else if (instruction.opcode == Opcode::bit_or) {
-      range = {std::min(stack[first].inclusive_min, stack.back().inclusive_min),
-               std::max(stack[first].inclusive_max, stack.back().inclusive_max)};
     }
     stack.resize(first);
     stack.push_back(range);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "filters/common/columns.h"
@@ -13,7 +14,7 @@ struct Instruction {
   Opcode opcode = Opcode::load_constant;
   /// The type of the operands, or of the loaded value.
   ExpressionType type = ExpressionType::boolean;
-  /// For load_variable, test_range and test_bits.
+  /// For load_variable, test_range, test_bits and test_missing.
   std::size_t variable_index = 0;
   DataType column_type = DataType::float64;
   /// The argument of fill_slot() for load_constant; the expected bits for test_bits.
@@ -39,8 +40,9 @@ struct ExpressionProgram {
 
   [[nodiscard]] double estimate_nanoseconds_per_cell() const;
 
-  /// Returns a range that holds the variable's value in every cell where the program is true.
-  [[nodiscard]] ValueRange get_implied_range(std::size_t variable_index) const;
+  /// Returns a range that holds the variable's value in every cell where the program is true, or
+  /// nullopt if it can be true where the variable is missing.
+  [[nodiscard]] std::optional<ValueRange> get_implied_range(std::size_t variable_index) const;
 
   /// Returns whether every use of the variable is a range test that must be true for the program to
   /// be true.

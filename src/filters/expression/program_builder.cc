@@ -25,7 +25,7 @@ ExpressionType get_result_type(Opcode opcode, ExpressionType operand_type) {
   if (opcode == Opcode::promote) {
     return operand_type == boolean ? integer : real;
   }
-  return is_comparison(opcode) ? boolean : operand_type;
+  return is_comparison(opcode) || opcode == Opcode::test_nan ? boolean : operand_type;
 }
 
 /// Runs the operation on one word of cells, so that folding cannot differ from evaluation.
@@ -179,6 +179,10 @@ ExpressionProgram build_operation(Opcode opcode, ExpressionType operand_type,
     if (auto test = match_packed_test(opcode, operands[0], operands[1])) {
       return *std::move(test);
     }
+  }
+  if (const Instruction& last = operands[0].instructions.back();
+      opcode == Opcode::test_nan && last.opcode == Opcode::load_variable) {
+    return build_leaf({.opcode = Opcode::test_missing, .variable_index = last.variable_index});
   }
   if (opcode == Opcode::power && operand_type == real && find_exact_constant(operands[1]) == 2) {
     opcode = Opcode::square;

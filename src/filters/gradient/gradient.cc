@@ -188,7 +188,7 @@ StreamVariable describe_gradient(const StreamVariable& source) {
   if (const std::string units = get_text_attribute(source, "units"); !units.empty()) {
     variable.attributes["units"] = units == "1" ? "km-1" : parenthesize_units(units) + " km-1";
   }
-  return variable;
+  return make_difference_variable(std::move(variable));
 }
 
 Result<std::unique_ptr<FilterPlan>> create_gradient_plan(const FilterArguments& arguments) {

@@ -40,13 +40,13 @@ std::int64_t SourceAxis::find_cell_above(double Cell::* member, double coordinat
   return candidates.begin;
 }
 
-double SourceAxis::get_tolerance(double coordinate) const {
-  // A longitude that was shifted by 360 degrees can have a larger ulp than any stored one.
-  return std::max(tolerance_, compute_overlap_tolerance({coordinate}, DataType::float64));
+double SourceAxis::get_tolerance(std::int64_t index, double target_width) const {
+  const Cell cell = get_cell(std::clamp(index, indices_.begin, indices_.end - 1));
+  return std::max(tolerance_,
+                  get_coordinate_tolerance(axis_, std::min(cell.upper - cell.lower, target_width)));
 }
 
 std::vector<Tap> SourceAxis::compute_overlap_taps(double lower, double upper) const {
-  const double tolerance = get_tolerance(std::max(-lower, upper));
   std::vector<Tap> taps;
   for (std::int64_t index = find_cell_above(&Cell::upper, lower); index < indices_.end; ++index) {
     const Cell cell = get_cell(index);
@@ -55,7 +55,7 @@ std::vector<Tap> SourceAxis::compute_overlap_taps(double lower, double upper) co
     }
     const double overlap_lower = std::max(cell.lower, lower);
     const double overlap_upper = std::min(cell.upper, upper);
-    if (overlap_upper - overlap_lower >= tolerance) {
+    if (overlap_upper - overlap_lower >= get_tolerance(index, upper - lower)) {
       taps.push_back({index, compute_interval_weight(axis_, overlap_lower, overlap_upper)});
     }
   }
@@ -63,7 +63,7 @@ std::vector<Tap> SourceAxis::compute_overlap_taps(double lower, double upper) co
 }
 
 std::vector<Tap> SourceAxis::compute_linear_taps(double centre) const {
-  const double tolerance = get_tolerance(centre);
+  const double tolerance = get_tolerance(find_cell_above(&Cell::upper, centre));
   const std::int64_t index = find_cell_above(&Cell::centre, centre - tolerance);
   if (index == indices_.end) {
     return {};
@@ -82,8 +82,8 @@ std::vector<Tap> SourceAxis::compute_linear_taps(double centre) const {
 }
 
 std::vector<Tap> SourceAxis::compute_nearest_taps(double centre) const {
-  const double tolerance = get_tolerance(centre);
   const std::int64_t index = find_cell_above(&Cell::centre, centre);
+  const double tolerance = get_tolerance(index);
   const std::int64_t below_index = std::max(index - 1, indices_.begin);
   const std::int64_t above_index = std::min(index, indices_.end - 1);
   const Cell below = get_cell(below_index);
@@ -121,8 +121,8 @@ Status check_cell_bounds(const Axis& axis) {
   return {};
 }
 
-AxisMapping compute_axis_weights(const Axis& source, const Axis& target, RegridMethod method,
-                                 bool is_modular) {
+AxisMapping compute_axis_weights(const Axis& source, const Axis& target, const BoxExtent& extent,
+                                 RegridMethod method, bool is_modular) {
   const SourceAxis source_axis(source, std::max(source.overlap_tolerance, target.overlap_tolerance),
                                is_modular || source.is_periodic);
   const double distance = source.values.front() - target.values.front();
@@ -137,6 +137,9 @@ AxisMapping compute_axis_weights(const Axis& source, const Axis& target, RegridM
       taps = source_axis.compute_linear_taps(target.values[index] + shift);
     } else {
       taps = source_axis.compute_nearest_taps(target.values[index] + shift);
+    }
+    if (!extent.overlaps_cell(target.lower_bounds[index], target.upper_bounds[index], is_modular)) {
+      taps.clear();
     }
     if (is_modular && !source.is_periodic) {
       for (Tap& tap : taps) {

@@ -4,8 +4,10 @@
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 #include "filters/regrid/axis_weights.h"
+#include "filters/regrid/coverage.h"
 #include "filters/regrid/target_grid.h"
 #include "filters/regrid/weighted_mean.h"
+#include "grid/axis_factory.h"
 
 namespace nearcut {
 namespace {
@@ -52,12 +54,12 @@ Result<Grid> make_target_grid(const FilterArguments& arguments,
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*source.lat));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*source.lon));
   if (parameters.resolution) {
-    return make_regular_target_grid(source, *parameters.resolution);
+    return make_regular_target_grid(source, arguments.box, *parameters.resolution);
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto dataset, arguments.resolve_dataset(*parameters.dataset_name));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lat));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lon));
-  return make_dataset_target_grid(source, dataset->grid, parameters.is_cropped);
+  return make_dataset_target_grid(source, arguments.box, dataset->grid, parameters.is_cropped);
 }
 
 /// Returns `fraction` of the weight that each target cell has when valid input covers it.
@@ -69,6 +71,40 @@ std::vector<double> compute_cell_weights(const Axis& target, RegridMethod method
         compute_interval_weight(target, target.lower_bounds[index], target.upper_bounds[index]);
   }
   return weights;
+}
+
+/// Returns the fraction of each target cell that its conservative taps cover.
+std::vector<double> compute_coverages(const Axis& target, const AxisMapping& mapping) {
+  std::vector<double> coverages = compute_cell_weights(target, RegridMethod::conservative, 1);
+  for (std::int64_t index = 0; index < target.size(); ++index) {
+    double weight = 0;
+    for (const Tap& tap : mapping.get_taps(index)) {
+      weight += tap.weight;
+    }
+    coverages[index] = weight / coverages[index];
+  }
+  return coverages;
+}
+
+/// Lets a target cell count as whole if it lacks only overlaps below the coordinate tolerance.
+void exclude_ignored_overlaps(const Axis& source, const Axis& target, const AxisMapping& mapping,
+                              std::vector<double>& threshold_factors) {
+  const double tolerance = std::max(get_coordinate_tolerance(source), target.overlap_tolerance);
+  const std::vector<double> coverages = compute_coverages(target, mapping);
+  for (std::int64_t index = 0; index < target.size(); ++index) {
+    const double width = target.upper_bounds[index] - target.lower_bounds[index];
+    if ((1 - coverages[index]) * width <= 2 * tolerance) {
+      threshold_factors[index] *= std::min(coverages[index], 1.0);
+    }
+  }
+}
+
+void add_coverage_columns(const Schema& input, Schema& output, RegridWeights& weights) {
+  weights.row_coverages = compute_coverages(*output.grid.lat, weights.mapping.lat);
+  weights.column_coverages = compute_coverages(*output.grid.lon, weights.mapping.lon);
+  for (const StreamVariable& variable : input.variables) {
+    output.variables.push_back({.name = get_coverage_name(variable), .is_output = false});
+  }
 }
 
 void describe_regridded_variable(StreamVariable& variable, RegridMethod method) {
@@ -93,8 +129,11 @@ Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& ar
     describe_regridded_variable(variable, method);
   }
   HorizontalMapping mapping{
-      compute_axis_weights(*source.lat, *schema.grid.lat, method, /*is_modular=*/false),
-      compute_axis_weights(*source.lon, *schema.grid.lon, method,
+      compute_axis_weights(*source.lat, *schema.grid.lat,
+                           find_box_extent(*source.lat, arguments.box), method,
+                           /*is_modular=*/false),
+      compute_axis_weights(*source.lon, *schema.grid.lon,
+                           find_box_extent(*source.lon, arguments.box), method,
                            /*is_modular=*/parameters.dataset_name.has_value())};
   if (method == RegridMethod::nearest) {
     return create_gather_plan(std::move(schema), {.horizontal = std::move(mapping)});
@@ -103,6 +142,15 @@ Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& ar
   RegridWeights weights{std::move(mapping),
                         compute_cell_weights(*schema.grid.lat, method, min_fraction),
                         compute_cell_weights(*schema.grid.lon, method, 1)};
+  if (method == RegridMethod::conservative && parameters.min_valid_fraction == 1) {
+    exclude_ignored_overlaps(*source.lat, *schema.grid.lat, weights.mapping.lat,
+                             weights.row_threshold_factors);
+    exclude_ignored_overlaps(*source.lon, *schema.grid.lon, weights.mapping.lon,
+                             weights.column_threshold_factors);
+  }
+  if (arguments.needs_coverage) {
+    add_coverage_columns(arguments.input_schema, schema, weights);
+  }
   return create_weighted_mean_plan(std::move(schema), std::move(weights));
 }
 

@@ -26,8 +26,10 @@ RegularCells find_covering_cells(const Axis& source, double resolution) {
            static_cast<std::int64_t>(std::ceil(source.upper_bounds.back() / resolution))}};
 }
 
-/// Starts with the first cell whose centre is east of the source's western edge.
-Result<RegularCells> find_whole_circle_cells(const Axis& source, double resolution) {
+/// Starts with the first cell whose centre is east of the source's western edge, and not west of
+/// `box`.
+Result<RegularCells> find_whole_circle_cells(const Axis& source, const Box& box,
+                                             double resolution) {
   const double cell_count = std::round(kFullCircle / resolution);
   if (std::abs(cell_count * resolution / kFullCircle - 1) > kDivisibilityTolerance) {
     return make_error(
@@ -38,23 +40,31 @@ Result<RegularCells> find_whole_circle_cells(const Axis& source, double resoluti
   }
   const double exact_resolution = kFullCircle / cell_count;
   const double west = source.lower_bounds.front();
-  const auto first = static_cast<std::int64_t>(
-      std::floor((west + source.overlap_tolerance) / exact_resolution + 0.5));
+  const double tolerance =
+      std::min(get_coordinate_tolerance(source), get_coordinate_tolerance(source, resolution));
+  double first_number = std::floor((west + tolerance) / exact_resolution + 0.5);
+  if (box.lon && box.lon->front() < source.upper_bounds.front()) {
+    first_number =
+        std::max(first_number, std::ceil((box.lon->front() - tolerance) / exact_resolution - 0.5));
+  }
+  const auto first = static_cast<std::int64_t>(first_number);
   return RegularCells{exact_resolution, {first, first + static_cast<std::int64_t>(cell_count)}};
 }
 
-/// Keeps the cells that overlap `source`, after clipping their edges to +-`edge_limit`.
-Result<Axis> make_overlapping_cells(const Axis& source, const RegularCells& cells,
+/// Keeps the cells that overlap `source` and `box`, after clipping their edges to +-`edge_limit`.
+Result<Axis> make_overlapping_cells(const Axis& source, const Box& box, const RegularCells& cells,
                                     double edge_limit) {
   const SourceAxis source_axis(source, source.overlap_tolerance, source.is_periodic);
   const auto get_edge = [&](std::int64_t number) {
     return std::clamp(static_cast<double>(number) * cells.resolution, -edge_limit, edge_limit);
   };
+  const BoxExtent extent = find_box_extent(source, box);
   Axis axis;
   for (std::int64_t number = cells.cell_numbers.begin; number < cells.cell_numbers.end; ++number) {
     const double lower = get_edge(number);
     const double upper = get_edge(number + 1);
-    if (!source_axis.compute_overlap_taps(lower, upper).empty()) {
+    if (extent.overlaps_cell(lower, upper, /*is_modular=*/false) &&
+        !source_axis.compute_overlap_taps(lower, upper).empty()) {
       axis.values.push_back((lower + upper) / 2);
       axis.lower_bounds.push_back(lower);
       axis.upper_bounds.push_back(upper);
@@ -64,7 +74,7 @@ Result<Axis> make_overlapping_cells(const Axis& source, const RegularCells& cell
     return make_error(ErrorCode::invalid_argument,
                       "filter 'regrid': at resolution={}, no target cell overlaps a source cell on "
                       "axis '{}' by the {} degrees that its coordinates resolve",
-                      cells.resolution, source.name, source.overlap_tolerance);
+                      cells.resolution, source.name, get_coordinate_tolerance(source));
   }
   return axis;
 }
@@ -82,7 +92,7 @@ Status check_target_size(double resolution, std::int64_t row_count, std::int64_t
 
 }  // namespace
 
-Result<Grid> make_regular_target_grid(const Grid& source, double resolution) {
+Result<Grid> make_regular_target_grid(const Grid& source, const Box& box, double resolution) {
   if (!(resolution >= kMinResolution && resolution <= kFullCircle)) {
     return make_error(ErrorCode::invalid_argument,
                       "filter 'regrid': resolution={} must be between {} and 360 degrees",
@@ -91,12 +101,12 @@ Result<Grid> make_regular_target_grid(const Grid& source, double resolution) {
   const RegularCells rows = find_covering_cells(*source.lat, resolution);
   RegularCells columns = find_covering_cells(*source.lon, resolution);
   if (source.lon->is_periodic) {
-    NEARCUT_ASSIGN_OR_RETURN(columns, find_whole_circle_cells(*source.lon, resolution));
+    NEARCUT_ASSIGN_OR_RETURN(columns, find_whole_circle_cells(*source.lon, box, resolution));
   }
   NEARCUT_RETURN_IF_ERROR(
       check_target_size(resolution, rows.cell_numbers.size(), columns.cell_numbers.size()));
-  NEARCUT_ASSIGN_OR_RETURN(Axis lat, make_overlapping_cells(*source.lat, rows, 90));
-  NEARCUT_ASSIGN_OR_RETURN(Axis lon, make_overlapping_cells(*source.lon, columns, HUGE_VAL));
+  NEARCUT_ASSIGN_OR_RETURN(Axis lat, make_overlapping_cells(*source.lat, box, rows, 90));
+  NEARCUT_ASSIGN_OR_RETURN(Axis lon, make_overlapping_cells(*source.lon, box, columns, HUGE_VAL));
   lon = make_longitude_axis(std::move(lon));
   // The cells that cover a regional source can extend beyond one turn, or omit a gap.
   lon.is_periodic = lon.is_periodic &&
@@ -108,15 +118,18 @@ Result<Grid> make_regular_target_grid(const Grid& source, double resolution) {
   return grid;
 }
 
-Result<Grid> make_dataset_target_grid(const Grid& source, const Grid& target, bool is_cropped) {
-  Box box;
-  if (is_cropped) {
-    const double west = source.lon->lower_bounds.front();
-    box.lat = {source.lat->lower_bounds.front(), source.lat->upper_bounds.back()};
-    box.lon = {west,
-               source.lon->is_periodic ? west + kFullCircle : source.lon->upper_bounds.back()};
-  }
-  const Result<Selection> selection = select_box(target, box);
+Result<Grid> make_dataset_target_grid(const Grid& source, const Box& box, const Grid& target,
+                                      bool is_cropped) {
+  const auto get_crop_bounds = [&](const Axis& axis) {
+    const BoxExtent extent = find_box_extent(axis, box);
+    const double lower = axis.lower_bounds.front();
+    const double upper = axis.is_periodic ? lower + kFullCircle : axis.upper_bounds.back();
+    return std::array{std::max(lower, extent.lower), std::min(upper, extent.upper)};
+  };
+  const Result<Selection> selection = select_box(
+      target, is_cropped
+                  ? Box{.lat = get_crop_bounds(*source.lat), .lon = get_crop_bounds(*source.lon)}
+                  : Box());
   if (!selection) {
     return make_error(ErrorCode::invalid_argument,
                       "filter 'regrid': cannot crop the target grid: {}",

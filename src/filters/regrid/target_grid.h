@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "base/result.h"
-#include "grid/grid.h"
+#include "grid/box.h"
 
 namespace nearcut {
 
@@ -11,13 +11,14 @@ inline constexpr std::int64_t kMaxTargetAxisSize = 100'000;
 inline constexpr std::int64_t kMaxTargetCellCount = 1'000'000'000;
 
 /// Returns `source` with the latitude and longitude cells whose edges are multiples of `resolution`
-/// and that overlap a source cell. Returns ErrorCode::invalid_argument if the grid exceeds a limit,
-/// or if the source is periodic and `resolution` does not divide 360.
-[[nodiscard]] Result<Grid> make_regular_target_grid(const Grid& source, double resolution);
+/// and that overlap a source cell and `box`. Returns ErrorCode::invalid_argument if the grid
+/// exceeds a limit, or if the source is periodic and `resolution` does not divide 360.
+[[nodiscard]] Result<Grid> make_regular_target_grid(const Grid& source, const Box& box,
+                                                    double resolution);
 
 /// Returns `source` with the latitude and longitude axes of `target`. If `is_cropped`, they keep
-/// only the cells whose centres lie within the outer edges of the source.
-[[nodiscard]] Result<Grid> make_dataset_target_grid(const Grid& source, const Grid& target,
-                                                    bool is_cropped);
+/// only the cells whose centres lie within the outer edges of the source and within `box`.
+[[nodiscard]] Result<Grid> make_dataset_target_grid(const Grid& source, const Box& box,
+                                                    const Grid& target, bool is_cropped);
 
 }  // namespace nearcut

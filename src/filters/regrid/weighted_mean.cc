@@ -128,6 +128,12 @@ class WeightedMeanFilter final : public Filter {
                                                   get_group_word_count(source_region_.lon.size()))};
     }
     output_buffer_.allocate_rows(output_region, arena);
+    if (!weights_.row_coverages.empty()) {
+      target_lon_ = output_region.lon;
+      all_cells_ = allocate_bitmap(source_region_, arena);
+      indicators_ = arena.allocate_array<std::uint8_t>(sums_.size() / 2 *
+                                                       get_max_buffer_cells(source_region_));
+    }
   }
 
   Status init(const Region& output_region) override {
@@ -139,7 +145,8 @@ class WeightedMeanFilter final : public Filter {
     return {};
   }
 
-  Status process(std::size_t, const Buffer& input, BufferSink& output) override {
+  Status process(std::size_t, const Buffer& source, BufferSink& output) override {
+    const Buffer input = weights_.row_coverages.empty() ? source : add_indicator_columns(source);
     if (input.lat.begin == source_region_.lat.begin) {
       next_row_ = rows_.begin;
     }
@@ -149,6 +156,9 @@ class WeightedMeanFilter final : public Filter {
                           weights_.row_threshold_factors[next_row_], input.columns[index].type,
                           output_buffer_.get_next_row(index));
         output_buffer_.copy_packing(index, input.columns[index]);
+        if (index >= source.columns.size()) {
+          scale_to_whole_cells(static_cast<double*>(output_buffer_.get_next_row(index).values));
+        }
       }
       NEARCUT_RETURN_IF_ERROR(output_buffer_.commit_row(input.time_index, next_row_, output));
     }
@@ -168,6 +178,30 @@ class WeightedMeanFilter final : public Filter {
     std::span<double> arrays;
     std::span<std::uint64_t> occupied_groups;
   };
+
+  /// Adds for each column one that is 1 in its valid cells and 0 in the others.
+  Buffer add_indicator_columns(const Buffer& source) {
+    set_all_valid(source.lon.size(), all_cells_);
+    input_columns_.assign(source.columns.begin(), source.columns.end());
+    std::uint8_t* indicator = indicators_.data();
+    for (const Column& column : source.columns) {
+      input_columns_.push_back(
+          {.type = DataType::uint8, .values = indicator, .validity = all_cells_.data()});
+      for (std::int64_t cell = 0; cell < source.get_padded_cell_count(); ++cell) {
+        *indicator++ = get_bit(column.validity, cell) ? 1 : 0;
+      }
+    }
+    return {source.time_index, source.lat, source.lon, input_columns_};
+  }
+
+  /// The mean of an indicator is relative to the part of a target cell that has source cells.
+  void scale_to_whole_cells(double* coverages) const {
+    const std::vector<double>& factors = weights_.column_coverages;
+    for (std::int64_t x = 0; x < target_lon_.size(); ++x) {
+      coverages[x] *= weights_.row_coverages[next_row_] *
+                      factors[wrap_index(target_lon_.begin + x, std::ssize(factors))];
+    }
+  }
 
   std::int64_t get_sum_array_size() const {
     return get_row_stride(source_region_.lon.size()) + kSourceGroupSize;
@@ -202,6 +236,11 @@ class WeightedMeanFilter final : public Filter {
   std::int64_t open_row_count_ = 0;
   /// The first unfinished target row of this time step.
   std::int64_t next_row_ = 0;
+  /// These are used only for coverage columns.
+  IndexRange target_lon_;
+  std::span<std::uint64_t> all_cells_;
+  std::span<std::uint8_t> indicators_;
+  std::vector<Column> input_columns_;
 };
 
 class WeightedMeanPlan final : public FilterPlan {

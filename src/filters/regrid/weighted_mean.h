@@ -14,6 +14,10 @@ struct RegridWeights {
   /// factors of its row and its column.
   std::vector<double> row_threshold_factors;
   std::vector<double> column_threshold_factors;
+  /// The fractions of each target row and column that source cells cover. Unless they are empty,
+  /// the second half of the output columns are the coverage columns of the first.
+  std::vector<double> row_coverages;
+  std::vector<double> column_coverages;
 };
 
 /// Returns the plan of a filter that computes the weighted mean of the valid source cells of each

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "grid/axis_factory.h"
+
 // The cells of a ring are ranges of the row-major cell index, with one unused index after each row
 // so that no range joins two rows.
 
@@ -34,15 +36,19 @@ std::vector<IndexRange> subtract_ranges(const std::vector<IndexRange>& ranges,
 
 class Rasterizer {
  public:
-  explicit Rasterizer(const Grid& grid) : lat_(*grid.lat), lon_(*grid.lon) {}
+  explicit Rasterizer(const Grid& grid)
+      : lat_(*grid.lat),
+        lon_(*grid.lon),
+        lat_tolerance_(get_coordinate_tolerance(lat_)),
+        lon_tolerance_(get_coordinate_tolerance(lon_)) {}
 
   [[nodiscard]] std::int64_t get_row_stride() const { return lon_.size() + 1; }
 
   /// Also scans just south and just north of each row, so that a cell on an edge is in an outer
   /// ring but not in a hole.
   Result<std::vector<IndexRange>> find_ring_cells(const Ring& ring, bool is_hole) {
-    const double offset = std::max(lat_.overlap_tolerance, kMinTolerance);
-    const double margin = std::max(lon_.overlap_tolerance, kMinTolerance) * (is_hole ? -1 : 1);
+    const double offset = std::max(lat_tolerance_, kMinTolerance);
+    const double margin = std::max(lon_tolerance_, kMinTolerance) * (is_hole ? -1 : 1);
     NEARCUT_ASSIGN_OR_RETURN(auto cells, scan_ring(ring, 0, margin));
     for (const double lat_offset : {-offset, offset}) {
       NEARCUT_ASSIGN_OR_RETURN(const auto offset_cells, scan_ring(ring, lat_offset, margin));
@@ -96,6 +102,8 @@ class Rasterizer {
 
   const Axis& lat_;
   const Axis& lon_;
+  double lat_tolerance_;
+  double lon_tolerance_;
   std::int64_t crossing_count_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include "filters/common/column_kernels.h"
 #include "filters/common/output_buffer.h"
 #include "filters/registry.h"
+#include "filters/regrid/coverage.h"
 #include "filters/space/area_weights.h"
 #include "filters/statistics/moment_partial.h"
 #include "filters/statistics/statistic.h"
@@ -18,9 +19,12 @@ struct SpaceReduction {
   std::size_t variable_count = 0;
   std::vector<Moment> moments;
   CellWeights weights;
+  /// Empty, or the coverage column of each variable. Each then has a second accumulator, which
+  /// weights cells by their valid area, for the statistics `sum` and `area`.
+  std::vector<std::size_t> coverage_columns;
 
   [[nodiscard]] MomentPartialLayout get_layout(const Region& output_region) const {
-    return {variable_count, moments, weights.is_area,
+    return {variable_count + coverage_columns.size(), moments, weights.is_area,
             output_region.time.size() * output_region.lat.size(), output_region.lon.size()};
   }
 };
@@ -33,8 +37,9 @@ class ReduceSpaceFilter final : public Filter {
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     region_ = output_region;
     partial_ = arena.allocate_array<std::byte>(plan_.get_partial_bytes(region_));
-    row_values_ = arena.allocate_array<double>(
-        get_row_stride(plan_.get_input_regions(region_).front().lon.size()));
+    const std::int64_t stride = get_row_stride(plan_.get_input_regions(region_).front().lon.size());
+    row_values_ = arena.allocate_array<double>(stride);
+    valid_widths_ = arena.allocate_array<double>(reduction_.coverage_columns.empty() ? 0 : stride);
     output_buffer_.allocate_rows(region_, arena);
   }
 
@@ -56,10 +61,12 @@ class ReduceSpaceFilter final : public Filter {
   Status finalize(BufferSink& output) override {
     return for_each_buffer(region_, [&](std::int64_t time_index, IndexRange lat) {
       std::size_t column_index = 0;
-      for (const MomentAccumulator& accumulator : accumulators_) {
+      for (std::size_t index = 0; index < reduction_.variable_count; ++index) {
         for (const Moment moment : reduction_.moments) {
-          write_moment(accumulator, moment, get_rows(time_index, lat),
-                       output_buffer_.get_column(column_index++));
+          const bool is_integral = moment == Moment::sum || moment == Moment::total_weight;
+          write_moment(
+              accumulators_[index + (is_integral ? reduction_.coverage_columns.size() : 0)], moment,
+              get_rows(time_index, lat), output_buffer_.get_column(column_index++));
         }
       }
       return output_buffer_.write_rows(time_index, lat, output);
@@ -73,19 +80,34 @@ class ReduceSpaceFilter final : public Filter {
     return get_plane_rows(region_, time_index - region_.time.begin, lat);
   }
 
-  void accumulate_row(const Buffer& input, std::size_t variable_index, std::int64_t lat_index) {
-    const Column column = get_buffer_row(input, variable_index, lat_index);
+  const double* compute_row_factors(const Buffer& input, std::size_t accumulator_index,
+                                    std::int64_t lat_index) {
+    const double* widths = reduction_.weights.get_row_factors(input.lon);
+    if (accumulator_index < reduction_.variable_count) {
+      return widths;
+    }
+    const std::size_t column =
+        reduction_.coverage_columns[accumulator_index - reduction_.variable_count];
+    const std::span<double> factors = valid_widths_.first(input.get_row_stride());
+    unpack_column_with_fill(get_buffer_row(input, column, lat_index), 0, factors);
+    std::transform(factors.begin(), factors.end(), widths, factors.begin(), std::multiplies());
+    return factors.data();
+  }
+
+  void accumulate_row(const Buffer& input, std::size_t accumulator_index, std::int64_t lat_index) {
+    const Column column =
+        get_buffer_row(input, accumulator_index % reduction_.variable_count, lat_index);
     const std::int64_t output_row = reduction_.axes.lat ? 0 : lat_index;
     const IndexRange rows = get_rows(input.time_index, {output_row, output_row + 1});
     const SampleProperties properties{reduction_.weights.lat[lat_index],
-                                      reduction_.weights.get_row_factors(input.lon)};
+                                      compute_row_factors(input, accumulator_index, lat_index)};
     if (!reduction_.axes.lon) {
-      accumulate_moments(accumulators_[variable_index], rows, column, properties);
+      accumulate_moments(accumulators_[accumulator_index], rows, column, properties);
       return;
     }
     const std::span<double> values = row_values_.first(input.get_row_stride());
     unpack_column(column, values);
-    accumulate_row_total(accumulators_[variable_index], rows.begin, values, column.validity,
+    accumulate_row_total(accumulators_[accumulator_index], rows.begin, values, column.validity,
                          properties);
   }
 
@@ -95,6 +117,7 @@ class ReduceSpaceFilter final : public Filter {
   Region region_;
   MutableByteSpan partial_;
   std::span<double> row_values_;
+  std::span<double> valid_widths_;
   std::vector<MomentAccumulator> accumulators_;
 };
 
@@ -184,15 +207,20 @@ Result<std::unique_ptr<FilterPlan>> create_reduce_space_plan(const FilterArgumen
     description.axis_name = axes.lat ? "area" : "lon";
   }
   schema.variables.clear();
+  SpaceReduction reduction{axes, 0, list_moments(statistics), {input.grid, uses_area}};
   for (const StreamVariable& variable : input.variables) {
+    if (is_coverage_column(variable)) {
+      break;
+    }
+    ++reduction.variable_count;
+    if (const auto column = find_variable(input, get_coverage_name(variable))) {
+      reduction.coverage_columns.push_back(*column);
+    }
     for (const Statistic& statistic : statistics) {
       schema.variables.push_back(describe_statistic(variable, statistic, description));
     }
   }
-  return std::make_unique<ReduceSpacePlan>(
-      input.grid, std::move(schema),
-      SpaceReduction{
-          axes, input.variables.size(), list_moments(statistics), {input.grid, uses_area}});
+  return std::make_unique<ReduceSpacePlan>(input.grid, std::move(schema), std::move(reduction));
 }
 
 }  // namespace

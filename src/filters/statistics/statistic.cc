@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/text.h"
+#include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 
 namespace nearcut {
@@ -81,8 +82,10 @@ StreamVariable describe_quantity(const StreamVariable& source, const Statistic& 
     return units.empty() || units == "1" ? factor : parenthesize_units(units) + " " + factor;
   };
   if (statistic.moment == Moment::sum && !reduction.weight_units.empty()) {
-    return make_related_variable(source, statistic.name, reduction.axis_name + " integral",
-                                 multiply_units(reduction.weight_units));
+    StreamVariable integral =
+        make_related_variable(source, statistic.name, reduction.axis_name + " integral");
+    integral.attributes["units"] = multiply_units(reduction.weight_units);
+    return integral;
   }
   StreamVariable variable = make_computed_variable(source);
   variable.name += "_" + statistic.name;
@@ -101,10 +104,14 @@ StreamVariable describe_quantity(const StreamVariable& source, const Statistic& 
                              {"standard_name", "number_of_observations"},
                              {"units", "1"}};
       return variable;
-    default:
-      if (statistic.moment == Moment::variance && !units.empty() && units != "1") {
+    case Moment::variance:
+      if (!units.empty() && units != "1") {
         variable.attributes["units"] = parenthesize_units(units) + "^2";
       }
+      [[fallthrough]];
+    case Moment::standard_deviation:
+      return make_difference_variable(std::move(variable));
+    default:
       return variable;
   }
 }

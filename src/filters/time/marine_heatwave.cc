@@ -23,6 +23,7 @@ struct HeatwaveSettings {
   ThresholdSettings thresholds;
   std::int64_t min_duration_days = 1;
   std::int64_t max_gap_days = 0;
+  std::int64_t max_missing_days = 0;
   std::size_t variable_index = 0;
   DataType column_type = DataType::float64;
   /// For each time step, its calendar day, and its day on an axis whose long gaps are shortened.
@@ -31,7 +32,7 @@ struct HeatwaveSettings {
 
   /// Adds the steps that can decide whether one of `output_steps` is in a heatwave.
   [[nodiscard]] IndexRange add_halo(IndexRange output_steps) const {
-    const std::int64_t halo = min_duration_days + max_gap_days - 1;
+    const std::int64_t halo = (min_duration_days - 1) * (max_missing_days + 1) + max_gap_days;
     return intersect_ranges({output_steps.begin - halo, output_steps.end + halo},
                             {0, std::ssize(days)});
   }
@@ -67,6 +68,25 @@ void clear_short_runs(std::span<std::uint64_t> words, std::int64_t min_length) {
   }
 }
 
+/// Like clear_short_runs(), but as if the bits that are set in `skipped` were removed from the
+/// series. They are clear in `words`.
+void clear_short_interrupted_runs(std::span<std::uint64_t> words,
+                                  std::span<const std::uint64_t> skipped, std::int64_t min_length) {
+  for (std::int64_t pass = 1; pass < min_length; ++pass) {
+    std::uint64_t next = 0;
+    for (std::size_t index = words.size(); index-- > 0;) {
+      words[index] &= std::exchange(next, words[index] | (next & skipped[index]));
+    }
+  }
+  for (std::int64_t pass = 1; pass < min_length; ++pass) {
+    std::uint64_t previous = 0;
+    for (std::size_t index = 0; index < words.size(); ++index) {
+      words[index] |=
+          std::exchange(previous, words[index] | (previous & skipped[index])) & ~skipped[index];
+    }
+  }
+}
+
 void invert_words(std::span<std::uint64_t> words) {
   std::ranges::transform(words, words.begin(), std::bit_not());
 }
@@ -87,6 +107,7 @@ class HeatwaveFilter final : public Filter {
     const std::int64_t word_count = day_count * region_.lat.size() * row_word_count_;
     flags_ = arena.allocate_array<std::uint64_t>(word_count);
     validity_ = arena.allocate_array<std::uint64_t>(word_count);
+    skipped_days_ = arena.allocate_array<std::uint64_t>(day_count);
     row_values_ = arena.allocate_array<double>(get_row_stride(region_.lon.size()));
     is_at_most_ = arena.allocate_array<std::uint64_t>(row_word_count_);
     is_at_least_ = arena.allocate_array<std::uint64_t>(row_word_count_);
@@ -107,6 +128,7 @@ class HeatwaveFilter final : public Filter {
       output_steps_ = intervals_[input_region_index - baseline_count];
       days_ = settings_.get_days_with_margins(output_steps_);
       std::ranges::fill(flags_, 0);
+      std::ranges::fill(validity_, 0);
     }
     return true;
   }
@@ -131,7 +153,7 @@ class HeatwaveFilter final : public Filter {
   Status write_output_steps(BufferSink& output) {
     for (std::int64_t word = 0; word < region_.lat.size() * row_word_count_; ++word) {
       const std::span<std::uint64_t> series = flags_.subspan(word * days_.size(), days_.size());
-      clear_short_runs(series, settings_.min_duration_days);
+      clear_short_interrupted_runs(series, find_skipped_days(word), settings_.min_duration_days);
       invert_words(series);
       clear_short_runs(series, settings_.max_gap_days + 1);
       invert_words(series);
@@ -141,6 +163,17 @@ class HeatwaveFilter final : public Filter {
       expand_flags(step, get_plane_rows(region_, 0, lat), output_buffer_.get_column(0));
       return output_buffer_.write_rows(step, lat, output);
     });
+  }
+
+  /// Returns the missing days that do not end a run, since few enough of them are consecutive.
+  std::span<const std::uint64_t> find_skipped_days(std::int64_t plane_word) {
+    const auto validity = validity_.subspan(plane_word * days_.size(), days_.size());
+    const auto days = skipped_days_.first(days_.size());
+    std::ranges::transform(validity, days.begin(), std::bit_not());
+    clear_short_runs(days, settings_.max_missing_days + 1);
+    std::ranges::transform(days, validity, days.begin(), std::bit_or());
+    invert_words(days);
+    return days;
   }
 
   /// The days of one word of a plane are consecutive in `flags_` and `validity_`.
@@ -182,6 +215,7 @@ class HeatwaveFilter final : public Filter {
   std::int64_t row_word_count_ = 0;
   std::span<std::uint64_t> flags_;
   std::span<std::uint64_t> validity_;
+  std::span<std::uint64_t> skipped_days_;
   std::span<double> row_values_;
   /// How one row compares with its thresholds. A cell without a threshold is in neither bitmap.
   std::span<std::uint64_t> is_at_most_;
@@ -253,7 +287,8 @@ Result<std::unique_ptr<FilterPlan>> create_heatwave_plan(const FilterArguments& 
       {parameters.get_in_range<double>("percentile", 0, 100).value_or(90),
        read_window_length(parameters, "smoothing_days", 31)},
       parameters.get_in_range<std::int64_t>("min_duration_days", 1, kMaxDayCount).value_or(5),
-      parameters.get_in_range<std::int64_t>("max_gap_days", 0, kMaxDayCount).value_or(2)};
+      parameters.get_in_range<std::int64_t>("max_gap_days", 0, kMaxDayCount).value_or(2),
+      parameters.get_in_range<std::int64_t>("max_missing_days", 0, kMaxDayCount).value_or(20)};
   const std::optional<DateBounds> baseline = read_baseline(parameters);
   const std::vector<std::string> name = read_single_variable_name(parameters);
   NEARCUT_RETURN_IF_ERROR(parameters.check_members());
@@ -263,7 +298,9 @@ Result<std::unique_ptr<FilterPlan>> create_heatwave_plan(const FilterArguments& 
   NEARCUT_ASSIGN_OR_RETURN(settings.variable_index, select_single_variable(schema, name));
   NEARCUT_ASSIGN_OR_RETURN(const IndexRange baseline_steps,
                            find_baseline_steps(schema.grid, baseline));
-  NEARCUT_ASSIGN_OR_RETURN(settings.days, number_days(schema.grid, settings.max_gap_days));
+  NEARCUT_ASSIGN_OR_RETURN(
+      settings.days,
+      number_days(schema.grid, std::max(settings.max_gap_days, settings.max_missing_days)));
   settings.column_type = schema.variables[settings.variable_index].column_type;
   settings.phases = compute_phases(schema.grid, PeriodUnit::day);
   settings.thresholds.blocks =

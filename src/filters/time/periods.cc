@@ -100,19 +100,19 @@ int get_cycle_length(Calendar calendar, PeriodUnit unit) {
                                  : kMonthsPerYear / get_month_span(unit).month_count;
 }
 
+std::int32_t get_phase(Calendar calendar, PeriodUnit unit, double time_value) {
+  if (unit == PeriodUnit::day) {
+    const DateTime date = to_date_time(calendar, time_value);
+    return count_days_from_longest_year(calendar, {kLongestYear, date.month, date.day});
+  }
+  return static_cast<std::int32_t>(
+      wrap_index(get_period_number(calendar, unit, time_value), get_cycle_length(calendar, unit)));
+}
+
 std::vector<std::int32_t> compute_phases(const Grid& grid, PeriodUnit unit) {
   std::vector<std::int32_t> phases(grid.time->size());
   for (std::int64_t step = 0; step < grid.time->size(); ++step) {
-    const double time_value = get_step_midpoint(*grid.time, step);
-    if (unit == PeriodUnit::day) {
-      const DateTime date = to_date_time(grid.calendar, time_value);
-      phases[step] =
-          count_days_from_longest_year(grid.calendar, {kLongestYear, date.month, date.day});
-    } else {
-      phases[step] =
-          static_cast<std::int32_t>(wrap_index(get_period_number(grid.calendar, unit, time_value),
-                                               get_cycle_length(grid.calendar, unit)));
-    }
+    phases[step] = get_phase(grid.calendar, unit, get_step_midpoint(*grid.time, step));
   }
   return phases;
 }

@@ -28,6 +28,7 @@ inline constexpr int kMaxCycleLength = 366;
 /// Returns the phase of each time step: the index that its period has in the calendar's longest
 /// year. A month and day thus have the same phase in every year.
 [[nodiscard]] std::vector<std::int32_t> compute_phases(const Grid& grid, PeriodUnit unit);
+[[nodiscard]] std::int32_t get_phase(Calendar calendar, PeriodUnit unit, double time_value);
 
 /// Returns the period that each step stands for, if the closest steps are a day, a month or a year
 /// apart. A single step stands for a day.

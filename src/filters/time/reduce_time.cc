@@ -1,6 +1,8 @@
 // The filters `reduce_time` and `correlation`: statistics of each cell over groups of time steps.
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <numeric>
 
 #include "filters/common/variables.h"
@@ -46,8 +48,83 @@ Result<GroupedTime> group_steps(const Grid& grid, const GroupingParameters& para
                      make_reduced_axis(*grid.time)};
 }
 
+/// Returns the time that the groups should cover: that of the box. Where the box is open, it ends
+/// with the outermost step, or with that step's period of `unit`.
+Result<TimePeriod> find_expected_extent(const FilterArguments& arguments,
+                                        std::optional<PeriodUnit> unit) {
+  const Grid& grid = arguments.input_schema.grid;
+  NEARCUT_ASSIGN_OR_RETURN(
+      const TimePeriod box,
+      parse_time_bounds(grid.calendar, arguments.box.time.value_or(DateBounds())));
+  const auto get_edge = [&](double bound, std::int64_t step, std::int64_t period_offset) {
+    if (std::isfinite(bound)) {
+      return bound;
+    }
+    const double midpoint = get_step_midpoint(*grid.time, step);
+    return unit
+               ? get_period_start(grid.calendar, *unit,
+                                  get_period_number(grid.calendar, *unit, midpoint) + period_offset)
+               : midpoint;
+  };
+  return TimePeriod{get_edge(box.inclusive_min, 0, 0),
+                    get_edge(box.exclusive_max, grid.time->size() - 1, 1)};
+}
+
+/// Returns for each of `groups` the number of steps that a regular series lacks.
+Result<std::vector<double>> count_absent_steps(const FilterArguments& arguments,
+                                               const GroupingParameters& parameters,
+                                               const TimeGroups& groups) {
+  constexpr std::int64_t kMaxPeriodCount = 4'000'000;
+  const Grid& grid = arguments.input_schema.grid;
+  std::vector<double> counts(groups.get_group_count());
+  if (parameters.min_valid_fraction == 0 || !check_time_axis(grid, "")) {
+    return counts;
+  }
+  const bool is_climatology = parameters.group_unit != PeriodUnit::year;
+  const auto unit = is_climatology ? parameters.group_unit : parameters.resample_unit;
+  NEARCUT_ASSIGN_OR_RETURN(const TimePeriod extent, find_expected_extent(arguments, unit));
+  const std::vector<AbsentSteps> gaps = Cadence(arguments).list_absent_steps(extent);
+  if (!unit || gaps.empty()) {
+    for (const AbsentSteps& gap : gaps) {
+      counts.front() += gap.count;
+    }
+    return counts;
+  }
+  const auto get_period = [&](double time) {
+    return get_period_number(grid.calendar, *unit, time);
+  };
+  if (const std::int64_t count =
+          get_period(extent.exclusive_max) - get_period(extent.inclusive_min);
+      count > kMaxPeriodCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the box spans {} periods; the limit with 'min_valid_fraction' is {}", count,
+                      kMaxPeriodCount);
+  }
+  const auto get_key = [&](double time) {
+    return is_climatology ? get_phase(grid.calendar, *unit, time) : get_period(time);
+  };
+  std::map<std::int64_t, std::int64_t> group_by_key;
+  for (std::int64_t step = 0; step < grid.time->size(); ++step) {
+    group_by_key[get_key(get_step_midpoint(*grid.time, step))] = groups.get_group(step);
+  }
+  for (const AbsentSteps& gap : gaps) {
+    const std::int64_t last_period = get_period(gap.first_time + (gap.count - 1) * gap.spacing);
+    for (std::int64_t period = get_period(gap.first_time); period <= last_period; ++period) {
+      const double start = get_period_start(grid.calendar, *unit, period);
+      if (const auto entry = group_by_key.find(get_key(start)); entry != group_by_key.end()) {
+        counts[entry->second] +=
+            gap.count_steps_before(get_period_start(grid.calendar, *unit, period + 1)) -
+            gap.count_steps_before(start);
+      }
+    }
+  }
+  return counts;
+}
+
+/// An absent step has the mean weight of the other steps of its group.
 std::vector<MinimumCoverage> compute_coverages(const TimeReduction& reduction,
                                                std::int64_t step_count,
+                                               std::span<const double> absent_counts,
                                                const GroupingParameters& parameters) {
   constexpr double kFractionTolerance = 1e-9;
   std::vector<MinimumCoverage> coverages(reduction.groups.get_group_count(),
@@ -56,25 +133,32 @@ std::vector<MinimumCoverage> compute_coverages(const TimeReduction& reduction,
     coverages[reduction.groups.get_group(step)].weight +=
         reduction.step_weights.empty() ? 1 : reduction.step_weights[step];
   }
-  for (MinimumCoverage& coverage : coverages) {
-    coverage.weight *= parameters.min_valid_fraction - kFractionTolerance;
+  for (std::int64_t group = 0; group < std::ssize(coverages); ++group) {
+    const auto present_count =
+        static_cast<double>(reduction.groups.get_ranks({group, group + 1}).size());
+    coverages[group].weight *= (1 + absent_counts[group] / std::max(present_count, 1.0)) *
+                               (parameters.min_valid_fraction - kFractionTolerance);
   }
   return coverages;
 }
 
 /// Completes `reduction`, which has its variables, statistics and covariates.
-Result<std::unique_ptr<FilterPlan>> plan_reduction(const Schema& input,
+Result<std::unique_ptr<FilterPlan>> plan_reduction(const FilterArguments& arguments,
                                                    const GroupingParameters& parameters,
                                                    TimeReduction reduction) {
+  const Schema& input = arguments.input_schema;
   NEARCUT_ASSIGN_OR_RETURN(GroupedTime grouped, group_steps(input.grid, parameters));
   reduction.groups = std::move(grouped.groups);
   ReductionDescription description{grouped.axis.name};
   if (parameters.has_duration_weights) {
     NEARCUT_RETURN_IF_ERROR(check_time_axis(input.grid, "weights='duration'"));
-    reduction.step_weights = compute_step_durations(input.grid);
+    reduction.step_weights = compute_step_durations(input.grid, Cadence(arguments));
     description = {grouped.axis.name, "duration", "day"};
   }
-  reduction.coverages = compute_coverages(reduction, input.grid.time->size(), parameters);
+  NEARCUT_ASSIGN_OR_RETURN(const auto absent_counts,
+                           count_absent_steps(arguments, parameters, reduction.groups));
+  reduction.coverages =
+      compute_coverages(reduction, input.grid.time->size(), absent_counts, parameters);
 
   Schema schema = input;
   schema.grid.time = std::make_shared<Axis>(std::move(grouped.axis));
@@ -107,7 +191,7 @@ Result<std::unique_ptr<FilterPlan>> create_reduce_time_plan(const FilterArgument
     }
   }
   NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
-  return plan_reduction(input, parameters, std::move(reduction));
+  return plan_reduction(arguments, parameters, std::move(reduction));
 }
 
 Result<std::unique_ptr<FilterPlan>> create_correlation_plan(const FilterArguments& arguments) {
@@ -116,7 +200,7 @@ Result<std::unique_ptr<FilterPlan>> create_correlation_plan(const FilterArgument
   NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
   NEARCUT_ASSIGN_OR_RETURN(const VariablePair pair, select_pair(arguments.input_schema, names));
   return plan_reduction(
-      arguments.input_schema, parameters,
+      arguments, parameters,
       {.variable_indices = {pair.variable_index},
        .statistics = {{"correlation", Moment::correlation}, {"count", Moment::count}},
        .covariate_index = pair.other_index});

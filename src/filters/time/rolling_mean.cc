@@ -2,6 +2,8 @@
 // window is a suffix of one block and a prefix of the next. The cost per value does not depend on
 // the window, and since nothing is subtracted, the bits do not depend on where a region starts.
 
+#include <algorithm>
+
 #include "filters/common/output_buffer.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
@@ -16,11 +18,18 @@ struct RollingWindow {
   /// The number of steps in a window that follow its output step.
   std::int64_t lead = 0;
   std::int64_t min_count = 1;
-  std::int64_t axis_size = 0;
+  /// The index of each time step on an axis that also has the absent steps. Gaps are shortened to
+  /// the window's length.
+  std::vector<std::int64_t> positions;
 
   [[nodiscard]] IndexRange get_input_steps(IndexRange output_steps) const {
-    return intersect_ranges({output_steps.begin + lead - length + 1, output_steps.end + lead},
-                            {0, axis_size});
+    const auto count_steps_up_to = [&](std::int64_t position) {
+      return std::ranges::upper_bound(positions, position) - positions.begin();
+    };
+    return output_steps.empty()
+               ? output_steps
+               : IndexRange{count_steps_up_to(positions[output_steps.begin] + lead - length),
+                            count_steps_up_to(positions[output_steps.end - 1] + lead)};
   }
 };
 
@@ -43,6 +52,8 @@ class RollingMeanFilter final : public Filter {
   }
 
   Status init(const Region&) override {
+    next_output_step_ = region_.time.begin;
+    position_ = window_.positions[window_.get_input_steps(region_.time).begin];
     for (const VariableState& variable : variables_) {
       reset_moments(variable.prefix);
       for (std::int64_t step = 0; step < window_.length; ++step) {
@@ -53,17 +64,20 @@ class RollingMeanFilter final : public Filter {
   }
 
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
+    while (position_ < window_.positions[input.time_index]) {
+      NEARCUT_RETURN_IF_ERROR(complete_step(output));
+    }
     const IndexRange rows = get_plane_rows(region_, 0, input.lat);
     for (std::size_t index = 0; index < variables_.size(); ++index) {
       accumulate_moments(variables_[index].prefix, rows, input.columns[index]);
-      accumulate_moments(get_slot(variables_[index], input.time_index), rows, input.columns[index]);
+      accumulate_moments(get_slot(variables_[index], position_), rows, input.columns[index]);
     }
-    return input.lat.end == region_.lat.end ? complete_step(input.time_index, output) : Status();
+    return input.lat.end == region_.lat.end ? complete_step(output) : Status();
   }
 
   Status finalize(BufferSink& output) override {
-    for (std::int64_t step = window_.axis_size; step < region_.time.end + window_.lead; ++step) {
-      NEARCUT_RETURN_IF_ERROR(complete_step(step, output));
+    while (next_output_step_ < region_.time.end) {
+      NEARCUT_RETURN_IF_ERROR(complete_step(output));
     }
     return {};
   }
@@ -82,9 +96,11 @@ class RollingMeanFilter final : public Filter {
     return allocate_means(region_.lat.size(), region_.lon.size(), arena);
   }
 
-  /// Writes the window that ends with `step`, and prepares for the next step.
-  Status complete_step(std::int64_t step, BufferSink& output) {
-    if (region_.time.contains(step - window_.lead)) {
+  /// Writes the window that ends at `position_`, if any, and advances to the next position.
+  Status complete_step(BufferSink& output) {
+    const std::int64_t step = position_++;
+    if (next_output_step_ < region_.time.end &&
+        window_.positions[next_output_step_] + window_.lead == step) {
       NEARCUT_RETURN_IF_ERROR(write_window(step, output));
     }
     for (const VariableState& variable : variables_) {
@@ -111,7 +127,8 @@ class RollingMeanFilter final : public Filter {
       }
     }
     Region plane = region_;
-    plane.time = shift_range({last_step, last_step + 1}, -window_.lead);
+    plane.time = {next_output_step_, next_output_step_ + 1};
+    ++next_output_step_;
     return for_each_buffer(plane, [&](std::int64_t time_index, IndexRange lat) {
       for (std::size_t index = 0; index < totals_.size(); ++index) {
         write_moment(totals_[index], Moment::mean, get_plane_rows(region_, 0, lat),
@@ -125,6 +142,8 @@ class RollingMeanFilter final : public Filter {
   const RollingWindow& window_;
   OutputBuffer output_buffer_;
   Region region_;
+  std::int64_t position_ = 0;
+  std::int64_t next_output_step_ = 0;
   std::size_t slot_bytes_ = 0;
   std::vector<VariableState> variables_;
   std::vector<MomentAccumulator> totals_;
@@ -132,8 +151,8 @@ class RollingMeanFilter final : public Filter {
 
 class RollingMeanPlan final : public FilterPlan {
  public:
-  RollingMeanPlan(Schema output_schema, const RollingWindow& window)
-      : FilterPlan(std::move(output_schema)), window_(window) {}
+  RollingMeanPlan(Schema output_schema, RollingWindow window)
+      : FilterPlan(std::move(output_schema)), window_(std::move(window)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
     Region region = output_region;
@@ -172,12 +191,21 @@ Result<std::unique_ptr<FilterPlan>> create_rolling_mean_plan(const FilterArgumen
   JsonObjectReader& parameters = arguments.parameters;
   Schema schema = arguments.input_schema;
   NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'rolling_mean'"));
-  RollingWindow window{.length = parameters.get_required<std::int64_t>("window"),
-                       .axis_size = schema.grid.time->size()};
-  if (window.length < 1 || window.length > window.axis_size) {
-    parameters.record_error(
-        fmt::format("'window' is {}; expected 1 to {}, the number of time steps", window.length,
-                    window.axis_size));
+  constexpr std::int64_t kMaxAbsentStepCount = 100000;
+  const Cadence cadence(arguments);
+  const std::int64_t step_count = schema.grid.time->size();
+  RollingWindow window{.length = parameters.get_required<std::int64_t>("window"), .positions = {0}};
+  const auto max_distance =
+      std::clamp<std::int64_t>(window.length, 1, step_count + kMaxAbsentStepCount);
+  for (std::int64_t step = 1; step < step_count; ++step) {
+    window.positions.push_back(window.positions.back() +
+                               std::min(cadence.count_intervals_before(step), max_distance));
+  }
+  if (const std::int64_t max_length =
+          std::min(window.positions.back() + 1, step_count + kMaxAbsentStepCount);
+      window.length < 1 || window.length > max_length) {
+    parameters.record_error(fmt::format(
+        "'window' is {}; expected 1 to {}, the number of time steps", window.length, max_length));
   }
   window.min_count =
       parameters.get_in_range<std::int64_t>("min_count", 1, window.length).value_or(window.length);
@@ -191,7 +219,7 @@ Result<std::unique_ptr<FilterPlan>> create_rolling_mean_plan(const FilterArgumen
                                              is_centred ? "centred" : "trailing", window.length));
   }
   join_short_segments(window.length, schema.time_boundaries);
-  return std::make_unique<RollingMeanPlan>(std::move(schema), window);
+  return std::make_unique<RollingMeanPlan>(std::move(schema), std::move(window));
 }
 
 }  // namespace

@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "base/json.h"
+#include "filters/time/cadence.h"
 #include "grid/box.h"
+#include "grid/coordinates.h"
 #include "stream/schema.h"
 
 namespace nearcut {
@@ -14,14 +16,10 @@ namespace nearcut {
 /// phrase such as "filter 'anomaly'".
 [[nodiscard]] Status check_time_axis(const Grid& grid, std::string_view user);
 
-/// Returns the time that assigns a step to a period: the midpoint of its bounds, or its coordinate.
-[[nodiscard]] inline double get_step_midpoint(const Axis& time, std::int64_t index) {
-  return time.lower_bounds.empty() ? time.values[index]
-                                   : (time.lower_bounds[index] + time.upper_bounds[index]) / 2;
-}
+[[nodiscard]] double get_mean_days_per_year(Calendar calendar);
 
 /// Returns the duration of each time step in days, as docs/time-analysis.md defines it.
-[[nodiscard]] std::vector<double> compute_step_durations(const Grid& grid);
+[[nodiscard]] std::vector<double> compute_step_durations(const Grid& grid, const Cadence& cadence);
 
 /// Returns the years from the midpoint of the first time step to that of each step.
 [[nodiscard]] std::vector<double> compute_elapsed_years(const Grid& grid);
@@ -39,6 +37,10 @@ using DateBounds = std::array<std::string, 2>;
 /// Returns the time steps within `baseline`, or all steps without one.
 [[nodiscard]] Result<IndexRange> find_baseline_steps(const Grid& grid,
                                                      const std::optional<DateBounds>& baseline);
+
+/// Returns ErrorCode::invalid_argument, stating the extent of `dataset_grid`, unless its steps
+/// reach into the periods of both dates of `baseline`.
+[[nodiscard]] Status check_baseline_extent(const Grid& dataset_grid, const DateBounds& baseline);
 
 /// Returns `region` with each longest range of its time steps for which `is_selected(step)` holds.
 template <typename Predicate>

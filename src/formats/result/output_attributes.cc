@@ -5,6 +5,9 @@
 #include <cctype>
 #include <sstream>
 
+#include "base/text.h"
+#include "grid/units.h"
+
 namespace nearcut {
 namespace {
 
@@ -15,6 +18,21 @@ constexpr auto kSourceOnlyAttributes = std::to_array<std::string_view>(
 
 constexpr auto kCellMethodAxes = std::to_array<std::string_view>(
     {"time:", "level:", "lat:", "lon:", "area:", "latitude:", "longitude:", "depth:", "height:"});
+
+/// Parts of the names that CF, ACDD, GHRSST and CMIP use for origin, credit and terms of use.
+constexpr auto kProvenanceWords = std::to_array<std::string_view>(
+    {"acknowledg",   "attribution",   "author",          "citation",
+     "comment",      "contact",       "contributor",     "copyright",
+     "creator",      "credit",        "disclaimer",      "doi",
+     "experiment",   "institut",      "instrument",      "licenc",
+     "licens",       "platform",      "product_version", "program",
+     "publisher",    "references",    "sensor",          "source",
+     "terms_of_use", "terms_for_use", "use_constraints", "variant_label"});
+
+/// These identify the source rather than the result, so they get the prefix "source_".
+constexpr auto kIdentityAttributes =
+    std::to_array<std::string_view>({"history", "id", "naming_authority", "processing_level",
+                                     "processing_version", "summary", "title", "version"});
 
 /// Removes the entries of `cell_methods` that start with a coordinate of the source files only.
 std::string remove_foreign_cell_methods(const std::string& cell_methods) {
@@ -60,10 +78,37 @@ Attributes make_output_attributes(const Attributes& attributes, const std::strin
       output[make_attribute_name(name)] = value;
     }
   }
+  // CF allows this attribute only for units with a temperature.
+  if (get_attribute<std::string>(output, "units_metadata").starts_with("temperature") &&
+      !find_temperature_origin(get_attribute<std::string>(output, "units"))) {
+    output.erase("units_metadata");
+  }
   if (!output.contains("standard_name")) {
     output.try_emplace("long_name", variable_name);
   }
   return output;
+}
+
+void add_provenance_attributes(const Attributes& source, Attributes& output) {
+  for (const auto& [name, value] : source) {
+    const std::string key = to_lower_case(name);
+    const bool is_identity = std::ranges::count(kIdentityAttributes, key) != 0;
+    const bool is_provenance = key == "project" || key == "reference" ||
+                               std::ranges::any_of(kProvenanceWords, [&](std::string_view word) {
+                                 return key.find(word) != std::string::npos;
+                               });
+    const auto* text = std::get_if<std::string>(&value);
+    if ((!is_identity && !is_provenance) || (text != nullptr && text->empty())) {
+      continue;
+    }
+    const auto entry =
+        output.try_emplace(is_identity ? "source_" + key : make_attribute_name(name), value).first;
+    if (auto* joined = std::get_if<std::string>(&entry->second);
+        joined != nullptr && text != nullptr &&
+        ("\n" + *joined + "\n").find("\n" + *text + "\n") == std::string::npos) {
+      *joined += "\n" + *text;
+    }
+  }
 }
 
 }  // namespace nearcut

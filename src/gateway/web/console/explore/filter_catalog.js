@@ -69,6 +69,7 @@ export const BUILTIN_FILTERS = {
     smoothing_days: defineNumber(ADVANCED),
     min_duration_days: defineNumber(ADVANCED),
     max_gap_days: defineNumber(ADVANCED),
+    max_missing_days: defineNumber(ADVANCED),
   },
   derive: {
     variable: defineText(),

@@ -1,0 +1,159 @@
+#include "plan/chain_rules.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "filters/common/quantity.h"
+#include "filters/common/variables.h"
+#include "filters/statistics/statistic.h"
+#include "plan/sources.h"
+
+namespace nearcut {
+namespace {
+
+bool has_name(const FilterRequest& filter, std::initializer_list<std::string_view> names) {
+  return std::ranges::count(names, filter.definition.name) != 0;
+}
+
+/// Ignores an invalid parameter, which the filter reports.
+std::string get_text_parameter(const FilterRequest& filter, std::string_view key) {
+  JsonObjectReader parameters = filter.parameters;
+  return to_lower_case(trim_whitespace(parameters.get_optional<std::string>(key).value_or("")));
+}
+
+std::vector<Statistic> list_statistics(const FilterRequest& filter) {
+  if (!has_name(filter, {"reduce_time", "reduce_space"})) {
+    return {};
+  }
+  JsonObjectReader parameters = filter.parameters;
+  return read_statistics(
+      parameters, has_name(filter, {"reduce_time"}) ? ReducedDomain::time : ReducedDomain::space);
+}
+
+bool is_average(const Statistic& statistic) {
+  return statistic.moment != Moment::count && statistic.moment != Moment::min &&
+         statistic.moment != Moment::max;
+}
+
+bool is_area_integral(const FilterRequest& filter) {
+  const std::string weights = get_text_parameter(filter, "weights");
+  if (has_name(filter, {"histogram"})) {
+    return weights == "area";
+  }
+  return has_name(filter, {"reduce_space"}) && weights != "equal" &&
+         std::ranges::any_of(list_statistics(filter), [](const Statistic& statistic) {
+           return statistic.moment == Moment::sum || statistic.moment == Moment::total_weight;
+         });
+}
+
+/// Returns the first of `filters` that averages the source variable `name` on the way to the column
+/// `reference`, or nullptr. Both names are in lower case.
+const FilterRequest* find_averaging_filter(std::span<const FilterRequest> filters, std::string name,
+                                           const std::string& reference) {
+  const auto leads_to_reference = [&](const std::string& column) {
+    return (reference + "_").starts_with(column + "_");
+  };
+  if (std::ranges::any_of(filters, [&](const FilterRequest& filter) {
+        const std::string derived_name = get_text_parameter(filter, "variable");
+        return has_name(filter, {"derive"}) && derived_name.starts_with(name) &&
+               leads_to_reference(derived_name);
+      })) {
+    return nullptr;
+  }
+  for (const FilterRequest& filter : filters) {
+    const std::vector<Statistic> statistics = list_statistics(filter);
+    const auto statistic = std::ranges::find_if(statistics, [&](const Statistic& candidate) {
+      return leads_to_reference(name + "_" + candidate.name);
+    });
+    if (statistic == statistics.end() ? is_averaging_filter(filter) : is_average(*statistic)) {
+      return &filter;
+    }
+    if (statistic != statistics.end()) {
+      name += "_" + statistic->name;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+bool is_averaging_filter(const FilterRequest& filter) {
+  return has_name(filter, {"rolling_mean"}) ||
+         (has_name(filter, {"regrid"}) && get_text_parameter(filter, "method") != "nearest") ||
+         std::ranges::any_of(list_statistics(filter), is_average);
+}
+
+Status check_flag_order(std::span<const FilterRequest> filters, const Schema& source_schema) {
+  const std::vector<std::string> names = get_variable_names(source_schema);
+  for (std::size_t index = 0; index < filters.size(); ++index) {
+    if (!has_name(filters[index], {"mask", "derive"})) {
+      continue;
+    }
+    for (const std::string& reference : filters[index].referenced_names) {
+      for (const std::size_t column : find_referenced_variables(names, reference)) {
+        const FilterRequest* averaging = find_averaging_filter(
+            filters.first(index), to_lower_case(names[column]), to_lower_case(reference));
+        if (averaging != nullptr && is_categorical_variable(source_schema.variables[column])) {
+          return make_error(ErrorCode::invalid_argument,
+                            "filter '{0}' reads the flag variable '{1}' after filter '{2}' has "
+                            "averaged it, together with the flagged cells; put '{0}' before '{2}'",
+                            filters[index].definition.name, names[column],
+                            averaging->definition.name);
+        }
+      }
+    }
+  }
+  return {};
+}
+
+Status check_averaged_directions(const FilterRequest& filter, const Schema& input_schema) {
+  for (const StreamVariable& variable : input_schema.variables) {
+    const std::string standard_name = get_text_attribute(variable, "standard_name");
+    const bool is_direction = standard_name.find("_from_direction") != std::string::npos ||
+                              standard_name.ends_with("_to_direction") ||
+                              standard_name.starts_with("direction_of_");
+    if (is_direction && is_averaging_filter(filter)) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "filter '{}' would average the direction '{}', so that 350 and 10 degrees "
+          "give 180; omit it from 'variables', and 'derive' its sine and cosine instead",
+          filter.definition.name, variable.name);
+    }
+  }
+  return {};
+}
+
+Result<bool> needs_coverage_columns(std::span<const FilterRequest> filters, std::size_t index) {
+  const FilterRequest& regrid = filters[index];
+  if (!has_name(regrid, {"regrid"}) || !is_averaging_filter(regrid)) {
+    return false;
+  }
+  const auto later_filters = filters.subspan(index + 1);
+  const auto integral = std::ranges::find_if(later_filters, is_area_integral);
+  if (integral == later_filters.end()) {
+    return false;
+  }
+  const auto keeps_coverage = [](const FilterRequest& filter) {
+    return has_name(filter, {"mask", "polygon", "convert_units", "levels"});
+  };
+  if (has_name(*integral, {"reduce_space"}) && get_text_parameter(regrid, "method") != "bilinear" &&
+      std::all_of(later_filters.begin(), integral, keeps_coverage)) {
+    return true;
+  }
+  const auto removes_cells = [](const FilterRequest& filter) {
+    return has_name(filter, {"mask", "polygon"});
+  };
+  JsonObjectReader parameters = regrid.parameters;
+  if (std::ranges::none_of(filters.first(index), removes_cells) ||
+      parameters.get_optional<double>("min_valid_fraction") > 0) {
+    return false;
+  }
+  return make_error(
+      ErrorCode::invalid_argument,
+      "filter '{}' cannot measure the valid area of cells that are partly masked before "
+      "'regrid'; remove 'regrid', since areas and integrals need none, or set its "
+      "'min_valid_fraction' to choose the cells that count whole",
+      integral->definition.name);
+}
+
+}  // namespace nearcut
