@@ -46,7 +46,8 @@ Dataset assemble_suffix(const IngestPlan& plan) {
 
 std::vector<std::string> format_extents(const Dataset& dataset) {
   std::vector<std::string> texts;
-  for (const auto& [time, generation] : dataset.extents) {
+  for (const TimeExtent& extent : dataset.extents) {
+    const auto& [time, generation] = std::tie(extent.time, extent.generation);
     texts.push_back(fmt::format("{}:{} {}", time.begin, time.end, generation));
   }
   return texts;

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "catalog/data_records.pb.h"
+#include "grid/time_segments.h"
 
 namespace nearcut {
 namespace {
@@ -101,12 +102,12 @@ std::vector<std::size_t> PlacementMap::list_node_groups(std::string_view node_id
 }
 
 Status PlacementMap::visit_group_segments(
-    std::size_t group_index, const Dataset& dataset, IndexRange time,
+    std::size_t group_index, const Dataset& dataset, const TimeExtent& extent,
     const std::function<Status(const SegmentPosition&)>& visitor) const {
   const std::int64_t group_count = std::ssize(groups);
   const std::int64_t tile_count = get_tile_count(dataset);
   const RunDistribution distribution(dataset, group_count);
-  const IndexRange times = get_segment_times(dataset, time);
+  const IndexRange times = get_segment_times(dataset, extent);
   for (std::int64_t segment_time = times.begin; segment_time < times.end; ++segment_time) {
     const std::int64_t first_tile = wrap_index(
         static_cast<std::int64_t>(group_index) - distribution.get_group_index(segment_time, 0),
@@ -123,9 +124,11 @@ Status PlacementMap::visit_group_shards(
     std::size_t group_index, const Dataset& dataset, const TimeExtent& extent,
     const std::function<Status(const ShardDescriptor&)>& visitor) const {
   return visit_group_segments(
-      group_index, dataset, extent.time, [&](const SegmentPosition& position) -> Status {
+      group_index, dataset, extent, [&](const SegmentPosition& position) -> Status {
         for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
-          NEARCUT_RETURN_IF_ERROR(visitor(describe_shard(dataset, index, position, extent)));
+          if (find_stored_type(dataset, extent, index)) {
+            NEARCUT_RETURN_IF_ERROR(visitor(describe_shard(dataset, index, position, extent)));
+          }
         }
         return {};
       });

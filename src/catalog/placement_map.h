@@ -62,10 +62,10 @@ struct PlacementMap {
   /// Returns the indices of the groups of which `node_id` is a replica.
   [[nodiscard]] std::vector<std::size_t> list_node_groups(std::string_view node_id) const;
 
-  /// Calls `visitor` for each segment of one group that overlaps the time steps `time`, without
+  /// Calls `visitor` for each segment of one group that overlaps `extent`, without
   /// enumerating other segments. Stops at the first error.
   [[nodiscard]] Status visit_group_segments(
-      std::size_t group_index, const Dataset& dataset, IndexRange time,
+      std::size_t group_index, const Dataset& dataset, const TimeExtent& extent,
       const std::function<Status(const SegmentPosition&)>& visitor) const;
 
   /// Like visit_group_segments(), for the shards that `extent` has in those segments.

@@ -141,11 +141,12 @@ TEST(PlacementTest, VisitsEachSegmentInItsOwnGroup) {
   std::vector<std::int64_t> visited_ids;
 
   for (std::size_t index = 0; index < map.groups.size(); ++index) {
-    ASSERT_TRUE(map.visit_group_segments(index, dataset, {0, 1000}, [&](const auto& position) {
-      EXPECT_EQ(map.get_group_index(dataset, position), index);
-      visited_ids.push_back(get_segment_id(dataset, position));
-      return Status{};
-    }));
+    ASSERT_TRUE(
+        map.visit_group_segments(index, dataset, {.time = {0, 1000}}, [&](const auto& position) {
+          EXPECT_EQ(map.get_group_index(dataset, position), index);
+          visited_ids.push_back(get_segment_id(dataset, position));
+          return Status{};
+        }));
   }
 
   std::vector<std::int64_t> expected_ids(get_segment_count(dataset));

@@ -4,6 +4,7 @@
 
 #include "catalog/data_transactions.h"
 #include "formats/result/description.h"
+#include "grid/time_segments.h"
 #include "storage/segment_store.h"
 
 namespace nearcut {
@@ -110,8 +111,10 @@ Json describe_segment(const PlacementMap& map, const Dataset& dataset, std::int6
   }
   for (const TimeExtent& extent : find_extents(dataset, region.time)) {
     for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
-      description["files"].push_back(
-          format_shard_path({dataset.uuid, extent.generation, index, position}));
+      if (find_stored_type(dataset, extent, index)) {
+        description["files"].push_back(
+            format_shard_path({dataset.uuid, extent.generation, index, position}));
+      }
     }
   }
   return description;

@@ -63,10 +63,12 @@ Status send_binary_metadata(const DatasetSources& data, HttpExchange& exchange) 
 }
 
 Status locate_segment(const DatasetSources& data, HttpExchange& exchange) {
+  constexpr std::int64_t kMaxSegmentId = std::int64_t{1} << 40;
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t segment_id, get_path_index(exchange, "segment_id"));
   NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
   NEARCUT_ASSIGN_OR_RETURN(const auto dataset, data.resolver.load_version(version));
-  if (segment_id >= get_segment_count(*dataset)) {
+  if (segment_id > kMaxSegmentId ||
+      get_segment_region(*dataset, get_segment_position(*dataset, segment_id)).empty()) {
     return make_error(ErrorCode::not_found, "dataset '{}' has no segment_id={}: segment_count={}",
                       dataset->name, segment_id, get_segment_count(*dataset));
   }

@@ -25,7 +25,7 @@ struct SizeRequest {
 void add_task_shards(const QueryPlan& plan, TaskId task, SizeRequest& request) {
   const ScanRequest& scan = plan.sources.front().scan;
   const SegmentPosition position = plan.describe_task(task).primary_segment;
-  const std::int64_t first_step = position.time * scan.dataset->layout.segment_shape.time;
+  const std::int64_t first_step = get_segment_region(*scan.dataset, position).time.begin;
   const TimeExtent& extent = find_extents(*scan.dataset, {first_step, first_step + 1}).front();
   double uncompressed_bytes = 0;
   for (const std::size_t variable_index : scan.variable_indices) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "grid/time_segments.h"
 
 namespace nearcut {
 namespace {
@@ -17,6 +18,21 @@ std::int64_t count_lon_segments(const Dataset& dataset) {
 
 IndexRange get_segment_range(std::int64_t index, std::int64_t extent, std::int64_t axis_size) {
   return intersect_ranges({index * extent, (index + 1) * extent}, {0, axis_size});
+}
+
+IndexRange get_segment_steps(const Dataset& dataset, std::int64_t segment_time) {
+  if (!has_translated_extents(dataset)) {
+    return get_segment_range(segment_time, dataset.layout.segment_shape.time,
+                             get_step_count(dataset));
+  }
+  for (const TimeExtent& extent : dataset.extents) {
+    if (get_segment_times(dataset, extent).contains(segment_time)) {
+      const std::int64_t first_step =
+          segment_time * get_stored_shape(dataset, extent).time - extent.stored_offset;
+      return find_time_segment(dataset, std::max(first_step, extent.time.begin)).time;
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -53,8 +69,9 @@ SegmentPosition get_segment_position(const Dataset& dataset, std::int64_t segmen
           .lon = segment_id % count_lon_segments(dataset)};
 }
 
-IndexRange get_segment_times(const Dataset& dataset, IndexRange time) {
-  const std::int64_t length = dataset.layout.segment_shape.time;
+IndexRange get_segment_times(const Dataset& dataset, const TimeExtent& extent) {
+  const std::int64_t length = get_stored_shape(dataset, extent).time;
+  const IndexRange time = get_stored_time(extent);
   return time.empty() ? IndexRange{}
                       : IndexRange{time.begin / length, divide_rounding_up(time.end, length)};
 }
@@ -62,12 +79,13 @@ IndexRange get_segment_times(const Dataset& dataset, IndexRange time) {
 std::int64_t get_tile_count(const Dataset& dataset) { return get_segment_id(dataset, {.time = 1}); }
 
 std::int64_t get_segment_count(const Dataset& dataset) {
-  return get_segment_times(dataset, {0, get_step_count(dataset)}).end * get_tile_count(dataset);
+  return std::ssize(list_time_segments(dataset, {0, get_step_count(dataset)})) *
+         get_tile_count(dataset);
 }
 
 Region get_segment_region(const Dataset& dataset, const SegmentPosition& position) {
   const BlockShape& shape = dataset.layout.segment_shape;
-  return {get_segment_range(position.time, shape.time, get_step_count(dataset)), position.level,
+  return {get_segment_steps(dataset, position.time), position.level,
           get_segment_range(position.lat, shape.lat, dataset.grid.lat->size()),
           get_segment_range(position.lon, shape.lon, dataset.grid.lon->size())};
 }

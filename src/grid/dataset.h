@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -55,7 +56,7 @@ struct SegmentLayout {
   std::int64_t run_length = 4;
 };
 
-/// Indices in the segment grid.
+/// Indices in the segment grid. grid/time_segments.h maps `time` to time steps.
 struct SegmentPosition {
   std::int64_t time = 0;
   std::int64_t level = 0;
@@ -70,6 +71,16 @@ struct SegmentPosition {
 struct TimeExtent {
   IndexRange time;
   std::string generation;
+  /// The shards state a step's time index plus this. Insertions and removals of earlier steps
+  /// change it, so that the shards stay as they are.
+  std::int64_t stored_offset = 0;
+  /// The time steps per segment if insertions made them more than the layout's, or else 0.
+  std::int64_t segment_depth = 0;
+  /// For each variable, the type of its shards, or nothing if it has none. Empty if every variable
+  /// has shards of its DatasetVariable::stored_type.
+  std::vector<std::optional<DataType>> stored_types;
+
+  bool operator==(const TimeExtent&) const = default;
 };
 
 /// One immutable version of a dataset.
@@ -87,7 +98,14 @@ struct Dataset {
   /// append loads. `extents` and the packings then begin with those of the last omitted step, and
   /// their time indices still count the omitted steps.
   std::int64_t omitted_step_count = 0;
+  /// Segment positions from this one on are free for appends. It is 0 as long as every extent has
+  /// the default `stored_offset`, `segment_depth` and `stored_types`.
+  std::int64_t free_segment_time = 0;
 };
+
+[[nodiscard]] inline bool has_translated_extents(const Dataset& dataset) {
+  return dataset.free_segment_time > 0;
+}
 
 /// Includes the omitted steps.
 [[nodiscard]] std::int64_t get_step_count(const Dataset& dataset);
@@ -99,15 +117,15 @@ struct Dataset {
 [[nodiscard]] std::int64_t get_segment_id(const Dataset& dataset, const SegmentPosition& position);
 [[nodiscard]] SegmentPosition get_segment_position(const Dataset& dataset, std::int64_t segment_id);
 
-/// Returns the values of SegmentPosition::time of the segments that overlap the time steps `time`.
-[[nodiscard]] IndexRange get_segment_times(const Dataset& dataset, IndexRange time);
+/// Returns the values of SegmentPosition::time of the segments that overlap `extent`.
+[[nodiscard]] IndexRange get_segment_times(const Dataset& dataset, const TimeExtent& extent);
 
 /// Returns the number of segments that share one value of SegmentPosition::time.
 [[nodiscard]] std::int64_t get_tile_count(const Dataset& dataset);
 
 [[nodiscard]] std::int64_t get_segment_count(const Dataset& dataset);
 
-/// Returns the segment's cells, clipped to the dataset.
+/// Returns the segment's cells, clipped to the dataset. They are empty if it has no such segment.
 [[nodiscard]] Region get_segment_region(const Dataset& dataset, const SegmentPosition& position);
 
 }  // namespace nearcut

@@ -60,7 +60,7 @@ struct Synthesis {
         return {};
       };
       NEARCUT_RETURN_IF_ERROR(map.visit_group_segments(group_index, *attempt.dataset,
-                                                       attempt.extent.time, write_if_claimed));
+                                                       attempt.extent, write_if_claimed));
     }
     return batch.commit_shards();
   }

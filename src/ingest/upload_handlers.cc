@@ -12,7 +12,7 @@ namespace {
 
 Result<ShardDescriptor> describe_upload(const IngestAttempt& attempt, const UploadHeader& header) {
   const Dataset& dataset = *attempt.dataset;
-  const IndexRange times = get_segment_times(dataset, attempt.extent.time);
+  const IndexRange times = get_segment_times(dataset, attempt.extent);
   const IndexRange ids{times.begin * get_tile_count(dataset), times.end * get_tile_count(dataset)};
   const auto segment_id = static_cast<std::int64_t>(header.segment_id);
   if (!ids.contains(segment_id) || header.variable_index >= dataset.variables.size()) {
@@ -118,7 +118,8 @@ Result<RpcResponse> list_segments(const UploadHandlers& uploads, const IncomingM
   const IndexRange time =
       intersect_ranges(attempt.extent.time, {request.time_index(), request.time_index() + 1});
   for (const std::size_t group_index : map.list_node_groups(uploads.node_id)) {
-    NEARCUT_RETURN_IF_ERROR(map.visit_group_segments(group_index, dataset, time, add_if_complete));
+    NEARCUT_RETURN_IF_ERROR(
+        map.visit_group_segments(group_index, dataset, {time}, add_if_complete));
   }
   return RpcResponse{list.SerializeAsString()};
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "grid/time_segments.h"
 #include "plan/result_encoder.h"
 #include "plan/segment_source.h"
 #include "plan/sources.h"
@@ -60,9 +61,8 @@ Region get_local_region(const QueryPlan& plan, const Work& work) {
   }
   const Dataset& dataset = *plan.sources.front().scan.dataset;
   const SegmentPosition position = plan.describe_task(work.task).primary_segment;
-  const std::int64_t run_step_count = dataset.layout.run_length * dataset.layout.segment_shape.time;
   Region run = get_segment_region(dataset, position);
-  run.time = shift_range({0, run_step_count}, run.time.begin / run_step_count * run_step_count);
+  run.time = find_run_time(dataset, run.time.begin);
   return run;
 }
 

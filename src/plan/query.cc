@@ -1,5 +1,7 @@
 #include "plan/query.h"
 
+#include <algorithm>
+#include <cctype>
 #include <nlohmann/json.hpp>
 
 #include "filters/time/time_axis.h"
@@ -50,13 +52,25 @@ std::vector<const Json*> read_filters(JsonObjectReader& reader) {
   return filters;
 }
 
+/// Text without a letter can only be a version number.
+bool is_tag_name(const Json& version) {
+  return version.is_string() &&
+         std::ranges::any_of(version.get_ref<const std::string&>(),
+                             [](unsigned char character) { return std::isalpha(character) != 0; });
+}
+
 }  // namespace
 
 Result<Query> parse_query(const Json& document) {
   JsonObjectReader reader(document, "query");
   Query query;
   query.dataset_name = reader.get_required<std::string>("dataset");
-  query.dataset_version = reader.get_optional<std::int64_t>("version");
+  if (const Json* version = reader.find_member("version");
+      version != nullptr && is_tag_name(*version)) {
+    query.dataset_tag = version->get<std::string>();
+  } else {
+    query.dataset_version = reader.get_optional<std::int64_t>("version");
+  }
   if (auto names = reader.get_optional<std::vector<std::string>>("variables")) {
     if (names->empty() || names->size() > kMaxVariableCount) {
       reader.record_error(fmt::format("'variables' has {} elements; expected 1 to {}",

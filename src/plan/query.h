@@ -19,6 +19,8 @@ inline constexpr std::size_t kMaxVariableCount = 256;
 struct Query {
   std::string dataset_name;
   std::optional<std::int64_t> dataset_version;
+  /// Empty unless `version` is the name of a tag.
+  std::string dataset_tag;
   /// Empty if the query omits them.
   std::vector<std::string> variable_names;
   Box box;

@@ -115,9 +115,7 @@ class Planner {
   Result<std::shared_ptr<const QueryPlan>> build_plan(std::string_view query_text, Json document) {
     NEARCUT_ASSIGN_OR_RETURN(const Query query, parse_query(document));
     plan_.query_text = query_text;
-    if (query.dataset_version) {
-      requested_versions_["dataset/" + query.dataset_name] = *query.dataset_version;
-    }
+    NEARCUT_RETURN_IF_ERROR(request_dataset_version(query));
     NEARCUT_RETURN_IF_ERROR(read_filters(query));
     NEARCUT_RETURN_IF_ERROR(plan_stages(query));
     NEARCUT_RETURN_IF_ERROR(plan_result(query));
@@ -129,6 +127,22 @@ class Planner {
   }
 
  private:
+  Status request_dataset_version(const Query& query) {
+    const std::string key = "dataset/" + query.dataset_name;
+    if (query.dataset_version) {
+      requested_versions_[key] = *query.dataset_version;
+    } else if (!query.dataset_tag.empty() && !requested_versions_.contains(key)) {
+      if (!catalog_.resolve_tag) {
+        return make_error(ErrorCode::invalid_argument,
+                          "query: 'version' is \"{:.80}\", but dataset '{}' has no tags",
+                          query.dataset_tag, query.dataset_name);
+      }
+      NEARCUT_ASSIGN_OR_RETURN(requested_versions_[key],
+                               catalog_.resolve_tag(query.dataset_name, query.dataset_tag));
+    }
+    return {};
+  }
+
   std::optional<std::int64_t> get_requested_version(const std::string& key) const {
     const auto entry = requested_versions_.find(key);
     return entry == requested_versions_.end() ? std::nullopt : std::optional(entry->second);

@@ -29,6 +29,8 @@ struct PlanCatalog {
   std::function<Result<FilterDefinition>(const std::string& name,
                                          std::optional<std::int64_t> version)>
       resolve_filter;
+  /// Returns the version that a tag names. May be empty.
+  std::function<Result<std::int64_t>(const std::string& name, const std::string& tag)> resolve_tag;
   /// Is given the unfinished plan after each stage. An error ends planning. May be empty.
   std::function<Status(const QueryPlan&)> check_memory;
 };

@@ -7,6 +7,7 @@
 #include "filters/common/quantity.h"
 #include "filters/time/periods.h"
 #include "filters/time/time_axis.h"
+#include "grid/time_segments.h"
 
 namespace nearcut {
 namespace {
@@ -18,16 +19,13 @@ tl::unexpected<Error> make_unknown_variable_error(const Dataset& dataset, std::s
 }
 
 std::vector<Boundary> make_boundaries(IndexRange range, const Axis& dataset_axis,
-                                      std::int64_t chunk_extent, std::int64_t segment_extent,
-                                      std::int64_t run_length) {
+                                      std::int64_t chunk_extent, std::int64_t segment_extent) {
   std::vector<Boundary> boundaries(range.size(), Boundary::none);
   for (std::int64_t index = range.begin; index < range.end;) {
     const std::int64_t stored_index = index % dataset_axis.size();
     Boundary& boundary = boundaries[index - range.begin];
-    if (stored_index % (segment_extent * run_length) == 0) {
+    if (stored_index % segment_extent == 0) {
       boundary = Boundary::run;
-    } else if (stored_index % segment_extent == 0) {
-      boundary = Boundary::segment;
     } else if (stored_index % chunk_extent == 0) {
       boundary = Boundary::chunk;
     }
@@ -37,14 +35,33 @@ std::vector<Boundary> make_boundaries(IndexRange range, const Axis& dataset_axis
   return boundaries;
 }
 
+std::vector<Boundary> make_time_boundaries(const Dataset& dataset, IndexRange range) {
+  const SegmentLayout& layout = dataset.layout;
+  std::vector<Boundary> boundaries(range.size(), Boundary::none);
+  for (const TimeSegment& segment : list_time_segments(dataset, range)) {
+    const std::int64_t first = segment.time.begin;
+    for (std::int64_t index = first; index < segment.time.end; index += layout.chunk_shape.time) {
+      if (range.contains(index)) {
+        boundaries[index - range.begin] = Boundary::chunk;
+      }
+    }
+    if (range.contains(first)) {
+      const bool continues_run =
+          first > 0 && find_time_segment(dataset, first - 1).position / layout.run_length ==
+                           segment.position / layout.run_length;
+      boundaries[first - range.begin] = continues_run ? Boundary::segment : Boundary::run;
+    }
+  }
+  return boundaries;
+}
+
 Schema make_source_schema(const Dataset& dataset, const Selection& selection) {
   const auto& [segment, chunk, run_length] = dataset.layout;
   const Grid& grid = dataset.grid;
   return {.grid = selection.grid,
-          .time_boundaries =
-              make_boundaries(selection.time, *grid.time, chunk.time, segment.time, run_length),
-          .lat_boundaries = make_boundaries(selection.lat, *grid.lat, chunk.lat, segment.lat, 1),
-          .lon_boundaries = make_boundaries(selection.lon, *grid.lon, chunk.lon, segment.lon, 1)};
+          .time_boundaries = make_time_boundaries(dataset, selection.time),
+          .lat_boundaries = make_boundaries(selection.lat, *grid.lat, chunk.lat, segment.lat),
+          .lon_boundaries = make_boundaries(selection.lon, *grid.lon, chunk.lon, segment.lon)};
 }
 
 Source make_source(std::shared_ptr<const Dataset> dataset, const Selection& selection) {
@@ -229,13 +246,13 @@ void set_input_sizes(const Schema& schema, QueryPlan& plan) {
 
   const Dataset& dataset = *plan.sources.front().scan.dataset;
   const BlockShape& shape = dataset.layout.segment_shape;
-  const Region segments =
-      get_touched_blocks(dataset, shape, to_dataset_region(plan.sources.front(), region));
+  const Region cells = to_dataset_region(plan.sources.front(), region);
+  const Region segments = get_touched_blocks(dataset, shape, cells);
   // A selection that wraps may begin and end in the same segment.
   const std::int64_t lon_count =
       std::min(segments.lon.size(), divide_rounding_up(dataset.grid.lon->size(), shape.lon));
-  plan.input_segment_count =
-      segments.time.size() * grid.level->size() * segments.lat.size() * lon_count;
+  plan.input_segment_count = std::ssize(list_time_segments(dataset, cells.time)) *
+                             grid.level->size() * segments.lat.size() * lon_count;
 }
 
 }  // namespace

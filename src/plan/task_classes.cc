@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/mix_bits.h"
+#include "grid/time_segments.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
 
@@ -72,6 +73,10 @@ struct ResultSegment {
   AxisValues window_counts{1, 1, 1, 1};
 };
 
+std::array<std::int64_t, 3> get_ends_and_centre(IndexRange range) {
+  return {range.begin, range.begin + range.size() / 2, range.end - 1};
+}
+
 /// Hashes everything on which get_work_memory_bytes() depends, except absolute positions.
 class TaskSignature {
  public:
@@ -117,18 +122,22 @@ class TaskSignature {
       add_value(is_wrapped ? region.lon.begin : region.lon.begin % shape.lon);
     }
     // The node of a task stores one run of the first source.
-    const SegmentLayout& layout = plan_.sources.front().scan.dataset->layout;
+    const Dataset& dataset = *plan_.sources.front().scan.dataset;
+    const SegmentLayout& layout = dataset.layout;
     const Region region = to_dataset_region(plan_.sources.front(), source_region);
     const Region origin = *(first_region_ = first_region_.value_or(region));
     add_value(region.level_index - origin.level_index);
-    add_blocks(region.time, origin.time.begin, layout.segment_shape.time * layout.run_length);
+    for (const std::int64_t index : get_ends_and_centre(region.time)) {
+      add_value(find_time_segment(dataset, index).position / layout.run_length -
+                find_time_segment(dataset, origin.time.begin).position / layout.run_length);
+    }
     add_blocks(region.lat, origin.lat.begin, layout.segment_shape.lat);
     add_blocks(region.lon, origin.lon.begin, layout.segment_shape.lon);
   }
 
   /// Adds the blocks of the ends and the centre of `range`, relative to that of `origin_index`.
   void add_blocks(IndexRange range, std::int64_t origin_index, std::int64_t block_size) {
-    for (const std::int64_t index : {range.begin, range.begin + range.size() / 2, range.end - 1}) {
+    for (const std::int64_t index : get_ends_and_centre(range)) {
       add_value(index / block_size - origin_index / block_size);
     }
   }

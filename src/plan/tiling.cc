@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 
+#include "grid/time_segments.h"
 #include "plan/executor.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
@@ -147,18 +148,17 @@ double get_filter_nanoseconds_per_source_cell(const QueryPlan& plan) {
 
 /// Returns the share of the cells of `regions` that lie outside the time span of their main run.
 double get_remote_fraction(const Source& source, std::span<const Region> regions) {
-  const SegmentLayout& layout = source.scan.dataset->layout;
-  const std::int64_t run_steps = layout.segment_shape.time * layout.run_length;
   std::map<std::int64_t, double> cells_by_run;
   double total_cells = 1;
   double local_cells = 1;
   for (Region region : regions) {
-    const IndexRange steps = shift_range(region.time, source.time_offset);
-    for (std::int64_t run = steps.begin / run_steps; run * run_steps < steps.end; ++run) {
-      region.time = intersect_ranges(steps, shift_range({0, run_steps}, run * run_steps));
+    for (IndexRange steps = shift_range(region.time, source.time_offset); !steps.empty();) {
+      const IndexRange run = find_run_time(*source.scan.dataset, steps.begin);
+      region.time = intersect_ranges(steps, run);
+      steps.begin = run.end;
       const auto cell_count = static_cast<double>(region.get_cell_count());
       total_cells += cell_count;
-      local_cells = std::max(local_cells, cells_by_run[run] += cell_count);
+      local_cells = std::max(local_cells, cells_by_run[run.begin] += cell_count);
     }
   }
   return 1 - local_cells / total_cells;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "grid/time_segments.h"
 #include "plan/sources.h"
 
 namespace nearcut {
@@ -72,8 +73,13 @@ Region get_input_segments(const QueryPlan& plan, const Region& result_region) {
     region = get_input_bounds(*stage->plan, region);
   }
   const Source& source = plan.sources.front();
-  return get_touched_blocks(*source.scan.dataset, source.scan.dataset->layout.segment_shape,
-                            to_dataset_region(source, region));
+  const Dataset& dataset = *source.scan.dataset;
+  const Region cells = to_dataset_region(source, region);
+  Region segments = get_touched_blocks(dataset, dataset.layout.segment_shape, cells);
+  const auto [first, last] =
+      std::ranges::minmax(list_time_segments(dataset, cells.time), {}, &TimeSegment::position);
+  segments.time = {first.position, last.position + 1};
+  return segments;
 }
 
 std::int64_t Tiling::get_tile_count() const {
@@ -118,8 +124,8 @@ TaskDescription QueryPlan::describe_task(TaskId task) const {
   const BlockShape& shape = dataset.layout.segment_shape;
   const Region region = to_dataset_region(sources.front(), largest_region);
   const auto get_centre = [](IndexRange range) { return range.begin + range.size() / 2; };
-  return {.primary_segment = {get_centre(region.time) / shape.time, region.level_index,
-                              get_centre(region.lat) / shape.lat,
+  return {.primary_segment = {find_time_segment(dataset, get_centre(region.time)).position,
+                              region.level_index, get_centre(region.lat) / shape.lat,
                               get_centre(region.lon) % dataset.grid.lon->size() / shape.lon},
           .input_bytes = cell_count * get_cell_bytes(*stages.front().input_schema)};
 }

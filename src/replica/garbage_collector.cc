@@ -14,7 +14,7 @@ constexpr std::chrono::seconds kConfirmationTimeout{30};
 
 void add_segment_times(const Dataset& dataset, std::map<std::string, IndexRange>& segment_times) {
   for (const TimeExtent& extent : dataset.extents) {
-    const IndexRange times = get_segment_times(dataset, extent.time);
+    const IndexRange times = get_segment_times(dataset, extent);
     IndexRange& hull = segment_times.try_emplace(extent.generation, times).first->second;
     hull = {std::min(hull.begin, times.begin), std::max(hull.end, times.end)};
   }

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "catalog/placement_transactions.h"
+#include "grid/time_segments.h"
 
 namespace nearcut {
 namespace {
@@ -28,7 +29,8 @@ Status visit_extents(const VersionLoader& load_version, const DataSnapshot& snap
       continue;
     }
     for (const TimeExtent& extent : (*dataset)->extents) {
-      if (visited_extents.emplace(extent.generation, extent.time.begin, extent.time.end).second) {
+      const IndexRange time = get_stored_time(extent);
+      if (visited_extents.emplace(extent.generation, time.begin, time.end).second) {
         NEARCUT_RETURN_IF_ERROR(visitor(**dataset, extent));
       }
     }

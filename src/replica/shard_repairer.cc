@@ -209,8 +209,10 @@ Result<std::shared_ptr<const Dataset>> ShardRepairer::find_dataset(const DataSna
   for (const VersionRecord* version : snapshot.list_versions()) {
     if (version->uuid() == shard.key.dataset_uuid) {
       NEARCUT_ASSIGN_OR_RETURN(auto dataset, load_version_(*version));
-      if (std::ranges::count(find_extents(*dataset, shard.region.time), shard.key.generation,
-                             &TimeExtent::generation) > 0) {
+      if (std::ranges::any_of(dataset->extents, [&](const TimeExtent& extent) {
+            return extent.generation == shard.key.generation &&
+                   get_segment_times(*dataset, extent).contains(shard.key.position.time);
+          })) {
         return dataset;
       }
     }

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/mix_bits.h"
+#include "grid/time_segments.h"
 #include "plan/sources.h"
 
 namespace nearcut {
@@ -99,17 +100,14 @@ TaskLocation PlannedJob::locate_task(TaskId task) const {
 std::vector<std::int64_t> PlannedJob::list_run_segment_ids(TaskId task) const {
   const Source& source = plan_->sources.front();
   const Dataset& dataset = *source.scan.dataset;
-  const std::int64_t run_length = dataset.layout.run_length;
-  const std::int64_t segment_steps = dataset.layout.segment_shape.time;
   const std::int64_t time_end =
       source.time_offset + plan_->stages.front().input_schema->grid.time->size();
   SegmentPosition position = plan_->describe_task(task).primary_segment;
-  const std::int64_t run_begin = position.time / run_length * run_length;
-  const IndexRange times = intersect_ranges(
-      {run_begin, run_begin + run_length},
-      {source.time_offset / segment_steps, divide_rounding_up(time_end, segment_steps)});
+  const IndexRange run = find_run_time(dataset, get_segment_region(dataset, position).time.begin);
   std::vector<std::int64_t> segment_ids;
-  for (position.time = times.begin; position.time < times.end; ++position.time) {
+  for (const TimeSegment& segment :
+       list_time_segments(dataset, intersect_ranges(run, {source.time_offset, time_end}))) {
+    position.time = segment.position;
     segment_ids.push_back(get_segment_id(dataset, position));
   }
   return segment_ids;

@@ -8,6 +8,7 @@
 #include "base/blocking_scope.h"
 #include "storage/codec/cell_selection.h"
 #include "storage/codec/chunk_codec.h"
+#include "storage/extent_reader.h"
 #include "storage/local_segment.h"
 #include "storage/read_layout.h"
 #include "storage/read_protocol.h"
@@ -172,7 +173,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
                                               const Region& cells) const override {
     const auto match = std::ranges::find(scan_.variable_indices, variable_index);
     if (match == scan_.variable_indices.end() || dataset.version != dataset_.version ||
-        dataset.uuid != dataset_.uuid) {
+        dataset.uuid != dataset_.uuid ||
+        dataset.layout.segment_shape != dataset_.layout.segment_shape) {
       return nullptr;
     }
     const std::size_t slot_count = slots_.size() / scan_.variable_indices.size();
@@ -436,11 +438,21 @@ std::unique_ptr<RegionReader> create_segment_reader(ScanRequest scan,
                                                     std::shared_ptr<ReplicaAccess> replicas,
                                                     ReadStatistics* statistics,
                                                     ScanMember* member) {
+  if (has_translated_extents(*scan.dataset)) {
+    return create_extent_reader(std::move(scan), [=](ScanRequest stored_scan) {
+      return create_segment_reader(std::move(stored_scan), replicas, statistics, member);
+    });
+  }
   return std::make_unique<SegmentReader>(std::move(scan), std::move(replicas), statistics, member);
 }
 
 std::size_t get_reader_memory_bytes(const ScanRequest& scan, const Region& region,
                                     const Region& local_region) {
+  if (has_translated_extents(*scan.dataset)) {
+    const ScanRequest largest = get_largest_extent_scan(scan);
+    return get_extent_reader_memory_bytes(largest) +
+           get_reader_memory_bytes(largest, region, local_region);
+  }
   return compute_reader_memory_bytes(scan, compute_read_layout(scan, region, local_region));
 }
 

@@ -156,6 +156,46 @@ IndexRange draw_range(std::mt19937_64& random, IndexRange bounds) {
                            : IndexRange{begin, draw_integer(random, begin + 1, bounds.end)};
 }
 
+TEST_F(SegmentReaderTest, TranslatesShiftedDeeperNarrowerAndAbsentShards) {
+  using enum DataType;
+  Dataset dataset = make_dataset({3, 9, 17, 19}, 20, 40, {{4, 10, 20}, {2, 5, 20}}, {int32, int8});
+  dataset.free_segment_time = 9;
+  dataset.extents[0].stored_offset = 32;
+  dataset.extents[1] = {{3, 9}, "deeper", -3, 6};
+  dataset.extents[2] = {{9, 17}, "narrower", -5, 0, {int16, std::nullopt}};
+  dataset.extents[3] = {{17, 19}, "absent", -5, 0, {std::nullopt, std::nullopt}};
+  const auto get_bits = [](const CellIndex& cell) -> ValueBits {
+    const bool is_absent = cell.time >= (cell.variable == 0 ? 17 : 9);
+    return is_absent ? 0 : cell.lat * 40 + cell.lon - cell.time * 801;
+  };
+  replicas = std::make_shared<TestReplicas>();
+  for (const ShardDescriptor& shard : list_shards(dataset)) {
+    Dataset stored = dataset;
+    stored.variables[shard.key.variable_index].stored_type = shard.type;
+    const auto extent =
+        std::ranges::find(dataset.extents, shard.key.generation, &TimeExtent::generation);
+    const std::string bytes = make_shard(stored, shard, [&](CellIndex cell) {
+      cell.time -= extent->stored_offset;
+      return get_bits(cell);
+    });
+    for (SegmentStore* store : {replicas->local.store.get(), replicas->remote.store.get()}) {
+      StagedShard staged = get_value(store->stage_shard(as_byte_span(bytes)));
+      get_value(store->commit_shards({&staged, 1}));
+    }
+  }
+  replicas->is_local = [](const SegmentPosition& position) { return position.lon == 0; };
+  scan = {std::make_shared<Dataset>(dataset), {1, 0}};
+  create_reader();
+
+  for (const IndexRange time : {IndexRange{0, 19}, {8, 10}, {9, 10}, {2, 4}}) {
+    const Region region{time, 0, {3, 18}, {7, 33}};
+    EXPECT_THAT(get_value(read_region(region)),
+                ElementsAre(make_cells(dataset, 1, region, get_bits),
+                            make_cells(dataset, 0, region, get_bits)));
+  }
+  EXPECT_THAT(replicas->bad_local_keys, IsEmpty());
+}
+
 TEST_F(SegmentReaderTest, ReadsRandomRegionsFromLocalAndRemoteSegments) {
   for (int seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(seed);

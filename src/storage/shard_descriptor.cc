@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "grid/time_segments.h"
 #include "storage/binary_encoding.h"
 #include "storage/chunk_grid.h"
 
@@ -68,13 +69,16 @@ std::span<const Packing> find_packings(std::span<const Packing> packings, IndexR
 
 ShardDescriptor describe_shard(const Dataset& dataset, std::size_t variable_index,
                                const SegmentPosition& position, const TimeExtent& extent) {
-  ShardDescriptor descriptor{.key = {dataset.uuid, extent.generation, variable_index, position},
-                             .type = dataset.variables[variable_index].stored_type,
-                             .segment_shape = dataset.layout.segment_shape,
-                             .chunk_shape = dataset.layout.chunk_shape};
-  descriptor.region = intersect_regions(
-      descriptor.get_unclipped_region(),
-      {extent.time, position.level, {0, dataset.grid.lat->size()}, {0, dataset.grid.lon->size()}});
+  ShardDescriptor descriptor{
+      .key = {dataset.uuid, extent.generation, variable_index, position},
+      .type = find_stored_type(dataset, extent, variable_index).value_or(DataType{}),
+      .segment_shape = get_stored_shape(dataset, extent),
+      .chunk_shape = dataset.layout.chunk_shape};
+  descriptor.region =
+      intersect_regions(descriptor.get_unclipped_region(), {get_stored_time(extent),
+                                                            position.level,
+                                                            {0, dataset.grid.lat->size()},
+                                                            {0, dataset.grid.lon->size()}});
   return descriptor;
 }
 

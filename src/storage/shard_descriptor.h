@@ -37,8 +37,8 @@ struct ShardDescriptor {
   DataType type = DataType::float32;
   BlockShape segment_shape;
   BlockShape chunk_shape;
-  /// The cells that the shard holds, in dataset indices: its segment, clipped to the dataset and to
-  /// the generation's time extent.
+  /// The cells that the shard holds, with the time indices of get_stored_time(): its segment,
+  /// clipped to the dataset and to the generation's time extent.
   Region region;
 
   bool operator==(const ShardDescriptor&) const = default;
@@ -57,7 +57,8 @@ struct ShardDescriptor {
 [[nodiscard]] std::span<const Packing> find_packings(std::span<const Packing> packings,
                                                      IndexRange time);
 
-/// `extent` must overlap the segment. It need not be in `dataset.extents` or on the time axis yet.
+/// `extent` must overlap the segment and have the variable. It need not be in `dataset.extents` or
+/// on the time axis yet.
 [[nodiscard]] ShardDescriptor describe_shard(const Dataset& dataset, std::size_t variable_index,
                                              const SegmentPosition& position,
                                              const TimeExtent& extent);

@@ -11,6 +11,7 @@
 
 #include "base/hash.h"
 #include "base/result_test_support.h"
+#include "grid/time_segments.h"
 #include "storage/segment_store.h"
 #include "storage/shard_writer.h"
 #include "storage/test_shard_output.h"
@@ -107,16 +108,17 @@ inline std::string make_shard(const Dataset& dataset, const ShardDescriptor& des
 }
 
 inline std::vector<ShardDescriptor> list_shards(const Dataset& dataset) {
-  const BlockShape& shape = dataset.layout.segment_shape;
-  const std::int64_t segment_count =
-      get_segment_id(dataset, {.time = divide_rounding_up(dataset.grid.time->size(), shape.time)});
+  const std::int64_t tile_count = get_tile_count(dataset);
   std::vector<ShardDescriptor> shards;
-  for (std::int64_t segment_id = 0; segment_id < segment_count; ++segment_id) {
-    const SegmentPosition position = get_segment_position(dataset, segment_id);
-    for (const TimeExtent& extent :
-         find_extents(dataset, get_block_cells(position.time, shape.time))) {
-      for (std::size_t variable = 0; variable < dataset.variables.size(); ++variable) {
-        shards.push_back(describe_shard(dataset, variable, position, extent));
+  for (const TimeSegment& segment : list_time_segments(dataset, {0, get_step_count(dataset)})) {
+    for (std::int64_t tile = 0; tile < tile_count; ++tile) {
+      const auto position = get_segment_position(dataset, segment.position * tile_count + tile);
+      for (const TimeExtent& extent : find_extents(dataset, segment.time)) {
+        for (std::size_t variable = 0; variable < dataset.variables.size(); ++variable) {
+          if (find_stored_type(dataset, extent, variable)) {
+            shards.push_back(describe_shard(dataset, variable, position, extent));
+          }
+        }
       }
     }
   }

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
+#include "grid/time_segments.h"
 #include "storage/shard_descriptor.h"
 
 namespace nearcut {
@@ -48,17 +49,17 @@ Json describe_sharding_codec(DataType type, const BlockShape& chunk_shape) {
                                                  {"index_location", "end"}});
 }
 
-Json describe_packings(const DatasetVariable& variable, IndexRange time) {
-  Json packings = Json::array();
+void add_packings(const DatasetVariable& variable, const TimeExtent& extent, Json& packings) {
+  const IndexRange time = extent.time;
   for (const Packing& packing : find_packings(variable.packings, time)) {
-    packings.push_back({{"time_begin", std::max(packing.time_begin, time.begin)},
-                        {"scale_factor", packing.scale},
-                        {"add_offset", packing.offset},
-                        {"missing_values", packing.missing_values},
-                        {"valid_min", packing.valid_min},
-                        {"valid_max", packing.valid_max}});
+    packings.push_back(
+        {{"time_begin", std::max(packing.time_begin, time.begin) + extent.stored_offset},
+         {"scale_factor", packing.scale},
+         {"add_offset", packing.offset},
+         {"missing_values", packing.missing_values},
+         {"valid_min", packing.valid_min},
+         {"valid_max", packing.valid_max}});
   }
-  return packings;
 }
 
 }  // namespace
@@ -82,23 +83,34 @@ std::string format_shard_array_metadata(const Dataset& dataset, std::size_t vari
   const DatasetVariable& variable = dataset.variables[variable_index];
   const Grid& grid = dataset.grid;
   const SegmentLayout& layout = dataset.layout;
+  // A correction divides a generation into several extents.
+  IndexRange time = get_stored_time(extent);
+  Json packings = Json::array();
+  for (const TimeExtent& part : dataset.extents) {
+    if (part.generation == extent.generation) {
+      time = {std::min(time.begin, get_stored_time(part).begin), get_stored_time(part).end};
+      add_packings(variable, part, packings);
+    }
+  }
+  const DataType type =
+      find_stored_type(dataset, extent, variable_index).value_or(variable.stored_type);
   const Json attributes = {{"dataset", dataset.name},
                            {"variable", variable.name},
-                           {"time_begin", extent.time.begin},
-                           {"time_end", extent.time.end},
-                           {"packings", describe_packings(variable, extent.time)}};
+                           {"time_begin", time.begin},
+                           {"time_end", time.end},
+                           {"packings", packings}};
   const Json metadata = {
       {"zarr_format", 3},
       {"node_type", "array"},
-      {"shape", {extent.time.end, grid.level->size(), grid.lat->size(), grid.lon->size()}},
+      {"shape", {time.end, grid.level->size(), grid.lat->size(), grid.lon->size()}},
       {"dimension_names", {"time", "level", "lat", "lon"}},
-      {"data_type", get_data_type_name(variable.stored_type)},
-      {"fill_value",
-       choose_fill_value(variable.stored_type, variable.get_packing(extent.time.begin))},
+      {"data_type", get_data_type_name(type)},
+      {"fill_value", choose_fill_value(type, variable.get_packing(extent.time.begin))},
       {"chunk_grid",
-       describe_extension("regular", {{"chunk_shape", describe_shape(layout.segment_shape)}})},
+       describe_extension("regular",
+                          {{"chunk_shape", describe_shape(get_stored_shape(dataset, extent))}})},
       {"chunk_key_encoding", describe_extension("default", {{"separator", "."}})},
-      {"codecs", Json::array({describe_sharding_codec(variable.stored_type, layout.chunk_shape)})},
+      {"codecs", Json::array({describe_sharding_codec(type, layout.chunk_shape)})},
       {"attributes", attributes}};
   return format_json(metadata, /*indent=*/2);
 }

@@ -1,5 +1,6 @@
 #include "worker/input_probe.h"
 
+#include "grid/time_segments.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
 #include "stream/buffer_storage.h"
@@ -34,7 +35,8 @@ Status read_region(const ScanRequest& scan, const Region& region, WorkEnvironmen
 Status probe_region(const ScanRequest& scan, const Region& region, WorkEnvironment& environment) {
   const Grid& grid = scan.dataset->grid;
   const BlockShape& shape = scan.dataset->layout.segment_shape;
-  for (const IndexRange time : split_range(region.time, *grid.time, shape.time)) {
+  for (const TimeSegment& segment : list_time_segments(*scan.dataset, region.time)) {
+    const IndexRange time = intersect_ranges(segment.time, region.time);
     for (const IndexRange lat : split_range(region.lat, *grid.lat, shape.lat)) {
       for (const IndexRange lon : split_range(region.lon, *grid.lon, shape.lon)) {
         Status status = read_region(scan, {time, region.level_index, lat, lon}, environment);

@@ -15,7 +15,7 @@ namespace {
 /// whole segment times, so that they read different files.
 IndexRange get_part_segment_ids(const Dataset& dataset, std::int64_t part_index,
                                 std::int64_t part_count) {
-  const IndexRange segment_times = get_segment_times(dataset, dataset.extents.back().time);
+  const IndexRange segment_times = get_segment_times(dataset, dataset.extents.back());
   const std::int64_t tile_count = get_tile_count(dataset);
   const std::int64_t unit = segment_times.size() >= part_count ? tile_count : 1;
   const std::int64_t unit_count = segment_times.size() * tile_count / unit;

@@ -98,7 +98,7 @@ class HttpIngestSession final : public IngestSession {
   Result<std::set<SegmentPosition>> list_durable_segments(IndexRange segment_times) override {
     const Dataset& dataset = request_.dataset;
     const IndexRange extent = dataset.extents.back().time;
-    const IndexRange times = intersect_ranges(segment_times, get_segment_times(dataset, extent));
+    const IndexRange times = intersect_ranges(segment_times, get_segment_times(dataset, {extent}));
     std::set<SegmentPosition> positions;
     for (std::int64_t time = times.begin; is_joined_ && time < times.end; ++time) {
       const std::int64_t time_index =
