@@ -1,15 +1,31 @@
-"""Runs the main job on real files, against the NumPy reference and CDO."""
+"""Runs the main job on real files, against the NumPy reference, xarray and CDO."""
 
 import subprocess
 
 import numpy as np
 import pytest
 import xarray as xr
+from xarray_main_job import compute_main_job
 
 from harness.reference import assert_matches_reference, compute_reference
 from harness.source_files import write_random_series
 
 SST = "sea_surface_temperature"
+
+
+def make_main_job(dataset_name, variable, is_masked, resolution, box):
+    return {
+        "dataset": dataset_name,
+        "variables": [variable],
+        "box": box,
+        "filters": [
+            {"name": "decode"},
+            *([{"name": "mask", "keep": "quality_level >= 4"}] if is_masked else []),
+            {"name": "regrid", "method": "conservative", "resolution": resolution},
+            {"name": "reduce_time", "statistics": ["mean", "count"]},
+        ],
+        "dtype": "float64",
+    }
 
 
 @pytest.mark.parametrize(
@@ -29,23 +45,84 @@ def test_main_job_matches_reference(
     paths = sorted(samples_directory.glob(pattern))
     names = f"{variable},quality_level" if is_masked else variable
     cluster.run("ingest", dataset_name, *paths, "--variables", names)
-    query = {
-        "dataset": dataset_name,
-        "variables": [variable],
-        "box": box,
-        "filters": [
-            {"name": "decode"},
-            *([{"name": "mask", "keep": "quality_level >= 4"}] if is_masked else []),
-            {"name": "regrid", "method": "conservative", "resolution": resolution},
-            {"name": "reduce_time", "statistics": ["mean", "count"]},
-        ],
-        "dtype": "float64",
-    }
+    query = make_main_job(dataset_name, variable, is_masked, resolution, box)
 
     result = cluster.query(query)
 
     assert result[f"{variable}_count"].sum() > 0
     assert_matches_reference(result, compute_reference(paths, query))
+
+
+# The main variable and the target resolution.
+RECTILINEAR_SAMPLES = {
+    "a1b_360_day.nc": ("air_temperature", 5),
+    "atlantic_profiles.nc": ("salinity", 4),
+    "ghrsst_l3s_daily": (SST, 0.25),
+    "ghrsst_l3s_full_day.nc": (SST, 0.5),
+    "glorys_sea_ice.zarr": ("siconc", 1),
+    "gridmet_unsigned.nc": ("air_temperature", 0.5),
+    "ncep_air_temperature_6hourly.nc": ("air", 4),
+    "oisst_2deg_zlev.nc": ("sst", 5),
+    "oisst_l4_20050101.nc": ("analysed_sst", 0.5),
+    "ostia_monthly.nc": ("surface_temperature", 2),
+    "sea_level_daily": ("GSLA", 0.5),
+    "seawifs_l3m_chlorophyll.nc": ("chlor_a", 0.5),
+    "sst_cci_l3c_19910916.nc": ("wind_speed", 0.5),
+    "tas_noleap_gaussian.nc": ("tas", 5),
+    "trmm_3b42_lon_lat.nc": ("precipitation", 0.5),
+}
+
+
+def test_every_rectilinear_sample_is_listed(samples_directory):
+    names = {path.name for path in samples_directory.iterdir()}
+    assert names - {"SOURCES.md", "nemo_curvilinear.nc"} == set(RECTILINEAR_SAMPLES)
+
+
+def open_with_xarray(path):
+    source = xr.open_dataset(path, decode_times=False, decode_timedelta=False)
+    axis_names = {"latitude": "lat", "longitude": "lon"}
+    return source.rename({name: axis_names.get(name.lower(), name.lower()) for name in source.dims})
+
+
+@pytest.mark.parametrize("sample", RECTILINEAR_SAMPLES)
+def test_main_job_matches_xarray(cluster, samples_directory, dataset_name, sample):
+    variable, resolution = RECTILINEAR_SAMPLES[sample]
+    path = samples_directory / sample
+    sources = [open_with_xarray(source) for source in sorted(path.glob("*.nc")) or [path]]
+    is_masked = "quality_level" in sources[0]
+    names = f"{variable},quality_level" if is_masked else variable
+    cluster.run("ingest", dataset_name, path, "--variables", names)
+
+    result = cluster.query(make_main_job(dataset_name, variable, is_masked, resolution, {}))
+
+    fields = [
+        source[variable].where(source.quality_level >= 4 if is_masked else True)
+        for source in sources
+    ]
+    field = xr.concat(fields, "time").sortby(["lat", "lon"])
+    field = field.assign_coords(
+        lon=field.lon + 360.0 * (field.lon < result.lon[0].item() - resolution)
+    ).sortby("lon")
+    source_edges = {
+        name: sources[0][bounds].sortby(name).values
+        for name in ("lat", "lon")
+        if (bounds := sources[0][name].attrs.get("bounds")) in sources[0]
+    }
+    # One more cell on each side shows whether the result lacks a cell that has valid input.
+    padding = {"lat": 1, "lon": int(result.lon.size * resolution < 360)}
+    target = [
+        result[name][0].item() + resolution * np.arange(-width, result[name].size + width)
+        for name, width in padding.items()
+    ]
+    mean, count = compute_main_job(field, *target, resolution, source_edges)
+    assert count.sum() > 0
+    np.testing.assert_array_equal(
+        result[f"{variable}_count"].pad(padding, constant_values=0), count
+    )
+    # xarray unpacks to float32 if the packing attributes have that type.
+    np.testing.assert_allclose(
+        result[f"{variable}_mean"].pad(padding), mean, rtol=0, atol=2e-7 * abs(field).max().item()
+    )
 
 
 @pytest.mark.parametrize("resolution", [1.5, 4, 10])
