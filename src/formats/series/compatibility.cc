@@ -78,7 +78,7 @@ Status align_axis(CfAxis& actual, const Axis& expected, double period) {
                                }) - values.begin();
   // Float64 coordinates often derive from float32 ones, whatever their stored type.
   const double tolerance =
-      std::max(expected.name == "level" ? 0 : 0.9e-4,
+      std::max(expected.name == "level" ? 0 : get_coordinate_tolerance(expected),
                compute_overlap_tolerance(values, DataType::float32) +
                    compute_overlap_tolerance(expected.values, DataType::float32));
   for (std::size_t index = 0; index < values.size(); ++index) {
