@@ -55,6 +55,7 @@ def test_only_the_owner_deletes_or_replaces_a_dataset(cluster, dataset_name, tmp
     for command in reversed(commands):
         process = run_as("data-colleague", *command)
         assert process.returncode == 1 and "user 'data-owner'" in process.stderr, command
+        assert "discards" not in process.stderr, command
 
     assert_dataset_equals(cluster, dataset_name, *sources)
     for command in commands:

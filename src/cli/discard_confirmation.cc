@@ -57,6 +57,13 @@ Status confirm_discard(const Connection& connection, const Arguments& arguments,
       })) {
     return {};
   }
+  for (const Json& version : versions) {
+    const bool is_affected = scope != DiscardScope::latest_version || !is_retired(version) ||
+                             version.at("version").get<std::int64_t>() == restored_version;
+    if (is_affected && version.contains("denial_reason")) {
+      return make_error(ErrorCode::permission_denied, "{}", version.value("denial_reason", ""));
+    }
+  }
   if (scope == DiscardScope::latest_version) {
     std::erase_if(versions, is_retired);
   }

@@ -63,6 +63,11 @@ Status list_versions(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
     summary.erase("variable_names");
     summary["owner"] = get_version_owner(record, version->version());
     summary["is_latest"] = version == &record.latest();
+    if (const Status permission =
+            check_version_owner(*snapshot, *version, exchange.get_user(), "discard or restore");
+        !permission) {
+      summary["denial_reason"] = permission.error().message;
+    }
     if (version != &record.latest()) {
       summary["expiry_time"] = format_time_value(
           Calendar::standard, static_cast<double>(routes.retention.get_expiry_time(*version)));

@@ -180,7 +180,8 @@ paths:
                       type: object
                       properties:
                         {name: *text, version: *count, uuid: *text, commit_time: *text, expiry_time: *text,
-                         owner: *text, is_latest: *flag, shape: {type: object}, uncompressed_bytes: *count}
+                         owner: *text, is_latest: *flag, shape: {type: object}, uncompressed_bytes: *count,
+                         denial_reason: {description: Present if the caller may not discard or restore it, type: string}}
         default: *error
   /v1/datasets/{dataset}/restore:
     post:
