@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <string>
 
+#include "base/result.h"
+
 namespace nearcut {
 
 /// The last entry of a Raft log. Positions are ordered as Raft's elections order them.
@@ -26,5 +28,10 @@ struct EtcdLog {
 /// Reads the write-ahead log of a stopped etcd member up to its first damaged record. A missing
 /// log is empty.
 [[nodiscard]] EtcdLog read_etcd_log(const std::filesystem::path& data_directory);
+
+/// Makes a stopped member start in a term of at least `term`, so that it votes in no earlier one.
+/// Does not change a log that is empty or ends with a damaged record.
+[[nodiscard]] Status raise_etcd_term(const std::filesystem::path& data_directory,
+                                     std::uint64_t term);
 
 }  // namespace nearcut

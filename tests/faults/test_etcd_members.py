@@ -132,6 +132,44 @@ def test_storage_nodes_admit_a_member_while_another_is_down(cluster, disk_state)
     assert list_user_names(cluster) == ["alice", "bob"]
 
 
+def test_member_with_a_stale_disk_does_not_vote_twice_in_a_term(cluster):
+    def wait_for_leader_term(member):
+        wait_until(lambda: get_status(cluster, member)["state"] == "ready", "it has a leader")
+        return int(call_etcd_member(member, "maintenance/status")["raftTerm"])
+
+    first_leader, member, other_member = list_members_with_leader_first(cluster)
+    first_term = wait_for_leader_term(member)
+    with lose_writes(cluster, member, "stale"):
+        cluster.kill_node(first_leader)
+        wait_until(lambda: wait_for_leader_term(member) > first_term, "the member has voted")
+        lost_term = wait_for_leader_term(member)
+        cluster.kill_node(other_member)
+
+    cluster.start_unit(member)
+    cluster.start_unit(first_leader)
+
+    assert wait_for_leader_term(member) > lost_term
+    cluster.run("user", "add", "alice")
+    cluster.start_unit(other_member)
+    cluster.wait_until_healthy()
+    assert list_user_names(cluster) == ["alice"]
+
+
+def test_member_that_the_operator_has_added_joins(cluster):
+    leader, member, _ = list_members_with_leader_first(cluster)
+    cluster.kill_node(member)
+    shutil.rmtree(get_data_directory(cluster, member))
+    config = ["--config", cluster.get_nodes("compute")[0]["config_path"]]
+
+    cluster.run("catalog", "add-member", f"https://{member['transport_address']}", *config)
+    cluster.start_unit(member)
+
+    cluster.wait_until_healthy()
+    cluster.kill_node(leader)
+    cluster.run("user", "add", "alice")
+    assert list_user_names(cluster) == ["alice"]
+
+
 def test_operator_admits_a_member_for_which_there_is_no_evidence(cluster):
     _, member, failed_member = list_members_with_leader_first(cluster)
     for node in [*cluster.get_nodes("storage"), failed_member, member]:
@@ -233,36 +271,58 @@ def test_corrupt_member_is_reported_and_replaced(cluster):
 
 
 @contextlib.contextmanager
-def start_old_gateway(member, certificate_directory):
-    """Yields the URL of a proxy that limits responses as the gateway of etcd 3.4.16 does."""
+def run_node_behind_proxy(cluster, node, handle_call):
+    """Yields the process. `handle_call` takes an etcd method and request, and returns a status and
+    a response."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            if self.path == "/v3/watch":
-                self.send_error(503)
-                return
-            response = call_etcd_member(member, self.path.removeprefix("/v3/"), **request)
-            status, body = 200, json.dumps(response).encode()
-            if len(body) > 4 * MEBIBYTE:
-                status, body = (
-                    429,
-                    b'{"error": "grpc: received message larger than max", "code": 8}',
-                )
+            method = self.path.removeprefix("/v3/")
+            status, response = (503, {}) if method == "watch" else handle_call(method, request)
+            body = json.dumps(response).encode()
             self.send_response(status)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
 
+    config_path = Path(node["config_path"])
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(certificate_directory / "node.pem", certificate_directory / "node.key")
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    context.load_cert_chain(config_path.with_name("node.pem"), config_path.with_name("node.key"))
+    with contextlib.ExitStack() as cleanup:
+        server = cleanup.enter_context(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
         server.socket = context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"https://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
+        cleanup.callback(server.shutdown)
+        setting = f'etcd_endpoints = ["https://127.0.0.1:{server.server_port}"]'
+        config_path.write_text(re.sub("etcd_endpoints.*", setting, config_path.read_text()))
+        process = cleanup.enter_context(cluster.spawn("node", "--config", config_path))
+        cleanup.callback(process.kill)
+        yield process
+
+
+def test_late_registration_does_not_replace_that_of_a_restarted_node():
+    with start_cluster(2, 1) as cluster:
+        member, node = cluster.get_nodes("metadata")[0], cluster.get_nodes("compute")[0]
+        cluster.kill_node(node)
+        delayed_requests = []
+
+        def delay_registration(method, request):
+            puts = [write.get("request_put", {}) for write in request.get("success", [])]
+            if any(int(put.get("lease", 0)) for put in puts):
+                delayed_requests.append(request)
+                return 503, {}
+            if method == "lease/grant":
+                request["TTL"] = 600
+            return 200, call_etcd_member(member, method, **request)
+
+        with run_node_behind_proxy(cluster, node, delay_registration):
+            wait_until(lambda: delayed_requests, "the node has sent its registration")
+        cluster.start()
+
+        response = call_etcd_member(member, "kv/txn", **delayed_requests[0])
+
+        assert "error" not in response and not response.get("succeeded")
 
 
 def test_node_loads_a_catalog_that_exceeds_the_response_limit():
@@ -272,16 +332,16 @@ def test_node_loads_a_catalog_that_exceeds_the_response_limit():
         values = [bytes([ord("a") + index]) * MEBIBYTE for index in range(5)]
         for value in values:
             call_etcd_member(member, "kv/put", key=b"catalog/large/" + value[:1], value=value)
-        config_path = Path(node["config_path"])
         snapshot_path = Path(node["data_dir"], "catalog.snapshot")
 
-        with contextlib.ExitStack() as cleanup:
-            url = cleanup.enter_context(start_old_gateway(member, config_path.parent))
-            config_path.write_text(
-                re.sub("etcd_endpoints.*", f'etcd_endpoints = ["{url}"]', config_path.read_text())
-            )
-            process = cleanup.enter_context(cluster.spawn("node", "--config", config_path))
-            cleanup.callback(process.kill)
+        def limit_response_size(method, request):
+            """Behaves like the gateway of etcd 3.4.16."""
+            response = call_etcd_member(member, method, **request)
+            if len(json.dumps(response)) > 4 * MEBIBYTE:
+                return 429, {"error": "grpc: received message larger than max", "code": 8}
+            return 200, response
+
+        with run_node_behind_proxy(cluster, node, limit_response_size) as process:
 
             def has_saved_catalog():
                 assert process.poll() is None, process.stderr.read()

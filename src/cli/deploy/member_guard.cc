@@ -234,7 +234,7 @@ class MemberGuard {
       return founder_settings;
     }
     if (is_admitted_by_peers(self, peers)) {
-      return Json::object();
+      return start_in_new_term();
     }
     if (const auto members = find_quorum(peers)) {
       return join_quorum(*members);
@@ -247,7 +247,7 @@ class MemberGuard {
           config_.self.client_url);
     }
     if (self.position.index > 0) {
-      return Json::object();
+      return start_in_new_term();
     }
     if (std::ranges::count(peers, MemberState::running, &MemberObservation::state) == 0 ||
         std::ranges::any_of(peers, &MemberObservation::awaits_first_start)) {
@@ -258,6 +258,14 @@ class MemberGuard {
     members.push_back(config_.self);
     NEARCUT_RETURN_IF_ERROR(rename_member_directory());
     return make_join_settings(config_.self, members);
+  }
+
+  /// An old disk may lack a vote, which the member must not cast again. Elections take more than a
+  /// millisecond, so the time in milliseconds exceeds every earlier term.
+  Result<Json> start_in_new_term() const {
+    const auto time = std::chrono::system_clock::now().time_since_epoch();
+    NEARCUT_RETURN_IF_ERROR(raise_etcd_term(config_.data_directory, time / milliseconds(1)));
+    return Json::object();
   }
 
   Result<Json> join_quorum(const std::vector<EtcdMember>& members) {
