@@ -39,14 +39,21 @@ LeaseRequest make_request(LeaseRequest::Kind kind, const CatalogVersion& version
 }
 
 /// Returns whether the witnesses of `view` confirm the cache, which first obtains their versions.
-bool poll_witnesses(LeaseEnvironment& environment, const LeaseView& view) {
+/// Updates `is_etcd_approved` from their responses.
+bool poll_witnesses(LeaseEnvironment& environment, const LeaseView& view,
+                    std::atomic<bool>& is_etcd_approved) {
   const NodeIds witness_ids = merge_ids(view.record.current().witness_ids());
   std::size_t approval_count = 0;
   std::size_t recovered_approval_count = 0;
   std::size_t failure_count = 0;
   bool is_confirmed = false;
+  bool has_refusal = false;
   const auto count_response = [&](const NodeId& id, const Result<LeaseResponse>& response) {
-    if (response && environment.fetch_catalog(id, response->version())) {
+    if (response && response->refuses_etcd() && !environment.refuses_etcd()) {
+      // The two caches may have different histories, whose revisions are not comparable.
+      has_refusal = true;
+      ++failure_count;
+    } else if (response && environment.fetch_catalog(id, response->version())) {
       ++approval_count;
       recovered_approval_count += response->has_recovered() ? 1 : 0;
     } else {
@@ -54,9 +61,12 @@ bool poll_witnesses(LeaseEnvironment& environment, const LeaseView& view) {
     }
     is_confirmed =
         2 * recovered_approval_count > witness_ids.size() || approval_count == witness_ids.size();
-    return is_confirmed || 2 * failure_count >= witness_ids.size();
+    return is_confirmed || (is_etcd_approved && 2 * failure_count >= witness_ids.size());
   };
   environment.call_peers(witness_ids, {}, kPollTimeout, count_response);
+  if (has_refusal || approval_count > 0) {
+    is_etcd_approved = is_confirmed || !has_refusal;
+  }
   return is_confirmed;
 }
 
@@ -118,6 +128,9 @@ bool LeaseProtocol::needs_reconfiguration() {
 Result<LeaseResponse> LeaseProtocol::handle_request(const NodeId& sender_id,
                                                     const LeaseRequest& request) {
   if (request.kind() == LeaseRequest::STORE_VERSION) {
+    if (environment_.refuses_etcd()) {
+      return make_error(ErrorCode::unavailable, "node '{}' refuses the catalog in etcd", node_id_);
+    }
     NEARCUT_RETURN_IF_ERROR(environment_.fetch_catalog(sender_id, request.version()));
     NEARCUT_RETURN_IF_ERROR(environment_.save_catalog());
   } else if (request.kind() == LeaseRequest::REQUIRE_VERSION) {
@@ -130,6 +143,7 @@ Result<LeaseResponse> LeaseProtocol::handle_request(const NodeId& sender_id,
   }
   LeaseResponse response;
   response.set_incarnation(incarnation_);
+  response.set_refuses_etcd(environment_.refuses_etcd());
   // In this order, the version is not older than the recovery.
   response.set_has_recovered(has_recovered());
   *response.mutable_version() = environment_.get_view()->version;
@@ -158,7 +172,7 @@ Status LeaseProtocol::confirm_with_witnesses() {
   auto view = environment_.get_view();
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const nanoseconds start_time = environment_.get_time();
-    const bool is_confirmed = poll_witnesses(environment_, *view);
+    const bool is_confirmed = poll_witnesses(environment_, *view, is_etcd_approved_);
     const auto polled_view = std::exchange(view, environment_.get_view());
     // Witnesses that have been replaced do not know the later writes.
     if (view->record_revision != polled_view->record_revision) {
@@ -181,6 +195,13 @@ Status LeaseProtocol::confirm_with_witnesses() {
 Status LeaseProtocol::confirm_with_etcd() {
   const nanoseconds start_time = environment_.get_time();
   NEARCUT_RETURN_IF_ERROR(environment_.refresh_catalog(/*is_quick=*/true));
+  const auto view = environment_.get_view();
+  if (!is_etcd_approved_ && !view->record.current().witness_ids().empty()) {
+    poll_witnesses(environment_, *view, is_etcd_approved_);
+    if (!is_etcd_approved_) {
+      return make_error(ErrorCode::unavailable, "no witness has approved the catalog in etcd");
+    }
+  }
   record_confirmation(start_time);
   return {};
 }

@@ -46,10 +46,12 @@ class LeaseEnvironment {
   [[nodiscard]] virtual std::chrono::nanoseconds get_time() = 0;
   virtual void sleep_for(std::chrono::nanoseconds duration) = 0;
 
-  /// These four never block.
+  /// These five never block.
   [[nodiscard]] virtual std::shared_ptr<const LeaseView> get_view() = 0;
   /// See CatalogCache::is_synchronized().
   [[nodiscard]] virtual bool is_synchronized() = 0;
+  /// See CatalogCache::check_conflict().
+  [[nodiscard]] virtual bool refuses_etcd() = 0;
   [[nodiscard]] virtual bool is_member(const NodeId& id) = 0;
   /// Applies select_lease_configuration() to the cached catalog.
   [[nodiscard]] virtual LeaseConfiguration select_configuration(
@@ -124,6 +126,9 @@ class LeaseProtocol {
   const std::string incarnation_;
   std::atomic<bool> has_recovered_ = false;
   std::atomic<bool> have_witnesses_failed_ = false;
+  /// A node with an empty or stale disk accepts a rolled-back etcd. So etcd confirms the cache only
+  /// if a witness has approved it, and none has reported a rollback since.
+  std::atomic<bool> is_etcd_approved_ = false;
 
   std::mutex mutex_;
   /// When the last successful confirmation began, so that a pause cannot extend the lease.

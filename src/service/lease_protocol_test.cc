@@ -50,6 +50,7 @@ class FakeNode final : public LeaseEnvironment {
     return std::make_shared<LeaseView>(cache);
   }
   bool is_synchronized() override { return false; }
+  bool refuses_etcd() override { return has_conflict; }
   bool is_member(const NodeId& id) override { return !cluster_.removed_ids.contains(id); }
   LeaseConfiguration select_configuration(const LeaseConfiguration& /*current*/) override {
     return cluster_.selected_configuration;
@@ -105,6 +106,7 @@ class FakeNode final : public LeaseEnvironment {
   }
 
   int side = 0;
+  bool has_conflict = false;
   LeaseView cache;
   LeaseView disk;
   std::optional<LeaseProtocol> protocol;
@@ -224,6 +226,17 @@ TEST_F(LeaseProtocolTest, ReaderFollowsReplacedWitnessesWithoutEtcd) {
   isolate_nodes({});
   cluster_.etcd_side = -1;
   EXPECT_TRUE(read_catalog());
+}
+
+TEST_F(LeaseProtocolTest, WitnessesThatRefuseEtcdConfirmOnlyReadersThatRefuseItToo) {
+  for (const char* id : {"s0", "s1", "reader"}) {
+    get_node(id).has_conflict = true;
+  }
+  cluster_.time += kLeaseDuration;
+
+  EXPECT_TRUE(read_catalog("reader"));
+  EXPECT_FALSE(read_catalog("writer"));
+  EXPECT_FALSE(write_catalog());
 }
 
 TEST_F(LeaseProtocolTest, RemovedWitnessesDoNotBlockWrites) {

@@ -39,6 +39,7 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   void sleep_for(std::chrono::nanoseconds duration) override;
   std::shared_ptr<const LeaseView> get_view() override;
   bool is_synchronized() override { return catalog_.is_synchronized(); }
+  bool refuses_etcd() override { return !catalog_.check_conflict(); }
   bool is_member(const NodeId& id) override { return membership_.find_member(id) != nullptr; }
   LeaseConfiguration select_configuration(const LeaseConfiguration& current) override;
   Status refresh_catalog(bool is_quick) override;
