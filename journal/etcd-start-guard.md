@@ -40,8 +40,8 @@ records the log position at each start beside a quorum. A healthy start appends 
 position at the next start means that etcd cannot use this disk, and the member rejoins under a new id.
 That also covers a damaged database.
 
-A remaining gap in rule 3: a member can forget a vote for the absent member, and vote again in that term.
-That needs an election which the running member missed, and no catalog write after it.
+Under rules 2 and 3, a member can have forgotten a vote for the absent member, so it starts in a new term:
+see [durability-review.md](durability-review.md).
 
 ## Cost
 

@@ -49,9 +49,9 @@ def decode_sources(*sources):
     return decoded[0] if len(decoded) == 1 else xr.concat(decoded, "time", data_vars="all")
 
 
-def query_subset(cluster, dataset_name, names, **box):
+def query_subset(cluster, dataset_name, names, version=None, **box):
     query = {"dataset": dataset_name, "variables": list(names), "box": box, "dtype": "float64"}
-    return cluster.query(query)
+    return cluster.query(query if version is None else query | {"version": version})
 
 
 def get_dates(time):
@@ -60,9 +60,9 @@ def get_dates(time):
     )
 
 
-def assert_dataset_equals(cluster, dataset_name, *sources):
+def assert_dataset_equals(cluster, dataset_name, *sources, version=None):
     expected = decode_sources(*sources)
-    actual = query_subset(cluster, dataset_name, expected.data_vars)
+    actual = query_subset(cluster, dataset_name, expected.data_vars, version)
     days = cftime.date2num(get_dates(actual.time), TIME_UNITS)
     np.testing.assert_array_equal(days, expected.time)
     for name in ("lat", "lon", *expected.data_vars):

@@ -1,5 +1,7 @@
 #include "catalog/data_catalog.h"
 
+#include "catalog/catalog_format.h"
+
 #include <chrono>
 
 namespace nearcut {
@@ -35,7 +37,7 @@ bool add_record(const KeyValue& entry, const DataSnapshot& previous, DataSnapsho
     return true;
   }
   if (kind != kPlacementKind) {
-    return false;
+    return entry.key == get_catalog_format_key();
   }
   if (previous.status && previous.require_unchanged(entry.key).mod_revision == entry.mod_revision) {
     snapshot.placement = previous.placement;
@@ -50,6 +52,8 @@ bool add_record(const KeyValue& entry, const DataSnapshot& previous, DataSnapsho
 }
 
 }  // namespace
+
+std::string get_catalog_format_key() { return make_key("format", "2"); }
 
 std::string get_placement_key() { return make_key(kPlacementKind, "map"); }
 

@@ -1,7 +1,10 @@
 #include "catalog/registration.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/thread.h"
+#include "catalog/catalog_format.h"
 
 namespace nearcut {
 namespace {
@@ -18,6 +21,18 @@ Status check_unique_id(const Membership& membership, const NodeRecord& record) {
   if (existing && existing->is_live && existing->transport_address != record.transport_address) {
     return make_error(ErrorCode::already_exists, "a live node at {} already has the id '{}'",
                       format_address(existing->transport_address), record.id);
+  }
+  return {};
+}
+
+Status check_live_releases(const CatalogCache& catalog, const Membership& membership) {
+  // A node of this release becomes live together with the format key, so the key is read last.
+  const auto members = membership.get_members();
+  const auto live_member = std::ranges::find_if(*members, &Member::is_live);
+  if (live_member != members->end() && !catalog.find_entry(get_catalog_format_key())) {
+    return make_error(ErrorCode::unavailable,
+                      "node '{}' runs an earlier release; stop all nodes to upgrade them",
+                      live_member->id);
   }
   return {};
 }
@@ -67,6 +82,9 @@ Status NodeRegistration::publish_record() {
   Transaction transaction{.conditions = {{key, previous ? previous->mod_revision : 0}},
                           .puts = {{key, serialize_node_record(record_)},
                                    {get_node_liveness_key(record_.id), "", lease_id}}};
+  if (!catalog_.find_entry(get_catalog_format_key())) {
+    transaction.puts.push_back({get_catalog_format_key(), ""});
+  }
   NEARCUT_RETURN_IF_ERROR(catalog_.fence_transaction(transaction));
   NEARCUT_ASSIGN_OR_RETURN(const auto result, etcd_.commit_transaction(std::move(transaction)));
   if (!result.is_committed) {

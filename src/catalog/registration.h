@@ -11,6 +11,9 @@ namespace nearcut {
 /// Returns ErrorCode::already_exists if a live node at another address has the id of `record`.
 [[nodiscard]] Status check_unique_id(const Membership& membership, const NodeRecord& record);
 
+/// Returns ErrorCode::unavailable while nodes of an earlier release are live.
+[[nodiscard]] Status check_live_releases(const CatalogCache& catalog, const Membership& membership);
+
 /// Publishes a node's record and renews its liveness lease in the background, until destruction
 /// revokes the lease. The referenced objects must outlive it.
 class NodeRegistration {

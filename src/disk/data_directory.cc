@@ -19,6 +19,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kLabelFile = "label";
+/// DataDirectory::get_label() keeps this prefix, so that an upgrade does not change the disk's id.
+constexpr std::string_view kVersion1Prefix = "nearcut data directory version=1 ";
+/// Releases that delete the files that they do not understand refuse a label with this prefix.
+constexpr std::string_view kVersion2Prefix = "nearcut data directory version=2 ";
 constexpr std::string_view kProbeFile = "probe";
 constexpr std::size_t kSectorBytes = 4096;
 /// Lets the program that empties or exchanges a directory finish before it is attached again.
@@ -35,10 +39,14 @@ std::string append_checksum(std::string_view line) {
   return fmt::format("{}\n{:08x}\n", line, compute_crc32c(as_byte_span(line)));
 }
 
+std::string format_label_file(std::string label) {
+  return append_checksum(label.replace(0, kVersion1Prefix.size(), kVersion2Prefix));
+}
+
 /// Returns the line that names the directory and its node. A directory with a missing or corrupt
 /// label counts as a new disk.
 Result<std::string> read_or_create_label(const fs::path& path, const std::string& node_id) {
-  const std::string prefix = fmt::format("nearcut data directory version=1 node={} id=", node_id);
+  const std::string prefix = fmt::format("{}node={} id=", kVersion1Prefix, node_id);
   Result<std::string> stored = read_file(path);
   if (!stored && stored.error().code != ErrorCode::not_found) {
     return stored;
@@ -47,12 +55,18 @@ Result<std::string> read_or_create_label(const fs::path& path, const std::string
   std::string label = contents.substr(0, contents.find('\n'));
   if (contents != append_checksum(label)) {
     label = prefix + generate_random_hex(16);
-    NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, append_checksum(label)));
+    NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, format_label_file(label)));
+  } else if (label.starts_with(kVersion2Prefix)) {
+    label.replace(0, kVersion2Prefix.size(), kVersion1Prefix);
+  } else if (label.starts_with(prefix)) {
+    // A full or read-only disk stays readable.
+    std::ignore = write_file_atomically(path, format_label_file(label));
   }
   if (!label.starts_with(prefix)) {
-    return make_error(ErrorCode::failed_precondition,
-                      "node '{}' cannot use another node's directory: '{}' reads '{}'", node_id,
-                      path.string(), label);
+    return make_error(
+        ErrorCode::failed_precondition,
+        "node '{}' cannot use another node's directory, or a later release's: '{}' reads '{}'",
+        node_id, path.string(), label);
   }
   return label;
 }
@@ -225,7 +239,8 @@ Status DataDirectory::verify_label() const {
   if (byte_count < 0) {
     return make_errno_error("read", path_ / kLabelFile);
   }
-  if (std::string_view(sector.bytes.data(), byte_count) != append_checksum(get_label())) {
+  const std::string_view contents(sector.bytes.data(), byte_count);
+  if (contents != format_label_file(get_label()) && contents != append_checksum(get_label())) {
     return make_error(ErrorCode::failed_precondition, "the label of '{}' has changed",
                       path_.string());
   }

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/thread.h"
+#include "catalog/catalog_files.h"
 #include "catalog/registration.h"
 #include "disk/disk_set.h"
 #include "node/authenticator.h"
@@ -23,6 +24,7 @@ constexpr std::chrono::seconds kConnectTimeout{3};
 constexpr std::chrono::seconds kTlsConnectTimeout{10};
 constexpr std::chrono::minutes kIdleConnectionTimeout{15};
 constexpr std::chrono::seconds kBlockedShutdownTimeout{2};
+constexpr std::chrono::milliseconds kStartRetryDelay{100};
 
 /// Blocks SIGTERM and SIGINT in this thread and in those that it starts.
 class ShutdownSignals {
@@ -48,6 +50,24 @@ class ShutdownSignals {
   sigset_t signals_;
 };
 
+/// Repeats `attempt` while it returns ErrorCode::unavailable. Returns false after a signal.
+Result<bool> wait_for_success(const ShutdownSignals& signals,
+                              const std::function<Status()>& attempt) {
+  std::string logged_message;
+  for (Status status; !(status = attempt()); std::this_thread::sleep_for(kStartRetryDelay)) {
+    if (status.error().code != ErrorCode::unavailable) {
+      return tl::make_unexpected(status.error());
+    }
+    if (std::exchange(logged_message, status.error().message) != status.error().message) {
+      log_warning("waiting for the catalog: {}", logged_message);
+    }
+    if (signals.has_signal()) {
+      return false;
+    }
+  }
+  return true;
+}
+
 class Node {
  public:
   Node(const NodeConfig& config, const MemoryLayout& layout, const DiskSet& disks)
@@ -66,6 +86,7 @@ class Node {
   Status serve_until_signal(const ShutdownSignals& signals);
 
  private:
+  Status start_catalog();
   Status open_listeners();
   Status start_services();
   void exit_if_disk_blocks_shutdown(const std::stop_token& stop_token) const;
@@ -96,12 +117,14 @@ class Node {
 };
 
 Status Node::serve_until_signal(const ShutdownSignals& signals) {
-  for (Status status; !(status = catalog_.start());) {
-    if (status.error().code != ErrorCode::unavailable) {
-      return status;
-    }
-    log_warning("waiting for the catalog: {}", status.error().message);
-    if (signals.has_signal()) {
+  const std::function<Status()> start_steps[] = {
+      [this] { return start_catalog(); },
+      [this] {
+        return catalog_.is_synchronized() ? check_live_releases(catalog_, membership_) : Status();
+      }};
+  for (const auto& step : start_steps) {
+    NEARCUT_ASSIGN_OR_RETURN(const bool has_succeeded, wait_for_success(signals, step));
+    if (!has_succeeded) {
       return {};
     }
   }
@@ -117,6 +140,25 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
   signals.wait_for_signal();
   log_info("node '{}' is stopping", record_.id);
   return {};
+}
+
+/// Only a storage node creates a catalog. A gateway with an empty disk cannot tell a new cluster
+/// from an emptied etcd.
+Status Node::start_catalog() {
+  const auto has_snapshot = [](const std::filesystem::path& directory) {
+    std::error_code error;
+    return std::filesystem::exists(directory / kCatalogSnapshotFile, error);
+  };
+  if (config_.role == NodeRole::compute &&
+      std::ranges::none_of(config_.data_directories, has_snapshot)) {
+    NEARCUT_ASSIGN_OR_RETURN(const auto identity, etcd_.get_key(kCatalogIdentityKey));
+    if (!identity) {
+      return make_error(ErrorCode::unavailable,
+                        "etcd is empty; start a storage node of a new cluster, or run `nearcut "
+                        "catalog restore`");
+    }
+  }
+  return catalog_.start();
 }
 
 Status Node::open_listeners() {

@@ -10,7 +10,7 @@ import pytest
 
 from harness.cluster import has_exited, start_cluster, wait_until
 from harness.etcd import call_etcd_member
-from harness.gateway import GatewayClient
+from harness.gateway import GatewayClient, add_user, list_gateway_clients
 from harness.replicas import count_replicas
 
 QUERY = {"dataset": "sst", "variables": ["sst"], "filters": []}
@@ -124,6 +124,45 @@ def test_restarting_nodes_refuse_a_rollback_that_has_passed_their_revision(clust
     assert count_replicas(cluster.get_nodes("storage")) == replicas
 
 
+@pytest.mark.parametrize("do_witnesses_run", [True, False])
+def test_gateway_with_an_empty_disk_serves_no_rolled_back_catalog(cluster, do_witnesses_run):
+    revoked_client = add_user(cluster, "alice")[0]
+    save_etcd_disks(cluster)
+    cluster.run("user", "revoke", "alice")
+    expected, _ = generate_dataset(cluster)
+    cluster.stop()
+    roll_back_etcd(cluster)
+    nodes, gateway = cluster.get_nodes("storage"), list_gateway_clients(cluster)[0]
+    shutil.rmtree(cluster.get_nodes("compute")[0]["data_dir"])
+    backup_path = shutil.copy(Path(nodes[0]["data_dir"], "catalog.snapshot"), cluster.directory)
+    if not do_witnesses_run:
+        for node in nodes:
+            Path(node["data_dir"], "catalog.snapshot").unlink()
+    assert_start_is_refused(cluster)
+    # The rolled-back catalog passes the revision of the witnesses.
+    member = cluster.get_nodes("metadata")[0]
+    for _ in range(100):
+        response = call_etcd_member(member, "kv/put", key=b"catalog/lease/v1/publication")
+
+    def has_gateway_caught_up():
+        with contextlib.suppress(ConnectionError):
+            status = gateway.request_json("GET", "/v1/node")
+            return status["catalog_revision"] >= int(response["header"]["revision"])
+
+    wait_until(has_gateway_caught_up, "the gateway has loaded the rolled-back catalog")
+
+    assert revoked_client.send_request("GET", "/v1/datasets").status == 503
+    assert gateway.send_request("GET", "/v1/datasets/sst").status == 503
+    assert gateway.send_request("PUT", "/v1/users/bob", {"roles": ["read"]}).status == 503
+
+    cluster.kill_node(cluster.get_nodes("compute")[0])
+    cluster.run("catalog", "restore", backup_path, "--replace", "--config", nodes[0]["config_path"])
+    cluster.stop()
+    cluster.start()
+    assert cluster.query(QUERY).equals(expected)
+    assert revoked_client.send_request("GET", "/v1/datasets").status == 401
+
+
 @pytest.mark.parametrize("has_labels", [True, False])
 def test_nodes_with_truncated_snapshots_refuse_an_emptied_etcd(cluster, has_labels):
     expected, replicas = generate_dataset(cluster)
@@ -136,7 +175,7 @@ def test_nodes_with_truncated_snapshots_refuse_an_emptied_etcd(cluster, has_labe
         Path(node["data_dir"], "catalog.snapshot").write_bytes(b"")
         if not has_labels:
             Path(node["data_dir"], "catalog.label").unlink(missing_ok=True)
-    # This node creates a new catalog.
+    # This gateway must wait for the restore, and not create a catalog.
     shutil.rmtree(nodes[-1]["data_dir"])
 
     assert_start_is_refused(cluster)
@@ -144,9 +183,9 @@ def test_nodes_with_truncated_snapshots_refuse_an_emptied_etcd(cluster, has_labe
     storage_nodes = cluster.get_nodes("storage")
     wait_until(lambda: all(has_exited(node["pid"]) for node in storage_nodes), "the nodes exit")
     assert count_replicas(storage_nodes) == replicas
-    cluster.kill_node(cluster.get_nodes("compute")[0])
-    shutil.rmtree(nodes[-1]["data_dir"])
-    cluster.run("catalog", "restore", backup_path, "--replace", "--config", nodes[0]["config_path"])
+    gateway_log_path = Path(nodes[-1]["log_path"])
+    wait_until(lambda: "etcd is empty" in gateway_log_path.read_text(), "the gateway waits")
+    cluster.run("catalog", "restore", backup_path, "--config", nodes[0]["config_path"])
     cluster.start()
     assert cluster.query(QUERY).equals(expected)
 

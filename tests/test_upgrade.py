@@ -1,0 +1,190 @@
+"""Opens a cluster directory that the first release wrote; make_release_fixture.py describes it."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+from ingest_support import assert_dataset_equals, decode_sources, make_source, write_netcdf
+
+from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster, wait_until
+from harness.faults import enter_network_namespace
+from harness.gateway import GatewayClient
+from harness.network import can_create_namespaces
+from harness.replicas import read_shards, wait_until_replicated
+
+FIXTURE_PATH = REPOSITORY_DIRECTORY / "tests/fixtures/cluster-v1.tar.xz"
+RELEASE_COMMIT = "ab8f75c"
+RELEASE_BINARY = os.environ.get("NEARCUT_RELEASE_BINARY")
+QUERY = {"dataset": "appended", "version": 4, "variables": ["sst"], "dtype": "float64"}
+CLIENT_PROGRAM = """
+import json, sys, nearcut
+assert nearcut.__file__.startswith(sys.argv[1])
+with nearcut.connect() as client:
+    print(json.dumps(client.query(json.loads(sys.argv[2])).to_xarray().sst.values.tolist()))
+"""
+
+pytestmark = pytest.mark.skipif(
+    not can_create_namespaces(), reason="needs the right to create a network namespace"
+)
+requires_release_binary = pytest.mark.skipif(
+    not RELEASE_BINARY, reason=f"NEARCUT_RELEASE_BINARY does not name a build of {RELEASE_COMMIT}"
+)
+
+
+@contextlib.contextmanager
+def start_fixture_cluster(directory, binary=NEARCUT_BINARY):
+    shutil.unpack_archive(FIXTURE_PATH, directory)
+    settings = {"garbage_collection_interval_seconds": 1}
+    # The fixture has fixed addresses, because etcd stores them.
+    with (
+        enter_network_namespace(),
+        start_cluster(3, 1, settings=settings, binary=binary, kept_directory=directory) as cluster,
+    ):
+        yield cluster
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with start_fixture_cluster(tmp_path) as running_cluster:
+        yield running_cluster
+
+
+def load_sources(cluster, name, *versions):
+    paths = [cluster.directory / f"expected/{name}-{version}.nc" for version in versions]
+    return [xr.load_dataset(path, decode_cf=False) for path in paths]
+
+
+def compute_expected_values(cluster):
+    return decode_sources(*load_sources(cluster, "appended", 1, 2, 3, 4)).sst.values
+
+
+def assert_all_versions_are_whole(cluster):
+    sources = load_sources(cluster, "appended", 1, 2, 3, 4)
+    for version in range(1, 5):
+        assert_dataset_equals(cluster, "appended", *sources[:version], version=version)
+    assert_dataset_equals(cluster, "replaced", *load_sources(cluster, "replaced", 2))
+    for name in ("replaced", "deleted"):
+        assert_dataset_equals(cluster, name, *load_sources(cluster, name, 1), version=1)
+    xr.testing.assert_equal(
+        cluster.query({"dataset": "synthetic", "variables": ["sst"]}).sst,
+        xr.load_dataset(cluster.directory / "expected/synthetic.nc", decode_times=False).sst,
+    )
+    doubled = cluster.query(QUERY | {"filters": [{"name": "twice"}]})
+    np.testing.assert_array_equal(doubled.sst_copy, 2 * compute_expected_values(cluster))
+
+
+def test_stored_data_are_read_extended_restored_and_repaired(cluster):
+    assert_all_versions_are_whole(cluster)
+
+    sources = load_sources(cluster, "appended", 1, 2, 3, 4)
+    # The first append adds a tail, and the second compacts it with those of the fixture.
+    for days in ([10], [11, 12]):
+        sources.append(make_source(days))
+        path = write_netcdf(sources[-1], cluster.directory / f"{days[0]}.nc")
+        cluster.run("ingest", "appended", path, "--append")
+        assert_dataset_equals(cluster, "appended", *sources)
+    cluster.run("dataset", "restore", "deleted", "--version", 1)
+    node, other_node, _ = cluster.get_nodes("storage")
+    cluster.kill_node(node)
+    shutil.rmtree(node["data_dir"])
+    cluster.start()
+    wait_until_replicated(cluster)
+    cluster.kill_node(other_node)
+
+    assert_all_versions_are_whole(cluster)
+    assert_dataset_equals(cluster, "appended", *sources)
+    assert_dataset_equals(cluster, "deleted", *load_sources(cluster, "deleted", 1))
+
+
+def test_tokens_roles_and_restrictions_are_kept(cluster):
+    tokens = json.loads((cluster.directory / "expected/tokens.json").read_text())
+    url = cluster.read_config()["endpoints"][0]
+    paths = [f"/v1/datasets/{suffix}" for suffix in ("appended", "replaced", "appended/versions")]
+
+    statuses = {
+        name: [GatewayClient(url, token).send_request("GET", path).status for path in paths]
+        for name, token in tokens.items()
+    }
+
+    assert statuses == {"alice": [200] * 3, "bob": [200, 403, 403], "revoked": [401] * 3}
+
+
+def test_python_client_of_the_release_queries_the_cluster(cluster):
+    archive = subprocess.check_output(
+        ["git", "-C", REPOSITORY_DIRECTORY, "archive", RELEASE_COMMIT, "python/nearcut"]
+    )
+    subprocess.run(["tar", "-x", "-C", cluster.directory], input=archive, check=True)
+    directory = cluster.directory / "python"
+
+    output = subprocess.check_output(
+        [sys.executable, "-c", CLIENT_PROGRAM, directory, json.dumps(QUERY)],
+        env=cluster.environment | {"PYTHONPATH": str(directory)},
+    )
+
+    np.testing.assert_array_equal(json.loads(output), compute_expected_values(cluster))
+
+
+@requires_release_binary
+def test_command_line_of_the_release_queries_the_cluster(cluster):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(cluster, "binary", RELEASE_BINARY)
+        assert_all_versions_are_whole(cluster)
+
+
+@contextlib.contextmanager
+def run_node(cluster, binary, node):
+    """Yields a function that waits until the node has logged a text."""
+    log_path = cluster.directory / f"{node['id']}.log"
+    with (
+        log_path.open("w") as log,
+        subprocess.Popen([binary, "node", "--config", node["config_path"]], stderr=log) as process,
+    ):
+        try:
+            yield lambda text: wait_until(lambda: text in log_path.read_text(), f"it logs {text!r}")
+        finally:
+            process.kill()
+
+
+@requires_release_binary
+def test_nodes_of_two_releases_do_not_work_together(tmp_path):
+    with start_fixture_cluster(tmp_path, RELEASE_BINARY) as cluster:
+        upgraded_node, old_node, _ = cluster.get_nodes("storage")
+        cluster.kill_node(upgraded_node)
+        with run_node(cluster, NEARCUT_BINARY, upgraded_node) as wait_for_log:
+            wait_for_log("runs an earlier release")
+            assert_all_versions_are_whole(cluster)
+
+        # The upgrade procedure of CHANGELOG.md.
+        config = ["--config", old_node["config_path"]]
+        cluster.run("catalog", "backup", tmp_path / "catalog.backup", *config)
+        cluster.stop()
+        old_directory = shutil.copytree(old_node["data_dir"], tmp_path / "old_directory")
+        cluster.binary = NEARCUT_BINARY
+        cluster.start()
+        cluster.wait_until_healthy()
+
+        cluster.kill_node(cluster.get_nodes("storage")[1])
+        with run_node(cluster, RELEASE_BINARY, old_node) as wait_for_log:
+            wait_for_log("reads 'nearcut data directory version=2")
+        for name in ("label", "catalog.snapshot"):
+            shutil.copy(old_directory / name, old_node["data_dir"])
+        # The garbage collector of the release would delete the shards of an unknown dataset.
+        directory = Path(old_node["data_dir"], "shards")
+        shutil.copytree(next(directory.iterdir()), directory / ("0" * 32))
+        shards = read_shards(old_node)
+        with run_node(cluster, RELEASE_BINARY, old_node) as wait_for_log:
+            wait_for_log("format/2' is malformed or unknown")
+            assert_all_versions_are_whole(cluster)
+            path = write_netcdf(make_source([10]), tmp_path / "10.nc")
+            cluster.run("ingest", "appended", path, "--append")
+            status = json.loads(cluster.run("cluster", "status", "--json", check=False).stdout)
+            states = {node["id"]: node["state"] for node in status["nodes"]}
+            assert states[old_node["id"]] == "unreachable"
+        assert read_shards(old_node) == shards
