@@ -185,6 +185,11 @@ TEST_F(ResultStreamTest, RefusesForeignCursor) {
   EXPECT_EQ(encode_response(frames_).error().code, ErrorCode::invalid_argument);
 }
 
+TEST_F(ResultStreamTest, RefusesCursorWithExcessiveBufferCount) {
+  cursor_ = Cursor{.computation_id = "computation", .partial_segments = {{0, {1000, 0}}}};
+  EXPECT_EQ(encode_response(frames_).error().code, ErrorCode::invalid_argument);
+}
+
 TEST_F(ResultStreamTest, CarriesFailureDetails) {
   ASSERT_TRUE(
       create_encoder().write_failure({{ErrorCode::unreadable_segments, "text"}, {{3, 5}}, 2.5}));
@@ -216,6 +221,8 @@ TEST(CursorTest, RejectsMalformedMembers) {
   for (const char* patch :
        {R"({"version":2})", R"({"computation_id":null})", R"({"result_bytes":1e300})",
         R"({"complete_segments":[[3,5],[0,1]]})", R"({"complete_segments":[[-1,1]]})",
+        R"({"result_bytes":-1})", R"({"partial_segments":[[0,1,4294967296]]})",
+        R"({"pinned_versions":{"dataset/sst":-1}})", R"({"complete_segments":[[0,1,2]]})",
         R"({"complete_segments":[3]})", R"({"partial_segments":[[0,0,0]]})",
         R"({"complete_segments":[[0,1]],"partial_segments":[[0,1,0]]})"}) {
     Json document = convert_cursor_to_json({});
