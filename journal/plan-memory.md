@@ -37,3 +37,20 @@ They are now reserved. The plan pool cannot provide that memory, since a worker 
 A new pool would take 7% from the others. The cache of free blocks has the right size and can be emptied at any
 time, so planning borrows from it. A plan that cannot grow releases everything and starts again, which rules out
 the deadlock. One stage can still exceed its headroom, because filters do not declare their tables in advance.
+
+## Forty plans on a 0.01-degree grid
+
+A main job's plan was estimated at 4.3 MB, so a default gateway ran 6 of 40 queries. Most of it was the regrid's
+taps and the sliced axes, in vectors with up to twice their size as capacity.
+
+| Step | Effect |
+|---|---|
+| Little spare capacity, and an estimate to match | A plan of the whole grid has 1.24 MB and is estimated at 1.44 MB. |
+| 18 MiB of the work pool go to plans | A gateway holds over 20 such plans. Storage nodes serve all gateways and still held a third of the 40. They derived the others again for each task: 4.7 CPU seconds per query with 40 at once, against 1.1 with 6. |
+| Plans with equal taps share them, a node reserves them once, and storage nodes get the 18 MiB too | Forty plans with four target grids reserve 21.3 MB and use 16.1. A query costs 1.08 CPU seconds with 40 at once, and 1.02 with 6. |
+
+CPU times are single runs on a busy machine: one global day, regridded to 0.25 degrees, on 2 storage nodes and 3
+gateways. The first two steps alone met the goal of 40 running queries; only the slow test showed their cost.
+
+Boxes that differ in longitude still have their own axis and taps, up to 1.4 MB more per plan. Sharing those needs
+axes that are views of the dataset's.

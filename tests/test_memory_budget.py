@@ -1,5 +1,6 @@
 """Peak resident memory, as the operating system reports it, and buffers behind a slow copy."""
 
+import contextlib
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,6 +11,7 @@ from bench.chains import place_filters
 from bench.common import make_main_job
 from bench.load import run_query
 from harness.cluster import start_cluster, wait_until
+from harness.gateway import ResultStream, list_gateway_clients
 from harness.replicas import count_replicas
 
 BUDGET_BYTES = 256 * 2**20
@@ -122,3 +124,28 @@ def test_query_near_work_pool_limit_completes_or_is_refused_before_admission():
                     list(query.stream())
 
     assert outcomes == {False, True}
+
+
+def test_three_default_gateways_run_40_global_queries_on_a_fine_grid():
+    with (
+        start_cluster(2, 3, settings={"client_stall_timeout_seconds": 600}) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        cluster.run("generate", "sst", "--days=1", "--resolution=0.01")
+        gateways = list_gateway_clients(cluster)
+        streams = []
+        for index in range(40):
+            query = make_main_job(range(1), resolution=0.25)
+            query["filters"][1]["keep"] = f"sst >= {270 + index / 2}"
+            # The result exceeds the socket's buffers, so the query runs until it is read.
+            stream = gateways[index % 3].start_query(query)
+            streams.append(stack.enter_context(contextlib.closing(stream)))
+            stream.read_frame()
+
+        jobs = gateways[0].request_json("GET", "/v1/jobs")["jobs"]
+
+        assert [job["state"] for job in jobs] == ["running"] * 40
+        with ThreadPoolExecutor(len(streams)) as executor:
+            for statistics in executor.map(ResultStream.read_statistics, streams):
+                assert statistics["result_bytes"] == 720 * 1440 * 12
+        cluster.assert_peak_memory_within(512 * 2**20)

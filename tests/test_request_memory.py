@@ -204,33 +204,32 @@ def test_reducer_above_the_filter_pool_is_refused_before_admission():
 
 
 def test_admission_covers_the_month_with_the_most_steps(small_cluster, tmp_path):
-    """The query has over 1,000 tasks, and one month has 30 times the steps of the others."""
-    lat, lon = np.arange(40), np.arange(64)
-    days = np.union1d(np.arange(0, 30 * 1200, 15), 30 * 701 + np.arange(60) / 2)
-    values = np.zeros((days.size, lat.size, lon.size), np.int8)
-    path = write_source_file(
+    """One of 800 months has 90 steps, and the others have one."""
+    days = np.union1d(np.arange(800) * 30, 30 * 701 + np.arange(90) / 3)
+    values = np.zeros((days.size, 128, 256), np.int16)
+    source = write_source_file(
         tmp_path / "uneven.nc",
         {"v": (values, {"scale_factor": 0.5})},
-        lat,
-        lon,
+        np.arange(128) / 2,
+        np.arange(256) / 2,
         days,
         calendar="360_day",
     )
-    small_cluster.run("ingest", "uneven", path, "--segment-shape=2,40,64")
+    small_cluster.run("ingest", "uneven", source, "--segment-shape=1,128,256")
     client = nearcut.connect(small_cluster.config_path)
     filters = [{"name": "reduce_time", "resample": "month", "statistics": ["p90"]}]
-
-    whole_bytes, densest_month_bytes = (
-        client.query({"dataset": "uneven", "box": box, "filters": filters}).explain()["memory"][0][
-            "required_bytes"
-        ]
-        for box in ({}, {"time": ["2078-06", "2078-06"]})
+    whole_query, early_query = (
+        client.query({"dataset": "uneven", "box": box, "filters": filters})
+        for box in ({}, {"time": ["2020", "2021"]})
     )
 
-    assert whole_bytes >= densest_month_bytes
+    assert early_query.to_xarray()["v_p90"].shape == (24, 128, 256)
+    assert not whole_query.explain()["fits_in_memory"]
+    with pytest.raises(nearcut.ResourceExhaustedError, match=r"never fit.*of work memory"):
+        whole_query.to_xarray()
 
 
-@pytest.mark.parametrize("path", ["/opendap/{}.das"])
+@pytest.mark.parametrize("path", ["/v1/datasets/{}", "/v1/datasets/{}/metadata", "/opendap/{}.das"])
 def test_concurrent_and_stalled_readers_of_large_metadata(
     small_cluster, tmp_path, dataset_name, path
 ):

@@ -176,6 +176,7 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
   }
   const auto slice_values = [&](std::vector<double>& values, double offset_per_turn) {
     std::vector<double> slice;
+    slice.reserve(values.empty() ? 0 : range.size());
     for (std::int64_t index = range.begin; index < range.end && !values.empty(); ++index) {
       const std::int64_t cell_index = wrap_index(index, size);
       const std::int64_t turn = (index - cell_index) / size;

@@ -86,6 +86,9 @@ class FilterPlan {
   /// Returns the memory that a copy uses outside its arena, such as that of a child process.
   [[nodiscard]] virtual std::size_t get_external_memory_bytes() const { return 0; }
 
+  /// Returns the tables that other plans may share with this one. A node reserves each only once.
+  [[nodiscard]] virtual std::vector<ByteSpan> list_shared_tables() const { return {}; }
+
   /// Returns conditions on input variables that allow the reader to skip chunks.
   [[nodiscard]] virtual std::vector<ValueConstraint> get_value_constraints() const { return {}; }
 

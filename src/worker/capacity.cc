@@ -28,10 +28,17 @@ constexpr std::int64_t kMaxSmallSlotCount = 64;
 constexpr std::int64_t kMinSmallQueueLength = 32;
 constexpr std::int64_t kSmallQueueLengthPerSlot = 8;
 
+/// A node gives a third of its work pool beyond the first size to plans, up to the second size
+/// (journal/plan-memory.md).
+constexpr std::size_t kMinUndividedWorkBytes = 64 * kMebibyte;
+constexpr std::size_t kMaxExtraPlanBytes = 18 * kMebibyte;
+
 constexpr std::size_t kVariableBytes = 4 * kKibibyte;
 /// A filter that changes an axis keeps tables, such as regrid weights, for its input and output.
 constexpr std::size_t kPlanBytesPerInputAxisByte = 2;
 constexpr std::size_t kPlanBytesPerOutputAxisByte = 5;
+/// For a latitude or longitude of the input, they have one Tap.
+constexpr std::size_t kPlanBytesPerHorizontalInputCell = 16;
 constexpr std::size_t kTableBytesPerQueryByte = 7;
 /// That of a polygon with the most row crossings. Positions count as coordinates of an axis.
 constexpr std::size_t kMaxQueryTableBytes = 4 * kMebibyte;
@@ -85,6 +92,18 @@ std::size_t get_auxiliary_bytes(const Grid& grid, const Grid& other_grid) {
   return grid.lon == other_grid.lon
              ? 0
              : grid.lon->auxiliary_coordinates.size() * grid.lon->values.size() * sizeof(double);
+}
+
+/// Covers the tables that a filter keeps for the axes of `input` that it changes.
+std::size_t get_input_table_bytes(const Grid& input, Grid output) {
+  std::size_t cell_count = 0;
+  for (const auto axis : {&Grid::lat, &Grid::lon}) {
+    if (std::exchange(output.*axis, input.*axis) != input.*axis) {
+      cell_count += (input.*axis)->size();
+    }
+  }
+  return kPlanBytesPerHorizontalInputCell * cell_count +
+         kPlanBytesPerInputAxisByte * get_axis_bytes(input, output);
 }
 
 /// Covers a description of the grid and variables of `source`, a Schema or a Dataset.
@@ -159,11 +178,15 @@ QueryPools compute_query_pools(const NodeRecord& node) {
   const std::size_t checkpoint_bytes = layout.combine_bytes / 3;
   const std::size_t plan_bytes =
       node.role == NodeRole::compute ? layout.delivery_bytes * 2 / 5 : layout.delivery_bytes;
-  return {.work_bytes = layout.work_bytes,
+  const std::size_t extra_plan_bytes =
+      layout.work_bytes > kMinUndividedWorkBytes
+          ? std::min((layout.work_bytes - kMinUndividedWorkBytes) / 3, kMaxExtraPlanBytes)
+          : 0;
+  return {.work_bytes = layout.work_bytes - extra_plan_bytes,
           .combine_bytes = layout.combine_bytes - checkpoint_bytes,
           .checkpoint_bytes = checkpoint_bytes,
           .result_bytes = layout.delivery_bytes - plan_bytes,
-          .plan_bytes = plan_bytes,
+          .plan_bytes = plan_bytes + extra_plan_bytes,
           .planning_bytes = layout.block_cache_bytes,
           .filter_bytes = layout.filter_bytes + sandbox::kHostImageBytes,
           .description_bytes = std::max(layout.request_bytes, kMaxExclusiveResponseBytes)};
@@ -250,7 +273,7 @@ std::size_t estimate_plan_memory_bytes(const QueryPlan& plan) {
     const std::size_t auxiliary_bytes = get_auxiliary_bytes(output.grid, input.grid);
     byte_count +=
         auxiliary_bytes + get_schema_bytes(input) + get_schema_bytes(output) +
-        kPlanBytesPerInputAxisByte * get_axis_bytes(input.grid, output.grid) +
+        get_input_table_bytes(input.grid, output.grid) +
         kPlanBytesPerOutputAxisByte * (get_axis_bytes(output.grid, input.grid) - auxiliary_bytes);
   }
   return byte_count;

@@ -8,6 +8,7 @@
 #include "base/json_memory.h"
 #include "base/text.h"
 #include "storage/synthetic_dataset.h"
+#include "worker/plan_cache.h"
 #include "worker/unpinned_job.h"
 
 namespace nearcut {
@@ -36,7 +37,14 @@ TEST(CapacityTest, TwoOfThreeSmallGatewaysRun40AndQueue200) {
 TEST(CapacityTest, PlanMemoryEstimateCoversHeapUse) {
   for (const double resolution : {1.0, 0.1, 0.01}) {
     const PlanCatalog catalog = make_catalog(/*day_count=*/3650, resolution);
-    for (const std::string_view query : {kMainJob, {R"({"dataset": "sst"})"}}) {
+    for (const std::string_view query :
+         {kMainJob,
+          {R"({"dataset": "sst"})"},
+          {R"({"dataset": "sst", "filters": [{"name": "regrid", "resolution": 0.5}]})"},
+          {R"({"dataset": "sst", "filters": [{"name": "regrid", "resolution": 0.0125}]})"},
+          {R"({"dataset": "sst", "filters": [{"name": "reduce_space"}]})"},
+          {R"({"dataset": "sst", "filters": [{"name": "polygon", "geometry":
+              {"type": "Polygon", "coordinates": [[[0, -80], [1, 0], [0, 80], [0, -80]]]}}]})"}}) {
       const std::size_t initial_bytes = get_heap_bytes();
 
       const auto plan = plan_query(query, catalog).value();
@@ -45,6 +53,36 @@ TEST(CapacityTest, PlanMemoryEstimateCoversHeapUse) {
           << "resolution=" << resolution << " query=" << query;
     }
   }
+}
+
+/// Pins distinct main jobs on a 0.01-degree grid, with four target grids, on a default node.
+void expect_plans_to_fit(NodeRole role, int plan_count, std::string_view lon_bounds) {
+  const PlanCatalog catalog = make_catalog(/*day_count=*/3650, /*resolution=*/0.01);
+  PlanCache cache(compute_query_pools({.role = role, .memory_bytes = 512 * kMebibyte}).plan_bytes);
+  const std::size_t initial_bytes = get_heap_bytes();
+  std::vector<std::shared_ptr<const QueryPlan>> plans;
+  std::vector<std::optional<PlanReservation>> reservations;
+  for (int index = 0; index < plan_count; ++index) {
+    const std::string query = fmt::format(
+        R"({{"dataset": "sst", "box": {{"time": ["2020", "{}"], "lon": {}}}, "filters": [
+            {{"name": "mask", "keep": "quality_level >= 4"}},
+            {{"name": "regrid", "resolution": {}}}, {{"name": "reduce_time"}}]}})",
+        2020 + index / 4, lon_bounds, 0.25 * (1 << index % 4));
+    plans.push_back(plan_query(query, catalog).value());
+    EXPECT_TRUE(reservations.emplace_back(cache.try_pin_plan(*plans.back()))) << index;
+  }
+  EXPECT_LE(get_heap_bytes(), initial_bytes + cache.get_used_bytes());
+  reservations.clear();
+  EXPECT_EQ(cache.get_used_bytes(), 0U);
+}
+
+TEST(CapacityTest, DefaultNodesHold40GlobalPlansOnAFineGrid) {
+  expect_plans_to_fit(NodeRole::storage, 40, "[-180, 180]");
+  expect_plans_to_fit(NodeRole::compute, 40, "[-180, 180]");
+}
+
+TEST(CapacityTest, DefaultGatewayHolds20GlobalPlansWithAShiftedSeam) {
+  expect_plans_to_fit(NodeRole::compute, 20, "[0, 360]");
 }
 
 TEST(CapacityTest, EstimatesCoverTheLargestTrackAndPolygon) {

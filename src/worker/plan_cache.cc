@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "worker/capacity.h"
+
 namespace nearcut {
 namespace {
 
@@ -30,6 +32,35 @@ std::optional<Reservation> PlanCache::try_reserve_plan(std::size_t byte_count, b
   }
   Result<Reservation> reservation = budget_.reserve_bytes(byte_count);
   return reservation ? std::optional(*std::move(reservation)) : std::nullopt;
+}
+
+std::optional<PlanReservation> PlanCache::try_pin_plan(const QueryPlan& plan) {
+  std::size_t own_bytes = estimate_plan_memory_bytes(plan);
+  const bool is_small =
+      is_small_query(plan) && own_bytes <= budget_.get_limit_bytes() / kMarginDivisor;
+  const auto reserve_part = [&](std::size_t byte_count) {
+    std::optional<Reservation> part = try_reserve_plan(byte_count, is_small);
+    return part ? std::make_shared<const Reservation>(*std::move(part)) : nullptr;
+  };
+  // A larger plan may need the margin, which only a single reservation in an empty pool gets.
+  std::vector<ByteSpan> tables;
+  if (own_bytes <= budget_.get_limit_bytes() / 2) {
+    for (const Stage& stage : plan.stages) {
+      std::ranges::copy(stage.plan->list_shared_tables(), std::back_inserter(tables));
+    }
+  }
+  PlanReservation parts;
+  const std::scoped_lock lock(table_mutex_);
+  std::erase_if(reservations_by_table_, [](const auto& entry) { return entry.second.expired(); });
+  for (const ByteSpan table : tables) {
+    std::weak_ptr<const Reservation>& entry = reservations_by_table_[table.data()];
+    if (!parts.emplace_back(entry.lock())) {
+      entry = parts.back() = reserve_part(table.size());
+    }
+    own_bytes -= std::min(own_bytes, table.size());
+  }
+  parts.push_back(reserve_part(own_bytes));
+  return std::ranges::count(parts, nullptr) == 0 ? std::optional(std::move(parts)) : std::nullopt;
 }
 
 void PlanCache::keep_last_unpinned_plan(std::shared_ptr<const PlannedJob> job) {

@@ -6,11 +6,15 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "schedule/job_description.h"
 #include "stream/memory_budget.h"
 
 namespace nearcut {
+
+/// The reservation of a plan's own memory, and those of the tables that it shares.
+using PlanReservation = std::vector<std::shared_ptr<const Reservation>>;
 
 /// A plan whose memory is reserved.
 struct PreparedJob : PlannedJob {
@@ -18,7 +22,7 @@ struct PreparedJob : PlannedJob {
 
   /// The value of JobIdentity::specification.
   std::string specification;
-  Reservation reservation;
+  PlanReservation reservation;
   /// True if the plan pool was full. `reservation` is then empty, and a gateway must not start the
   /// job.
   bool is_temporary = false;
@@ -37,6 +41,10 @@ class PlanCache {
 
   /// Never waits. Leaves room for datasets, for the last unpinned plan, and for small queries.
   [[nodiscard]] std::optional<Reservation> try_reserve_plan(std::size_t byte_count, bool is_small);
+
+  /// Like try_reserve_plan() for the whole of `plan`, less the tables that are already reserved.
+  /// The result must not outlive `plan`.
+  [[nodiscard]] std::optional<PlanReservation> try_pin_plan(const QueryPlan& plan);
 
   /// Keeps `job` alive until the next call.
   void keep_last_unpinned_plan(std::shared_ptr<const PlannedJob> job);
@@ -59,6 +67,9 @@ class PlanCache {
   void evict_datasets(std::size_t required_bytes);
 
   MemoryBudget budget_;
+  /// Is locked before `mutex_`.
+  std::mutex table_mutex_;
+  std::map<const std::byte*, std::weak_ptr<const Reservation>> reservations_by_table_;
   std::mutex mutex_;
   /// Two threads may derive the same plan at once.
   std::multimap<std::string, std::weak_ptr<const PreparedJob>> plans_;

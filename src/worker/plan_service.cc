@@ -186,8 +186,7 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
     job->restrict_to_storage_nodes();
   }
   job->specification = specification.SerializeAsString();
-  if (auto reservation =
-          cache_.try_reserve_plan(specification.memory_bytes(), is_small_query(job->get_plan()))) {
+  if (auto reservation = cache_.try_pin_plan(job->get_plan())) {
     job->reservation = *std::move(reservation);
     cache_.add_plan(specification.plan_key(), job);
   } else {

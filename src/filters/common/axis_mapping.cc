@@ -2,12 +2,35 @@
 
 #include <algorithm>
 #include <limits>
+#include <mutex>
+
+#include "base/bytes.h"
 
 namespace nearcut {
 
 void AxisMapping::append_target(std::span<const Tap> taps) {
   taps_.insert(taps_.end(), taps.begin(), taps.end());
   tap_offsets_.push_back(static_cast<std::uint32_t>(taps_.size()));
+}
+
+void AxisMapping::share_taps() {
+  static std::mutex mutex;
+  static std::vector<std::weak_ptr<const std::vector<Tap>>> tables;
+  const auto get_bytes = [](std::span<const Tap> taps) {
+    return as_string_view(std::as_bytes(taps));
+  };
+  const std::vector<Tap> taps = std::exchange(taps_, {});
+  const std::scoped_lock lock(mutex);
+  std::erase_if(tables, [](const auto& table) { return table.expired(); });
+  for (const auto& entry : tables) {
+    if (auto table = entry.lock(); table && get_bytes(*table) == get_bytes(taps)) {
+      shared_taps_ = std::move(table);
+      return;
+    }
+  }
+  // The copy has no spare capacity.
+  shared_taps_ = std::make_shared<const std::vector<Tap>>(taps);
+  tables.push_back(shared_taps_);
 }
 
 IndexRange AxisMapping::get_source_range(IndexRange targets) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -24,13 +25,19 @@ class AxisMapping {
 
   /// `taps` ascend by source index. A target without taps is missing.
   void append_target(std::span<const Tap> taps);
+  /// Ends the appending. From now on, all mappings of the process with equal taps use one copy.
+  void share_taps();
+
+  [[nodiscard]] std::span<const Tap> get_all_taps() const {
+    return shared_taps_ ? *shared_taps_ : taps_;
+  }
 
   [[nodiscard]] std::int64_t get_target_count() const { return std::ssize(tap_offsets_) - 1; }
 
   /// Requires 0 <= target_index < get_target_count().
   [[nodiscard]] std::span<const Tap> get_taps(std::int64_t target_index) const {
-    return {taps_.data() + tap_offsets_[target_index],
-            taps_.data() + tap_offsets_[target_index + 1]};
+    const Tap* taps = get_all_taps().data();
+    return {taps + tap_offsets_[target_index], taps + tap_offsets_[target_index + 1]};
   }
 
   /// Calls `visitor(taps, shift)` for each of `targets`, which may lie past the ends of the axis.
@@ -60,7 +67,9 @@ class AxisMapping {
   /// 0 for a source axis that is not periodic.
   std::int64_t source_period_;
   std::vector<std::uint32_t> tap_offsets_ = {0};
+  /// Empty after share_taps().
   std::vector<Tap> taps_;
+  std::shared_ptr<const std::vector<Tap>> shared_taps_;
 };
 
 struct HorizontalMapping {

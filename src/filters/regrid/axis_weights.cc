@@ -149,6 +149,7 @@ AxisMapping compute_axis_weights(const Axis& source, const Axis& target, const B
     }
     mapping.append_target(taps);
   }
+  mapping.share_taps();
   return mapping;
 }
 

@@ -258,6 +258,11 @@ class WeightedMeanPlan final : public FilterPlan {
     return std::make_unique<WeightedMeanFilter>(get_output_schema(), weights_);
   }
 
+  std::vector<ByteSpan> list_shared_tables() const override {
+    return {std::as_bytes(weights_.mapping.lat.get_all_taps()),
+            std::as_bytes(weights_.mapping.lon.get_all_taps())};
+  }
+
   double get_nanoseconds_per_input_cell() const override {
     return (0.07 + 0.6 * output_cells_per_input_cell_) *
            static_cast<double>(get_output_schema().variables.size());
