@@ -1,8 +1,8 @@
 # Independent review of the durability and freshness changes
 
 A reviewer who wrote none of it read the catalog cache and labels, the lease, the start guard, write tokens,
-removal records, the garbage collector, the disk owner and the HTTP session, against the design's invariants.
-Not read: the repairer, the replica maintainer, the ingest commit and admission's memory bound.
+removal records, the garbage collector, the disk owner, repair and the HTTP session, against the design's invariants.
+Not read: the ingest commit and admission's memory bound.
 
 ## Defects and fixes
 
@@ -52,6 +52,14 @@ Changing the catalog's identity was rejected: a running old node adopts it throu
 
 The list of versions now has the reason for a denial, so the command line does not repeat the rule.
 
+### Open
+
+- By reading: a disk fault that spares the label and probe files makes the disk alternate between states, and each
+  recovery restarts the repair delay, so its replicas never move.
+- By reading: the cached catalog, and the copy that a witness serves, have no reservation.
+
+The upgrade procedure ran with both real binaries, under `cluster up` and under the units of `cluster init`.
+
 ## Changed tests
 
 | Test | Verdict |
@@ -60,6 +68,7 @@ The list of versions now has the reason for a denial, so the command line does n
 | `test_restore.py`, `wait_until_checkpointed`, the fault checker and workload | Stricter |
 | `test_revocation.py` | 503 became the exact refusal where a witness is reachable; no case permits 200. |
 | `test_moved_query_waits_for_memory` | Follows the change from refusal to queueing. The retries after a refusal keep only their unit test. |
+| The NumPy reference, the analysis and admission tests | They follow the corrected definitions, with the same tolerances for values. |
 | `FileBatch`, open shard files, the calendar's rounding | Moved or adapted, with exact expectations |
 
 ## Tests of the defects

@@ -9,10 +9,13 @@ import sys
 import tarfile
 from pathlib import Path
 
+import netCDF4
+import numpy as np
 from ingest_support import make_source, write_netcdf
 
 from harness.cluster import REPOSITORY_DIRECTORY, start_cluster
 from harness.registered_filters import compile_filter
+from harness.source_files import write_source_file
 
 RETENTION_SECONDS = 10**9
 PAGE_BYTES = 4096
@@ -54,6 +57,25 @@ def write_contents(cluster):
     cluster.run("filter", "register", library_path)
 
 
+def ingest_misread_datasets(cluster):
+    """Stores datasets whose queries the release answers wrongly."""
+
+    def ingest_values(name, variables, lat=(0,), lon=(0,), time=(0,)):
+        variables = {
+            key: (np.float32(values), {"_FillValue": np.nan}) for key, values in variables.items()
+        }
+        path = write_source_file(cluster.directory / f"{name}.nc", variables, lat, lon, time)
+        cluster.run("ingest", name, path)
+
+    stripes = np.where(np.arange(5 * 3600) // 5 % 2 == 0, 290, np.nan)
+    lat, lon = np.arange(0.05, 0.5, 0.1), np.arange(-179.95, 180, 0.1)
+    ingest_values("noisy_longitudes", {"v": stripes}, lat, lon)
+    ingest_values("missing_operand", {"v": [1, 2, 3], "ice": [np.nan, 0.9, 0]}, lon=range(3))
+    ingest_values("noisy_times", {"v": [1, 3, 20, 40]}, time=np.arange(29, 33) - 40e-6 / 86400)
+    unwritten_value = netCDF4.default_fillvals["f4"]
+    ingest_values("default_fill", {"v": [1800, unwritten_value, 1900]}, time=range(3))
+
+
 def remove_preallocated_space(directory):
     for path in directory.glob("data/*/member/wal/*"):
         if path.suffix == ".tmp":
@@ -73,6 +95,7 @@ def write_fixture(binary, output_path):
     settings = {"version_retention_seconds": RETENTION_SECONDS}
     with start_cluster(3, 1, settings=settings, binary=binary) as cluster:
         write_contents(cluster)
+        ingest_misread_datasets(cluster)
         cluster.stop()
         remove_preallocated_space(cluster.directory)
         # `cluster up` creates the other files again; they hold keys, certificates and paths.

@@ -103,6 +103,18 @@ def test_stored_data_are_read_extended_restored_and_repaired(cluster):
     assert_dataset_equals(cluster, "deleted", *load_sources(cluster, "deleted", 1))
 
 
+def test_stored_datasets_get_the_corrected_results(cluster):
+    cases = {
+        "noisy_longitudes": ({"name": "regrid", "resolution": 0.5}, "v", [290, np.nan] * 360),
+        "missing_operand": ({"name": "mask", "keep": "not (ice > 0.15)"}, "v", [1, np.nan, 3]),
+        "noisy_times": ({"name": "reduce_time", "resample": "month"}, "v_mean", [2, 30]),
+        "default_fill": ({"name": "reduce_time"}, "v_mean", [1850]),
+    }
+    for name, (step, variable, expected) in cases.items():
+        result = cluster.query({"dataset": name, "variables": ["v"], "filters": [step]})
+        np.testing.assert_array_equal(result[variable].values.ravel(), expected, err_msg=name)
+
+
 def test_tokens_roles_and_restrictions_are_kept(cluster):
     tokens = json.loads((cluster.directory / "expected/tokens.json").read_text())
     url = cluster.read_config()["endpoints"][0]
