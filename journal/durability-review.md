@@ -69,6 +69,7 @@ The upgrade procedure ran with both real binaries, under `cluster up` and under 
 | `test_revocation.py` | 503 became the exact refusal where a witness is reachable; no case permits 200. |
 | `test_moved_query_waits_for_memory` | Follows the change from refusal to queueing. The retries after a refusal keep only their unit test. |
 | The NumPy reference, the analysis and admission tests | They follow the corrected definitions, with the same tolerances for values. |
+| `EveryOrderAndCutGivesTheSameFramesWithinDeclaredMemory` | It had lost its only chain that starts with a regrid, and has one again. |
 | `FileBatch`, open shard files, the calendar's rounding | Moved or adapted, with exact expectations |
 
 ## Tests of the defects

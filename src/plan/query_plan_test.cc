@@ -52,6 +52,7 @@ class SyntheticReader : public RegionReader {
 
   Status read_rows(std::int64_t time_index, IndexRange lat,
                    std::span<std::byte* const> destinations) override {
+    std::vector<std::int8_t> unread_quality_levels(get_row_stride(lon_.size()));
     for (std::int64_t row = lat.begin; row < lat.end; ++row) {
       for (std::int64_t x = 0; x < lon_.size();) {
         const std::int64_t first = wrap_index(lon_.begin + x, 2 * field_.lat_count);
@@ -59,7 +60,9 @@ class SyntheticReader : public RegionReader {
         const std::int64_t cell = (row - lat.begin) * get_row_stride(lon_.size()) + x;
         generate_synthetic_cells(field_, {{time_index, time_index + 1}, 0, {row, row + 1}, lon},
                                  reinterpret_cast<std::int16_t*>(destinations[0]) + cell,
-                                 reinterpret_cast<std::int8_t*>(destinations[1]) + cell);
+                                 destinations.size() > 1
+                                     ? reinterpret_cast<std::int8_t*>(destinations[1]) + cell
+                                     : unread_quality_levels.data());
         x += lon.size();
       }
     }
@@ -139,6 +142,7 @@ Frames compute_result_segment(const QueryPlan& plan, std::int64_t segment_id,
 TEST(ExecutorTest, EveryOrderAndCutGivesTheSameFramesWithinDeclaredMemory) {
   for (const auto& order : {std::vector{kMask, kRegrid, kReduce},
                             {kMask, kReduce, kRegrid},
+                            {kRegrid, kValueMask, kReduce},
                             {kMask, kRegrid, kValueMask, kReduce},
                             {kMask, kRegrid, kIntegral},
                             {kMask, kRegrid}}) {
