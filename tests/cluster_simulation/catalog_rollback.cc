@@ -13,6 +13,7 @@ namespace {
 
 constexpr const char* kOldBackupPath = "/backups/old";
 constexpr const char* kCurrentBackupPath = "/backups/current";
+constexpr auto kLeaseExpiryTime = 7s;
 
 void require_success(const Status& status) {
   if (!status) {
@@ -46,15 +47,19 @@ void CatalogRollback::resolve_conflict() {
     report_violation("no recovery", "a node refuses a catalog that was not rolled back");
   }
   count_event("catalog restore", "from the nodes' snapshots");
+  // Only the nodes that accept etcd's catalog keep their leases.
+  sleep_for(kLeaseExpiryTime);
   stop_nodes();
-  std::vector<std::filesystem::path> paths;
+  std::vector<std::filesystem::path> accepting_paths;
+  std::vector<std::filesystem::path> refusing_paths;
   for (const Machine& machine : cluster_.machines) {
+    const bool is_live = cluster_.etcd.store.contains_key(get_node_liveness_key(machine.name));
     for (const FileSystem* disk : machine.disks) {
       const std::filesystem::path directory = fmt::format("/{}/{}", disk->name, kDataDirectoryName);
       const auto snapshot = read_catalog_snapshot(directory / kCatalogSnapshotFile);
       const auto label = read_catalog_label(directory / kCatalogLabelFile);
       if (snapshot && make_catalog_label(*snapshot).identity == identity_) {
-        paths.push_back(directory / kCatalogSnapshotFile);
+        (is_live ? accepting_paths : refusing_paths).push_back(directory / kCatalogSnapshotFile);
       } else if (snapshot || (label && label->identity != identity_)) {
         // The node has only ever known a wrong catalog.
         std::filesystem::remove(directory / kCatalogSnapshotFile);
@@ -62,7 +67,7 @@ void CatalogRollback::resolve_conflict() {
       }
     }
   }
-  restore_latest_backup(paths);
+  restore_latest_backup(refusing_paths.empty() ? accepting_paths : refusing_paths);
 }
 
 void CatalogRollback::save_old_backup() {

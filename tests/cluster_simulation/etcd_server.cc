@@ -90,6 +90,7 @@ Status EtcdServer::serve_call(Socket& socket, const std::string& method, const J
 
 Status EtcdServer::serve_watch(Socket& socket, const Json& watch) {
   NEARCUT_RETURN_IF_ERROR(send_text(socket, "HTTP/1.1 200 \r\nConnection: close\r\n\r\n"));
+  NEARCUT_RETURN_IF_ERROR(send_text(socket, format_stream_message({{"created", true}})));
   std::int64_t next_revision = get_etcd_integer(watch, "start_revision");
   while (quorum_loss_count == 0) {
     const Json response = store.list_events(watch, next_revision);

@@ -30,6 +30,7 @@ class EtcdStore {
   /// A new leader does this.
   void renew_all_leases();
 
+  [[nodiscard]] bool contains_key(const std::string& key) const { return entries_.contains(key); }
   [[nodiscard]] std::string get_value(const std::string& key) const;
   [[nodiscard]] std::int64_t get_revision() const { return revision_; }
 
