@@ -23,6 +23,7 @@ constexpr milliseconds kReloadSpreadPerKey{4};
 constexpr milliseconds kMaxReloadSpread{8000};
 constexpr milliseconds kMinSnapshotInterval{250};
 constexpr milliseconds kMinLabelInterval{1000};
+constexpr std::size_t kMaxRecentWriteCount = 64;
 constexpr milliseconds kFileCheckInterval{5000};
 
 tl::unexpected<Error> make_conflict_error(std::string_view cause) {
@@ -186,6 +187,14 @@ Status CatalogCache::adopt_snapshot(CatalogSnapshot snapshot) {
 Status CatalogCache::check_conflict() const {
   const std::lock_guard lock(mutex_);
   return conflict_status_;
+}
+
+Result<bool> CatalogCache::shares_history(const std::string& write_id) {
+  if (const std::lock_guard lock(mutex_); recent_write_ids_.contains(write_id)) {
+    return true;
+  }
+  NEARCUT_RETURN_IF_ERROR(refresh_quickly(kCatalogHeadKey));
+  return has_write(get_label().write_id, write_id, kQuickRefreshTimeout);
 }
 
 Status CatalogCache::fence_transaction(Transaction& transaction) const {
@@ -410,6 +419,10 @@ void CatalogCache::apply_events(std::vector<WatchEvent> events, std::int64_t rev
       if (is_deleted) {
         entries_.erase(entry.key);
       } else {
+        if (entry.key == kCatalogHeadKey && recent_write_ids_.insert(entry.value).second &&
+            recent_write_ids_.size() > kMaxRecentWriteCount) {
+          recent_write_ids_.erase(recent_write_ids_.begin());
+        }
         Entry& stored_entry = entries_[entry.key];
         stored_entry = std::make_shared<KeyValue>(std::move(entry));
       }

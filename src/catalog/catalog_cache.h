@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <string_view>
 #include <thread>
@@ -68,6 +69,10 @@ class CatalogCache {
   /// Returns ErrorCode::unavailable, with the remedy, if etcd held a foreign or older catalog when
   /// it last answered.
   [[nodiscard]] Status check_conflict() const;
+
+  /// Returns whether the write `write_id` of another node's label belongs to this copy's history,
+  /// and not to one that a rollback of etcd has abandoned. Asks etcd unless it is a recent write.
+  [[nodiscard]] Result<bool> shares_history(const std::string& write_id);
 
   /// Amends `transaction` so that it changes no foreign or older catalog, and so that nodes notice
   /// its loss.
@@ -133,6 +138,7 @@ class CatalogCache {
   mutable std::mutex mutex_;
   std::map<std::string, Entry, std::less<>> entries_;
   std::int64_t revision_ = 0;
+  std::set<std::string> recent_write_ids_;
   std::uint64_t change_count_ = 0;
   /// The labels found at the start, until etcd's catalog is known to continue them.
   std::map<std::filesystem::path, CatalogLabel> unverified_labels_;

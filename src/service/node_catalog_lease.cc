@@ -18,12 +18,15 @@ using std::chrono::nanoseconds;
 
 // Earlier releases use the codes 1 and 2.
 constexpr MessageType kLeaseRequest{Channel::node, 10};
-/// The response's payload is a serialized CatalogSnapshot.
+/// The request's header is the sender's CatalogLabel::write_id. The response's payload is a
+/// serialized CatalogSnapshot.
 constexpr MessageType kGetCatalog{Channel::node, 11};
 
 constexpr milliseconds kRenewalInterval = kLeaseDuration / 4;
 constexpr milliseconds kMaintenanceInterval{250};
 constexpr milliseconds kMaintenanceRetryDelay{5000};
+/// How long etcd confirms no reader after a witness has shown a write that etcd lacks.
+constexpr milliseconds kEtcdDistrustDuration{60'000};
 constexpr milliseconds kFetchTimeout{2000};
 /// A change usually arrives through etcd's watch, which costs less than a copy of the catalog.
 constexpr milliseconds kWatchTimeout{50};
@@ -31,6 +34,11 @@ constexpr milliseconds kWatchPollInterval{1};
 /// Bounds the queue of a witness whose disk is blocked.
 constexpr int kMaxPendingStoreCount = 1024;
 constexpr int kMinFaultTolerantWitnessCount = 3;
+
+tl::unexpected<Error> make_diverged_error(const std::string& write_id) {
+  return make_error(ErrorCode::unavailable, "etcd does not confirm the catalog write '{}'",
+                    write_id);
+}
 
 LeaseView read_view(const CatalogCache& catalog) {
   LeaseView view;
@@ -66,8 +74,9 @@ NodeCatalogLease::NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient&
       membership_(membership),
       protocol_(*this, self.id, self.incarnation) {
   rpc.set_handler(kLeaseRequest, std::bind_front(&NodeCatalogLease::serve_request, this));
-  set_blocking_handler(rpc, kGetCatalog, serving_thread_,
-                       [this](const IncomingMessage&) { return serve_catalog(); });
+  set_blocking_handler(rpc, kGetCatalog, serving_thread_, [this](const IncomingMessage& request) {
+    return serve_catalog(request.header);
+  });
 }
 
 void NodeCatalogLease::start() {
@@ -135,6 +144,9 @@ LeaseConfiguration NodeCatalogLease::select_configuration(const LeaseConfigurati
 }
 
 Status NodeCatalogLease::refresh_catalog(bool is_quick) {
+  if (is_quick && get_time() < etcd_distrust_end_time_.load()) {
+    return make_error(ErrorCode::unavailable, "a witness has a catalog write that etcd lacks");
+  }
   return is_quick ? catalog_.refresh_quickly(kCatalogPrefix) : catalog_.refresh();
 }
 
@@ -145,8 +157,9 @@ Status NodeCatalogLease::fetch_catalog(const NodeId& peer_id, const CatalogVersi
     sleep_for(kWatchPollInterval);
   }
   if (!has_version() && version.history_id() == get_view()->version.history_id()) {
-    NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response,
-                             rpc_.call_and_wait(peer_id, {kGetCatalog}, kFetchTimeout));
+    NEARCUT_ASSIGN_OR_RETURN(
+        const IncomingMessage response,
+        rpc_.call_and_wait(peer_id, {kGetCatalog, catalog_.get_label().write_id}, kFetchTimeout));
     NEARCUT_ASSIGN_OR_RETURN(CatalogSnapshot snapshot,
                              parse_catalog_snapshot(as_string_view(response.payload.get_bytes())));
     NEARCUT_RETURN_IF_ERROR(catalog_.adopt_snapshot(std::move(snapshot)));
@@ -185,10 +198,29 @@ void NodeCatalogLease::call_peers(const std::set<NodeId>& peer_ids, const LeaseR
               });
   }
   for (std::future<Arrival>& future : futures) {
-    if (const auto [id, response] = future.get(); on_response(id, response)) {
+    auto [id, response] = future.get();
+    if (response && !is_history_shared(request.kind(), *response)) {
+      response = make_diverged_error(response->write_id());
+    }
+    if (on_response(id, response)) {
       return;
     }
   }
+}
+
+/// After a rollback of etcd, a higher revision need not include a lower one. A writer needs proof
+/// that the witness is in etcd's history. A reader must work without etcd, so it needs none.
+bool NodeCatalogLease::is_history_shared(LeaseRequest::Kind kind, const LeaseResponse& response) {
+  if (kind == LeaseRequest::STORE_VERSION) {
+    return catalog_.shares_history(response.write_id()).value_or(false);
+  }
+  if (kind == LeaseRequest::GET_VERSION &&
+      includes_version(get_view()->version, response.version()) &&
+      !catalog_.shares_history(response.write_id()).value_or(true)) {
+    etcd_distrust_end_time_ = get_time() + kEtcdDistrustDuration;
+    return false;
+  }
+  return true;
 }
 
 void NodeCatalogLease::serve_request(const IncomingMessage& message,
@@ -199,7 +231,8 @@ void NodeCatalogLease::serve_request(const IncomingMessage& message,
     return;
   }
   const auto send_response = [this, sender_id = message.sender, request = *request, respond] {
-    respond(protocol_.handle_request(sender_id, request).map([](const LeaseResponse& response) {
+    respond(protocol_.handle_request(sender_id, request).map([this](LeaseResponse response) {
+      response.set_write_id(catalog_.get_label().write_id);
       return RpcResponse{response.SerializeAsString()};
     }));
   };
@@ -216,7 +249,11 @@ void NodeCatalogLease::serve_request(const IncomingMessage& message,
   }
 }
 
-RpcResponse NodeCatalogLease::serve_catalog() {
+Result<RpcResponse> NodeCatalogLease::serve_catalog(const std::string& peer_write_id) {
+  // Peers must be able to catch up while etcd is unavailable.
+  if (!catalog_.shares_history(peer_write_id).value_or(true)) {
+    return make_diverged_error(peer_write_id);
+  }
   std::shared_ptr<const Block> block = served_catalog_.lock();
   if (!block || served_revision_ != catalog_.get_revision()) {
     CatalogSnapshot snapshot = catalog_.copy_snapshot();
@@ -225,7 +262,7 @@ RpcResponse NodeCatalogLease::serve_catalog() {
         copy_to_block(as_byte_span(serialize_catalog_snapshot(std::move(snapshot)))));
     served_catalog_ = block;
   }
-  return {.payload = block, .lane = Lane::interactive};
+  return RpcResponse{.payload = block, .lane = Lane::interactive};
 }
 
 /// Replaces failed witnesses and holders while no client writes. The live node with the lowest id

@@ -49,8 +49,9 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   void call_peers(const std::set<NodeId>& peer_ids, const LeaseRequest& request,
                   std::chrono::milliseconds timeout, const ResponseHandler& on_response) override;
 
+  bool is_history_shared(LeaseRequest::Kind kind, const LeaseResponse& response);
   void serve_request(const IncomingMessage& message, const Rpc::Responder& respond);
-  RpcResponse serve_catalog();
+  Result<RpcResponse> serve_catalog(const std::string& peer_write_id);
   Status maintain_configuration();
 
   const NodeId node_id_;
@@ -59,6 +60,7 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   CatalogCache& catalog_;
   const Membership& membership_;
   LeaseProtocol protocol_;
+  std::atomic<std::chrono::nanoseconds> etcd_distrust_end_time_{};
 
   std::mutex view_mutex_;
   std::int64_t view_revision_ = -1;
