@@ -7,6 +7,11 @@
 #include "service/blocking_handler.h"
 
 namespace nearcut {
+namespace {
+
+constexpr std::chrono::seconds kSearchTimeout{2};
+
+}  // namespace
 
 BlobService::BlobService(Rpc& rpc, const Membership& membership, const DiskSet& disks,
                          DataCatalog& catalog, HedgedCaller& caller)
@@ -53,21 +58,39 @@ Result<std::string> BlobService::load_blob(const std::string& blob_id) {
   if (map->groups.empty()) {
     return make_error(ErrorCode::unavailable, "cannot read blob {}: no placement map", blob_id);
   }
-  return fetch_blob(map->groups[map->get_group_index(blob_id)].get_holders(), blob_id);
-}
-
-Result<std::string> BlobService::fetch_blob(std::vector<NodeId> sources,
-                                            const std::string& blob_id) {
-  const auto response = caller_.call_any(std::move(sources), kGetBlob, blob_id);
+  const std::vector<NodeId> holders = map->groups[map->get_group_index(blob_id)].get_holders();
+  auto response = caller_.call_any(holders, kGetBlob, blob_id);
   if (!response) {
-    return make_error(ErrorCode::unavailable, "no replica of blob {} can be read: {}", blob_id,
-                      response.error().message);
+    const std::string cause = response.error().message;
+    response = search_blob(holders, blob_id);
+    if (!response) {
+      return make_error(response.error().code, "no replica of blob {} can be read: {}", blob_id,
+                        cause);
+    }
   }
   if (compute_sha256(response->payload.get_bytes()) != blob_id) {
     return make_error(ErrorCode::data_loss, "blob {} from node '{}' is corrupt", blob_id,
                       response->sender);
   }
   return std::string(as_string_view(response->payload.get_bytes()));
+}
+
+Result<IncomingMessage> BlobService::search_blob(const std::vector<NodeId>& holders,
+                                                 const std::string& blob_id) {
+  std::vector<NodeId> sources = list_live_storage_nodes(membership_);
+  const bool has_down_holder = std::ranges::any_of(
+      holders, [&](const NodeId& id) { return std::ranges::count(sources, id) == 0; });
+  ErrorCode code = has_down_holder ? ErrorCode::unavailable : ErrorCode::data_loss;
+  for (auto& response : rpc_.call_all_and_wait(sources, kGetBlob, blob_id, kSearchTimeout)) {
+    if (response) {
+      return std::move(response);
+    }
+    if (response.error().code != ErrorCode::not_found &&
+        response.error().code != ErrorCode::data_loss) {
+      code = ErrorCode::unavailable;
+    }
+  }
+  return tl::make_unexpected(Error{code});
 }
 
 Result<std::set<NodeId>> BlobService::send_blobs(const PlacementMap& map,
@@ -103,19 +126,14 @@ Result<std::set<NodeId>> BlobService::send_blobs(const PlacementMap& map,
   return unreachable;
 }
 
-Status BlobService::replicate_blobs(const std::set<std::string>& blob_ids,
-                                    const std::vector<NodeId>& fallback_sources) {
+Status BlobService::replicate_blobs(const std::set<std::string>& blob_ids) {
   FileBatch batch;
   Status last_failure;
   for (const std::string& blob_id : blob_ids) {
     if (store_.contains_blob(blob_id)) {
       continue;
     }
-    Result<std::string> bytes = load_blob(blob_id);
-    if (!bytes && !fallback_sources.empty()) {
-      bytes = fetch_blob(fallback_sources, blob_id);
-    }
-    if (bytes) {
+    if (const Result<std::string> bytes = load_blob(blob_id)) {
       NEARCUT_RETURN_IF_ERROR(store_.stage_blob(*bytes, batch));
     } else {
       last_failure = tl::make_unexpected(bytes.error());

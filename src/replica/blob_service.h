@@ -30,9 +30,8 @@ class BlobService {
                                                     const std::vector<std::string_view>& blobs);
 
   /// Copies the blobs that are not intact on this node. If some cannot be read, it copies the
-  /// others and returns the last error. `fallback_sources` are asked after a blob's holders.
-  [[nodiscard]] Status replicate_blobs(const std::set<std::string>& blob_ids,
-                                       const std::vector<NodeId>& fallback_sources = {});
+  /// others and returns the last error.
+  [[nodiscard]] Status replicate_blobs(const std::set<std::string>& blob_ids);
 
   /// Makes the local store a copy of all committed blobs. Gateways keep one, so that planning does
   /// not depend on any pair of storage nodes.
@@ -43,8 +42,10 @@ class BlobService {
   void stop() { pool_.stop(); }
 
  private:
-  [[nodiscard]] Result<std::string> fetch_blob(std::vector<NodeId> sources,
-                                               const std::string& blob_id);
+  /// Asks every live storage node. Returns ErrorCode::data_loss if all of them, including all
+  /// `holders`, answer that they have no intact copy.
+  [[nodiscard]] Result<IncomingMessage> search_blob(const std::vector<NodeId>& holders,
+                                                    const std::string& blob_id);
 
   Rpc& rpc_;
   const Membership& membership_;

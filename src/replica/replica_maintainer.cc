@@ -254,7 +254,7 @@ void ReplicaMaintainer::copy_missing_blobs(const DataSnapshot& snapshot,
   std::set<std::string> blob_ids = snapshot.list_committed_blob_ids();
   std::erase_if(blob_ids,
                 [&](const auto& id) { return !missing_counts.contains(map.get_group_index(id)); });
-  if (node_.blobs.replicate_blobs(blob_ids, list_live_storage_nodes(node_.membership))) {
+  if (node_.blobs.replicate_blobs(blob_ids)) {
     return;
   }
   for (const std::string& blob_id : blob_ids) {
