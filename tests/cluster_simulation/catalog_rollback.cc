@@ -52,14 +52,17 @@ void CatalogRollback::resolve_conflict() {
   stop_nodes();
   std::vector<std::filesystem::path> accepting_paths;
   std::vector<std::filesystem::path> refusing_paths;
+  const auto is_live = [this](const Machine* node) {
+    return cluster_.etcd.store.contains_key(get_node_liveness_key(node->name));
+  };
   for (const Machine& machine : cluster_.machines) {
-    const bool is_live = cluster_.etcd.store.contains_key(get_node_liveness_key(machine.name));
     for (const FileSystem* disk : machine.disks) {
       const std::filesystem::path directory = fmt::format("/{}/{}", disk->name, kDataDirectoryName);
       const auto snapshot = read_catalog_snapshot(directory / kCatalogSnapshotFile);
       const auto label = read_catalog_label(directory / kCatalogLabelFile);
       if (snapshot && make_catalog_label(*snapshot).identity == identity_) {
-        (is_live ? accepting_paths : refusing_paths).push_back(directory / kCatalogSnapshotFile);
+        (is_live(&machine) ? accepting_paths : refusing_paths)
+            .push_back(directory / kCatalogSnapshotFile);
       } else if (snapshot || (label && label->identity != identity_)) {
         // The node has only ever known a wrong catalog.
         std::filesystem::remove(directory / kCatalogSnapshotFile);
@@ -67,7 +70,13 @@ void CatalogRollback::resolve_conflict() {
       }
     }
   }
-  restore_latest_backup(refusing_paths.empty() ? accepting_paths : refusing_paths);
+  // An acknowledged write is on at least half of the witnesses, so it cannot be known to a smaller
+  // group alone.
+  const bool is_refused = 2 * std::ranges::count_if(cluster_.storage_nodes, is_live) <=
+                          std::ssize(cluster_.storage_nodes);
+  restore_latest_backup(accepting_paths.empty() || (is_refused && !refusing_paths.empty())
+                            ? refusing_paths
+                            : accepting_paths);
 }
 
 void CatalogRollback::save_old_backup() {

@@ -13,8 +13,8 @@ std::set<std::string> list_replica_files(const Inode& root) {
   std::set<std::string> paths;
   for (const auto& [path, inode] : list_files(root)) {
     const std::string_view name = std::string_view(path).substr(kDataDirectoryName.size());
-    if ((name.starts_with("/shards/") || name.starts_with("/blobs/")) &&
-        name.find('.') == std::string::npos && !inode->is_corrupt) {
+    if ((name.starts_with("/shards/") || name.starts_with("/blobs/")) && !name.ends_with(".json") &&
+        !name.ends_with(".tmp") && !inode->is_corrupt) {
       paths.insert(path);
     }
   }
