@@ -74,3 +74,15 @@ the segments have not left their nodes since the job began.
 - 200 gateways send each witness 800 small requests per second. This is computed, not measured.
 - A removed node is assumed to be stopped. Otherwise, losing most witnesses for good would block writes.
 - A gateway without etcd copies the whole catalog for each write.
+
+## Revisions across a rollback of etcd
+
+The first version compared revisions whenever identity and epoch were equal. A rollback changes neither,
+and the cluster simulation found the consequence: a gateway that had missed revisions 52 to 59 wrote
+revision 53 to the rolled-back etcd, witnesses at 59 confirmed it, and the restore from their copy lost it.
+
+Each response now carries the witness's last write id. A writer counts a witness only if that id is among
+its own 64 latest or in etcd's history. A node refuses its copy to a peer whose id etcd lacks. A reader that
+meets such a witness does not count it, and does not let etcd confirm it for 60 s. Readers and copies skip
+the check while etcd is unavailable, because they must work then. Sending the chain of write ids with every
+copy would close that gap too; it was not built.

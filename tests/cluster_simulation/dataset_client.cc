@@ -146,7 +146,7 @@ Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection
   NEARCUT_ASSIGN_OR_RETURN(auto session, IngestSession::begin(connection, std::move(request)));
   const Dataset& dataset = session->get_dataset();
   const TimeExtent& extent = dataset.extents.back();
-  for (std::int64_t id = get_segment_times(dataset, extent.time).begin * get_tile_count(dataset);
+  for (std::int64_t id = get_segment_times(dataset, extent).begin * get_tile_count(dataset);
        id < get_segment_count(dataset); ++id) {
     const SegmentPosition position = get_segment_position(dataset, id);
     const std::string shard =
