@@ -12,6 +12,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "disk/page_cache.h"
 
 namespace nearcut {
 namespace {
@@ -115,6 +116,7 @@ Status DataDirectory::attach_directory() {
   NEARCUT_ASSIGN_OR_RETURN(const FileVersion version, read_file_version(label_file, label_path));
   NEARCUT_RETURN_IF_ERROR(measure_usage());
   cache_access_ = detect_cache_access(label_file);
+  max_load_bytes_ = find_max_load_bytes(version.device);
   // An unwritable disk is still attached for reading, and probe_writes() reports it.
   std::error_code ignored_error;
   fs::remove_all(path_ / kStagingDirectory, ignored_error);

@@ -64,6 +64,8 @@ class DataDirectory {
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] CacheAccess get_cache_access() const { return cache_access_; }
+  /// See find_max_load_bytes().
+  [[nodiscard]] std::int64_t get_max_load_bytes() const { return max_load_bytes_; }
   [[nodiscard]] std::string get_label() const;
   [[nodiscard]] dev_t get_device() const;
   [[nodiscard]] DiskUsage get_usage() const;
@@ -78,6 +80,7 @@ class DataDirectory {
   const std::filesystem::path path_;
   const std::string node_id_;
   std::atomic<CacheAccess> cache_access_ = CacheAccess::none;
+  std::atomic<std::int64_t> max_load_bytes_ = kMebibyte;
   std::atomic<bool> has_probe_file_ = false;
   std::atomic<std::uint64_t> loss_count_ = 0;
 

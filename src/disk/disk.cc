@@ -97,6 +97,12 @@ void Disk::post_request(DiskAccess access, std::function<void()> function) {
   get_queue(access).post_function(access, std::move(function));
 }
 
+void Disk::post_prefetch(const std::shared_ptr<DiskRequest>& request) {
+  if (permits_access(state_, DiskAccess::read) && reads_.queue->accepts_prefetches()) {
+    reads_.queue->submit_request(request);
+  }
+}
+
 Status Disk::confirm_identity() {
   const auto request =
       make_request(DiskAccess::read, std::bind_front(&DataDirectory::check_identity, directory_));
@@ -158,14 +164,14 @@ Status Disk::run_function(DiskAccess access, std::function<Status()> function) {
 Status Disk::wait_for_request(const std::shared_ptr<DiskRequest>& request) {
   NEARCUT_RETURN_IF_ERROR(check_access(request->access));
   RequestQueue& queue = get_queue(request->access);
-  queue.submit_request(request);
+  const std::shared_ptr<DiskRequest> queued_request = queue.submit_request(request);
   const BlockingScope blocking(WaitCause::local_disk);
-  while (!queue.wait_for_request(*request, kPollInterval)) {
+  while (!queue.wait_for_request(*queued_request, kPollInterval)) {
     Status status = blocking.is_cancelled()
                         ? make_error(ErrorCode::cancelled, "the disk request was cancelled")
                         : check_access(request->access);
     if (!status) {
-      queue.withdraw_request(request);
+      queue.withdraw_request(queued_request);
       return status;
     }
   }

@@ -69,6 +69,12 @@ class Disk {
   /// Queues `function` without waiting, also while the disk has failed.
   void post_request(DiskAccess access, std::function<void()> function);
 
+  /// Queues a read whose result nobody needs, unless the disk has failed or its queue is long.
+  void post_prefetch(const std::shared_ptr<DiskRequest>& request);
+
+  /// Submits `request` and waits for it. Returns the errors of run_request(), but not its status.
+  [[nodiscard]] Status wait_for_request(const std::shared_ptr<DiskRequest>& request);
+
   /// Returns ErrorCode::unavailable if the directory is no longer the attached one.
   [[nodiscard]] Status confirm_identity();
 
@@ -100,7 +106,6 @@ class Disk {
   };
 
   [[nodiscard]] Status run_function(DiskAccess access, std::function<Status()> function);
-  [[nodiscard]] Status wait_for_request(const std::shared_ptr<DiskRequest>& request);
   [[nodiscard]] RequestQueue& get_queue(DiskAccess access) const;
   void monitor_health();
 

@@ -13,6 +13,7 @@ namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxNamesPerRequest = 128;
+constexpr std::int64_t kReadAheadOperationCount = 4;
 
 /// Returns `convert(file)`, from the calling thread if the kernel has cached `path`.
 template <typename Convert>
@@ -67,6 +68,7 @@ Result<DiskFile> DiskFile::open(Disk& disk, const std::string& path) {
       disk, path, O_RDONLY | O_NONBLOCK,
       [owner = &disk, closer = disk.get_file_closer()](File file) -> Result<DiskFile> {
         NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+        disable_implicit_io(file);
         return DiskFile(owner, std::move(file), closer, size);
       });
 }
@@ -85,8 +87,7 @@ Result<DiskFile> DiskFile::create(Disk& disk, const std::string& path) {
       });
 }
 
-Status DiskFile::read_at(std::uint64_t offset, MutableByteSpan destination,
-                         bool* has_missed_cache) const {
+Status DiskFile::read_at(std::uint64_t offset, MutableByteSpan destination) const {
   NEARCUT_RETURN_IF_ERROR(disk_->check_access(DiskAccess::read));
   const CacheAccess cache_access = disk_->get_directory().get_cache_access();
   if (cache_access == CacheAccess::memory_only) {
@@ -97,9 +98,6 @@ Status DiskFile::read_at(std::uint64_t offset, MutableByteSpan destination,
     const iovec vector{destination.data(), destination.size()};
     read_bytes = std::max<ssize_t>(
         0, ::preadv2(file_->get_descriptor(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT));
-    if (read_bytes < destination.size() && has_missed_cache != nullptr) {
-      *has_missed_cache = true;
-    }
   }
   while (read_bytes < destination.size()) {
     const auto read_piece = [file = file_, piece_offset = offset + read_bytes,
@@ -129,14 +127,70 @@ Status DiskFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
   return {};
 }
 
-void DiskFile::prefetch_bytes(std::uint64_t offset, std::uint64_t byte_count) const {
-  // A length of 0 would select the rest of the file.
-  if (byte_count > 0 && disk_->check_access(DiskAccess::read)) {
-    disk_->post_request(DiskAccess::read, [file = file_, offset, byte_count] {
-      ::posix_fadvise(file->get_descriptor(), static_cast<off_t>(offset),
-                      static_cast<off_t>(byte_count), POSIX_FADV_WILLNEED);
-    });
+bool DiskFile::is_cached(IndexRange range) const {
+  range.end = std::min(range.end, static_cast<std::int64_t>(size_));
+  const CacheAccess cache_access = disk_->get_directory().get_cache_access();
+  return range.empty() || cache_access == CacheAccess::memory_only ||
+         (cache_access == CacheAccess::nonblocking_calls && is_range_cached(*file_, range));
+}
+
+Status DiskFile::load_ranges(ByteRanges ranges) const {
+  const std::shared_ptr<DiskRequest> request = make_load_request(std::move(ranges));
+  return request ? disk_->wait_for_request(request) : Status{};
+}
+
+void DiskFile::prefetch_ranges(ByteRanges ranges) const {
+  if (const std::shared_ptr<DiskRequest> request = make_load_request(std::move(ranges))) {
+    disk_->post_prefetch(request);
   }
+}
+
+ByteRanges DiskFile::plan_read_ahead(std::uint64_t offset, std::size_t byte_count) const {
+  const auto begin = static_cast<std::int64_t>(offset);
+  if (is_cached({begin, begin + static_cast<std::int64_t>(byte_count)})) {
+    return {};
+  }
+  return {
+      get_leading_pages({begin, static_cast<std::int64_t>(size_)},
+                        kReadAheadOperationCount * disk_->get_directory().get_max_load_bytes())};
+}
+
+std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) const {
+  coalesce_ranges(ranges);
+  std::erase_if(ranges, [this](IndexRange range) { return is_cached(range); });
+  if (ranges.empty()) {
+    return nullptr;
+  }
+  const DataDirectory& directory = disk_->get_directory();
+  auto request = std::make_shared<DiskRequest>();
+  request->load = {file_, std::move(ranges), directory.get_max_load_bytes(),
+                   directory.get_cache_access() == CacheAccess::nonblocking_calls};
+  return request;
+}
+
+void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte_count) {
+  constexpr int kFlags = O_RDONLY | O_NONBLOCK;
+  const auto get_prefix = [byte_count](const File& file) {
+    return IndexRange{0, std::clamp<std::int64_t>(file.get_size().value_or(0), 1, byte_count)};
+  };
+  const CacheAccess cache_access = disk.get_directory().get_cache_access();
+  if (cache_access == CacheAccess::memory_only) {
+    return;
+  }
+  if (cache_access == CacheAccess::nonblocking_calls) {
+    const std::optional<Result<File>> file = File::open_if_cached(path, kFlags);
+    if (file && (!*file || is_range_cached(**file, get_prefix(**file)))) {
+      return;
+    }
+  }
+  const auto request = std::make_shared<DiskRequest>();
+  request->function = [path, get_prefix]() -> Status {
+    NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(path, kFlags));
+    disable_implicit_io(file);
+    load_range(file, get_prefix(file));
+    return {};
+  };
+  disk.post_prefetch(request);
 }
 
 Result<FileVersion> find_file_version(Disk& disk, const std::string& path) {

@@ -19,13 +19,21 @@ class DiskFile {
   /// Creates a new file for reading and writing, and its directory if that is missing.
   [[nodiscard]] static Result<DiskFile> create(Disk& disk, const std::string& path);
 
-  /// Like File::read_at(). Sets `*has_missed_cache`, unless null, if it waits for the disk.
-  [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination,
-                               bool* has_missed_cache = nullptr) const;
+  /// Like File::read_at(). It reads nothing ahead.
+  [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination) const;
   [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes) const;
 
-  /// Starts to read the bytes into the page cache.
-  void prefetch_bytes(std::uint64_t offset, std::uint64_t byte_count) const;
+  /// Returns whether the part of `range` within the file is cached or being read. Never blocks.
+  [[nodiscard]] bool is_cached(IndexRange range) const;
+
+  /// Reads `ranges`, in any order, into the page cache with few large operations.
+  [[nodiscard]] Status load_ranges(ByteRanges ranges) const;
+  /// Starts load_ranges() without waiting.
+  void prefetch_ranges(ByteRanges ranges) const;
+
+  /// Returns what a reader of the whole file should load before it reads the given bytes: nothing
+  /// if they are cached.
+  [[nodiscard]] ByteRanges plan_read_ahead(std::uint64_t offset, std::size_t byte_count) const;
 
   /// Returns the size at the time of opening.
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
@@ -35,10 +43,16 @@ class DiskFile {
   DiskFile(Disk* disk, File file, FileCloser closer, std::uint64_t size)
       : disk_(disk), file_(new File(std::move(file)), std::move(closer)), size_(size) {}
 
+  /// Returns null if `ranges` are cached.
+  [[nodiscard]] std::shared_ptr<DiskRequest> make_load_request(ByteRanges ranges) const;
+
   Disk* disk_;
   std::shared_ptr<const File> file_;
   std::uint64_t size_;
 };
+
+/// Starts to look up `path` and to read its first `byte_count` bytes into the page cache.
+void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte_count);
 
 /// Returns ErrorCode::not_found if there is no such file.
 [[nodiscard]] Result<FileVersion> find_file_version(Disk& disk, const std::string& path);

@@ -1,6 +1,7 @@
 #include "disk/request_queue.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/file.h"
 #include "base/thread.h"
@@ -13,6 +14,23 @@ constexpr std::chrono::seconds kRequestTimeout{30};
 constexpr std::chrono::seconds kSyncTimeout{300};
 constexpr std::chrono::milliseconds kStopTimeout{500};
 
+using Clock = std::chrono::steady_clock;
+
+/// Returns the bytes that a load has read from the device.
+std::int64_t run_operation(const DiskOperation& operation) {
+  DiskRequest& request = *operation.request;
+  if (!request.load.file) {
+    request.status = std::exchange(request.function, nullptr)();
+    request.error_number = get_last_error_number();
+    return 0;
+  }
+  if (request.load.can_query_cache && is_range_cached(*request.load.file, operation.load_range)) {
+    return 0;
+  }
+  load_range(*request.load.file, operation.load_range);
+  return operation.load_range.size();
+}
+
 }  // namespace
 
 std::shared_ptr<RequestQueue> RequestQueue::create(std::string thread_name,
@@ -23,12 +41,23 @@ std::shared_ptr<RequestQueue> RequestQueue::create(std::string thread_name,
   return queue;
 }
 
-void RequestQueue::submit_request(std::shared_ptr<DiskRequest> request) {
-  if (const std::lock_guard lock(mutex_); !is_stopped_) {
-    const auto position = request->is_probe ? waiting_requests_.begin() : waiting_requests_.end();
-    waiting_requests_.insert(position, std::move(request));
+std::shared_ptr<DiskRequest> RequestQueue::submit_request(
+    const std::shared_ptr<DiskRequest>& request) {
+  std::unique_lock lock(mutex_);
+  if (!scheduler_) {
+    return request;
   }
-  request_added_.notify_one();
+  std::shared_ptr<DiskRequest> queued_request = scheduler_->add_request(request, Clock::now());
+  if (scheduler_->get_next_start_time()) {
+    lock.unlock();
+    request_added_.notify_one();
+  }
+  return queued_request;
+}
+
+bool RequestQueue::accepts_prefetches() {
+  const std::lock_guard lock(mutex_);
+  return scheduler_ && scheduler_->get_waiting_count() < IoScheduler::kMaxPrefetchCount;
 }
 
 void RequestQueue::post_function(DiskAccess access, std::function<void()> function) {
@@ -38,7 +67,7 @@ void RequestQueue::post_function(DiskAccess access, std::function<void()> functi
     function();
     return Status{};
   };
-  submit_request(std::move(request));
+  submit_request(request);
 }
 
 bool RequestQueue::wait_for_request(DiskRequest& request, std::chrono::milliseconds timeout) {
@@ -48,14 +77,16 @@ bool RequestQueue::wait_for_request(DiskRequest& request, std::chrono::milliseco
 
 void RequestQueue::withdraw_request(const std::shared_ptr<DiskRequest>& request) {
   const std::lock_guard lock(mutex_);
-  std::erase(waiting_requests_, request);
+  if (scheduler_) {
+    scheduler_->remove_request(request);
+  }
 }
 
 QueueSample RequestQueue::advance_time(std::chrono::milliseconds elapsed) {
   const std::lock_guard lock(mutex_);
   QueueSample sample{.completion_count = std::exchange(completion_count_, 0),
                      .is_busy = !running_requests_.empty()};
-  for (DiskRequest* request : running_requests_) {
+  for (DiskRequest* request : std::set(running_requests_.begin(), running_requests_.end())) {
     const bool is_sync = request->access == DiskAccess::sync;
     request->running_time += elapsed;
     sample.is_syncing |= is_sync;
@@ -68,10 +99,9 @@ QueueSample RequestQueue::advance_time(std::chrono::milliseconds elapsed) {
 
 void RequestQueue::stop() {
   // Destroyed after the lock is released, because a destructor may submit a request.
-  std::deque<std::shared_ptr<DiskRequest>> discarded_requests;
+  std::unique_ptr<IoScheduler> discarded_scheduler;
   std::unique_lock lock(mutex_);
-  is_stopped_ = true;
-  discarded_requests.swap(waiting_requests_);
+  discarded_scheduler.swap(scheduler_);
   request_added_.notify_all();
   thread_exited_.wait_for(lock, kStopTimeout, [this] { return thread_count_ == 0; });
 }
@@ -83,44 +113,56 @@ void RequestQueue::try_add_thread() {
   }
 }
 
-bool RequestQueue::has_free_slot() const {
-  return std::cmp_less(std::ranges::count(running_requests_, false, &DiskRequest::is_probe),
-                       max_running_count_);
+std::optional<DiskOperation> RequestQueue::wait_for_operation(std::unique_lock<std::mutex>& lock) {
+  while (scheduler_) {
+    if (std::optional<DiskOperation> operation = scheduler_->start_operation(Clock::now())) {
+      return operation;
+    }
+    if (const auto start_time = scheduler_->get_next_start_time()) {
+      request_added_.wait_until(lock, *start_time);
+    } else {
+      request_added_.wait(lock);
+    }
+  }
+  return std::nullopt;
 }
 
-bool RequestQueue::has_startable_request() const {
-  return !waiting_requests_.empty() && (waiting_requests_.front()->is_probe || has_free_slot());
+void RequestQueue::finish_operation(const DiskOperation& operation, std::int64_t loaded_bytes) {
+  DiskRequest& request = *operation.request;
+  running_requests_.erase(std::ranges::find(running_requests_, &request));
+  // A probe is no progress while stuck reads occupy every slot. Long syncs may do that.
+  if (!request.is_probe || request.access != DiskAccess::read ||
+      (scheduler_ && !scheduler_->is_saturated())) {
+    ++completion_count_;
+  }
+  if (!scheduler_ || scheduler_->finish_operation(operation, loaded_bytes, Clock::now())) {
+    request.is_finished = true;
+    request.finished.notify_all();
+  } else {
+    request.running_time = {};
+  }
 }
 
 void RequestQueue::run_requests() {
   set_thread_name(thread_name_);
   std::unique_lock lock(mutex_);
-  while (true) {
-    request_added_.wait(lock, [this] { return is_stopped_ || has_startable_request(); });
-    if (is_stopped_) {
-      break;
-    }
-    const std::shared_ptr<DiskRequest> request = std::move(waiting_requests_.front());
-    waiting_requests_.pop_front();
-    running_requests_.push_back(request.get());
+  while (std::optional<DiskOperation> operation = wait_for_operation(lock)) {
+    running_requests_.push_back(operation->request.get());
     // A thread that a caller started would inherit that caller's background priority.
     if (thread_count_ == running_requests_.size() && thread_count_ <= max_running_count_) {
       try_add_thread();
     }
-    if (has_startable_request()) {
+    if (scheduler_->get_next_start_time()) {
       request_added_.notify_one();
     }
     lock.unlock();
-    request->status = std::exchange(request->function, nullptr)();
-    request->error_number = get_last_error_number();
+    const std::int64_t loaded_bytes = run_operation(*operation);
     lock.lock();
-    std::erase(running_requests_, request.get());
-    // A probe is no progress while stuck reads occupy every slot. Long syncs may do that.
-    if (request->access != DiskAccess::read || has_free_slot()) {
-      ++completion_count_;
-    }
-    request->is_finished = true;
-    request->finished.notify_one();
+    finish_operation(*operation, loaded_bytes);
+    // Closing the file of a load may submit a request.
+    lock.unlock();
+    operation.reset();
+    lock.lock();
   }
   --thread_count_;
   thread_exited_.notify_one();

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <condition_variable>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -11,39 +10,22 @@
 
 #include "base/result.h"
 #include "disk/disk_health.h"
+#include "disk/io_scheduler.h"
 
 namespace nearcut {
 
-/// A read or a write makes a few system calls and moves at most kDiskPieceBytes. A sync waits for
-/// any amount of writeback.
-enum class DiskAccess : std::uint8_t { read, write, sync };
-
-struct DiskRequest {
-  DiskAccess access = DiskAccess::read;
-  /// Owns everything that it uses, because it can outlive its caller and the disk.
-  std::function<Status()> function;
-  /// A probe does not wait for other requests. A queue runs one at a time.
-  bool is_probe = false;
-
-  /// These are valid once RequestQueue::wait_for_request() has returned true.
-  Status status;
-  int error_number = 0;
-  /// The sum of the ticks during which it ran.
-  std::chrono::milliseconds running_time{};
-
-  bool is_finished = false;
-  std::condition_variable finished;
-};
-
-/// Runs requests in order on a bounded number of threads. The threads share the ownership of the
-/// queue, so nothing waits for one that is stuck in the kernel. Thread-safe.
+/// Runs requests on a bounded number of threads, in the order of an IoScheduler. The threads share
+/// the ownership of the queue, so nothing waits for one that is stuck in the kernel. Thread-safe.
 class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
  public:
   /// The queue must be stopped before its last external reference is dropped.
   [[nodiscard]] static std::shared_ptr<RequestQueue> create(std::string thread_name,
                                                             std::size_t max_running_count);
 
-  void submit_request(std::shared_ptr<DiskRequest> request);
+  /// Returns the request to wait for (see IoScheduler::add_request()).
+  std::shared_ptr<DiskRequest> submit_request(const std::shared_ptr<DiskRequest>& request);
+  /// Returns false if so many requests wait that optional ones should be omitted.
+  [[nodiscard]] bool accepts_prefetches();
   /// Submits a request whose result nobody needs.
   void post_function(DiskAccess access, std::function<void()> function);
   /// Returns whether the request has finished.
@@ -59,12 +41,16 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
 
  private:
   RequestQueue(std::string thread_name, std::size_t max_running_count)
-      : thread_name_(std::move(thread_name)), max_running_count_(max_running_count) {}
+      : thread_name_(std::move(thread_name)),
+        max_running_count_(max_running_count),
+        scheduler_(std::make_unique<IoScheduler>(max_running_count)) {}
 
-  /// These three require `mutex_`.
+  /// These require `mutex_`.
   void try_add_thread();
-  [[nodiscard]] bool has_free_slot() const;
-  [[nodiscard]] bool has_startable_request() const;
+  /// Returns nothing once the queue has stopped.
+  [[nodiscard]] std::optional<DiskOperation> wait_for_operation(std::unique_lock<std::mutex>& lock);
+  void finish_operation(const DiskOperation& operation, std::int64_t loaded_bytes);
+
   void run_requests();
 
   const std::string thread_name_;
@@ -72,11 +58,12 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
   std::mutex mutex_;
   std::condition_variable request_added_;
   std::condition_variable thread_exited_;
-  std::deque<std::shared_ptr<DiskRequest>> waiting_requests_;
+  /// Null once the queue has stopped.
+  std::unique_ptr<IoScheduler> scheduler_;
+  /// Has a request once per running operation.
   std::vector<DiskRequest*> running_requests_;
   std::size_t thread_count_ = 0;
   std::int64_t completion_count_ = 0;
-  bool is_stopped_ = false;
 };
 
 }  // namespace nearcut

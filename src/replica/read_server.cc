@@ -4,6 +4,7 @@
 
 #include "replica/data_messages.h"
 #include "replica/shard_export.h"
+#include "storage/binary_encoding.h"
 
 namespace nearcut {
 namespace {
@@ -11,55 +12,86 @@ namespace {
 constexpr std::chrono::seconds kMemoryTimeout{20};
 /// Smaller replies overtake bulk transfers.
 constexpr std::size_t kMaxInteractiveReplyBytes = 64 * kKibibyte;
+constexpr std::size_t kEncodedClientBytes = 5;
+
+/// Removes what encode_read_header() has appended.
+DiskClient take_disk_client(IncomingMessage& message) {
+  if (message.type == kFetchShards || message.header.size() < kEncodedClientBytes) {
+    return {IoClass::background};
+  }
+  BinaryDecoder decoder(as_byte_span(message.header).last(kEncodedClientBytes));
+  const DiskClient client{static_cast<IoClass>(decoder.read_number<std::uint8_t>() % kIoClassCount),
+                          decoder.read_number<std::uint32_t>()};
+  message.header.resize(message.header.size() - kEncodedClientBytes);
+  return client;
+}
 
 }  // namespace
+
+std::string encode_read_header(ByteSpan request) {
+  const DiskClient client = get_thread_disk_client();
+  BinaryEncoder encoder;
+  encoder.write_number<std::uint8_t>(static_cast<std::uint8_t>(client.io_class));
+  encoder.write_number<std::uint32_t>(client.user_id);
+  return std::string(as_string_view(request)) + encoder.take_bytes();
+}
 
 ReadServer::ReadServer(NodeContext& node, SegmentStore& store, BadShardHandler report_bad_shard)
     : node_(node),
       store_(store),
       report_bad_shard_(std::move(report_bad_shard)),
       max_active_count_per_peer_(std::clamp<std::size_t>(
-          node.memory.read.get_limit_bytes() / 3 / kMaxReadReplyBytes, 1, 16)),
-      pool_("read-server", std::max<std::size_t>(4, 2 * node.config.worker_threads)) {
+          node.memory.read.get_limit_bytes() / 3 / kMaxReadReplyBytes, 1, 16)) {
+  while (pools_.size() < kIoClassCount) {
+    pools_.emplace_back("read-server", std::max<std::size_t>(4, 2 * node.config.worker_threads) +
+                                           2 * (store.get_disks().get_disks().size() - 1));
+  }
   for (const MessageType type : {kReadChunks, kFetchShards}) {
     node.rpc.set_handler(type, [this](IncomingMessage message, Rpc::Responder respond) {
-      const NodeId peer = message.sender;
-      queues_[peer].requests.push_back({std::move(message), std::move(respond)});
-      dispatch_requests(peer);
+      const DiskClient client = take_disk_client(message);
+      const QueueKey key(message.sender, client.io_class);
+      queues_[key].requests.push_back({std::move(message), std::move(respond), client});
+      dispatch_requests(key);
     });
   }
 }
 
-void ReadServer::dispatch_requests(const NodeId& peer) {
-  PeerQueue& queue = queues_[peer];
-  while (!queue.requests.empty() && queue.active_count < max_active_count_per_peer_) {
+void ReadServer::stop() { std::ranges::for_each(pools_, &ThreadPool::stop); }
+
+void ReadServer::dispatch_requests(const QueueKey& key) {
+  PeerQueue& queue = queues_[key];
+  const std::size_t max_active_count = key.second == IoClass::bulk
+                                           ? max_active_count_per_peer_
+                                           : divide_rounding_up(max_active_count_per_peer_, 4);
+  while (!queue.requests.empty() && queue.active_count < max_active_count) {
     ++queue.active_count;
-    pool_.post([this, request = std::move(queue.requests.front())] { serve_request(request); });
+    pools_[static_cast<std::size_t>(key.second)].post(
+        [this, request = std::move(queue.requests.front())] { serve_request(request); });
     queue.requests.pop_front();
   }
   if (queue.active_count == 0) {
-    queues_.erase(peer);
+    queues_.erase(key);
   }
 }
 
-void ReadServer::finish_request(const NodeId& peer) {
-  --queues_[peer].active_count;
-  dispatch_requests(peer);
+void ReadServer::finish_request(const QueueKey& key) {
+  --queues_[key].active_count;
+  dispatch_requests(key);
 }
 
 void ReadServer::serve_request(const Request& request) {
-  const NodeId& peer = request.message.sender;
+  const QueueKey key(request.message.sender, request.client.io_class);
   const auto reservation = std::make_shared<Reservation>();
   Result<RpcResponse> response = build_response(request.message, *reservation);
   if (response) {
     const std::size_t reply_bytes = response->payload.get_bytes().size();
     response->lane = reply_bytes <= kMaxInteractiveReplyBytes ? Lane::interactive : Lane::bulk;
-    response->on_sent = [this, peer, reservation](const Status&) {
+    response->on_sent = [this, key, reservation](const Status&) {
       reservation->shrink_to(0);
-      finish_request(peer);
+      finish_request(key);
     };
   } else {
-    node_.loop.post([this, peer] { finish_request(peer); });
+    node_.loop.post([this, key] { finish_request(key); });
   }
   request.respond(std::move(response));
 }

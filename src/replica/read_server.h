@@ -11,6 +11,9 @@
 
 namespace nearcut {
 
+/// Returns the header of a kReadChunks message: `request`, and the calling thread's DiskClient.
+[[nodiscard]] std::string encode_read_header(ByteSpan request);
+
 /// Serves chunks and whole shards to other nodes, on its own threads and from the read pool, so
 /// that a read never waits for a task.
 ///
@@ -20,13 +23,16 @@ class ReadServer {
  public:
   ReadServer(NodeContext& node, SegmentStore& store, BadShardHandler report_bad_shard);
 
-  void stop() { pool_.stop(); }
+  void stop();
 
  private:
   struct Request {
     IncomingMessage message;
     Rpc::Responder respond;
+    DiskClient client;
   };
+
+  using QueueKey = std::pair<NodeId, IoClass>;
 
   struct PeerQueue {
     std::deque<Request> requests;
@@ -34,8 +40,8 @@ class ReadServer {
   };
 
   /// These two and `queues_` belong to the event loop.
-  void dispatch_requests(const NodeId& peer);
-  void finish_request(const NodeId& peer);
+  void dispatch_requests(const QueueKey& key);
+  void finish_request(const QueueKey& key);
 
   void serve_request(const Request& request);
   [[nodiscard]] Result<RpcResponse> build_response(const IncomingMessage& message,
@@ -45,8 +51,9 @@ class ReadServer {
   SegmentStore& store_;
   const BadShardHandler report_bad_shard_;
   const std::size_t max_active_count_per_peer_;
-  std::map<NodeId, PeerQueue> queues_;
-  ThreadPool pool_;
+  std::map<QueueKey, PeerQueue> queues_;
+  /// Indexed by IoClass, so that no request waits for a thread of a lower class.
+  std::deque<ThreadPool> pools_;
 };
 
 }  // namespace nearcut

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replica/data_messages.h"
+#include "replica/read_server.h"
 #include "storage/segment_reader.h"
 
 namespace nearcut {
@@ -35,7 +36,7 @@ class ClusterReplicas final : public ReplicaAccess {
       std::swap(peers.front(), peers[choose_replica_index(position)]);
     }
     Result<IncomingMessage> response = sources_.caller.call_any(
-        std::move(peers), kReadChunks, std::string(as_string_view(request)), context_.is_cancelled);
+        std::move(peers), kReadChunks, encode_read_header(request), context_.is_cancelled);
     if (response) {
       return std::move(response->payload);
     }

@@ -43,7 +43,7 @@ Result<RpcResponse> read_shard_piece(SegmentStore& store, const ShardRequest& re
     response.add_sizes(size);
     const std::size_t byte_count =
         std::min(size - request.offset(), kShardPieceBytes - piece_bytes);
-    file->prefetch_bytes(request.offset(), byte_count);
+    file->prefetch_ranges(file->plan_read_ahead(request.offset(), byte_count));
     reads.push_back({*std::move(file), index, byte_count});
     piece_bytes += byte_count;
   }
@@ -51,7 +51,8 @@ Result<RpcResponse> read_shard_piece(SegmentStore& store, const ShardRequest& re
   Block payload(piece_bytes);
   std::size_t payload_bytes = 0;
   for (const auto& [file, shard_index, byte_count] : reads) {
-    if (file.read_at(request.offset(), payload.get_bytes().subspan(payload_bytes, byte_count))) {
+    if (file.load_ranges(file.plan_read_ahead(request.offset(), byte_count)) &&
+        file.read_at(request.offset(), payload.get_bytes().subspan(payload_bytes, byte_count))) {
       payload_bytes += byte_count;
     } else {
       response.set_sizes(shard_index, 0);

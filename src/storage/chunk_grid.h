@@ -62,6 +62,15 @@ class ChunkGrid {
             chunks_.lon.begin + index % chunks_.lon.size()};
   }
 
+  /// Like get_position(), in the order in which shards store chunks: by longitude, then latitude,
+  /// then time. The chunks of a box are then contiguous for each longitude index.
+  [[nodiscard]] ChunkPosition get_stored_position(std::int64_t index) const {
+    const std::int64_t column_index = index / chunks_.time.size();
+    return {chunks_.time.begin + index % chunks_.time.size(),
+            chunks_.lat.begin + column_index % chunks_.lat.size(),
+            chunks_.lon.begin + column_index / chunks_.lat.size()};
+  }
+
   /// Returns the cells of the whole chunk, which may extend beyond the region.
   [[nodiscard]] Region get_chunk_region(const ChunkPosition& position) const {
     return {get_block_cells(position.time, shape_.time), chunks_.level_index,

@@ -7,11 +7,8 @@
 namespace nearcut {
 namespace {
 
-// journal/segment-reads.md has the measurements of prefetching.
-constexpr std::int64_t kPrefetchChunkCount = 32;
-constexpr std::int64_t kMaxPrefetchRequestBytes = 256 * kKibibyte;
-/// Reading a gap of this size costs less than another request.
-constexpr std::int64_t kMaxPrefetchGapBytes = 32 * kKibibyte;
+/// The uncompressed size of the chunks that one reader loads at once. It exceeds a default segment.
+constexpr std::int64_t kMaxLoadBytes = 128 * kMebibyte;
 
 Result<std::shared_ptr<const ShardFile>> open_expected_shard(SegmentStore& store,
                                                              const ShardDescriptor& expected) {
@@ -42,15 +39,16 @@ Result<LocalSegment> LocalSegment::open(SegmentStore& store, const SegmentScan& 
   return segment;
 }
 
-void LocalSegment::announce_region(const Region& region) {
-  const ShardDescriptor& shard = scan_->shards.front();
-  Region whole_steps = shard.region;
-  whole_steps.time = region.time;
-  const ChunkGrid chunks(region, shard.chunk_shape);
-  const bool is_scattered =
-      2 * chunks.get_chunk_count() <= ChunkGrid(whole_steps, shard.chunk_shape).get_chunk_count();
-  scattered_chunks_ = is_scattered ? std::optional(chunks) : std::nullopt;
-  next_prefetch_index_ = 0;
+void LocalSegment::set_prefetch_region(const Region& region) {
+  prefetch_region_ = region;
+  loaded_time_ = {};
+}
+
+void LocalSegment::prefetch_chunks() const {
+  const Region region = get_load_region(prefetch_region_.time.begin);
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    files_[index]->get_file().prefetch_ranges(list_byte_ranges(index, region));
+  }
 }
 
 std::size_t LocalSegment::get_encoded_bytes(const ChunkRow& row) const {
@@ -62,10 +60,12 @@ std::size_t LocalSegment::get_encoded_bytes(const ChunkRow& row) const {
 
 Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
                                  ReadStatistics& statistics, const ChunkConsumer& consume) {
-  if (has_missed_cache_ && scattered_chunks_) {
-    prefetch_chunks(row.first);
-  }
   const ShardDescriptor& shard = scan_->shards[row.shard_index];
+  const IndexRange time = intersect_ranges(get_block_cells(row.first.time, shard.chunk_shape.time),
+                                           prefetch_region_.time);
+  if (!time.empty() && !loaded_time_.contains(time.begin)) {
+    NEARCUT_RETURN_IF_ERROR(load_chunks(time.begin));
+  }
   const std::int64_t first_index = grid_.get_index(row.first);
   const std::int64_t end_index = first_index + row.chunk_count;
   MutableByteSpan buffered;
@@ -84,8 +84,7 @@ Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
       buffered =
           buffer.first(get_contiguous_bytes(row.shard_index, {index, end_index}, buffer.size()));
       statistics.read_bytes += buffered.size();
-      NEARCUT_RETURN_IF_ERROR(
-          files_[row.shard_index]->read_at(chunk.offset, buffered, &has_missed_cache_));
+      NEARCUT_RETURN_IF_ERROR(files_[row.shard_index]->read_at(chunk.offset, buffered));
     }
     NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame,
                              verify_chunk(chunk, buffered.first(chunk.stored_bytes)));
@@ -129,36 +128,56 @@ std::size_t LocalSegment::get_contiguous_bytes(std::size_t shard_index, IndexRan
   return byte_count;
 }
 
-void LocalSegment::prefetch_chunks(const ChunkPosition& position) {
-  const ChunkGrid& chunks = *scattered_chunks_;
-  const std::int64_t current_index = chunks.get_index(position);
-  if (next_prefetch_index_ > current_index + kPrefetchChunkCount / 2) {
-    return;
+Region LocalSegment::get_load_region(std::int64_t time_index) const {
+  const BlockShape& chunk_shape = scan_->shards.front().chunk_shape;
+  Region region = prefetch_region_;
+  region.time = {time_index, time_index + 1};
+  std::int64_t layer_bytes = 0;
+  for (const ShardDescriptor& shard : scan_->shards) {
+    layer_bytes += ChunkGrid(region, chunk_shape).get_chunk_count() * shard.get_chunk_bytes();
   }
-  const IndexRange indices =
-      intersect_ranges({current_index, current_index + kPrefetchChunkCount},
-                       {std::exchange(next_prefetch_index_, current_index + kPrefetchChunkCount),
-                        chunks.get_chunk_count()});
-  for (std::size_t shard_index = 0; shard_index < files_.size(); ++shard_index) {
-    IndexRange request;
-    for (std::int64_t index = indices.begin; index < indices.end; ++index) {
-      const std::int64_t chunk_index = grid_.get_index(chunks.get_position(index));
-      if (is_skipped(shard_index, chunk_index)) {
-        continue;
-      }
-      const ChunkEntry& chunk = get_chunk(shard_index, chunk_index);
-      const IndexRange bytes =
-          shift_range({0, chunk.stored_bytes}, static_cast<std::int64_t>(chunk.offset));
-      if (!request.empty() &&
-          IndexRange{0, kMaxPrefetchGapBytes}.contains(bytes.begin - request.end) &&
-          bytes.end - request.begin <= kMaxPrefetchRequestBytes) {
-        request.end = bytes.end;
-      } else {
-        files_[shard_index]->prefetch_bytes(std::exchange(request, bytes));
-      }
+  const std::int64_t end_layer =
+      time_index / chunk_shape.time + divide_rounding_up(kMaxLoadBytes, layer_bytes);
+  region.time.end = std::min(prefetch_region_.time.end, end_layer * chunk_shape.time);
+  return region;
+}
+
+ByteRanges LocalSegment::list_byte_ranges(std::size_t shard_index, const Region& region) const {
+  const DiskFile& file = files_[shard_index]->get_file();
+  ByteRanges ranges;
+  const ChunkGrid chunks(region, scan_->shards.front().chunk_shape);
+  // For few chunks, the list costs less than the test of the whole file.
+  if (4 * chunks.get_chunk_count() > grid_.get_chunk_count() &&
+      file.is_cached({0, static_cast<std::int64_t>(file.get_size())})) {
+    return ranges;
+  }
+  for (std::int64_t index = 0; index < chunks.get_chunk_count(); ++index) {
+    const std::int64_t chunk_index = grid_.get_index(chunks.get_stored_position(index));
+    if (is_skipped(shard_index, chunk_index)) {
+      continue;
     }
-    files_[shard_index]->prefetch_bytes(request);
+    const ChunkEntry& chunk = get_chunk(shard_index, chunk_index);
+    const auto offset = static_cast<std::int64_t>(chunk.offset);
+    if (ranges.empty() || ranges.back().end != offset) {
+      ranges.push_back({offset, offset});
+    }
+    ranges.back().end += chunk.stored_bytes;
   }
+  return ranges;
+}
+
+Status LocalSegment::load_chunks(std::int64_t time_index) {
+  const Region region = get_load_region(time_index);
+  std::vector<ByteRanges> ranges;
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    coalesce_ranges(ranges.emplace_back(list_byte_ranges(index, region)));
+    files_[index]->get_file().prefetch_ranges(ranges.back());
+  }
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    NEARCUT_RETURN_IF_ERROR(files_[index]->get_file().load_ranges(std::move(ranges[index])));
+  }
+  loaded_time_ = region.time;
+  return {};
 }
 
 }  // namespace nearcut

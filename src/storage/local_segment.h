@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "storage/chunk_grid.h"
@@ -33,9 +32,12 @@ class LocalSegment {
   [[nodiscard]] static Result<LocalSegment> open(SegmentStore& store, const SegmentScan& scan,
                                                  const BadShardHandler& report_bad_shard);
 
-  /// Announces that the chunks of `region` will be read in order. If they are scattered over the
-  /// files, which defeats the kernel's read-ahead, they are prefetched after the first cache miss.
-  void announce_region(const Region& region);
+  /// States that the chunks of `region` will be read in order of time. read_chunks() then loads
+  /// many of them at once into the page cache.
+  void set_prefetch_region(const Region& region);
+
+  /// Starts the first load of the prefetch region without waiting.
+  void prefetch_chunks() const;
 
   /// Returns the size of the EncodedChunk that read_chunks() delivers for the first chunk of `row`.
   [[nodiscard]] std::size_t get_encoded_bytes(const ChunkRow& row) const;
@@ -58,16 +60,17 @@ class LocalSegment {
   /// Returns the length, up to `max_bytes`, of the leading `chunks` that one read can cover.
   [[nodiscard]] std::size_t get_contiguous_bytes(std::size_t shard_index, IndexRange chunks,
                                                  std::size_t max_bytes) const;
-  /// Keeps announced chunks after `position` prefetched in all shards.
-  void prefetch_chunks(const ChunkPosition& position);
+  /// Returns the part of the prefetch region that is loaded together with `time_index`.
+  [[nodiscard]] Region get_load_region(std::int64_t time_index) const;
+  /// Returns the bytes that read_chunks() reads for `region`, or none if the shard is cached.
+  [[nodiscard]] ByteRanges list_byte_ranges(std::size_t shard_index, const Region& region) const;
+  [[nodiscard]] Status load_chunks(std::int64_t time_index);
 
   const SegmentScan* scan_;
   ChunkGrid grid_;
   std::vector<std::shared_ptr<const ShardFile>> files_;
-  /// The announced chunks if they are scattered, and the index of the first that is not prefetched.
-  std::optional<ChunkGrid> scattered_chunks_;
-  std::int64_t next_prefetch_index_ = 0;
-  bool has_missed_cache_ = false;
+  Region prefetch_region_;
+  IndexRange loaded_time_;
 };
 
 }  // namespace nearcut

@@ -47,7 +47,8 @@ std::size_t get_segment_memory_bytes(const ScanRequest& scan, std::size_t segmen
   const std::size_t file_bytes =
       scan.variable_indices.size() * ShardFile::get_memory_bytes(chunk_count);
   const std::size_t scan_bytes = estimate_segment_scan_bytes(scan);
-  return segment_count * (file_bytes + scan_bytes) +
+  // The prefetcher opens one more.
+  return (segment_count + 1) * (file_bytes + scan_bytes) +
          std::max(get_metadata_memory_bytes(segment_shape, chunk_shape), 2 * scan_bytes);
 }
 

@@ -5,6 +5,7 @@
 #include "storage/codec/chunk_codec.h"
 #include "storage/local_segment.h"
 #include "storage/read_protocol.h"
+#include "storage/segment_store.h"
 
 namespace nearcut {
 namespace {
@@ -105,8 +106,12 @@ Result<std::size_t> get_read_service_memory_bytes(ByteSpan request) {
 Result<Block> serve_read_request(SegmentStore& store, ByteSpan request,
                                  const BadShardHandler& report_bad_shard) {
   NEARCUT_ASSIGN_OR_RETURN(const ReadRequest decoded, decode_read_request(request));
+  for (const ShardDescriptor& shard : decoded.scan.shards) {
+    store.prefetch_shard_header(shard.key);
+  }
   NEARCUT_ASSIGN_OR_RETURN(LocalSegment segment,
                            LocalSegment::open(store, decoded.scan, report_bad_shard));
+  segment.set_prefetch_region(decoded.region);
   return ReplyBuilder(decoded, segment).build_reply(report_bad_shard);
 }
 

@@ -12,6 +12,7 @@
 #include "storage/local_segment.h"
 #include "storage/read_layout.h"
 #include "storage/read_protocol.h"
+#include "storage/segment_prefetcher.h"
 #include "storage/shared_scan.h"
 #include "stream/buffer.h"
 
@@ -79,7 +80,7 @@ struct OpenSegment {
   SegmentScan scan;
   /// Absent if the segment is read remotely.
   std::optional<LocalSegment> local;
-  Region announced_region;
+  Region prefetch_region;
 };
 
 class SegmentReader final : public RegionReader, private ChunkHolder {
@@ -114,6 +115,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     if (slot_storage_.size() != layout_.slot_storage_bytes) {
       allocate_slots();
     }
+    prefetcher_.start_region();
     return {};
   }
 
@@ -132,6 +134,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
                         "rows time_index={} lat={}:{} are outside the open region", time_index,
                         lat.begin, lat.end);
     }
+    prefetcher_.advance_to(time_index);
     const std::int64_t chunk_height = dataset_.layout.chunk_shape.lat;
     for (std::int64_t row = lat.begin; row < lat.end;) {
       const IndexRange rows{row, std::min(lat.end, round_up(row + 1, chunk_height))};
@@ -361,8 +364,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
       if (read_buffer_.empty()) {
         read_buffer_ = allocate_padded_block(layout_.read_buffer_bytes);
       }
-      if (std::exchange(segment.announced_region, requested) != requested) {
-        segment.local->announce_region(requested);
+      if (std::exchange(segment.prefetch_region, requested) != requested) {
+        segment.local->set_prefetch_region(requested);
       }
       const Status status = segment.local->read_chunks(row, read_buffer_.get_bytes(), statistics_,
                                                        std::cref(load_slot));
@@ -422,6 +425,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   /// One per variable; set for those that are delivered as bitmaps.
   std::vector<std::optional<CellSelector>> selectors_{scan_.variable_indices.size()};
   ReadLayout layout_;
+  SegmentPrefetcher prefetcher_{scan_, layout_, *replicas_};
   Block read_buffer_;
   Block slot_storage_;
   /// Ordered by variable, slot row and column.

@@ -157,6 +157,13 @@ Result<std::shared_ptr<const ShardFile>> SegmentStore::open_shard(const ShardKey
   return tl::make_unexpected(*std::move(error));
 }
 
+void SegmentStore::prefetch_shard_header(const ShardKey& key) const {
+  if (validate_identifiers(key.dataset_uuid, key.generation)) {
+    Disk& disk = get_disk(key, /*probe_index=*/0);
+    prefetch_file_prefix(disk, get_shard_path(disk, key), kShardPrefixBytes);
+  }
+}
+
 Result<DiskFile> SegmentStore::open_raw_shard(const ShardKey& key) {
   NEARCUT_RETURN_IF_ERROR(validate_identifiers(key.dataset_uuid, key.generation));
   Disk* disk = &get_disk(key, 0);

@@ -70,6 +70,9 @@ class SegmentStore {
   /// must outlive the result.
   [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_shard(const ShardKey& key);
 
+  /// Starts the disk requests of open_shard(). Never blocks.
+  void prefetch_shard_header(const ShardKey& key) const;
+
   /// Returns the file of open_shard() without reading or validating it. The caller accounts for its
   /// reads with throttle_read().
   [[nodiscard]] Result<DiskFile> open_raw_shard(const ShardKey& key);

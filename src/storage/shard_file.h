@@ -24,16 +24,13 @@ class ShardFile {
   [[nodiscard]] const ShardMetadata& get_metadata() const { return metadata_; }
   [[nodiscard]] std::uint64_t get_size() const { return file_.get_size(); }
 
-  /// Reads raw bytes, under the store's rate limit. Sets `*has_missed_cache`, unless null, if it
-  /// waits for the disk.
-  [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination,
-                               bool* has_missed_cache = nullptr) const;
+  [[nodiscard]] const DiskFile& get_file() const { return file_; }
 
-  /// Starts to read `bytes` into the page cache.
-  void prefetch_bytes(IndexRange bytes) const;
+  /// Reads raw bytes, under the store's rate limit.
+  [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination) const;
 
-  /// Returns read_at() as an input for verify_shard() or ShardWriter::add_shards(). This object
-  /// must outlive it.
+  /// Returns read_at() with read-ahead, for a reader of the whole file. This object must outlive
+  /// the result.
   [[nodiscard]] ShardInput get_input() const;
 
  private:

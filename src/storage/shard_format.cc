@@ -15,7 +15,7 @@ namespace {
 
 /// The bytes "NCSHARD\0".
 constexpr std::uint64_t kMagic = 0x004452414853434e;
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 /// Magic, version, header size and file size.
 constexpr std::size_t kPrefixBytes = 24;
 constexpr std::size_t kMaxDescriptorBytes = 512;
@@ -26,9 +26,19 @@ struct IndexEntry {
   std::uint64_t length = std::numeric_limits<std::uint64_t>::max();
 };
 
-/// Checksum, constant flag and four extremes.
-constexpr std::size_t get_chunk_record_bytes(std::size_t element_bytes) {
-  return kChecksumBytes + 1 + 4 * element_bytes;
+struct Prefix {
+  std::uint32_t version = 0;
+  std::size_t header_bytes = 0;
+};
+
+/// kMaxShardChunkCount chunks of kMaxChunkCellCount cells fit these fields.
+constexpr std::size_t kOffsetBytes = 5;
+constexpr std::size_t kLengthBytes = 3;
+
+/// Checksum, constant flag and four extremes, and from version 2 on offset and length.
+constexpr std::size_t get_chunk_record_bytes(std::size_t element_bytes,
+                                             std::uint32_t version = kFormatVersion) {
+  return kChecksumBytes + 1 + 4 * element_bytes + (version > 1 ? kOffsetBytes + kLengthBytes : 0);
 }
 
 constexpr std::size_t kMaxChunkRecordBytes = get_chunk_record_bytes(sizeof(ValueBits));
@@ -65,8 +75,7 @@ Result<Block> read_section(const ShardInput& input, std::string_view name, std::
   return section;
 }
 
-/// Validates the prefix and returns the size of the header.
-Result<std::size_t> read_prefix(const ShardInput& input) {
+Result<Prefix> read_prefix(const ShardInput& input) {
   std::array<std::byte, kPrefixBytes> prefix{};
   if (input.size < prefix.size()) {
     return make_error(ErrorCode::data_loss, "truncated shard: size={}", input.size);
@@ -87,19 +96,20 @@ Result<std::size_t> read_prefix(const ShardInput& input) {
     return make_error(ErrorCode::data_loss, "corrupt shard header: header_bytes={} with size={}",
                       header_bytes, input.size);
   }
-  if (version != kFormatVersion) {
+  if (version < 1 || version > kFormatVersion) {
     // Every version has this prefix and ends its header with a checksum, which tells the shard of a
     // newer release from a corrupt version field.
     const Result<Block> header = read_section(input, "header", 0, header_bytes);
     return make_error(header ? ErrorCode::failed_precondition : header.error().code,
-                      "unsupported shard format_version={}, expected {}: {}", version,
+                      "unsupported shard format_version={}, expected 1 to {}: {}", version,
                       kFormatVersion, header ? "upgrade nearcut" : header.error().message);
   }
-  return header_bytes;
+  return Prefix{version, header_bytes};
 }
 
-/// Returns the metadata without the chunks' locations.
-Result<ShardMetadata> read_header(const ShardInput& input, std::size_t header_bytes) {
+/// In version 1, the result lacks the chunks' locations.
+Result<ShardMetadata> read_header(const ShardInput& input, const Prefix& prefix) {
+  const std::size_t header_bytes = prefix.header_bytes;
   NEARCUT_ASSIGN_OR_RETURN(const Block header, read_section(input, "header", 0, header_bytes));
   BinaryDecoder decoder(header.get_bytes().subspan(kPrefixBytes));
   Result<ShardDescriptor> descriptor = decode_shard_descriptor(decoder);
@@ -108,26 +118,32 @@ Result<ShardMetadata> read_header(const ShardInput& input, std::size_t header_by
   }
   const std::size_t chunk_count = get_stored_grid(*descriptor).get_chunk_count();
   const std::size_t element_bytes = get_element_bytes(descriptor->type);
-  if (decoder.get_remaining_bytes() != chunk_count * get_chunk_record_bytes(element_bytes) ||
+  if (decoder.get_remaining_bytes() !=
+          chunk_count * get_chunk_record_bytes(element_bytes, prefix.version) ||
       header_bytes + get_index_bytes(*descriptor) > input.size) {
     return make_error(ErrorCode::data_loss,
                       "corrupt shard header: chunk_count={} with header_bytes={} and size={}",
                       chunk_count, header_bytes, input.size);
   }
-  ShardMetadata metadata{*std::move(descriptor), std::vector<ChunkEntry>(chunk_count)};
+  ShardMetadata metadata{*std::move(descriptor), std::vector<ChunkEntry>(chunk_count),
+                         header_bytes};
   visit_data_type(metadata.descriptor.type, [&](auto element) {
     for (ChunkEntry& chunk : metadata.chunks) {
       const auto read_value = [&] { return decoder.read_number<ValueBits>(sizeof(element)); };
       chunk.checksum = decoder.read_number<std::uint32_t>();
       chunk.statistics = {decoder.read_number<std::uint8_t>() != 0, read_value(), read_value(),
                           read_value(), read_value()};
+      if (prefix.version > 1) {
+        chunk.offset = decoder.read_number<std::uint64_t>(kOffsetBytes);
+        chunk.stored_bytes = decoder.read_number<std::uint32_t>(kLengthBytes);
+      }
     }
   });
   return metadata;
 }
 
-/// Sets the chunks' locations.
-Status read_index(const ShardInput& input, std::size_t header_bytes, ShardMetadata& metadata) {
+/// Sets the chunks' locations from the Zarr index. Returns whether that changed none of them.
+Result<bool> read_index(const ShardInput& input, ShardMetadata& metadata) {
   const ShardDescriptor& descriptor = metadata.descriptor;
   const std::uint64_t index_offset = input.size - get_index_bytes(descriptor);
   NEARCUT_ASSIGN_OR_RETURN(const Block section,
@@ -135,18 +151,29 @@ Status read_index(const ShardInput& input, std::size_t header_bytes, ShardMetada
   const auto* index = reinterpret_cast<const IndexEntry*>(section.data());
   const ChunkGrid index_grid = get_index_grid(descriptor);
   const ChunkGrid stored_grid = get_stored_grid(descriptor);
-  const std::size_t max_length = get_max_stored_chunk_bytes(descriptor);
+  bool is_unchanged = true;
   for (std::int64_t chunk_index = 0; chunk_index < std::ssize(metadata.chunks); ++chunk_index) {
     const auto [offset, length] =
         index[index_grid.get_index(stored_grid.get_position(chunk_index))];
-    if (length <= kChecksumBytes || length > max_length || offset < header_bytes ||
-        offset > index_offset || length > index_offset - offset) {
+    ChunkEntry& chunk = metadata.chunks[chunk_index];
+    is_unchanged &= chunk.offset == offset && chunk.stored_bytes == length;
+    chunk.offset = offset;
+    chunk.stored_bytes = std::min<std::uint64_t>(length, std::numeric_limits<std::uint32_t>::max());
+  }
+  return is_unchanged;
+}
+
+Status validate_chunk_locations(const ShardMetadata& metadata, std::uint64_t shard_bytes) {
+  const std::uint64_t index_offset = shard_bytes - get_index_bytes(metadata.descriptor);
+  const std::size_t max_length = get_max_stored_chunk_bytes(metadata.descriptor);
+  for (const ChunkEntry& chunk : metadata.chunks) {
+    if (chunk.stored_bytes <= kChecksumBytes || chunk.stored_bytes > max_length ||
+        chunk.offset < metadata.header_bytes || chunk.offset > index_offset ||
+        chunk.stored_bytes > index_offset - chunk.offset) {
       return make_error(ErrorCode::data_loss,
                         "corrupt shard index: chunk_index={} has offset={} and length={}",
-                        chunk_index, offset, length);
+                        &chunk - metadata.chunks.data(), chunk.offset, chunk.stored_bytes);
     }
-    metadata.chunks[chunk_index].offset = offset;
-    metadata.chunks[chunk_index].stored_bytes = length;
   }
   return {};
 }
@@ -166,6 +193,8 @@ std::string encode_header(const ShardMetadata& metadata, std::uint64_t shard_byt
                                  statistics.inner_maximum, statistics.maximum}) {
       encoder.write_bits(bits, get_element_bytes(metadata.descriptor.type));
     }
+    encoder.write_bits(chunk.offset, kOffsetBytes);
+    encoder.write_bits(chunk.stored_bytes, kLengthBytes);
   }
   encoder.write_number<std::uint32_t>(compute_crc32c(encoder.get_bytes()));
   return encoder.take_bytes();
@@ -203,17 +232,24 @@ ShardInput make_memory_input(ByteSpan bytes) {
 }
 
 Result<ShardMetadata> read_shard_metadata(const ShardInput& input) {
-  NEARCUT_ASSIGN_OR_RETURN(const std::size_t header_bytes, read_prefix(input));
-  NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_header(input, header_bytes));
-  NEARCUT_RETURN_IF_ERROR(read_index(input, header_bytes, metadata));
+  NEARCUT_ASSIGN_OR_RETURN(const Prefix prefix, read_prefix(input));
+  NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_header(input, prefix));
+  if (prefix.version == 1) {
+    NEARCUT_RETURN_IF_ERROR(read_index(input, metadata));
+  }
+  NEARCUT_RETURN_IF_ERROR(validate_chunk_locations(metadata, input.size));
   return metadata;
 }
 
 Result<ShardDescriptor> verify_shard(const ShardInput& input) {
   NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_shard_metadata(input));
+  NEARCUT_ASSIGN_OR_RETURN(const bool is_index_consistent, read_index(input, metadata));
+  if (!is_index_consistent) {
+    return make_error(ErrorCode::data_loss, "corrupt shard index: it differs from the header");
+  }
   std::ranges::sort(metadata.chunks, {}, &ChunkEntry::offset);
   const Block buffer(get_max_stored_chunk_bytes(metadata.descriptor));
-  std::uint64_t verified_bytes = get_shard_header_bytes(metadata.descriptor);
+  std::uint64_t verified_bytes = metadata.header_bytes;
   for (const ChunkEntry& chunk : metadata.chunks) {
     if (chunk.offset != verified_bytes) {
       return make_error(ErrorCode::data_loss, "corrupt shard index: chunk offset={}, expected {}",
@@ -267,6 +303,25 @@ std::size_t get_shard_header_bytes(const ShardDescriptor& descriptor) {
 std::uint64_t get_max_shard_bytes(const ShardDescriptor& descriptor) {
   return get_shard_header_bytes(descriptor) + get_index_bytes(descriptor) +
          get_stored_grid(descriptor).get_chunk_count() * get_max_stored_chunk_bytes(descriptor);
+}
+
+Status copy_shard_in_stored_order(const ShardInput& input, MutableByteSpan destination) {
+  NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_shard_metadata(input));
+  const ChunkGrid grid = get_stored_grid(metadata.descriptor);
+  std::uint64_t offset = metadata.header_bytes;
+  for (std::int64_t index = 0; index < grid.get_chunk_count(); ++index) {
+    ChunkEntry& chunk = metadata.chunks[grid.get_index(grid.get_stored_position(index))];
+    NEARCUT_RETURN_IF_ERROR(
+        input.read_at(chunk.offset, destination.subspan(offset, chunk.stored_bytes)));
+    chunk.offset = offset;
+    offset += chunk.stored_bytes;
+  }
+  const auto write_bytes = [destination](std::uint64_t section_offset, ByteSpan bytes) {
+    std::memcpy(&destination[section_offset], bytes.data(), bytes.size());
+    return Status{};
+  };
+  NEARCUT_RETURN_IF_ERROR(write_shard_metadata(metadata, write_bytes));
+  return {};
 }
 
 Result<std::uint64_t> write_shard_metadata(const ShardMetadata& metadata,

@@ -16,6 +16,8 @@
 namespace nearcut {
 
 inline constexpr std::size_t kChecksumBytes = 4;
+/// The first read of a shard, which holds the header of the default layout.
+inline constexpr std::size_t kShardPrefixBytes = 32 * kKibibyte;
 
 /// Random access to the bytes of a shard.
 struct ShardInput {
@@ -37,15 +39,17 @@ struct ChunkEntry {
   ChunkStatistics statistics;
 };
 
-/// The header and the index of a shard.
+/// The identity of a shard and the locations of its chunks.
 struct ShardMetadata {
   ShardDescriptor descriptor;
   /// The chunks that overlap `descriptor.region`, in row-major order.
   std::vector<ChunkEntry> chunks;
+  /// Set by read_shard_metadata().
+  std::size_t header_bytes = 0;
 };
 
-/// Reads and validates the header and the index. Returns ErrorCode::data_loss if either is
-/// malformed or corrupt, or if `input.size` is not the size that was written. Returns
+/// Reads and validates the header, and in format 1 the index. Returns ErrorCode::data_loss if
+/// either is malformed or corrupt, or if `input.size` is not the size that was written. Returns
 /// ErrorCode::failed_precondition for an intact header of an unknown format version.
 [[nodiscard]] Result<ShardMetadata> read_shard_metadata(const ShardInput& input);
 
@@ -65,11 +69,16 @@ struct ShardMetadata {
 [[nodiscard]] std::size_t get_metadata_memory_bytes(const BlockShape& segment_shape,
                                                     const BlockShape& chunk_shape);
 
-/// Returns the offset of the first chunk.
+/// Returns the offset of the first chunk of a new shard.
 [[nodiscard]] std::size_t get_shard_header_bytes(const ShardDescriptor& descriptor);
 
 /// Returns the size of the shard if none of its chunks is compressible.
 [[nodiscard]] std::uint64_t get_max_shard_bytes(const ShardDescriptor& descriptor);
+
+/// Copies a shard that ShardWriter wrote to `destination`, which has `input.size` bytes, with its
+/// chunks in the order of ChunkGrid::get_stored_position().
+[[nodiscard]] Status copy_shard_in_stored_order(const ShardInput& input,
+                                                MutableByteSpan destination);
 
 /// Writes the header and the index around the chunks, and returns the size of the shard.
 [[nodiscard]] Result<std::uint64_t> write_shard_metadata(const ShardMetadata& metadata,

@@ -61,13 +61,13 @@ TEST_F(ShardTest, DetectsEveryTruncationAndAnExtension) {
 
 TEST_F(ShardTest, NamesAnUnknownFormatVersion) {
   std::string newer = shard;
-  newer[8] = 2;
-  EXPECT_THAT(verify_bytes(newer), FailsWith(ErrorCode::data_loss, "format_version=2"));
+  newer[8] = 3;
+  EXPECT_THAT(verify_bytes(newer), FailsWith(ErrorCode::data_loss, "format_version=3"));
 
   const std::size_t checksum_offset = get_shard_header_bytes(descriptor) - kChecksumBytes;
   const std::uint32_t checksum = compute_crc32c(as_byte_span(newer).first(checksum_offset));
   std::memcpy(&newer[checksum_offset], &checksum, sizeof(checksum));
-  EXPECT_THAT(verify_bytes(newer), FailsWith(ErrorCode::failed_precondition, "format_version=2"));
+  EXPECT_THAT(verify_bytes(newer), FailsWith(ErrorCode::failed_precondition, "format_version=3"));
 }
 
 TEST_F(ShardTest, WriterRejectsPartialRepeatedAndMissingChunks) {

@@ -128,7 +128,7 @@ Status ShardWriter::add_cells(const Region& region, const CellView& cells) {
   const Block values(descriptor.get_chunk_bytes());
   const ChunkGrid added_chunks(region, descriptor.chunk_shape);
   for (std::int64_t index = 0; index < added_chunks.get_chunk_count(); ++index) {
-    const ChunkPosition position = added_chunks.get_position(index);
+    const ChunkPosition position = added_chunks.get_stored_position(index);
     const Region chunk = intersect_regions(grid_.get_chunk_region(position), descriptor.region);
     if (!contains_region(region, chunk)) {
       return make_region_error();
@@ -144,9 +144,9 @@ Status ShardWriter::add_shards(std::span<const ShardInput> inputs) {
   const ShardDescriptor& descriptor = get_descriptor();
   NEARCUT_ASSIGN_OR_RETURN(const auto merge_inputs, open_merge_inputs(inputs, descriptor));
   const Block buffer = allocate_padded_block(get_max_stored_chunk_bytes(descriptor));
-  auto input = merge_inputs.begin();
   for (std::int64_t index = 0; index < grid_.get_chunk_count(); ++index) {
-    const ChunkPosition position = grid_.get_position(index);
+    const ChunkPosition position = grid_.get_stored_position(index);
+    auto input = merge_inputs.begin();
     const Region chunk_region = grid_.get_chunk_region(position);
     const Region cells = intersect_regions(chunk_region, descriptor.region);
     while (input->metadata.descriptor.region.time.end <= cells.time.begin) {

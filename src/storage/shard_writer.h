@@ -29,8 +29,8 @@ class ShardWriter {
   [[nodiscard]] const ShardDescriptor& get_descriptor() const { return metadata_.descriptor; }
 
   /// Adds one or more whole chunks. `region` is in dataset indices; each of its edges is a multiple
-  /// of the chunk shape or an edge of the shard's region. Any order is valid; the order time,
-  /// latitude, longitude is the fastest to read.
+  /// of the chunk shape or an edge of the shard's region. Any order is valid; that of
+  /// ChunkGrid::get_stored_position() is the fastest to read.
   [[nodiscard]] Status add_cells(const Region& region, const CellView& cells);
 
   /// Adds all cells of `inputs`: shards of the same variable and segment, in order of time, whose

@@ -98,7 +98,7 @@ Status write_synthetic_segment(const SyntheticField& field, ShardWriter& sst_wri
   const ChunkGrid grid(shard.region, shard.chunk_shape);
   for (std::int64_t index = 0; index < grid.get_chunk_count(); ++index) {
     const Region cells =
-        intersect_regions(grid.get_chunk_region(grid.get_position(index)), shard.region);
+        intersect_regions(grid.get_chunk_region(grid.get_stored_position(index)), shard.region);
     generate_synthetic_cells(field, cells, reinterpret_cast<std::int16_t*>(sst.data()),
                              reinterpret_cast<std::int8_t*>(quality_level.data()));
     const std::int64_t time_stride = cells.lat.size() * cells.lon.size();

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "disk/disk_client.h"
 #include "worker/unpinned_job.h"
 
 namespace nearcut {
@@ -28,6 +29,8 @@ void WorkExecutor::start_work(WorkRequest request) {
                                /*is_urgent=*/request.work.input == WorkInput::root_partial);
   // The two ends of a cut stream could deadlock if either waited for the thread of other work.
   if (!threads.try_post([this, &work, request = std::move(request)] {
+        const DiskClientScope disk_client(
+            make_query_client(request.identity->user, request.identity->is_small));
         report_outcome(request.work_id, work.run_request(request));
       })) {
     report_outcome(work_id, {make_error(ErrorCode::unavailable,
@@ -39,6 +42,7 @@ void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
   const JobIdentity& identity = *requests.front().identity;
   auto permit =
       std::make_unique<CpuPermit>(cpu_scheduler_, WorkOwner{identity.user, identity.job_id});
+  const DiskClient client = make_query_client(identity.user, /*is_small=*/false);
   std::vector<ScanWork> members;
   for (WorkRequest& request : requests) {
     const WorkId work_id = request.work_id;
@@ -48,9 +52,13 @@ void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
                             std::bind_front(&WorkExecutor::report_outcome, this, work_id)));
   }
   large_query_threads_.post(
-      [this, permit = std::move(permit), members = std::move(members)]() mutable {
-        const auto start_thread = [this](std::function<void()> function) {
-          large_query_threads_.post(std::move(function));
+      [this, client, permit = std::move(permit), members = std::move(members)]() mutable {
+        const DiskClientScope disk_client(client);
+        const auto start_thread = [this, client](std::function<void()> function) {
+          large_query_threads_.post([client, function = std::move(function)] {
+            const DiskClientScope detached_client(client);
+            function();
+          });
         };
         SharedScan scan({.start_thread = start_thread}, *permit);
         for (ScanWork& member : members) {

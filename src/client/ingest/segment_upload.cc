@@ -94,7 +94,8 @@ class SegmentUpload {
     NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
                              upload_budget_.reserve_bytes(reserved_bytes, kUploadMemoryTimeout));
     const Block block(shard_bytes);
-    NEARCUT_RETURN_IF_ERROR(shard.read_at(0, block.get_bytes()));
+    NEARCUT_RETURN_IF_ERROR(copy_shard_in_stored_order(
+        {shard_bytes, std::bind_front(&SpillBuffer::read_at, &shard)}, block.get_bytes()));
     shard.clear();
     return session_.upload_shard(position, block.get_bytes());
   }

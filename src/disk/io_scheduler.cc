@@ -1,0 +1,196 @@
+#include "disk/io_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace nearcut {
+namespace {
+
+/// The cost of an operation besides its transfer.
+constexpr std::int64_t kOperationCost = 512 * kKibibyte;
+/// Indexed by IoClass.
+constexpr std::array<std::int64_t, kIoClassCount> kClassWeights{12, 3, 1};
+/// The cost by which interactive requests may run ahead of their share.
+constexpr std::int64_t kInteractiveBurstCost = 64 * kMebibyte;
+
+std::int64_t get_weight(const DiskRequest& request) {
+  return kClassWeights.at(static_cast<std::size_t>(request.client.io_class));
+}
+
+std::int64_t get_load_cost(const CacheLoad& load) {
+  std::int64_t cost = 0;
+  for (const IndexRange range : load.ranges) {
+    cost += kOperationCost + range.size();
+  }
+  return cost;
+}
+
+bool is_congestion_controlled(const DiskRequest& request) {
+  return request.access == DiskAccess::read && request.client.io_class != IoClass::interactive;
+}
+
+bool has_unstarted_ranges(const DiskRequest& request) {
+  return request.load.file && request.next_load_offset < request.load.ranges.back().end;
+}
+
+IndexRange take_load_range(DiskRequest& request) {
+  IndexRange range = *std::ranges::upper_bound(request.load.ranges, request.next_load_offset, {},
+                                               &IndexRange::end);
+  range.begin = std::max(range.begin, request.next_load_offset);
+  range = get_leading_pages(range, request.load.max_operation_bytes);
+  request.next_load_offset = range.end;
+  return range;
+}
+
+/// Returns whether `request` has started, or can still start, all of `ranges`.
+bool can_include_ranges(const DiskRequest& request, const ByteRanges& ranges) {
+  return std::ranges::all_of(ranges, [&](IndexRange range) {
+    const IndexRange passed = intersect_ranges(range, {0, request.next_load_offset});
+    return passed.empty() || std::ranges::any_of(request.load.ranges, [&](IndexRange included) {
+             return intersect_ranges(included, passed) == passed;
+           });
+  });
+}
+
+}  // namespace
+
+std::shared_ptr<DiskRequest> IoScheduler::add_request(std::shared_ptr<DiskRequest> request,
+                                                      Time now) {
+  if (request->is_probe) {
+    waiting_probe_ = request;
+    return request;
+  }
+  ClassQueue& queue = get_queue(*request);
+  const bool is_interactive = request->client.io_class == IoClass::interactive;
+  if (is_interactive) {
+    congestion_.record_interactive_request(now);
+  }
+  if (queue.requests.empty()) {
+    const std::int64_t credit = is_interactive ? kInteractiveBurstCost / get_weight(*request) : 0;
+    queue.class_time = std::max(queue.class_time, class_time_ - credit);
+  }
+  std::int64_t start_time = 0;
+  if (request->load.file) {
+    std::erase_if(queue.user_times,
+                  [&](const auto& entry) { return entry.second <= queue.load_time; });
+    std::int64_t& user_time = queue.user_times[request->client.user_id];
+    start_time = std::max(user_time, queue.load_time);
+    if (auto merged_request = merge_load(queue, request->load, start_time)) {
+      return merged_request;
+    }
+    user_time = start_time + get_load_cost(request->load);
+  }
+  queue.requests.emplace(start_time, request);
+  return request;
+}
+
+void IoScheduler::remove_request(const std::shared_ptr<DiskRequest>& request) {
+  if (!request->load.file) {
+    std::erase_if(get_queue(*request).requests,
+                  [&](const auto& entry) { return entry.second == request; });
+  }
+}
+
+std::optional<IoScheduler::Time> IoScheduler::get_next_start_time() const {
+  std::optional<Time> next_time = waiting_probe_ ? std::optional(Time{}) : std::nullopt;
+  for (const ClassQueue& queue : queues_) {
+    if (const std::optional<Time> time = get_start_time(queue)) {
+      next_time = std::min(*time, next_time.value_or(*time));
+    }
+  }
+  return next_time;
+}
+
+std::optional<DiskOperation> IoScheduler::start_operation(Time now) {
+  if (waiting_probe_) {
+    return DiskOperation{.request = std::exchange(waiting_probe_, nullptr)};
+  }
+  ClassQueue* selected = nullptr;
+  for (ClassQueue& queue : queues_) {
+    if (get_start_time(queue).value_or(Time::max()) <= now &&
+        (selected == nullptr || queue.class_time < selected->class_time)) {
+      selected = &queue;
+    }
+  }
+  if (selected == nullptr) {
+    return std::nullopt;
+  }
+  const auto [start_time, request] = *selected->requests.begin();
+  const IndexRange range = request->load.file ? take_load_range(*request) : IndexRange{};
+  if (!has_unstarted_ranges(*request)) {
+    selected->requests.erase(selected->requests.begin());
+  }
+  selected->load_time = std::max(selected->load_time, start_time);
+  class_time_ = std::max(class_time_, selected->class_time);
+  selected->class_time += (kOperationCost + range.size()) / get_weight(*request);
+  ++request->running_operation_count;
+  ++running_count_;
+  controlled_count_ += is_congestion_controlled(*request) ? 1 : 0;
+  return DiskOperation{request, range, now};
+}
+
+bool IoScheduler::finish_operation(const DiskOperation& operation, std::int64_t loaded_bytes,
+                                   Time now) {
+  DiskRequest& request = *operation.request;
+  if (request.is_probe) {
+    return true;
+  }
+  --running_count_;
+  if (is_congestion_controlled(request)) {
+    --controlled_count_;
+    congestion_.record_completion(operation.start_time, now, loaded_bytes,
+                                  /*has_backlog=*/get_waiting_count() > 0);
+  }
+  return --request.running_operation_count == 0 && !has_unstarted_ranges(request);
+}
+
+bool IoScheduler::is_saturated() const {
+  return running_count_ >= max_running_count_ || controlled_count_ >= congestion_.get_depth();
+}
+
+std::size_t IoScheduler::get_waiting_count() const {
+  std::size_t count = 0;
+  for (const ClassQueue& queue : queues_) {
+    count += queue.requests.size();
+  }
+  return count;
+}
+
+IoScheduler::ClassQueue& IoScheduler::get_queue(const DiskRequest& request) {
+  return queues_.at(static_cast<std::size_t>(request.client.io_class));
+}
+
+std::optional<IoScheduler::Time> IoScheduler::get_start_time(const ClassQueue& queue) const {
+  if (queue.requests.empty() || running_count_ >= max_running_count_) {
+    return std::nullopt;
+  }
+  const DiskRequest& request = *queue.requests.begin()->second;
+  if (!is_congestion_controlled(request)) {
+    return Time{};
+  }
+  if (is_saturated()) {
+    return std::nullopt;
+  }
+  return request.load.file ? congestion_.get_next_load_time() : Time{};
+}
+
+std::shared_ptr<DiskRequest> IoScheduler::merge_load(ClassQueue& queue, const CacheLoad& load,
+                                                     std::int64_t start_time) {
+  const auto match = std::ranges::find_if(queue.requests, [&](const auto& entry) {
+    return entry.second->load.file == load.file && can_include_ranges(*entry.second, load.ranges);
+  });
+  if (match == queue.requests.end()) {
+    return nullptr;
+  }
+  std::shared_ptr<DiskRequest> request = match->second;
+  ByteRanges& ranges = request->load.ranges;
+  ranges.insert(ranges.end(), load.ranges.begin(), load.ranges.end());
+  coalesce_ranges(ranges);
+  if (start_time < match->first) {
+    queue.requests.erase(match);
+    queue.requests.emplace(start_time, request);
+  }
+  return request;
+}
+
+}  // namespace nearcut

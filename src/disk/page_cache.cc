@@ -1,0 +1,107 @@
+#include "disk/page_cache.h"
+
+#include <fcntl.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace nearcut {
+namespace {
+
+/// A hard disk transfers about three times as much during one seek.
+constexpr std::int64_t kMaxGapBytes = 256 * kKibibyte;
+/// The kernel truncates a POSIX_FADV_WILLNEED to a limit of the device, which is at least this.
+constexpr std::int64_t kMinAdviceBytes = 128 * kKibibyte;
+/// cachestat(2), of Linux 6.5, has this number on every architecture.
+constexpr long kCachestatCallNumber = 451;
+
+std::int64_t get_page_bytes() {
+  static const std::int64_t page_bytes = ::getpagesize();
+  return page_bytes;
+}
+
+std::int64_t read_queue_limit(dev_t device, std::string_view name, std::int64_t default_value) {
+  // A partition has the queue of its parent.
+  for (const std::string_view directory : {"queue", "../queue"}) {
+    if (const Result<std::string> text = read_file(fmt::format(
+            "/sys/dev/block/{}:{}/{}/{}", major(device), minor(device), directory, name))) {
+      std::from_chars(text->data(), text->data() + text->size(), default_value);
+    }
+  }
+  return default_value;
+}
+
+}  // namespace
+
+void coalesce_ranges(ByteRanges& ranges) {
+  std::ranges::sort(ranges, {}, &IndexRange::begin);
+  std::size_t count = 0;
+  for (const IndexRange range : ranges) {
+    if (count > 0 && range.begin - ranges[count - 1].end <= kMaxGapBytes) {
+      ranges[count - 1].end = std::max(ranges[count - 1].end, range.end);
+    } else {
+      ranges[count++] = range;
+    }
+  }
+  ranges.resize(count);
+  ranges.shrink_to_fit();
+}
+
+std::int64_t find_max_load_bytes(dev_t device) {
+  // Each page can need a segment of its own, and one bio has at most 256 of them.
+  constexpr std::int64_t kMaxBytes = kMebibyte;
+  return std::clamp(std::min(read_queue_limit(device, "max_segments", 254) * get_page_bytes(),
+                             read_queue_limit(device, "max_sectors_kb", 1024) * 1024),
+                    kMaxBytes / 4, kMaxBytes);
+}
+
+IndexRange get_leading_pages(IndexRange range, std::int64_t max_bytes) {
+  return {range.begin,
+          std::min(range.end, range.begin - range.begin % get_page_bytes() + max_bytes)};
+}
+
+void disable_implicit_io(const File& file) {
+  ::posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  ::fcntl(file.get_descriptor(), F_SETFL, O_NOATIME);
+}
+
+bool is_range_cached(const File& file, IndexRange range) {
+  const std::array<std::int64_t, 2> offset_and_length{range.begin, range.size()};
+  std::array<std::int64_t, 5> page_counts{};
+  if (::syscall(kCachestatCallNumber, file.get_descriptor(), offset_and_length.data(),
+                page_counts.data(), 0) == 0) {
+    return page_counts.front() >
+           (range.end - 1) / get_page_bytes() - range.begin / get_page_bytes();
+  }
+  // Older kernels are sampled. They start no read for RWF_NOWAIT, unlike later ones.
+  char byte = 0;
+  const iovec vector{&byte, 1};
+  const std::int64_t stride = std::min(kMinAdviceBytes, range.size() / 2 + 1);
+  for (std::int64_t offset = range.end - 1; offset >= range.begin; offset -= stride) {
+    if (::preadv2(file.get_descriptor(), &vector, 1, offset, RWF_NOWAIT) < 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void load_range(const File& file, IndexRange range) {
+  const int descriptor = file.get_descriptor();
+  ::posix_fadvise(descriptor, range.begin, range.size(), POSIX_FADV_WILLNEED);
+  for (std::int64_t offset = range.begin + kMinAdviceBytes; offset < range.end;
+       offset += kMinAdviceBytes) {
+    const std::int64_t page_offset = offset - offset % get_page_bytes();
+    ::posix_fadvise(descriptor, page_offset, std::min(kMinAdviceBytes, range.end - page_offset),
+                    POSIX_FADV_WILLNEED);
+  }
+  // The last page alone may have been cached with the following range.
+  std::array<std::byte, 1> byte{};
+  for (const std::int64_t offset : {range.begin + range.size() / 2, range.end - 1}) {
+    std::ignore = file.read_at(offset, byte);
+  }
+}
+
+}  // namespace nearcut

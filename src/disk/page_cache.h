@@ -1,0 +1,37 @@
+#pragma once
+
+// Explicit control of the kernel's page cache. journal/io-scheduler.md compares the system calls.
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "base/file.h"
+#include "grid/region.h"
+
+namespace nearcut {
+
+/// Byte offsets in one file.
+using ByteRanges = std::vector<IndexRange>;
+
+/// Sorts `ranges`, and joins those whose gap costs less than another request.
+void coalesce_ranges(ByteRanges& ranges);
+
+/// Returns the largest read into the page cache that the kernel does not split for `device`.
+[[nodiscard]] std::int64_t find_max_load_bytes(dev_t device);
+
+/// Returns the leading part of `range` whose pages have at most `max_bytes`.
+[[nodiscard]] IndexRange get_leading_pages(IndexRange range, std::int64_t max_bytes);
+
+/// Turns off the kernel's read-ahead and the updates of the access time.
+void disable_implicit_io(const File& file);
+
+/// Returns whether the pages of `range` are cached or being read. Never blocks, and requires
+/// CacheAccess::nonblocking_calls.
+[[nodiscard]] bool is_range_cached(const File& file, IndexRange range);
+
+/// Reads `range` into the page cache, and waits for it. An error appears when the bytes are read.
+void load_range(const File& file, IndexRange range);
+
+}  // namespace nearcut
