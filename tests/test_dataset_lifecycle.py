@@ -11,6 +11,7 @@ import pytest
 import zarr
 from ingest_support import run_with_config
 
+import nearcut.zarr_codec  # noqa: F401
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import GatewayClient
 from harness.reference import assert_bit_identical, assert_matches_reference, compute_reference

@@ -1,4 +1,4 @@
-"""Stored shards are standard Zarr v3, whichever transform the codec chooses for a chunk."""
+"""Stored shards are Zarr v3, whichever frame the codec chooses for a chunk."""
 
 import shutil
 from pathlib import Path
@@ -6,20 +6,27 @@ from pathlib import Path
 import numpy as np
 import zarr
 
+import nearcut.zarr_codec  # noqa: F401
 from harness.cluster import wait_until
 from harness.source_files import write_source_file
 
 DATA_TYPES = ["int8", "uint8", "int16", "uint16", "int32", "uint32", "int64", "float32", "float64"]
-SHAPE = (7, 150, 250)
+SHAPE = (11, 150, 250)
 
 
 def make_values(data_type):
-    """Returns time steps of a few distinct values, of noise with gaps, of noise, and constant."""
+    """Returns time steps for every kind of frame and every combination of its flags."""
     generator = np.random.default_rng(1)
     values = generator.integers(0, 2**62, SHAPE).astype(data_type)
     values[:2] = np.repeat(generator.integers(0, 6, (2, 150, 50)), 5, axis=2)
     values[2:5, :, np.arange(250) % 70 < 30] = 7
     values[6] = 3
+    smooth = generator.integers(-2, 3, SHAPE[1:]).cumsum(axis=0).cumsum(axis=1)
+    values[7] = smooth - smooth.min()
+    values[8] = 4 * generator.integers(1, 12, SHAPE[1:])
+    values[9] = np.repeat(values[7, ::5], 5, axis=0)
+    values[10] = np.repeat(generator.integers(1, 100, (30, 250)), 5, axis=0)
+    values[[1, 8, 9], 20:90, 10:170] = np.nan if "float" in data_type else np.iinfo(data_type).max
     return values
 
 
@@ -38,8 +45,8 @@ def test_zarr_python_reads_every_data_type_with_edge_and_tail_shards(
 ):
     expected = {f"values_{data_type}": make_values(data_type) for data_type in DATA_TYPES}
     for days, options in (
-        (np.arange(5), ["--segment-shape", "4,120,200"]),
-        (np.arange(5, 7), ["--append"]),
+        (np.arange(9), ["--segment-shape", "4,120,200"]),
+        (np.arange(9, SHAPE[0]), ["--append"]),
     ):
         variables = {name: (values[days], {}) for name, values in expected.items()}
         path = write_source_file(

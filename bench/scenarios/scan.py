@@ -45,7 +45,7 @@ def main() -> None:
             "selected_gigabytes": gigabytes,
             "read_gigabytes": query_statistics["read_bytes"] / 1e9,
             "segment_count": query_statistics["segment_count"],
-            "codec": "blosc-lz4",
+            "codec": "nearcut.chunk",
             "cache_state": "page cache",
         }
     )

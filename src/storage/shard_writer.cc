@@ -190,7 +190,8 @@ Status ShardWriter::compress_chunk(const ChunkPosition& position, const Region& 
     values = padded_values.get_bytes();
   }
   const Block stored = allocate_padded_block(get_max_stored_chunk_bytes(descriptor));
-  const std::size_t frame_bytes = encode_chunk(values, element_bytes, stored.data());
+  const std::size_t frame_bytes =
+      encode_chunk(values, descriptor.type, descriptor.chunk_shape.lon, stored.data());
   const std::uint32_t checksum = compute_crc32c(stored.get_bytes().first(frame_bytes));
   std::memcpy(stored.data() + frame_bytes, &checksum, kChecksumBytes);
   return append_chunk(position, stored.get_bytes().first(frame_bytes + kChecksumBytes), statistics);
@@ -214,13 +215,15 @@ Status ShardWriter::append_chunk(const ChunkPosition& position, ByteSpan stored,
 }
 
 std::size_t get_writer_memory_bytes(const ShardDescriptor& descriptor) {
-  // A merge holds an input chunk and the dense, padded, shuffled and compressed forms of its
+  // A merge holds an input chunk and the dense, padded and compressed forms of its
   // output, and the metadata of both sides.
-  constexpr std::size_t kChunkBufferCount = 5;
+  constexpr std::size_t kChunkBufferCount = 4;
   const bool is_buffered = get_max_shard_bytes(descriptor) > StagedShard::kBufferBytes;
   return (is_buffered ? StagedShard::kBufferBytes : 0) +
          kChunkBufferCount *
              get_block_capacity(get_max_stored_chunk_bytes(descriptor) + kCodecPaddingBytes) +
+         get_encoder_memory_bytes(get_cell_count(descriptor.chunk_shape),
+                                  get_element_bytes(descriptor.type)) +
          2 * get_metadata_memory_bytes(descriptor.segment_shape, descriptor.chunk_shape);
 }
 

@@ -1,13 +1,11 @@
-// A libFuzzer entry point for the parsers of this module: shard metadata, Blosc frames, read
-// requests and read replies. It also checks that any values survive the codec. Checksums are
-// recomputed, so that mutations reach the code behind them.
+// A libFuzzer entry point for the parsers of shard metadata, read requests and read replies.
+// Checksums are recomputed, so that mutations reach the code behind them.
 
 #include <algorithm>
 #include <cstdlib>
 #include <vector>
 
 #include "base/hash.h"
-#include "storage/codec/chunk_codec.h"
 #include "storage/read_protocol.h"
 #include "storage/shard_writer.h"
 #include "storage/test_shard_output.h"
@@ -15,16 +13,8 @@
 namespace nearcut {
 namespace {
 
-using Bytes = std::vector<std::byte>;
-
 const ShardDescriptor kShard{
     {"uuid", "generation"}, DataType::int16, {4, 2, 4}, {2, 1, 2}, {{1, 3}, 0, {0, 2}, {0, 3}}};
-
-Bytes pad_bytes(ByteSpan bytes) {
-  Bytes padded(bytes.size() + kCodecPaddingBytes);
-  std::copy(bytes.begin(), bytes.end(), padded.begin());
-  return padded;
-}
 
 /// Applies `edits`, each a 16-bit offset and a byte, to a valid encoding.
 std::string apply_edits(std::string bytes, ByteSpan edits) {
@@ -77,46 +67,12 @@ void fuzz_read_reply(ByteSpan body) {
   }
 }
 
-void fuzz_lz4_block(ByteSpan input) {
-  BinaryDecoder decoder(input);
-  const std::size_t output_bytes = decoder.read_number<std::uint16_t>();
-  const ByteSpan block = input.last(decoder.get_remaining_bytes());
-  Bytes output(output_bytes + kCodecPaddingBytes);
-  std::ignore =
-      lz4::decompress_block({pad_bytes(block).data(), block.size()}, {output.data(), output_bytes});
-}
-
-template <std::size_t kElementBytes>
-void fuzz_round_trip(ByteSpan input) {
-  const std::int64_t cell_count =
-      std::min<std::int64_t>(input.size() / kElementBytes, kMaxChunkCellCount);
-  if (cell_count == 0) {
-    return;
-  }
-  const Bytes values(input.begin(), input.begin() + cell_count * kElementBytes);
-  Bytes frame(get_max_frame_bytes(values.size()) + kCodecPaddingBytes);
-  Bytes storage(values.size() + kCodecPaddingBytes);
-  const ByteSpan encoded(frame.data(), encode_chunk(values, kElementBytes, frame.data()));
-  const Region row{{0, 1}, 0, {0, 1}, {0, cell_count}};
-  Bytes decoded(values.size());
-  copy_cells(decode_chunk(encoded, kElementBytes, {storage.data(), values.size()}).value(), row,
-             row, decoded.data(), cell_count);
-  if (decoded != values) {
-    std::abort();
-  }
-  const std::string edited = apply_edits(std::string(as_string_view(encoded)),
-                                         input.first(std::min<std::size_t>(input.size(), 9)));
-  std::ignore = decode_chunk({pad_bytes(as_byte_span(edited)).data(), edited.size()}, kElementBytes,
-                             {storage.data(), values.size()});
-}
-
 }  // namespace
 }  // namespace nearcut
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace nearcut;
-  constexpr std::array kTargets = {fuzz_shard,     fuzz_read_request,  fuzz_read_reply,
-                                   fuzz_lz4_block, fuzz_round_trip<1>, fuzz_round_trip<2>};
+  constexpr std::array kTargets = {fuzz_shard, fuzz_read_request, fuzz_read_reply};
   if (size > 0) {
     kTargets[data[0] % kTargets.size()](std::as_bytes(std::span(data + 1, size - 1)));
   }

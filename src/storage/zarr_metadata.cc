@@ -35,16 +35,13 @@ Json choose_fill_value(DataType type, const Packing& packing) {
   });
 }
 
-Json describe_sharding_codec(DataType type, const BlockShape& chunk_shape) {
+Json describe_sharding_codec(const BlockShape& chunk_shape) {
   const Json bytes = describe_extension("bytes", {{"endian", "little"}});
   const Json checksum = {{"name", "crc32c"}};
-  const Json blosc = describe_extension("blosc", {{"cname", "lz4"},
-                                                  {"clevel", 5},
-                                                  {"shuffle", "shuffle"},
-                                                  {"typesize", get_element_bytes(type)},
-                                                  {"blocksize", 0}});
+  // The Python package registers this codec.
+  const Json frame = {{"name", "nearcut.chunk"}};
   return describe_extension("sharding_indexed", {{"chunk_shape", describe_shape(chunk_shape)},
-                                                 {"codecs", {bytes, blosc, checksum}},
+                                                 {"codecs", {bytes, frame, checksum}},
                                                  {"index_codecs", {bytes, checksum}},
                                                  {"index_location", "end"}});
 }
@@ -110,7 +107,7 @@ std::string format_shard_array_metadata(const Dataset& dataset, std::size_t vari
        describe_extension("regular",
                           {{"chunk_shape", describe_shape(get_stored_shape(dataset, extent))}})},
       {"chunk_key_encoding", describe_extension("default", {{"separator", "."}})},
-      {"codecs", Json::array({describe_sharding_codec(type, layout.chunk_shape)})},
+      {"codecs", Json::array({describe_sharding_codec(layout.chunk_shape)})},
       {"attributes", attributes}};
   return format_json(metadata, /*indent=*/2);
 }

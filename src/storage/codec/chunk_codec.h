@@ -1,20 +1,21 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "grid/data_type.h"
+#include "storage/codec/blosc_decoder.h"
 #include "storage/codec/chunk_values.h"
 #include "storage/codec/lz4.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {
 
-inline constexpr std::size_t kFrameHeaderBytes = 16;
-
 /// Returns the stack memory that decode_chunk() touches at most.
 [[nodiscard]] constexpr std::size_t get_decoder_stack_bytes(std::size_t cell_count) {
-  return cell_count + kCodecPaddingBytes;
+  return std::max(cell_count, cell_count / 2 + 12 * kKibibyte) + 16 * kKibibyte;
 }
 
 /// Returns a block of `size` bytes that kCodecPaddingBytes follow.
@@ -24,20 +25,27 @@ inline constexpr std::size_t kFrameHeaderBytes = 16;
   return block;
 }
 
-/// Returns the size of the Blosc frame of an incompressible chunk.
+/// Returns the largest size of a frame of either codec.
 [[nodiscard]] constexpr std::size_t get_max_frame_bytes(std::size_t chunk_bytes) {
-  return kFrameHeaderBytes + chunk_bytes;
+  return kBloscHeaderBytes + chunk_bytes;
 }
 
-/// Compresses at most lz4::kMaxBlockBytes elements into a Blosc frame, and returns its size.
-/// `frame` holds get_max_frame_bytes() and kCodecPaddingBytes.
-[[nodiscard]] std::size_t encode_chunk(ByteSpan values, std::size_t element_bytes,
+/// Returns the most memory that encode_chunk() allocates.
+[[nodiscard]] inline std::size_t get_encoder_memory_bytes(std::size_t cell_count,
+                                                          std::size_t element_bytes) {
+  // Differences of two orders, and bitmaps of up to a quarter of a byte per cell.
+  return 2 * get_block_capacity(cell_count * element_bytes + kCodecPaddingBytes) + 3 * cell_count;
+}
+
+/// Compresses 1 to 65,536 elements, in whole rows of `row_length`, into a frame of the strip codec,
+/// and returns its size. `frame` holds get_max_frame_bytes() and kCodecPaddingBytes.
+[[nodiscard]] std::size_t encode_chunk(ByteSpan values, DataType type, std::size_t row_length,
                                        std::byte* frame);
 
-/// Decompresses `frame` into `storage`, which has the chunk's size. kCodecPaddingBytes must be
-/// readable after `frame` and writable after `storage`. Returns ErrorCode::data_loss for a frame
-/// that is malformed or uses Blosc features that encode_chunk() does not. The layout is
-/// ValueLayout::bit_planes only if `keeps_bit_planes`.
+/// Decompresses a frame of either codec into `storage`, which has the chunk's size.
+/// kCodecPaddingBytes must be readable after `frame` and writable after `storage`. Returns
+/// ErrorCode::data_loss for a malformed frame. The layout is ValueLayout::bit_planes only if
+/// `keeps_bit_planes`.
 [[nodiscard]] Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes,
                                                MutableByteSpan storage,
                                                bool keeps_bit_planes = false);

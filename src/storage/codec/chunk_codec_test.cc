@@ -2,7 +2,11 @@
 
 #include <blosc.h>
 
+#include <set>
+
 #include "base/simd_test_support.h"
+#include "storage/binary_encoding.h"
+#include "storage/codec/strip_decoder.h"
 #include "storage/synthetic_field.h"
 #include "storage/test_support.h"
 
@@ -16,9 +20,9 @@ std::vector<std::byte> make_padded_buffer(std::size_t size, std::string_view con
   return buffer;
 }
 
-std::string encode_values(const std::string& values, std::size_t element_bytes) {
+std::string encode_values(const std::string& values, DataType type, std::size_t row_length) {
   std::vector<std::byte> frame = make_padded_buffer(get_max_frame_bytes(values.size()));
-  frame.resize(encode_chunk(as_byte_span(values), element_bytes, frame.data()));
+  frame.resize(encode_chunk(as_byte_span(values), type, row_length, frame.data()));
   return std::string(as_string_view(frame));
 }
 
@@ -35,99 +39,152 @@ Result<std::string> decode_values(const std::string& frame, std::size_t element_
   return std::string(as_string_view(values));
 }
 
-std::string decode_with_libblosc(const std::string& frame, std::size_t chunk_bytes) {
-  std::string values(chunk_bytes, '\0');
-  EXPECT_EQ(blosc_decompress_ctx(frame.data(), values.data(), values.size(), 1),
-            std::ssize(values));
-  return values;
+/// Returns a frame of shard format 1.
+std::string encode_with_libblosc(const std::string& values, std::size_t element_bytes,
+                                 int shuffle = BLOSC_SHUFFLE) {
+  std::string frame(get_max_frame_bytes(values.size()), '\0');
+  frame.resize(blosc_compress_ctx(5, shuffle, element_bytes, values.size(), values.data(),
+                                  frame.data(), frame.size(), "lz4", 0, 1));
+  return frame;
 }
 
-/// Returns a mix of noise, runs and repeats, with lengths around the limits of the LZ4 fields.
-std::string draw_values(std::mt19937_64& random, std::size_t cell_count,
-                        std::size_t element_bytes) {
-  const std::int64_t max_length = std::int64_t{4} << random() % 9;
-  const std::uint64_t noise_mask = random() % 2 == 0 ? 0xff : 0x03;
-  const std::int64_t kind_count = draw_integer(random, 1, 5);
+struct RandomChunk {
+  DataType type;
+  std::size_t element_bytes;
+  std::int64_t row_length;
   std::string values;
-  while (values.size() < cell_count * element_bytes) {
-    const auto existing_count = static_cast<std::int64_t>(values.size() / element_bytes);
-    const std::int64_t kind = values.empty() ? 1 : draw_integer(random, 1, kind_count);
-    const std::int64_t max_distance = kind <= 2   ? 1
-                                      : kind == 3 ? existing_count
-                                                  : std::min<std::int64_t>(existing_count, 70);
-    const std::size_t distance = draw_integer(random, 1, max_distance) * element_bytes;
-    for (std::size_t count = draw_integer(random, 1, max_length) * element_bytes; count > 0;
-         --count) {
-      values.push_back(kind == 1 ? static_cast<char>(random() & noise_mask)
-                                 : values[values.size() - distance]);
+};
+
+/// Returns a field of random smoothness, amplitude and precision, with outliers and runs of fills.
+RandomChunk draw_chunk(std::mt19937_64& random, std::int64_t max_cell_count) {
+  constexpr std::array kTypes = {DataType::int8,   DataType::uint8,  DataType::int16,
+                                 DataType::uint16, DataType::int32,  DataType::float32,
+                                 DataType::int64,  DataType::float64};
+  const DataType type = kTypes[random() % kTypes.size()];
+  const std::size_t element_bytes = get_element_bytes(type);
+  const std::int64_t row_length =
+      draw_integer(random, 1, std::min<std::int64_t>(max_cell_count, 4 << random() % 15));
+  const std::int64_t cell_count = max_cell_count / row_length * row_length;
+  const std::uint64_t noise_mask = UINT64_MAX >> (63 - random() % (8 * element_bytes));
+  const std::uint64_t sign_bit = std::uint64_t{1} << (8 * element_bytes - 1);
+  const std::uint64_t fill = std::array{sign_bit, sign_bit - 1, UINT64_MAX, random()}[random() % 4];
+  const std::uint64_t order = random() % 3;
+  const std::uint64_t shift = random() % 4 == 0 ? random() % 8 : 0;
+  const std::uint64_t offset = random();
+  const std::uint64_t change_period = 1 << random() % 3 * 2;
+  const std::uint64_t fill_period = 2 << random() % 16;
+  const std::uint64_t outlier_period = 32 << random() % 16;
+  std::vector<std::uint64_t> row(row_length);
+  std::uint64_t difference = 0;
+  bool is_fill = false;
+  BinaryEncoder values;
+  for (std::int64_t index = 0; index < cell_count; ++index) {
+    const std::uint64_t noise =
+        random() & (random() % outlier_period == 0 ? UINT64_MAX : noise_mask);
+    std::uint64_t& value = row[index % row_length];
+    if (random() % change_period == 0) {
+      difference = noise + (order == 2 ? difference : 0);
+      value = difference + (order > 0 ? value : 0);
     }
+    is_fill = is_fill != (random() % fill_period == 0);
+    values.write_bits(is_fill ? fill : offset + (value << shift), element_bytes);
   }
-  return values.substr(0, cell_count * element_bytes);
+  return {type, element_bytes, row_length, values.take_bytes()};
 }
 
-std::size_t draw_cell_count(std::mt19937_64& random) {
-  const std::size_t count =
-      random() % 50 == 0 ? kMaxChunkCellCount : draw_integer(random, 1, 200 << random() % 6);
-  return random() % 2 == 0 ? round_up(count, 8) : count;
+IndexRange draw_subrange(std::mt19937_64& random, std::int64_t size) {
+  const std::int64_t begin = draw_integer(random, 0, size - 1);
+  return {begin, draw_integer(random, begin + 1, size)};
 }
 
-TEST(ChunkCodecTest, EveryInstructionSetWritesTheSameStandardFrameAndReadsItBack) {
+/// Expects that a random window of `frame` restores its cells of `values`, and changes no others.
+void check_random_window(std::mt19937_64& random, const std::string& frame,
+                         const std::string& values) {
+  const std::vector<std::byte> input = make_padded_buffer(frame.size(), frame);
+  const auto header = BinaryDecoder(input).read_number<strips::FrameHeader>();
+  const strips::Window window{draw_subrange(random, header.last_row + 1),
+                              draw_subrange(random, header.last_column + 1)};
+  const auto get_offset = [&](std::int64_t row) {
+    return (row * header.get_column_count() + window.columns.begin) * header.element_bytes;
+  };
+  std::string expected(values.size(), 'x');
+  std::vector<std::byte> cells(values.size(), std::byte{'x'});
+  for (std::int64_t row = window.rows.begin; row < window.rows.end; ++row) {
+    values.copy(&expected[get_offset(row)], window.columns.size() * header.element_bytes,
+                get_offset(row));
+  }
+  EXPECT_TRUE(strips::decode_window({input.data(), frame.size()}, window,
+                                    &cells[get_offset(window.rows.begin)],
+                                    header.get_column_count()));
+  EXPECT_TRUE(as_string_view(cells) == expected);
+}
+
+TEST(ChunkCodecTest, EveryInstructionSetWritesTheSameFrameAndReadsAnyWindowOfIt) {
   std::mt19937_64 random(1);
+  std::set<std::pair<strips::FrameKind, int>> frame_forms;
   for (int iteration = 0; iteration < 3000 && !HasFailure(); ++iteration) {
-    const std::size_t element_bytes = 1 << iteration % 4;
-    const std::string values = draw_values(random, draw_cell_count(random), element_bytes);
-    SCOPED_TRACE(fmt::format("iteration={} chunk_bytes={}", iteration, values.size()));
-    const std::string frame = encode_values(values, element_bytes);
-    EXPECT_LE(frame.size(), get_max_frame_bytes(values.size()));
-    EXPECT_TRUE(decode_with_libblosc(frame, values.size()) == values);
+    const RandomChunk chunk =
+        draw_chunk(random, iteration % 50 == 0 ? kMaxChunkCellCount
+                                               : draw_integer(random, 1, 200 << random() % 6));
+    SCOPED_TRACE(fmt::format("iteration={} chunk_bytes={}", iteration, chunk.values.size()));
+    const std::string frame = encode_values(chunk.values, chunk.type, chunk.row_length);
+    EXPECT_LE(frame.size(), get_max_frame_bytes(chunk.values.size()));
+    const auto header = BinaryDecoder(as_byte_span(frame)).read_number<strips::FrameHeader>();
+    frame_forms.emplace(header.kind, header.flags);
     for_each_simd_target([&] {
-      EXPECT_TRUE(encode_values(values, element_bytes) == frame);
-      EXPECT_TRUE(decode_values(frame, element_bytes, values.size()) == values);
+      EXPECT_TRUE(encode_values(chunk.values, chunk.type, chunk.row_length) == frame);
+      EXPECT_TRUE(decode_values(frame, chunk.element_bytes, chunk.values.size()) == chunk.values);
+      check_random_window(random, frame, chunk.values);
     });
   }
+  EXPECT_EQ(frame_forms.size(), 1 + 8 + 2U) << "raw, differences and levels, with all their flags";
 }
 
-TEST(ChunkCodecTest, CompressesConstantChunksOfEverySize) {
-  for (std::size_t size = 128; size <= kMaxChunkCellCount; size += size < 1024 ? 1 : size) {
-    const std::string values(size, 'x');
-    const std::string frame = encode_values(values, 1);
-    EXPECT_LT(frame.size(), 100 + size / 8) << "size=" << size;
-    EXPECT_EQ(decode_with_libblosc(frame, size), values);
+TEST(ChunkCodecTest, ReadsTheFramesOfFormat1) {
+  std::mt19937_64 random(3);
+  for (int iteration = 0; iteration < 400; ++iteration) {
+    RandomChunk chunk = draw_chunk(random, draw_integer(random, 1, 2048));
+    // The zeros make every chunk compressible.
+    chunk.values.resize(4096 * chunk.element_bytes);
+    const bool shuffles_bits = chunk.element_bytes == 1 && iteration % 2 == 0;
+    const std::string frame = encode_with_libblosc(
+        chunk.values, chunk.element_bytes, shuffles_bits ? BLOSC_BITSHUFFLE : BLOSC_SHUFFLE);
+    for_each_simd_target([&] {
+      EXPECT_TRUE(decode_values(frame, chunk.element_bytes, chunk.values.size()) == chunk.values);
+    });
+    EXPECT_THAT(decode_values(frame.substr(0, random() % frame.size()), chunk.element_bytes,
+                              chunk.values.size()),
+                FailsWith(ErrorCode::data_loss, "malformed"));
   }
 }
 
-TEST(ChunkCodecTest, CompressesSyntheticDataAboutAsWellAsLibblosc) {
+TEST(ChunkCodecTest, SyntheticDataAreMuchSmallerThanInFormat1) {
   std::string sst(60000, '\0');
   std::string quality_level(30000, '\0');
-  std::string reference_frame(get_max_frame_bytes(sst.size()), '\0');
-  double frame_bytes = 0;
-  double reference_bytes = 0;
+  std::size_t frame_bytes = 0;
+  std::size_t format_1_bytes = 0;
   for (std::int64_t row = 0; row < 1800; row += 100) {
     generate_synthetic_cells({1, 1800}, {{0, 1}, 0, {row, row + 100}, {1500, 1800}},
                              reinterpret_cast<std::int16_t*>(sst.data()),
                              reinterpret_cast<std::int8_t*>(quality_level.data()));
-    for (const std::string& values : {sst, quality_level}) {
-      const std::size_t element_bytes = values.size() / quality_level.size();
-      frame_bytes += encode_values(values, element_bytes).size();
-      reference_bytes +=
-          blosc_compress_ctx(5, BLOSC_SHUFFLE, element_bytes, values.size(), values.data(),
-                             reference_frame.data(), reference_frame.size(), "lz4", 0, 1);
-    }
+    frame_bytes += encode_values(sst, DataType::int16, 300).size() +
+                   encode_values(quality_level, DataType::int8, 300).size();
+    format_1_bytes +=
+        encode_with_libblosc(sst, 2).size() + encode_with_libblosc(quality_level, 1).size();
   }
-  EXPECT_LT(frame_bytes, 1.05 * reference_bytes);
+  EXPECT_GT(10 * format_1_bytes, 17 * frame_bytes);
 }
 
 TEST(ChunkCodecTest, RejectsOrDecodesChangedFramesWithinItsBuffers) {
   std::mt19937_64 random(2);
   int rejected_count = 0;
   for (int iteration = 0; iteration < 200; ++iteration) {
-    const std::size_t element_bytes = 1 << iteration % 2;
-    const std::string values = draw_values(random, 1000, element_bytes);
-    const std::string frame = encode_values(values, element_bytes);
+    const auto [type, element_bytes, row_length, values] = draw_chunk(random, 1000);
+    const std::string frame = encode_values(values, type, row_length);
     EXPECT_THAT(
         decode_values(frame.substr(0, random() % frame.size()), element_bytes, values.size()),
-        FailsWith(ErrorCode::data_loss, "malformed Blosc frame"));
-    for (std::size_t offset = kFrameHeaderBytes; offset < frame.size(); offset += 3) {
+        FailsWith(ErrorCode::data_loss, "malformed frame"));
+    for (std::size_t offset = 0; offset < frame.size(); offset += 1 + offset / 32) {
       std::string changed = frame;
       changed[offset] = static_cast<char>(offset % 2 == 0 ? 0xff : random());
       rejected_count += decode_values(changed, element_bytes, values.size()) ? 0 : 1;

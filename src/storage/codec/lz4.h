@@ -5,9 +5,8 @@
 
 #include "base/bytes.h"
 
-// An encoder and a decoder of the LZ4 block format, designed for each other: a typical sequence
-// decodes with two fixed-width copies and no unpredictable branch. journal/chunk-codec.md has the
-// measurements.
+// A decoder of the LZ4 block format. A typical sequence of shard format 1 decodes with two
+// fixed-width copies and no unpredictable branch. journal/chunk-codec.md has the measurements.
 
 namespace nearcut {
 
@@ -25,11 +24,6 @@ inline constexpr std::size_t kContinuedExtension = 255;
 /// The decoder copies this many bytes of each match before it tests the length.
 inline constexpr std::size_t kMatchCopyBytes = 64;
 inline constexpr std::size_t kMaxBlockBytes = 65536;
-
-/// Compresses at most kMaxBlockBytes. Returns the compressed size, or nothing if `output` is too
-/// small. kCodecPaddingBytes must be initialized before and after `input`, and writable after
-/// `output`. The result does not depend on the instruction set.
-[[nodiscard]] std::optional<std::size_t> compress_block(ByteSpan input, MutableByteSpan output);
 
 /// Returns false unless `input` is an LZ4 block of exactly the size of `output`.
 /// kCodecPaddingBytes must be readable after `input` and writable after `output`.

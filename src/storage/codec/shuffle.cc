@@ -34,28 +34,6 @@ HWY_INLINE std::uint64_t transpose_bits(std::uint64_t matrix) {
   return matrix;
 }
 
-template <typename T>
-void split_typed_values(const T* values, std::size_t count, std::uint8_t* planes) {
-  const hn::ScalableTag<T> tag;
-  const hn::Rebind<std::uint8_t, decltype(tag)> byte_tag;
-  for (int shift = 0; shift < int{sizeof(T)} * kBitsPerByte;
-       shift += kBitsPerByte, planes += count) {
-    std::size_t index = 0;
-    for (; index + hn::Lanes(tag) <= count; index += hn::Lanes(tag)) {
-      hn::StoreU(
-          hn::TruncateTo(byte_tag, hn::ShiftRightSame(hn::LoadU(tag, values + index), shift)),
-          byte_tag, planes + index);
-    }
-    for (; index < count; ++index) {
-      planes[index] = values[index] >> shift;
-    }
-  }
-}
-
-void split_typed_values(const std::uint8_t* values, std::size_t count, std::uint8_t* planes) {
-  std::memcpy(planes, values, count);
-}
-
 #if HWY_TARGET != HWY_SCALAR && !HWY_HAVE_SCALABLE
 using WordTag = hn::Repartition<std::uint32_t, ByteTag>;
 using VectorGroup = hn::Vec<WordTag>[kBitsPerByte];
@@ -123,34 +101,6 @@ HWY_INLINE void merge_bit_vectors(const std::uint8_t* planes, std::size_t plane_
 
 }  // namespace
 
-void split_byte_planes(ByteSpan values, std::size_t element_bytes, std::uint8_t* planes) {
-  visit_element_size(element_bytes, [&]<typename T>(T) {
-    split_typed_values(reinterpret_cast<const T*>(values.data()), values.size() / sizeof(T),
-                       planes);
-  });
-}
-
-void split_bit_planes(const std::uint8_t* values, std::size_t count, std::uint8_t* planes) {
-  const ByteTag tag;
-  std::size_t index = 0;
-  for (; kHasVectors && index + hn::Lanes(tag) <= count; index += hn::Lanes(tag)) {
-    const auto vector = hn::LoadU(tag, values + index);
-#pragma GCC unroll 8
-    for (int bit = 0; bit < kBitsPerByte; ++bit) {
-      hn::StoreMaskBits(tag, hn::TestBit(vector, hn::Set(tag, 1 << bit)),
-                        planes + bit * (count / kBitsPerByte) + index / kBitsPerByte);
-    }
-  }
-  for (; index < count; index += kBitsPerByte) {
-    std::uint64_t matrix = 0;
-    std::memcpy(&matrix, values + index, sizeof(matrix));
-    matrix = transpose_bits(matrix);
-    for (int bit = 0; bit < kBitsPerByte; ++bit) {
-      planes[(bit * count + index) / kBitsPerByte] = matrix >> bit * kBitsPerByte;
-    }
-  }
-}
-
 void merge_bit_planes(const std::uint8_t* planes, std::size_t count, std::uint8_t* values) {
   const std::size_t plane_bytes = count / kBitsPerByte;
 #if HWY_TARGET != HWY_SCALAR && !HWY_HAVE_SCALABLE
@@ -177,16 +127,6 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace nearcut {
-
-void shuffle_bytes(ByteSpan values, std::size_t element_bytes, std::byte* planes) {
-  NEARCUT_DISPATCH(split_byte_planes)(values, element_bytes,
-                                      reinterpret_cast<std::uint8_t*>(planes));
-}
-
-void shuffle_bits(ByteSpan values, std::byte* planes) {
-  NEARCUT_DISPATCH(split_bit_planes)(reinterpret_cast<const std::uint8_t*>(values.data()),
-                                     values.size(), reinterpret_cast<std::uint8_t*>(planes));
-}
 
 void unshuffle_bits(ByteSpan planes, std::byte* values) {
   NEARCUT_DISPATCH(merge_bit_planes)(reinterpret_cast<const std::uint8_t*>(planes.data()),

@@ -1,0 +1,113 @@
+"""Decodes the chunks of stored shards. docs/chunk-codec.md specifies the format."""
+
+import struct
+
+import numpy as np
+
+_RAW, _DIFFERENCES, _LEVELS = 16, 17, 18
+_HAS_FILL, _OMITS_ZEROS, _IS_SECOND_ORDER = 1, 2, 4
+_STRIP_WIDTH = 32
+_GROUP_SIZE = 32
+_MAX_DENSE_BYTES = 8
+_HEADER = struct.Struct("<BBHHBB")
+
+
+def _unpack_bits(array: np.ndarray) -> np.ndarray:
+    return np.unpackbits(array, axis=-1, bitorder="little").view(bool)
+
+
+class _FrameReader:
+    """Reads the parts of one frame in order. Arrays of cells have the axes strip, row, column."""
+
+    def __init__(self, frame: bytes) -> None:
+        self._remaining = np.frombuffer(frame, np.uint8)
+        self._kind, element_bytes, last_row, last_column, self._flags, self._bit_count = (
+            _HEADER.unpack(self._read_bytes(_HEADER.size).tobytes())
+        )
+        if self._kind not in (_RAW, _DIFFERENCES, _LEVELS) or element_bytes not in (1, 2, 4, 8):
+            raise ValueError(f"unknown frame: kind={self._kind} element_bytes={element_bytes}")
+        self._data_type = np.dtype(f"<u{element_bytes}")
+        self._row_count, self._column_count = last_row + 1, last_column + 1
+        self._shape = (last_column // _STRIP_WIDTH + 1, self._row_count, _STRIP_WIDTH)
+
+    def read_cells(self) -> bytes:
+        if self._kind == _RAW:
+            return self._read_elements(self._row_count * self._column_count).tobytes()
+        if self._flags & _HAS_FILL:
+            fill, validity = self._read_elements(1), self._read_bitmap()
+        else:
+            fill = np.zeros(1, self._data_type)
+            columns = np.arange(self._shape[0] * _STRIP_WIDTH).reshape(-1, 1, _STRIP_WIDTH)
+            validity = np.broadcast_to(columns < self._column_count, self._shape)
+        values = self._read_levels() if self._kind == _LEVELS else self._read_differences(validity)
+        rows = np.where(validity, values, fill).transpose(1, 0, 2).reshape(self._row_count, -1)
+        return rows[:, : self._column_count].astype(self._data_type).tobytes()
+
+    def _read_bytes(self, count: int) -> np.ndarray:
+        if count > len(self._remaining):
+            raise ValueError(f"truncated frame: {len(self._remaining)} of {count} bytes remain")
+        array, self._remaining = self._remaining[:count], self._remaining[count:]
+        return array
+
+    def _read_elements(self, count: int) -> np.ndarray:
+        return self._read_bytes(count * self._data_type.itemsize).view(self._data_type)
+
+    def _read_sparse_bytes(self, count: int) -> np.ndarray:
+        flag_count = (count + 7) // 8
+        read_flags = self._read_bytes if flag_count <= _MAX_DENSE_BYTES else self._read_sparse_bytes
+        is_stored = _unpack_bits(read_flags(flag_count))[:count]
+        array = np.zeros(count, np.uint8)
+        array[is_stored] = self._read_bytes(int(is_stored.sum()))
+        return array
+
+    def _read_sparse_bits(self) -> np.ndarray:
+        byte_count = int(np.prod(self._shape)) // 8
+        return _unpack_bits(self._read_sparse_bytes(byte_count)).reshape(self._shape)
+
+    def _read_bitmap(self) -> np.ndarray:
+        return np.logical_xor.accumulate(self._read_sparse_bits(), axis=1)
+
+    def _read_levels(self) -> np.ndarray:
+        minimum = self._read_elements(1)
+        gray = np.zeros(self._shape, np.uint8)
+        for plane in range(self._bit_count):
+            gray |= self._read_bitmap().astype(np.uint8) << plane
+        return minimum + (gray ^ gray >> 1 ^ gray >> 2)
+
+    def _read_residuals(self) -> np.ndarray:
+        group_count, min_parameter = struct.unpack("<HB", self._read_bytes(3).tobytes())
+        nibbles = self._read_bytes((group_count + 1) // 2).astype(np.int64)
+        parameters = min_parameter + np.stack([nibbles & 15, nibbles >> 4], 1).ravel()[:group_count]
+        sizes = parameters * _GROUP_SIZE // 8
+        offsets = np.cumsum(sizes) - sizes
+        remainders = self._read_bytes(int(sizes.sum()))
+        quotients = np.diff(np.flatnonzero(_unpack_bits(self._remaining))) - 1
+        codes = quotients.astype(np.uint64).reshape(group_count, _GROUP_SIZE)
+        for parameter in np.unique(parameters).tolist():
+            groups = parameters == parameter
+            stored = remainders[offsets[groups, None] + np.arange(parameter * _GROUP_SIZE // 8)]
+            plane_count, bit_count = divmod(parameter, 8)
+            packed, planes = np.split(stored, [bit_count * _GROUP_SIZE // 8], axis=1)
+            bits = _unpack_bits(packed)
+            joined = codes[groups]
+            for bit in reversed(range(bit_count)):
+                joined = joined << 1 | bits[:, bit::bit_count]
+            for plane in range(plane_count):
+                joined = joined << 8 | planes[:, plane * _GROUP_SIZE : (plane + 1) * _GROUP_SIZE]
+            codes[groups] = joined
+        return (codes >> 1 ^ -(codes & 1)).ravel()
+
+    def _read_differences(self, validity: np.ndarray) -> np.ndarray:
+        presence = self._read_sparse_bits() if self._flags & _OMITS_ZEROS else validity
+        bases = self._read_elements(self._shape[0])
+        differences = np.zeros(self._shape, np.uint64)
+        differences[presence] = self._read_residuals()[: presence.sum()]
+        if self._flags & _IS_SECOND_ORDER:
+            sums = differences.reshape(len(bases), -1).cumsum(axis=1)
+            differences[presence] = sums.reshape(self._shape)[presence]
+        return bases[:, None, None] + (differences << self._bit_count).cumsum(axis=1)
+
+
+def decode_chunk(frame: bytes) -> bytes:
+    """Returns the little-endian, row-major cells of a frame of the strip codec."""
+    return _FrameReader(frame).read_cells()

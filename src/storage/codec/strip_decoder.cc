@@ -1,0 +1,325 @@
+#include "storage/codec/strip_decoder.h"
+
+#include "base/simd_target.h"
+#include "storage/codec/chunk_values.h"
+#include "storage/codec/strip_streams.h"
+
+#ifdef __x86_64__
+#include "storage/codec/strip_kernels_x86.h"
+#endif
+
+namespace nearcut::strips {
+namespace {
+
+/// The destination of the cells of a window.
+template <typename T>
+class WindowWriter {
+ public:
+  static constexpr std::size_t kMaxRowCount =
+      ResidualReader<PortableKernels, Residual<T>>::kMaxReadCount / kStripWidth;
+
+  WindowWriter(const Window& window, T* destination, std::size_t row_stride)
+      : window_(window), destination_(destination), row_stride_(row_stride) {}
+
+  /// Calls write_rows(destination, row_stride), which writes `row_count` whole rows of `strip`,
+  /// and keeps their cells in the window. The rows lie either before or within those of the window.
+  template <typename Function>
+  void write_strip(std::size_t strip, std::int64_t first_row, std::size_t row_count,
+                   const Function& write_rows) {
+    const auto first_column = static_cast<std::int64_t>(strip * kStripWidth);
+    const IndexRange columns =
+        intersect_ranges(window_.columns, {first_column, first_column + std::int64_t{kStripWidth}});
+    const std::size_t row_stride = row_stride_;
+    T* cells = first_row < window_.rows.begin
+                   ? nullptr
+                   : destination_ + (first_row - window_.rows.begin) * row_stride +
+                         (columns.begin - window_.columns.begin);
+    const bool is_whole = cells != nullptr && columns.size() == kStripWidth;
+    write_rows(is_whole ? cells : whole_rows_, is_whole ? row_stride : kStripWidth);
+    if (!is_whole && cells != nullptr) {
+      const T* source = whole_rows_ + (columns.begin - first_column);
+      for (std::size_t row = 0; row < row_count; ++row) {
+        PortableKernels::copy_partial_row(source + row * kStripWidth, columns.size(),
+                                          cells + row * row_stride);
+      }
+    }
+  }
+
+ private:
+  const Window window_;
+  T* const destination_;
+  const std::size_t row_stride_;
+  alignas(64) T whole_rows_[kMaxRowCount * kStripWidth];
+};
+
+/// Consumes the fill value and the validity bitmap, if the frame has them.
+template <typename Kernels, typename T>
+bool read_validity(BinaryDecoder& body, const FrameHeader& header, std::size_t first_strip,
+                   std::size_t end_strip, T& fill, Bitmap& validity) {
+  if (header.has_flag(kHasFill)) {
+    fill = body.read_number<T>();
+    return read_bitmap<Kernels>(body, header, first_strip, end_strip, validity);
+  }
+  for (std::size_t strip = first_strip; strip < end_strip; ++strip) {
+    std::fill_n(validity.words + strip * header.get_row_count(), header.get_row_count(),
+                header.get_column_mask(strip));
+  }
+  return true;
+}
+
+template <typename Kernels, typename T>
+bool decode_differences(BinaryDecoder body, const FrameHeader header, const Window& window,
+                        WindowWriter<T>& writer) {
+  using R = Residual<T>;
+  const std::size_t first_strip = window.get_first_strip();
+  const std::size_t end_strip = window.get_end_strip();
+  T fill = 0;
+  Bitmap validity;
+  Bitmap changes;
+  if (!read_validity<Kernels>(body, header, 0, end_strip, fill, validity) ||
+      (header.has_flag(kOmitsZeros) &&
+       !read_sparse_words<Kernels>(body, header, 0, end_strip, changes))) {
+    return false;
+  }
+  const Word* presence = header.has_flag(kOmitsZeros) ? changes.words : validity.words;
+  const std::uint8_t* strip_bases = read_array(body, header.get_strip_count() * sizeof(T));
+  ResidualReader<Kernels, R> reader;
+  if (!reader.open_streams(body)) {
+    return false;
+  }
+  // The words of `presence` before `word_index` have `residual_index` set bits.
+  std::size_t word_index = 0;
+  std::size_t residual_index = 0;
+  for (std::size_t strip = first_strip; strip < end_strip; ++strip) {
+    const std::size_t first_word = strip * header.get_row_count();
+    residual_index +=
+        count_set_bits(presence + word_index, (first_word - word_index) * sizeof(Word));
+    word_index = first_word;
+    alignas(64) R predictions[kStripWidth];
+    std::fill_n(predictions, kStripWidth, load_unaligned<T>(strip_bases + strip * sizeof(T)));
+    R last_difference = 0;
+    for (std::int64_t row = 0; row < window.rows.end;) {
+      const std::size_t row_count = std::min<std::size_t>(
+          WindowWriter<T>::kMaxRowCount,
+          (row < window.rows.begin ? window.rows.begin : window.rows.end) - row);
+      const std::size_t count = count_set_bits(presence + word_index, row_count * sizeof(Word));
+      R* residuals = reader.read_residuals(residual_index, count);
+      if (residuals == nullptr) {
+        return false;
+      }
+      if (header.has_flag(kIsSecondOrder) && count > 0) {
+        Kernels::accumulate_residuals(residuals, count, last_difference);
+        last_difference = residuals[count - 1];
+      }
+      if (header.bit_count > 0) {
+#pragma omp simd
+        for (std::size_t index = 0; index < count; ++index) {
+          residuals[index] <<= header.bit_count;
+        }
+      }
+      const DifferenceRows<T> rows{presence + word_index,
+                                   validity.words + word_index,
+                                   row_count,
+                                   residuals,
+                                   predictions,
+                                   fill};
+      writer.write_strip(strip, row, row_count, [&](T* destination, std::size_t row_stride) {
+        Kernels::write_rows(rows, destination, row_stride);
+      });
+      row += static_cast<std::int64_t>(row_count);
+      word_index += row_count;
+      residual_index += count;
+    }
+  }
+  return true;
+}
+
+/// The bitmaps of a frame of FrameKind::levels, in the strips of a window.
+struct LevelPlanes {
+  std::uint8_t fill = 0;
+  std::uint8_t minimum = 0;
+  Bitmap validity;
+  Bitmap gray_planes[kMaxPlaneCount];
+
+  template <typename Kernels>
+  bool read_planes(BinaryDecoder body, const FrameHeader& header, const Window& window) {
+    const std::size_t first_strip = window.get_first_strip();
+    const std::size_t end_strip = window.get_end_strip();
+    bool is_valid = read_validity<Kernels>(body, header, first_strip, end_strip, fill, validity);
+    minimum = body.read_number<std::uint8_t>();
+    for (int plane = 0; plane < kMaxPlaneCount && is_valid; ++plane) {
+      if (plane < header.bit_count) {
+        is_valid = read_bitmap<Kernels>(body, header, first_strip, end_strip, gray_planes[plane]);
+      } else {
+        std::fill_n(gray_planes[plane].words + first_strip * header.get_row_count(),
+                    window.get_strip_count() * header.get_row_count(), 0);
+      }
+    }
+    return !body.is_truncated();
+  }
+
+  [[nodiscard]] LevelRows get_rows(std::size_t first_word, std::size_t row_count) const {
+    return {validity.words + first_word,
+            {gray_planes[0].words + first_word, gray_planes[1].words + first_word,
+             gray_planes[2].words + first_word},
+            row_count,
+            minimum,
+            fill};
+  }
+};
+
+template <typename Kernels>
+bool decode_levels(BinaryDecoder body, const FrameHeader header, const Window& window,
+                   WindowWriter<std::uint8_t>& writer) {
+  constexpr std::int64_t kMaxRowCount = WindowWriter<std::uint8_t>::kMaxRowCount;
+  LevelPlanes planes;
+  if (!planes.read_planes<Kernels>(body, header, window)) {
+    return false;
+  }
+  for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
+    for (std::int64_t row = window.rows.begin; row < window.rows.end; row += kMaxRowCount) {
+      const LevelRows rows = planes.get_rows(strip * header.get_row_count() + row,
+                                             std::min(kMaxRowCount, window.rows.end - row));
+      writer.write_strip(strip, row, rows.row_count, [&](auto* destination, std::size_t stride) {
+        Kernels::write_levels(rows, destination, stride);
+      });
+    }
+  }
+  return true;
+}
+
+template <typename Kernels>
+bool select_level_words(BinaryDecoder body, const FrameHeader header, const Window window,
+                        const std::bitset<256>& selected_bytes, Word* destination) {
+  LevelPlanes planes;
+  if (!planes.read_planes<Kernels>(body, header, window)) {
+    return false;
+  }
+  Word is_selected[1 << kMaxPlaneCount];
+  for (unsigned level = 0; level < std::size(is_selected); ++level) {
+    is_selected[level ^ level >> 1] = selected_bytes[(planes.minimum + level) % 256] ? ~Word{0} : 0;
+  }
+  const Word is_fill_selected = selected_bytes[planes.fill] ? ~Word{0} : 0;
+  const auto choose_bits = [](Word condition, Word if_clear, Word if_set) {
+    return if_clear ^ (condition & (if_clear ^ if_set));
+  };
+  const std::size_t row_count = header.get_row_count();
+  const std::size_t strip_count = window.get_strip_count();
+  const LevelRows rows = planes.get_rows(window.get_first_strip() * row_count, 0);
+  Word* const words = planes.validity.words + window.get_first_strip() * row_count;
+#pragma omp simd
+  for (std::size_t index = 0; index < strip_count * row_count; ++index) {
+    const Word low = rows.gray_planes[0][index];
+    const Word middle = rows.gray_planes[1][index];
+    const Word lower_codes = choose_bits(middle, choose_bits(low, is_selected[0], is_selected[1]),
+                                         choose_bits(low, is_selected[2], is_selected[3]));
+    const Word upper_codes = choose_bits(middle, choose_bits(low, is_selected[4], is_selected[5]),
+                                         choose_bits(low, is_selected[6], is_selected[7]));
+    words[index] = choose_bits(words[index], is_fill_selected,
+                               choose_bits(rows.gray_planes[2][index], lower_codes, upper_codes));
+  }
+  for (std::size_t strip = 0; strip < strip_count; ++strip) {
+    const Word* source = words + strip * row_count + window.rows.begin;
+    const std::size_t selected_row_count = window.rows.size();
+#pragma GCC unroll 4
+    for (std::size_t row = 0; row < selected_row_count; ++row) {
+      destination[row * strip_count + strip] = source[row];
+    }
+  }
+  return true;
+}
+
+// `flatten` compiles all that `function` calls for the instruction set of its kernels.
+#ifdef __x86_64__
+template <typename Function>
+[[NEARCUT_AVX2, gnu::flatten]] bool call_with_avx2(const Function& function) {
+  return function(Avx2Kernels());
+}
+
+template <typename Function>
+[[NEARCUT_AVX512_VBMI2, gnu::flatten]] bool call_with_avx512(const Function& function) {
+  return function(Avx512Kernels());
+}
+#endif
+
+template <typename Function>
+[[gnu::noinline]] bool call_with_portable_kernels(const Function& function) {
+  return function(PortableKernels());
+}
+
+template <typename Function>
+bool call_with_kernels(const Function& function) {
+#ifdef __x86_64__
+  if (get_simd_target() == SimdTarget::avx512 && Avx512Kernels::is_supported()) {
+    return call_with_avx512(function);
+  }
+  if (get_simd_target() != SimdTarget::scalar) {
+    return call_with_avx2(function);
+  }
+#endif
+  return call_with_portable_kernels(function);
+}
+
+template <typename T>
+bool decode_typed_window(BinaryDecoder body, const FrameHeader& header, const Window& window,
+                         T* destination, std::size_t row_stride) {
+  if (header.kind == FrameKind::raw) {
+    const std::uint8_t* cells = read_array(body, header.get_cell_count() * sizeof(T));
+    for (std::int64_t row = 0; row < window.rows.size() && !body.is_truncated(); ++row) {
+      const std::size_t index =
+          (window.rows.begin + row) * header.get_column_count() + window.columns.begin;
+      std::memcpy(destination + row * row_stride, cells + index * sizeof(T),
+                  window.columns.size() * sizeof(T));
+    }
+    return !body.is_truncated();
+  }
+  WindowWriter<T> writer(window, destination, row_stride);
+  if constexpr (sizeof(T) == 1) {
+    if (header.kind == FrameKind::levels) {
+      return call_with_kernels([&]<typename Kernels>(Kernels) {
+        return decode_levels<Kernels>(body, header, window, writer);
+      });
+    }
+  }
+  return call_with_kernels([&]<typename Kernels>(Kernels) {
+    return decode_differences<Kernels>(body, header, window, writer);
+  });
+}
+
+}  // namespace
+
+std::optional<FrameHeader> read_header(ByteSpan frame) {
+  const auto header = BinaryDecoder(frame).read_number<FrameHeader>();
+  const bool has_valid_kind =
+      header.kind == FrameKind::raw ||
+      (header.kind == FrameKind::differences && header.bit_count < 8 * header.element_bytes) ||
+      (header.kind == FrameKind::levels && header.element_bytes == 1 &&
+       header.bit_count <= kMaxPlaneCount);
+  const bool is_valid = has_valid_kind && header.get_word_count() <= kMaxWordCount &&
+                        header.flags <= (kHasFill | kOmitsZeros | kIsSecondOrder) &&
+                        std::has_single_bit(header.element_bytes) && header.element_bytes <= 8;
+  return is_valid ? std::optional(header) : std::nullopt;
+}
+
+bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
+                   std::size_t row_stride) {
+  BinaryDecoder body(frame);
+  const auto header = body.read_number<FrameHeader>();
+  bool is_valid = false;
+  visit_element_size(header.element_bytes, [&]<typename T>(T) {
+    is_valid =
+        decode_typed_window(body, header, window, reinterpret_cast<T*>(destination), row_stride);
+  });
+  return is_valid;
+}
+
+bool select_levels(ByteSpan frame, const Window& window, const std::bitset<256>& selected_bytes,
+                   Word* destination) {
+  BinaryDecoder body(frame);
+  const auto header = body.read_number<FrameHeader>();
+  return call_with_kernels([&]<typename Kernels>(Kernels) {
+    return select_level_words<Kernels>(body, header, window, selected_bytes, destination);
+  });
+}
+
+}  // namespace nearcut::strips

@@ -1,0 +1,565 @@
+// Implements encode_chunk().
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "base/simd_target.h"
+#include "storage/codec/chunk_codec.h"
+#include "storage/codec/strip_format.h"
+#include "stream/block_pool.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "storage/codec/strip_encoder.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace nearcut::strips::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+using Bytes = std::vector<std::uint8_t>;
+using Words = std::vector<Word>;
+template <typename T>
+using StripTag = hn::CappedTag<T, kStripWidth>;
+
+template <typename Tag>
+HWY_INLINE Word get_mask_bits(Tag tag, hn::Mask<Tag> mask) {
+  std::uint64_t bits = 0;
+  hn::StoreMaskBits(tag, mask, reinterpret_cast<std::uint8_t*>(&bits));
+  return static_cast<Word>(bits);
+}
+
+void append_bytes(const void* data, std::size_t size, Bytes& output) {
+  const auto* bytes = static_cast<const std::uint8_t*>(data);
+  output.insert(output.end(), bytes, bytes + size);
+}
+
+/// Appends the flags of the non-zero `bytes`, in the same form unless they are few, and then those
+/// bytes.
+void append_sparse_bytes(Bytes bytes, Bytes& output) {
+  const std::size_t size = bytes.size();
+  bytes.resize(round_up(size, kStripWidth));
+  Bytes flags(bytes.size() / 8);
+  std::uint8_t* const data = bytes.data();
+  std::size_t kept_count = 0;
+  const StripTag<std::uint8_t> tag;
+  for (std::size_t offset = 0; offset < size; offset += kStripWidth) {
+    Word bits = 0;
+    for (std::size_t x = 0; x < kStripWidth; x += hn::Lanes(tag)) {
+      bits |= get_mask_bits(tag, hn::Ne(hn::LoadU(tag, data + offset + x), hn::Zero(tag))) << x;
+    }
+    std::memcpy(&flags[offset / 8], &bits, sizeof(bits));
+    for (; bits != 0; bits &= bits - 1) {
+      data[kept_count++] = data[offset + std::countr_zero(bits)];
+    }
+  }
+  flags.resize(divide_rounding_up(size, 8));
+  if (flags.size() <= kMaxDenseBytes) {
+    append_bytes(flags.data(), flags.size(), output);
+  } else {
+    append_sparse_bytes(std::move(flags), output);
+  }
+  append_bytes(data, kept_count, output);
+}
+
+void append_bitmap(const Words& words, std::size_t row_count, Bytes& output) {
+  Bytes bytes(words.size() * sizeof(Word));
+  auto* changes = reinterpret_cast<Word*>(bytes.data());
+  const std::size_t word_count = words.size();
+#pragma omp simd
+  for (std::size_t index = 1; index < word_count; ++index) {
+    changes[index] = words[index] ^ words[index - 1];
+  }
+  for (std::size_t index = 0; index < word_count; index += row_count) {
+    changes[index] = words[index];
+  }
+  append_sparse_bytes(std::move(bytes), output);
+}
+
+/// The Rice code of a sequence of residuals.
+template <typename T>
+class RiceCode {
+ public:
+  /// `residuals` are whole groups, and must outlive this object.
+  explicit RiceCode(std::span<const T> residuals)
+      : residuals_(residuals), parameters_(residuals.size() / kGroupSize) {
+    for (std::size_t group = 0; group < parameters_.size(); ++group) {
+      parameters_[group] = choose_parameter(get_codes(group));
+    }
+    if (!parameters_.empty()) {
+      min_parameter_ = std::max(std::ranges::max(parameters_) - kMaxParameterOffset, 0);
+    }
+    for (std::size_t group = 0; group < parameters_.size(); ++group) {
+      const int parameter = parameters_[group] = std::max(parameters_[group], min_parameter_);
+      const Group codes = get_codes(group);
+      T quotient_sum = 0;
+      for (std::size_t index = 0; index < kGroupSize; ++index) {
+        quotient_sum += codes[index] >> parameter;
+      }
+      quotient_bits_ += kGroupSize + quotient_sum;
+      remainder_bytes_ += parameter * kGroupSize / 8;
+    }
+  }
+
+  [[nodiscard]] std::size_t get_byte_count() const {
+    return 3 + (parameters_.size() + 1) / 2 + remainder_bytes_ + (quotient_bits_ + 7) / 8;
+  }
+
+  /// Writes get_byte_count() bytes, and may overwrite 16 more.
+  void write_streams(std::uint8_t* output) const {
+    const auto group_count = static_cast<std::uint16_t>(parameters_.size());
+    std::memcpy(output, &group_count, sizeof(group_count));
+    output += sizeof(group_count);
+    *output++ = min_parameter_;
+    for (std::size_t group = 0; group < group_count; group += 2) {
+      const int next = group + 1 < group_count ? parameters_[group + 1] - min_parameter_ : 0;
+      *output++ = (parameters_[group] - min_parameter_) | next << 4;
+    }
+    std::uint8_t* quotients = output + remainder_bytes_;
+    std::uint64_t word = 1;
+    std::size_t stop_bit = 0;
+    for (std::size_t group = 0; group < group_count; ++group) {
+      const Group codes = get_codes(group);
+      const int parameter = parameters_[group];
+      write_remainders(codes, parameter, output);
+      output += parameter * kGroupSize / 8;
+    }
+    for (std::size_t group = 0; group < group_count; ++group) {
+      const Group codes = get_codes(group);
+      const int parameter = parameters_[group];
+#pragma GCC unroll 32
+      for (std::size_t index = 0; index < kGroupSize; ++index) {
+        stop_bit += (codes[index] >> parameter) + 1;
+        for (; HWY_UNLIKELY(stop_bit >= 64); stop_bit -= 64, quotients += 8, word = 0) {
+          std::memcpy(quotients, &word, sizeof(word));
+        }
+        word |= std::uint64_t{1} << stop_bit;
+        // Regular flushes make the branch above predictable.
+        if (index % 16 == 15) {
+          std::memcpy(quotients, &word, sizeof(word));
+          quotients += stop_bit / 8;
+          word >>= stop_bit / 8 * 8;
+          stop_bit %= 8;
+        }
+      }
+    }
+    std::memcpy(quotients, &word, sizeof(word));
+  }
+
+ private:
+  using Group = std::array<T, kGroupSize>;
+
+  /// Returns the zigzag codes of a group.
+  [[nodiscard]] HWY_INLINE Group get_codes(std::size_t group) const {
+    const T* residuals = &residuals_[group * kGroupSize];
+    Group codes;
+#pragma omp simd
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      const T doubled = residuals[index] + residuals[index];
+      codes[index] =
+          doubled ^ (static_cast<std::make_signed_t<T>>(residuals[index]) < 0 ? ~T{0} : 0);
+    }
+    return codes;
+  }
+
+  /// Returns the least parameter that leaves quotients with a mean of about 1.5, above which one
+  /// more bit per remainder pays. Their sum is then below 256, which the decoder requires of each.
+  HWY_INLINE static int choose_parameter(const Group& codes) {
+    constexpr std::uint64_t kMaxScaledSum = 66;
+    // The sum of 64-bit codes could overflow, so it omits their low bits where that matters.
+    int omitted_bits = 0;
+    if constexpr (sizeof(T) == 8) {
+      omitted_bits = std::ranges::max(codes) >> 56 != 0 ? 8 : 0;
+    }
+    std::conditional_t<sizeof(T) <= 2, std::uint32_t, std::uint64_t> sum = 0;
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      sum += codes[index] >> omitted_bits;
+    }
+    return omitted_bits + static_cast<int>(std::bit_width((sum + kGroupSize / 2) / kMaxScaledSum));
+  }
+
+  HWY_INLINE static void write_remainders(const Group& codes, int parameter, std::uint8_t* output) {
+    const int bit_count = parameter % 8;
+    int shift = parameter - bit_count;
+    std::uint8_t high_bits[kGroupSize];
+#pragma omp simd
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      high_bits[index] = codes[index] >> shift & ((1 << bit_count) - 1);
+    }
+    for (std::size_t index = 0; index < kGroupSize; index += 8, output += bit_count) {
+      std::uint64_t bits = 0;
+      std::memcpy(&bits, high_bits + index, sizeof(bits));
+      bits = (bits & 0x00ff00ff00ff00ff) | (bits & 0xff00ff00ff00ff00) >> (8 - bit_count);
+      bits = (bits & 0x0000ffff0000ffff) | (bits & 0xffff0000ffff0000) >> 2 * (8 - bit_count);
+      bits = (bits & 0x00000000ffffffff) | (bits & 0xffffffff00000000) >> 4 * (8 - bit_count);
+      std::memcpy(output, &bits, sizeof(bits));
+    }
+    for (shift -= 8; shift >= 0; shift -= 8, output += kGroupSize) {
+#pragma omp simd
+      for (std::size_t index = 0; index < kGroupSize; ++index) {
+        output[index] = codes[index] >> shift;
+      }
+    }
+  }
+
+  std::span<const T> residuals_;
+  Bytes parameters_;
+  std::uint8_t min_parameter_ = 0;
+  std::size_t remainder_bytes_ = 0;
+  /// The quotients start with a set bit.
+  std::size_t quotient_bits_ = 1;
+};
+
+/// Encodes one chunk, whose elements it treats as unsigned integers of type T.
+template <typename T>
+class FrameEncoder {
+ public:
+  FrameEncoder(const T* values, const FrameHeader& header, std::uint8_t* frame)
+      : values_(values),
+        cell_count_(header.get_cell_count()),
+        header_(header),
+        frame_(frame),
+        frame_bytes_(sizeof(header) + cell_count_ * sizeof(T)) {}
+
+  std::size_t encode_values(bool is_signed, bool is_float) {
+    const std::size_t raw_frame_bytes = frame_bytes_;
+    const T sign_bit = is_signed ? T{1} << (8 * sizeof(T) - 1) : 0;
+    const auto [minimum, maximum] = find_extremes(sign_bit, std::nullopt);
+    if (!encode_few_levels(sign_bit, minimum, maximum)) {
+      // As unsigned integers, the extremes of floats are zero and the most negative number.
+      const auto [zero, lowest] =
+          is_float ? find_extremes(0, std::nullopt) : std::pair(minimum, minimum);
+      choose_fill({lowest, zero, maximum});
+      encode_differences();
+    }
+    if (frame_bytes_ == raw_frame_bytes) {
+      std::memcpy(frame_, &header_, sizeof(header_));
+      std::memcpy(frame_ + sizeof(header_), values_, cell_count_ * sizeof(T));
+    }
+    return frame_bytes_;
+  }
+
+ private:
+  /// The differences of the cells of a bitmap, in its order.
+  struct Differences {
+    T* values;
+    /// The index in `values` at which each strip ends.
+    std::vector<std::size_t> strip_ends;
+  };
+
+  /// Returns the extremes of the values other than `excluded`.
+  [[nodiscard]] std::pair<T, T> find_extremes(T sign_bit, std::optional<T> excluded) const {
+    T minimum = std::numeric_limits<T>::max();
+    T maximum = 0;
+    const T excluded_value = excluded.value_or(0);
+    const T exclusion_mask = excluded ? minimum : 0;
+    for (std::size_t index = 0; index < cell_count_; ++index) {
+      const T key = values_[index] ^ sign_bit;
+      const T mask = exclusion_mask & -static_cast<T>(values_[index] == excluded_value);
+      minimum = std::min<T>(minimum, key | mask);
+      maximum = std::max<T>(maximum, key & ~mask);
+    }
+    return {minimum ^ sign_bit, maximum ^ sign_bit};
+  }
+
+  /// Fill values are extremes. The choice affects only the size, so it need not know the packing.
+  void choose_fill(std::array<T, 3> candidates) {
+    std::size_t max_count = 3;
+    const hn::ScalableTag<T> tag;
+    for (const T candidate :
+         std::span(candidates.begin(), std::unique(candidates.begin(), candidates.end()))) {
+      std::size_t count = 0;
+      std::size_t index = 0;
+      for (; index + hn::Lanes(tag) <= cell_count_; index += hn::Lanes(tag)) {
+        count +=
+            hn::CountTrue(tag, hn::Eq(hn::LoadU(tag, values_ + index), hn::Set(tag, candidate)));
+      }
+      count += std::count(values_ + index, values_ + cell_count_, candidate);
+      if (count > max_count) {
+        max_count = count;
+        fill_ = candidate;
+      }
+    }
+  }
+
+  /// Returns kStripWidth readable cells from the start of a row of a strip, and their validity.
+  HWY_INLINE std::pair<const T*, Word> load_row(std::size_t strip, std::size_t row) {
+    const std::size_t index = row * header_.get_column_count() + strip * kStripWidth;
+    const T* cells = values_ + index;
+    if (index + kStripWidth > cell_count_) {
+      std::copy(cells, values_ + cell_count_, last_cells_.begin());
+      cells = last_cells_.data();
+    }
+    Word is_fill = 0;
+    if (fill_) {
+      const StripTag<T> tag;
+      for (std::size_t x = 0; x < kStripWidth; x += hn::Lanes(tag)) {
+        is_fill |= get_mask_bits(tag, hn::Eq(hn::LoadU(tag, cells + x), hn::Set(tag, *fill_))) << x;
+      }
+    }
+    return {cells, ~is_fill & header_.get_column_mask(strip)};
+  }
+
+  /// Returns the header, the fill value and the validity bitmap.
+  [[nodiscard]] Bytes start_frame(FrameKind kind, int bit_count, const Words& validity) const {
+    FrameHeader header = header_;
+    header.kind = kind;
+    header.flags = fill_ ? kHasFill : 0;
+    header.bit_count = bit_count;
+    Bytes bytes(sizeof(header));
+    std::memcpy(bytes.data(), &header, sizeof(header));
+    if (fill_) {
+      append_bytes(&*fill_, sizeof(T), bytes);
+      append_bitmap(validity, header_.get_row_count(), bytes);
+    }
+    return bytes;
+  }
+
+  /// Returns false unless the values, or all but one extreme, fit in kMaxPlaneCount planes.
+  bool encode_few_levels(T sign_bit, T minimum, T maximum) {
+    if constexpr (sizeof(T) == 1) {
+      for (const std::optional<T> fill : {std::optional<T>(), {minimum}, {maximum}}) {
+        const auto [low, high] = fill ? find_extremes(sign_bit, fill) : std::pair(minimum, maximum);
+        if (const int plane_count = std::bit_width<T>(high - low); plane_count <= kMaxPlaneCount) {
+          fill_ = fill;
+          encode_levels(low, plane_count);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  void encode_levels(T minimum, int plane_count) {
+    const std::size_t row_count = header_.get_row_count();
+    Words validity(header_.get_word_count());
+    std::vector<Words> planes(kMaxPlaneCount, validity);
+    const StripTag<T> tag;
+    for (std::size_t strip = 0; strip < header_.get_strip_count(); ++strip) {
+      Word gray[kMaxPlaneCount] = {};
+      for (std::size_t row = 0; row < row_count; ++row) {
+        const auto [cells, is_valid] = load_row(strip, row);
+        validity[strip * row_count + row] = is_valid;
+        Word higher_bits = 0;
+#pragma GCC unroll 3
+        for (int plane = kMaxPlaneCount - 1; plane >= 0; --plane) {
+          Word bits = 0;
+          for (std::size_t x = 0; x < kStripWidth; x += hn::Lanes(tag)) {
+            const auto levels = hn::Sub(hn::LoadU(tag, cells + x), hn::Set(tag, minimum));
+            bits |= get_mask_bits(tag, hn::TestBit(levels, hn::Set(tag, 1 << plane))) << x;
+          }
+          // A fill cell repeats the bits above it, which costs nothing.
+          gray[plane] = ((bits ^ higher_bits) & is_valid) | (gray[plane] & ~is_valid);
+          planes[plane][strip * row_count + row] = gray[plane];
+          higher_bits = bits;
+        }
+      }
+    }
+    Bytes bytes = start_frame(FrameKind::levels, plane_count, validity);
+    bytes.push_back(minimum);
+    for (int plane = 0; plane < plane_count; ++plane) {
+      append_bitmap(planes[plane], row_count, bytes);
+    }
+    if (bytes.size() < frame_bytes_) {
+      frame_bytes_ = bytes.size();
+      std::ranges::copy(bytes, frame_);
+    }
+  }
+
+  /// Writes the differences of the valid cells of a strip, and returns their end.
+  T* subtract_rows(std::size_t strip, Word* validity, Word* changes, T& base, T* output) {
+    const StripTag<T> tag;
+    const auto fill = hn::Set(tag, fill_.value_or(0));
+    const auto has_fill = hn::FirstN(tag, fill_ ? kStripWidth : 0);
+    alignas(64) T predictions[kStripWidth];
+    alignas(64) T differences[kStripWidth];
+    const T* const first_output = output;
+    for (std::size_t row = 0; row < header_.get_row_count(); ++row) {
+      const auto [cells, is_valid] = load_row(strip, row);
+      if (is_valid == 0) {
+        continue;
+      }
+      if (output == first_output) {
+        base = cells[std::countr_zero(is_valid)];
+        std::fill_n(predictions, kStripWidth, base);
+      }
+      Word is_changed = 0;
+      for (std::size_t x = 0; x < kStripWidth; x += hn::Lanes(tag)) {
+        const auto current = hn::LoadU(tag, cells + x);
+        const auto predicted = hn::Load(tag, predictions + x);
+        hn::Store(hn::Sub(current, predicted), tag, differences + x);
+        hn::Store(hn::IfThenElse(hn::And(has_fill, hn::Eq(current, fill)), predicted, current), tag,
+                  predictions + x);
+        is_changed |= get_mask_bits(tag, hn::Ne(current, predicted)) << x;
+      }
+      validity[row] = is_valid;
+      changes[row] = is_valid & is_changed;
+      if (is_valid == ~Word{0}) {
+        std::memcpy(output, differences, sizeof(differences));
+        output += kStripWidth;
+        continue;
+      }
+      for (Word bits = is_valid; bits != 0; bits &= bits - 1) {
+        *output++ = differences[std::countr_zero(bits)];
+      }
+    }
+    return output;
+  }
+
+  /// Removes the trailing zero bits that all `values` share, and returns their number.
+  static int remove_trailing_zeros(std::span<T> values) {
+    T used_bits = 0;
+    for (const T value : values) {
+      used_bits |= value;
+    }
+    const int shift = used_bits == 0 ? 0 : std::countr_zero(used_bits);
+    if (shift > 0) {
+      for (T& value : values) {
+        value = static_cast<std::make_signed_t<T>>(value) >> shift;
+      }
+    }
+    return shift;
+  }
+
+  void encode_differences() {
+    const std::size_t row_count = header_.get_row_count();
+    const Block storage((cell_count_ + kGroupSize) * sizeof(T));
+    Differences differences{reinterpret_cast<T*>(storage.data())};
+    Words validity(header_.get_word_count());
+    Words changes(validity.size());
+    std::vector<T> bases(header_.get_strip_count());
+    T* end = differences.values;
+    for (std::size_t strip = 0; strip < bases.size(); ++strip) {
+      end = subtract_rows(strip, &validity[strip * row_count], &changes[strip * row_count],
+                          bases[strip], end);
+      differences.strip_ends.push_back(end - differences.values);
+    }
+    Bytes prefix = start_frame(FrameKind::differences,
+                               remove_trailing_zeros({differences.values, end}), validity);
+    std::size_t change_count = 0;
+    for (const Word word : changes) {
+      change_count += std::popcount(word);
+    }
+    // Only between these shares of non-zero differences can either form be the smaller one.
+    const std::size_t valid_count = differences.strip_ends.back();
+    if (8 * change_count >= valid_count) {
+      try_differences(prefix, bases, differences);
+    }
+    if (4 * change_count < 3 * valid_count) {
+      prefix[offsetof(FrameHeader, flags)] |= kOmitsZeros;
+      append_bitmap(changes, /*row_count=*/1, prefix);
+      remove_zeros(differences);
+      try_differences(prefix, bases, differences);
+    }
+  }
+
+  static void remove_zeros(Differences& differences) {
+    T* const values = differences.values;
+    std::size_t index = 0;
+    std::size_t kept_count = 0;
+    for (std::size_t& strip_end : differences.strip_ends) {
+      for (const std::size_t end = strip_end; index < end; ++index) {
+        const T value = values[index];
+        values[kept_count] = value;
+        kept_count += value != 0 ? 1 : 0;
+      }
+      strip_end = kept_count;
+    }
+  }
+
+  /// Writes a frame of the first or second order that starts with `prefix`, if it is the smallest
+  /// so far.
+  void try_differences(const Bytes& prefix, const std::vector<T>& bases,
+                       const Differences& differences) {
+    const std::size_t count = differences.strip_ends.back();
+    const std::size_t padded_count = round_up(count, kGroupSize);
+    const Block storage((cell_count_ + kGroupSize) * sizeof(T));
+    T* const first = differences.values;
+    T* const second = reinterpret_cast<T*>(storage.data());
+    std::size_t begin = 0;
+    for (const std::size_t end : differences.strip_ends) {
+      if (begin < end) {
+        second[begin] = first[begin];
+      }
+#pragma omp simd
+      for (std::size_t index = begin + 1; index < end; ++index) {
+        second[index] = first[index] - first[index - 1];
+      }
+      begin = end;
+    }
+    std::fill(first + count, first + padded_count, 0);
+    std::fill(second + count, second + padded_count, 0);
+    const RiceCode<T> first_code({first, padded_count});
+    const RiceCode<T> second_code({second, padded_count});
+    // The second order decodes more slowly, so it must save 3%.
+    const bool is_second_order =
+        100 * second_code.get_byte_count() < 97 * first_code.get_byte_count();
+    const RiceCode<T>& code = is_second_order ? second_code : first_code;
+    const std::size_t code_offset = prefix.size() + bases.size() * sizeof(T);
+    if (code_offset + code.get_byte_count() < frame_bytes_) {
+      frame_bytes_ = code_offset + code.get_byte_count();
+      std::ranges::copy(prefix, frame_);
+      frame_[offsetof(FrameHeader, flags)] |= is_second_order ? kIsSecondOrder : 0;
+      std::memcpy(frame_ + prefix.size(), bases.data(), bases.size() * sizeof(T));
+      code.write_streams(frame_ + code_offset);
+    }
+  }
+
+  const T* const values_;
+  const std::size_t cell_count_;
+  const FrameHeader header_;
+  std::uint8_t* const frame_;
+  /// The size of the smallest frame so far.
+  std::size_t frame_bytes_;
+  std::optional<T> fill_;
+  std::array<T, kStripWidth> last_cells_{};
+};
+
+}  // namespace
+
+std::size_t encode_typed_frame(ByteSpan values, DataType type, const FrameHeader& header,
+                               std::uint8_t* frame) {
+  return visit_data_type(type, [&]<typename Value>(Value) {
+    using T = hwy::UnsignedFromSize<sizeof(Value)>;
+    return FrameEncoder<T>(reinterpret_cast<const T*>(values.data()), header, frame)
+        .encode_values(std::is_signed_v<Value>, std::is_floating_point_v<Value>);
+  });
+}
+
+}  // namespace nearcut::strips::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nearcut::strips {
+namespace {
+
+std::size_t encode_frame(ByteSpan values, DataType type, std::size_t row_length, std::byte* frame) {
+  const std::size_t cell_count = values.size() / get_element_bytes(type);
+  // Short rows are joined, so that the words of a bitmap are at least half used.
+  std::size_t column_count = row_length;
+  while (column_count < cell_count &&
+         (column_count < kStripWidth / 2 || cell_count % column_count != 0)) {
+    column_count += row_length;
+  }
+  const FrameHeader header{FrameKind::raw, static_cast<std::uint8_t>(get_element_bytes(type)),
+                           static_cast<std::uint16_t>(cell_count / column_count - 1),
+                           static_cast<std::uint16_t>(column_count - 1)};
+  return NEARCUT_DISPATCH(encode_typed_frame)(values, type, header,
+                                              reinterpret_cast<std::uint8_t*>(frame));
+}
+
+}  // namespace
+}  // namespace nearcut::strips
+
+std::size_t nearcut::encode_chunk(ByteSpan values, DataType type, std::size_t row_length,
+                                  std::byte* frame) {
+  return strips::encode_frame(values, type, row_length, frame);
+}
+#endif

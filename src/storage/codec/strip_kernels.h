@@ -1,0 +1,160 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <type_traits>
+
+#include "storage/codec/strip_format.h"
+
+// The inner loops of the strip decoder. strip_kernels_x86.h replaces them with vector code. Every
+// kernel may read and write kKernelPaddingBytes beyond its arrays, unless its comment says "exact".
+
+namespace nearcut::strips {
+
+inline constexpr std::size_t kKernelPaddingBytes = 128;
+
+/// The type in which the differences between elements of type T are decoded.
+template <typename T>
+using Residual = std::conditional_t<sizeof(T) == 1, std::uint16_t, T>;
+
+template <typename T>
+[[nodiscard]] inline T load_unaligned(const void* bytes) {
+  T value;
+  std::memcpy(&value, bytes, sizeof(value));
+  return value;
+}
+
+/// Consecutive rows of one strip of FrameKind::differences.
+template <typename T>
+struct DifferenceRows {
+  /// One word per row: the cells that have a residual, and the cells that are not `fill`.
+  const Word* presence;
+  const Word* validity;
+  std::size_t row_count;
+  const Residual<T>* residuals;
+  /// The last valid value of each column, which the kernel updates.
+  Residual<T>* predictions;
+  T fill;
+};
+
+/// Consecutive rows of one strip of FrameKind::levels.
+struct LevelRows {
+  const Word* validity;
+  std::array<const Word*, kMaxPlaneCount> gray_planes;
+  std::size_t row_count;
+  std::uint8_t minimum;
+  std::uint8_t fill;
+
+  [[nodiscard]] std::array<Word, kMaxPlaneCount> get_binary_planes(std::size_t row) const {
+    const Word middle = gray_planes[2][row] ^ gray_planes[1][row];
+    return {middle ^ gray_planes[0][row], middle, gray_planes[2][row]};
+  }
+};
+
+/// For each byte, the indices of its set bits, one per byte.
+inline constexpr auto kSetBitIndices = [] {
+  std::array<std::uint64_t, 256> table{};
+  for (unsigned byte = 0; byte < table.size(); ++byte) {
+    for (int bit = 7; bit >= 0; --bit) {
+      table[byte] = (byte >> bit & 1) != 0 ? table[byte] << 8 | bit : table[byte];
+    }
+  }
+  return table;
+}();
+
+struct PortableKernels {
+  /// Writes 8 bytes for each of `flags`: the next of `source` for a set bit, and otherwise zero.
+  static void expand_bytes(const std::uint8_t* flags, std::size_t flag_count,
+                           const std::uint8_t* source, std::uint8_t* destination) {
+    std::memset(destination, 0, 8 * flag_count);
+    for (std::size_t index = 0; index < flag_count; ++index) {
+      for (unsigned bits = flags[index]; bits != 0; bits &= bits - 1) {
+        destination[8 * index + std::countr_zero(bits)] = *source++;
+      }
+    }
+  }
+
+  /// Replaces each word by its exclusive or with `carry` and all earlier words. Exact.
+  static void accumulate_words(Word* words, std::size_t count, Word carry = 0) {
+    for (std::size_t index = 0; index < count; ++index) {
+      words[index] = carry ^= words[index];
+    }
+  }
+
+  /// Replaces each value by its sum with `carry` and all earlier values.
+  template <typename R>
+  static void accumulate_residuals(R* values, std::size_t count, R carry) {
+    for (std::size_t index = 0; index < count; ++index) {
+      values[index] = carry += values[index];
+    }
+  }
+
+  /// Writes the indices of the set bits of `word`, plus `offset`, a multiple of 64.
+  static void list_set_bits(std::uint64_t word, std::uint8_t offset, std::uint8_t* indices) {
+    constexpr std::uint64_t kEveryByte = 0x0101010101010101;
+    std::uint64_t offsets = offset * kEveryByte;
+#pragma GCC unroll 8
+    for (int index = 0; index < 8; ++index, word >>= 8, offsets += 8 * kEveryByte) {
+      const std::uint64_t entry = kSetBitIndices[word & 0xff] + offsets;
+      std::memcpy(indices, &entry, sizeof(entry));
+      indices += std::popcount(word & 0xff);
+    }
+  }
+
+  /// Joins a group's quotients, which are the gaps between `stop_indices`, with its packed numbers
+  /// of `bit_count` < 8 bits. With `kDecodesSign`, also undoes the zigzag encoding.
+  template <bool kDecodesSign>
+  static void join_group(const std::uint8_t* stop_indices, const std::uint8_t* packed,
+                         unsigned bit_count, std::uint16_t* codes) {
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      const std::uint8_t quotient = stop_indices[index + 1] - stop_indices[index] - 1;
+      const std::size_t bit = index * bit_count;
+      const unsigned remainder = load_unaligned<std::uint16_t>(packed + bit / 8) >> bit % 8;
+      const unsigned code = quotient << bit_count | (remainder & ((1U << bit_count) - 1));
+      codes[index] = kDecodesSign ? code >> 1 ^ -(code & 1) : code;
+    }
+  }
+
+  /// Writes rows of exactly kStripWidth elements, `row_stride` elements apart.
+  template <typename T>
+  static void write_rows(const DifferenceRows<T> rows, T* destination, std::size_t row_stride) {
+    const Residual<T>* residuals = rows.residuals;
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      for (Word bits = rows.presence[row]; bits != 0; bits &= bits - 1) {
+        rows.predictions[std::countr_zero(bits)] += *residuals++;
+      }
+      std::copy_n(rows.predictions, kStripWidth, destination);
+      for (Word bits = ~rows.validity[row]; bits != 0; bits &= bits - 1) {
+        destination[std::countr_zero(bits)] = rows.fill;
+      }
+    }
+  }
+
+  static void write_levels(const LevelRows rows, std::uint8_t* destination,
+                           std::size_t row_stride) {
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      const auto [low, middle, high] = rows.get_binary_planes(row);
+      const Word validity = rows.validity[row];
+      for (std::size_t x = 0; x < kStripWidth; ++x) {
+        const unsigned level = (low >> x & 1) + 2 * (middle >> x & 1) + 4 * (high >> x & 1);
+        destination[x] = (validity >> x & 1) != 0 ? rows.minimum + level : rows.fill;
+      }
+    }
+  }
+
+  /// Copies exactly `count` elements, 1 to 2 * kSize, by two overlapping copies of a fixed size.
+  template <typename T, std::size_t kSize = kStripWidth / 2>
+  static void copy_partial_row(const T* source, std::size_t count, T* destination) {
+    if (count >= kSize) {
+      std::memcpy(destination, source, kSize * sizeof(T));
+      std::memcpy(destination + count - kSize, source + count - kSize, kSize * sizeof(T));
+    } else if constexpr (kSize > 1) {
+      copy_partial_row<T, kSize / 2>(source, count, destination);
+    }
+  }
+};
+
+}  // namespace nearcut::strips

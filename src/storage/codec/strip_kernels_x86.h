@@ -1,0 +1,397 @@
+#pragma once
+
+#include <immintrin.h>
+
+#include <numeric>
+
+#include "storage/codec/strip_kernels.h"
+
+// Vector forms of PortableKernels, which documents them. They use intrinsics because Highway 1.0
+// cannot expand a vector under a mask.
+
+#define NEARCUT_AVX2 gnu::target("avx2,bmi,bmi2,popcnt")
+#define NEARCUT_AVX512_VBMI2 \
+  gnu::target("avx2,bmi,bmi2,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vbmi2")
+
+namespace nearcut::strips {
+
+/// For each mask of 8 lanes of `kLaneBytes` bytes, the byte shuffle that moves consecutive lanes to
+/// the set bits and clears the others.
+template <std::size_t kLaneBytes>
+alignas(64) inline constexpr auto kExpansions = [] {
+  std::array<std::array<std::int8_t, 8 * kLaneBytes>, 256> table{};
+  for (unsigned mask = 0; mask < table.size(); ++mask) {
+    std::int8_t source_index = 0;
+    for (std::size_t index = 0; index < 8 * kLaneBytes; ++index) {
+      table[mask][index] = (mask >> index / kLaneBytes & 1) != 0 ? source_index++ : -1;
+    }
+  }
+  return table;
+}();
+
+/// Moves each packed number of a group to the top of a 16-bit lane.
+struct alignas(64) Unpacking {
+  std::array<std::uint8_t, 2 * kGroupSize> byte_indices;
+  std::array<std::uint16_t, kGroupSize> multipliers;
+  /// 2 to the power of the bit count.
+  std::array<std::uint16_t, kGroupSize> scales;
+};
+
+/// Indexed by the bit count.
+inline constexpr auto kUnpackings = [] {
+  std::array<Unpacking, 8> table{};
+  for (std::size_t bit_count = 0; bit_count < table.size(); ++bit_count) {
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      const std::size_t bit = index * bit_count;
+      table[bit_count].byte_indices[2 * index] = bit / 8;
+      table[bit_count].byte_indices[2 * index + 1] = bit / 8 + 1;
+      table[bit_count].multipliers[index] = 1U << (16 - bit % 8 - bit_count);
+      table[bit_count].scales[index] = 1U << bit_count;
+    }
+  }
+  return table;
+}();
+
+struct Avx2Kernels : PortableKernels {
+  using PortableKernels::accumulate_residuals;
+  using PortableKernels::write_rows;
+
+  [[NEARCUT_AVX2]] static __m128i load_64(const void* bytes) {
+    return _mm_cvtsi64_si128(load_unaligned<std::int64_t>(bytes));
+  }
+  [[NEARCUT_AVX2]] static __m128i load_128(const void* bytes) {
+    return _mm_loadu_si128(static_cast<const __m128i_u*>(bytes));
+  }
+  [[NEARCUT_AVX2]] static __m256i load_256(const void* bytes) {
+    return _mm256_loadu_si256(static_cast<const __m256i_u*>(bytes));
+  }
+  [[NEARCUT_AVX2]] static void store_256(__m256i vector, void* bytes) {
+    _mm256_storeu_si256(static_cast<__m256i_u*>(bytes), vector);
+  }
+  /// Moves the lower half to the upper half, and clears the lower half.
+  [[NEARCUT_AVX2]] static __m256i shift_half_up(__m256i vector) {
+    return _mm256_permute2x128_si256(vector, vector, 0x08);
+  }
+
+  [[NEARCUT_AVX2]] static void expand_bytes(const std::uint8_t* flags, std::size_t flag_count,
+                                            const std::uint8_t* source, std::uint8_t* destination) {
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < flag_count; ++index) {
+      const std::size_t mask = flags[index];
+      _mm_storel_epi64(reinterpret_cast<__m128i_u*>(destination + 8 * index),
+                       _mm_shuffle_epi8(load_64(source), load_64(&kExpansions<1>[mask])));
+      source += _mm_popcnt_u64(mask);
+    }
+  }
+
+  [[NEARCUT_AVX2]] static void accumulate_words(Word* words, std::size_t count) {
+    __m256i carry = _mm256_setzero_si256();
+    for (; count >= 8; count -= 8, words += 8) {
+      __m256i sums = load_256(words);
+      sums ^= _mm256_slli_si256(sums, 4);
+      sums ^= _mm256_slli_si256(sums, 8);
+      sums ^= shift_half_up(_mm256_shuffle_epi32(sums, 0xff));
+      store_256(sums ^ carry, words);
+      carry ^= _mm256_permutevar8x32_epi32(sums, _mm256_set1_epi32(7));
+    }
+    PortableKernels::accumulate_words(words, count, _mm256_cvtsi256_si32(carry));
+  }
+
+  [[NEARCUT_AVX2]] static void accumulate_residuals(std::uint16_t* values, std::size_t count,
+                                                    std::uint16_t first_carry) {
+    __m256i carry = _mm256_set1_epi16(static_cast<std::int16_t>(first_carry));
+    for (std::size_t index = 0; index < count; index += 16) {
+      __m256i sums = load_256(values + index);
+      sums = _mm256_add_epi16(sums, _mm256_slli_si256(sums, 2));
+      sums = _mm256_add_epi16(sums, _mm256_slli_si256(sums, 4));
+      sums = _mm256_add_epi16(sums, _mm256_slli_si256(sums, 8));
+      const __m256i totals = _mm256_shuffle_epi8(sums, _mm256_set1_epi16(0x0f0e));
+      store_256(_mm256_add_epi16(_mm256_add_epi16(sums, shift_half_up(totals)), carry),
+                values + index);
+      carry = _mm256_add_epi16(
+          carry, _mm256_add_epi16(totals, _mm256_permute2x128_si256(totals, totals, 1)));
+    }
+  }
+
+  [[NEARCUT_AVX2]] static void accumulate_residuals(std::uint32_t* values, std::size_t count,
+                                                    std::uint32_t first_carry) {
+    __m256i carry = _mm256_set1_epi32(static_cast<std::int32_t>(first_carry));
+    for (std::size_t index = 0; index < count; index += 8) {
+      __m256i sums = load_256(values + index);
+      sums = _mm256_add_epi32(sums, _mm256_slli_si256(sums, 4));
+      sums = _mm256_add_epi32(sums, _mm256_slli_si256(sums, 8));
+      sums = _mm256_add_epi32(sums, shift_half_up(_mm256_shuffle_epi32(sums, 0xff)));
+      store_256(_mm256_add_epi32(sums, carry), values + index);
+      carry = _mm256_add_epi32(carry, _mm256_permutevar8x32_epi32(sums, _mm256_set1_epi32(7)));
+    }
+  }
+
+  template <bool kDecodesSign>
+  [[NEARCUT_AVX2]] static void join_group(const std::uint8_t* stop_indices,
+                                          const std::uint8_t* packed, unsigned bit_count,
+                                          std::uint16_t* codes) {
+    const Unpacking& unpacking = kUnpackings[bit_count];
+    const __m256i byte_indices = load_256(&unpacking.byte_indices);
+    const __m256i multipliers = load_256(&unpacking.multipliers);
+    const __m256i scales = load_256(&unpacking.scales);
+    const __m256i gaps = _mm256_add_epi8(load_256(stop_indices + 1), ~load_256(stop_indices));
+#pragma GCC unroll 2
+    for (std::size_t half = 0; half < 2; ++half) {
+      const __m256i quotients = _mm256_cvtepu8_epi16(half == 0 ? _mm256_castsi256_si128(gaps)
+                                                               : _mm256_extracti128_si256(gaps, 1));
+      const __m256i bytes = _mm256_broadcastsi128_si256(load_128(packed + 2 * half * bit_count));
+      const __m256i aligned =
+          _mm256_mullo_epi16(_mm256_shuffle_epi8(bytes, byte_indices), multipliers);
+      __m256i joined = _mm256_mullo_epi16(quotients, scales) | _mm256_mulhi_epu16(aligned, scales);
+      if constexpr (kDecodesSign) {
+        joined =
+            _mm256_srli_epi16(joined, 1) ^ _mm256_srai_epi16(_mm256_slli_epi16(joined, 15), 15);
+      }
+      store_256(joined, codes + 16 * half);
+    }
+  }
+
+  /// Returns 16 lanes with the next `residuals` at the set bits of two bytes of `masks`.
+  [[NEARCUT_AVX2]] static __m256i expand_residuals(const std::uint8_t* masks,
+                                                   const std::uint16_t*& residuals) {
+    const std::size_t lower_mask = masks[0];
+    const std::size_t upper_mask = masks[1];
+    const std::uint16_t* upper = residuals + _mm_popcnt_u64(lower_mask);
+    const __m256i values = _mm256_set_m128i(load_128(upper), load_128(residuals));
+    residuals = upper + _mm_popcnt_u64(upper_mask);
+    return _mm256_shuffle_epi8(values, _mm256_set_m128i(load_128(&kExpansions<2>[upper_mask]),
+                                                        load_128(&kExpansions<2>[lower_mask])));
+  }
+
+  /// Returns a byte for each bit of `word`, with all bits set if that bit is clear.
+  [[NEARCUT_AVX2]] static __m256i find_clear_bits(Word word) {
+    constexpr std::int64_t kEveryByte = 0x0101010101010101;
+    const __m256i bytes =
+        _mm256_shuffle_epi8(_mm256_set1_epi32(static_cast<std::int32_t>(word)),
+                            _mm256_setr_epi64x(0, kEveryByte, 2 * kEveryByte, 3 * kEveryByte));
+    const __m256i bits = _mm256_set1_epi64x(static_cast<std::int64_t>(0x8040201008040201));
+    return _mm256_cmpeq_epi8(bytes & bits, _mm256_setzero_si256());
+  }
+
+  template <typename T>
+  [[NEARCUT_AVX2]] static void write_narrow_rows(const DifferenceRows<T> rows, T* destination,
+                                                 std::size_t row_stride) {
+    const std::uint16_t* residuals = rows.residuals;
+    __m256i lower = load_256(rows.predictions);
+    __m256i upper = load_256(rows.predictions + 16);
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      const auto* masks = reinterpret_cast<const std::uint8_t*>(rows.presence + row);
+      lower = _mm256_add_epi16(lower, expand_residuals(masks, residuals));
+      upper = _mm256_add_epi16(upper, expand_residuals(masks + 2, residuals));
+      if constexpr (sizeof(T) == 1) {
+        const __m256i low_byte = _mm256_set1_epi16(0xff);
+        const __m256i bytes =
+            _mm256_permute4x64_epi64(_mm256_packus_epi16(lower & low_byte, upper & low_byte), 0xd8);
+        store_256(_mm256_blendv_epi8(bytes, _mm256_set1_epi8(rows.fill),
+                                     find_clear_bits(rows.validity[row])),
+                  destination);
+      } else {
+        const __m256i bits = _mm256_setr_epi16(1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048,
+                                               4096, 8192, 16384, INT16_MIN);
+        const auto* validity = reinterpret_cast<const std::uint8_t*>(rows.validity + row);
+#pragma GCC unroll 2
+        for (std::size_t half = 0; half < 2; ++half) {
+          const __m256i is_fill = _mm256_cmpeq_epi16(
+              _mm256_set1_epi16(load_unaligned<std::int16_t>(validity + 2 * half)) & bits,
+              _mm256_setzero_si256());
+          store_256(
+              _mm256_blendv_epi8(half == 0 ? lower : upper, _mm256_set1_epi16(rows.fill), is_fill),
+              destination + 16 * half);
+        }
+      }
+    }
+    store_256(lower, rows.predictions);
+    store_256(upper, rows.predictions + 16);
+  }
+
+  [[NEARCUT_AVX2]] static void write_rows(const DifferenceRows<std::uint8_t> rows,
+                                          std::uint8_t* destination, std::size_t row_stride) {
+    write_narrow_rows(rows, destination, row_stride);
+  }
+
+  [[NEARCUT_AVX2]] static void write_rows(const DifferenceRows<std::uint16_t> rows,
+                                          std::uint16_t* destination, std::size_t row_stride) {
+    write_narrow_rows(rows, destination, row_stride);
+  }
+
+  [[NEARCUT_AVX2]] static void write_rows(const DifferenceRows<std::uint32_t> rows,
+                                          std::uint32_t* destination, std::size_t row_stride) {
+    const std::uint32_t* residuals = rows.residuals;
+    const __m256i fill = _mm256_set1_epi32(static_cast<std::int32_t>(rows.fill));
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      const Word presence = rows.presence[row];
+      const __m256i validity = _mm256_set1_epi32(static_cast<std::int32_t>(rows.validity[row]));
+#pragma GCC unroll 4
+      for (int x = 0; x < int{kStripWidth}; x += 8) {
+        const std::size_t mask = presence >> x & 0xff;
+        const __m256i indices = _mm256_cvtepi8_epi32(load_64(&kExpansions<1>[mask]));
+        const __m256i expanded = _mm256_permutevar8x32_epi32(load_256(residuals), indices) &
+                                 ~_mm256_srai_epi32(indices, 31);
+        residuals += _mm_popcnt_u64(mask);
+        const __m256i values = _mm256_add_epi32(load_256(rows.predictions + x), expanded);
+        store_256(values, rows.predictions + x);
+        const __m256i bits = _mm256_slli_epi32(_mm256_setr_epi32(1, 2, 4, 8, 16, 32, 64, 128), x);
+        store_256(_mm256_blendv_epi8(fill, values, _mm256_cmpeq_epi32(validity & bits, bits)),
+                  destination + x);
+      }
+    }
+  }
+
+  [[NEARCUT_AVX2]] static void write_levels(const LevelRows rows, std::uint8_t* destination,
+                                            std::size_t row_stride) {
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      // Each clear bit subtracts its weight from the highest level.
+      const auto [low, middle, high] = rows.get_binary_planes(row);
+      __m256i levels = find_clear_bits(high);
+      levels = _mm256_add_epi8(_mm256_add_epi8(levels, levels), find_clear_bits(middle));
+      levels = _mm256_add_epi8(_mm256_add_epi8(levels, levels), find_clear_bits(low));
+      levels = _mm256_add_epi8(levels, _mm256_set1_epi8(static_cast<char>(rows.minimum + 7)));
+      store_256(_mm256_blendv_epi8(levels, _mm256_set1_epi8(static_cast<char>(rows.fill)),
+                                   find_clear_bits(rows.validity[row])),
+                destination);
+    }
+  }
+};
+
+struct Avx512Kernels : Avx2Kernels {
+  using PortableKernels::write_rows;
+
+  [[nodiscard]] static bool is_supported() {
+    return __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vbmi2");
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static __m512i load_512(const void* bytes) {
+    __m512i vector = _mm512_loadu_si512(bytes);
+    // Zen 4 is several times slower if the compiler merges the load into an expansion.
+    asm("" : "+v"(vector));
+    return vector;
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void expand_bytes(const std::uint8_t* flags,
+                                                    std::size_t flag_count,
+                                                    const std::uint8_t* source,
+                                                    std::uint8_t* destination) {
+    for (std::size_t index = 0; index < flag_count; index += 8) {
+      const auto mask = load_unaligned<std::uint64_t>(flags + index);
+      _mm512_storeu_si512(destination + 8 * index,
+                          _mm512_maskz_expand_epi8(mask, load_512(source)));
+      source += _mm_popcnt_u64(mask);
+    }
+  }
+
+  template <int kLaneCount>
+  [[NEARCUT_AVX512_VBMI2]] static __m512i shift_words_up(__m512i words) {
+    return _mm512_maskz_alignr_epi32(static_cast<__mmask16>(0xffff << kLaneCount), words, words,
+                                     16 - kLaneCount);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void accumulate_words(Word* words, std::size_t count) {
+    __m512i carry = _mm512_setzero_si512();
+    for (std::size_t index = 0; index < count; index += 16) {
+      const __mmask16 mask = _bzhi_u32(0xffff, std::min<std::size_t>(count - index, 16));
+      __m512i sums = _mm512_maskz_loadu_epi32(mask, words + index);
+      sums ^= shift_words_up<1>(sums);
+      sums ^= shift_words_up<2>(sums);
+      sums ^= shift_words_up<4>(sums);
+      sums ^= shift_words_up<8>(sums);
+      _mm512_mask_storeu_epi32(words + index, mask, sums ^ carry);
+      carry ^= _mm512_maskz_permutexvar_epi32(mask, _mm512_set1_epi32(15), sums);
+    }
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void list_set_bits(std::uint64_t word, std::uint8_t offset,
+                                                     std::uint8_t* indices) {
+    alignas(64) static constexpr auto kBytes = [] {
+      std::array<std::uint8_t, 256> bytes{};
+      std::iota(bytes.begin(), bytes.end(), 0);
+      return bytes;
+    }();
+    const __m512i all_indices = _mm512_load_si512(&kBytes[offset]);
+    _mm512_storeu_si512(indices, _mm512_mask_compress_epi8(all_indices, word, all_indices));
+  }
+
+  template <bool kDecodesSign>
+  [[NEARCUT_AVX512_VBMI2]] static void join_group(const std::uint8_t* stop_indices,
+                                                  const std::uint8_t* packed, unsigned bit_count,
+                                                  std::uint16_t* codes) {
+    const Unpacking& unpacking = kUnpackings[bit_count];
+    const __m512i scales = _mm512_load_si512(&unpacking.scales);
+    const __m512i quotients =
+        _mm512_cvtepu8_epi16(_mm256_add_epi8(load_256(stop_indices + 1), ~load_256(stop_indices)));
+    const __m512i bytes =
+        _mm512_maskz_permutexvar_epi8(UINT64_MAX, _mm512_load_si512(&unpacking.byte_indices),
+                                      _mm512_castsi256_si512(load_256(packed)));
+    const __m512i aligned = _mm512_mullo_epi16(bytes, _mm512_load_si512(&unpacking.multipliers));
+    __m512i joined = _mm512_mullo_epi16(quotients, scales) | _mm512_mulhi_epu16(aligned, scales);
+    if constexpr (kDecodesSign) {
+      joined = _mm512_srli_epi16(joined, 1) ^
+               _mm512_sub_epi16(_mm512_setzero_si512(), joined & _mm512_set1_epi16(1));
+    }
+    _mm512_storeu_si512(codes, joined);
+  }
+
+  template <typename T>
+  [[NEARCUT_AVX512_VBMI2]] static void write_narrow_rows(const DifferenceRows<T> rows,
+                                                         T* destination, std::size_t row_stride) {
+    const std::uint16_t* residuals = rows.residuals;
+    __m512i values = _mm512_loadu_si512(rows.predictions);
+#pragma GCC unroll 2
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      const Word presence = rows.presence[row];
+      const __m512i next = load_512(residuals);
+      values = _mm512_mask_add_epi16(values, presence, values,
+                                     _mm512_mask_expand_epi16(next, presence, next));
+      residuals += _mm_popcnt_u64(presence);
+      const __m512i cells =
+          _mm512_mask_mov_epi16(_mm512_set1_epi16(rows.fill), rows.validity[row], values);
+      if constexpr (sizeof(T) == 1) {
+        store_256(_mm512_maskz_cvtepi16_epi8(UINT32_MAX, cells), destination);
+      } else {
+        _mm512_storeu_si512(destination, cells);
+      }
+    }
+    _mm512_storeu_si512(rows.predictions, values);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint8_t> rows,
+                                                  std::uint8_t* destination,
+                                                  std::size_t row_stride) {
+    write_narrow_rows(rows, destination, row_stride);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint16_t> rows,
+                                                  std::uint16_t* destination,
+                                                  std::size_t row_stride) {
+    write_narrow_rows(rows, destination, row_stride);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint32_t> rows,
+                                                  std::uint32_t* destination,
+                                                  std::size_t row_stride) {
+    const std::uint32_t* residuals = rows.residuals;
+    const __m512i fill = _mm512_set1_epi32(static_cast<std::int32_t>(rows.fill));
+    __m512i values[] = {load_512(rows.predictions), load_512(rows.predictions + 16)};
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+#pragma GCC unroll 2
+      for (std::size_t half = 0; half < 2; ++half) {
+        const __mmask16 presence = rows.presence[row] >> 16 * half;
+        const __m512i next = load_512(residuals);
+        values[half] = _mm512_mask_add_epi32(values[half], presence, values[half],
+                                             _mm512_mask_expand_epi32(next, presence, next));
+        residuals += _mm_popcnt_u64(presence);
+        _mm512_storeu_si512(
+            destination + 16 * half,
+            _mm512_mask_mov_epi32(fill, rows.validity[row] >> 16 * half, values[half]));
+      }
+    }
+    _mm512_storeu_si512(rows.predictions, values[0]);
+    _mm512_storeu_si512(rows.predictions + 16, values[1]);
+  }
+};
+
+}  // namespace nearcut::strips
