@@ -50,6 +50,33 @@ bool can_share_scans(const QueryPlan& plan, const ChainProfile& profile) {
          filter_nanoseconds <= kMaxFilterCostOverReadCost * profile.read_nanoseconds;
 }
 
+ScanKey make_scan_key(const QueryPlan& plan, const ChainProfile& profile,
+                      const SegmentPosition& position) {
+  const Region region = get_segment_region(*plan.sources.front().scan.dataset, position);
+  return {profile.scan_box.dataset_hash,
+          {region.time.begin, position.level, position.lat, position.lon}};
+}
+
+ScanBox make_scan_box(const QueryPlan& plan) {
+  const Source& source = plan.sources.front();
+  const Dataset& dataset = *source.scan.dataset;
+  const Grid& grid = plan.stages.front().input_schema->grid;
+  const BlockShape& shape = dataset.layout.segment_shape;
+  const std::int64_t lon_count = dataset.grid.lon->size();
+  const auto locate_cell = [&](std::int64_t time, std::int64_t level, std::int64_t lat,
+                               std::int64_t lon) {
+    return AxisValues{find_time_segment(dataset, source.time_offset + time).time.begin,
+                      source.level_offset + level, (source.lat_offset + lat) / shape.lat,
+                      wrap_index(source.lon_offset + lon, lon_count) / shape.lon};
+  };
+  // A box around the globe can end in the tile in which it starts.
+  const std::int64_t max_width = lon_count - wrap_index(source.lon_offset, lon_count) % shape.lon;
+  return {mix_bits(compute_crc32c(as_byte_span(dataset.uuid)), dataset.version),
+          locate_cell(0, 0, 0, 0),
+          locate_cell(grid.time->size() - 1, grid.level->size() - 1, grid.lat->size() - 1,
+                      std::min(grid.lon->size(), max_width) - 1)};
+}
+
 ChainProfile build_chain_profile(const QueryPlan& plan) {
   const auto chunk_bytes = static_cast<double>(plan.chunk_bytes);
   ChainProfile profile{.task_stage_count = plan.get_task_stage_count(),
@@ -69,6 +96,11 @@ ChainProfile build_chain_profile(const QueryPlan& plan) {
   }
   apply_explicit_placement(plan, profile);
   profile.can_share_scans = can_share_scans(plan, profile);
+  profile.scan_box = make_scan_box(plan);
+  profile.segment_chunk_bytes = chunk_bytes / static_cast<double>(plan.input_segment_count);
+  const Tiling& tiling = plan.result_tiling;
+  profile.segment_counts = {std::ssize(tiling.time_edges) - 1, tiling.levels.size(),
+                            std::ssize(tiling.lat_edges) - 1, std::ssize(tiling.lon_edges) - 1};
   return profile;
 }
 
@@ -94,7 +126,8 @@ std::int64_t PlannedJob::get_task_count(std::int64_t segment_id) const {
 
 TaskLocation PlannedJob::locate_task(TaskId task) const {
   const TaskDescription description = plan_->describe_task(task);
-  return {locate_replicas_(description.primary_segment), description.input_bytes};
+  return {locate_replicas_(description.primary_segment), description.input_bytes,
+          make_scan_key(*plan_, profile_, description.primary_segment)};
 }
 
 std::vector<std::int64_t> PlannedJob::list_run_segment_ids(TaskId task) const {
@@ -113,10 +146,8 @@ std::vector<std::int64_t> PlannedJob::list_run_segment_ids(TaskId task) const {
   return segment_ids;
 }
 
-std::uint64_t PlannedJob::get_scan_key(TaskId task) const {
-  const Dataset& dataset = *plan_->sources.front().scan.dataset;
-  return mix_bits(mix_bits(compute_crc32c(as_byte_span(dataset.uuid)), dataset.version),
-                  get_segment_id(dataset, plan_->describe_task(task).primary_segment));
+ScanKey PlannedJob::get_scan_key(TaskId task) const {
+  return make_scan_key(*plan_, profile_, plan_->describe_task(task).primary_segment);
 }
 
 std::size_t PlannedJob::get_work_memory_bytes(const Work& work) const {

@@ -10,6 +10,7 @@
 
 #include "plan/executor.h"
 #include "plan/query_plan.h"
+#include "schedule/scan_key.h"
 
 namespace nearcut {
 
@@ -27,6 +28,12 @@ struct ChainProfile {
   std::size_t copy_count = 0;
   /// True if reading is a large part of the tasks' cost, so that they gain from shared scans.
   bool can_share_scans = false;
+  /// Contains the scan keys of all tasks.
+  ScanBox scan_box;
+  /// The mean uncompressed size of the chunks that the query needs of an input segment.
+  double segment_chunk_bytes = 0;
+  /// The number of result segments along each axis. Their ids are in row-major order.
+  AxisValues segment_counts{};
 
   // Estimated totals of the whole query.
 
@@ -53,6 +60,7 @@ struct TaskLocation {
   /// The storage nodes that hold most of the task's input. Shared scans prefer the first.
   std::vector<std::string> replica_node_ids;
   std::uint64_t input_bytes = 0;
+  ScanKey scan_key;
 };
 
 /// What the scheduler knows of a query plan. No method may block.
@@ -74,8 +82,8 @@ class JobDescription {
   [[nodiscard]] virtual TaskLocation locate_task(TaskId task) const = 0;
   /// Returns the input segments of the query in the run that locate_task() refers to.
   [[nodiscard]] virtual std::vector<std::int64_t> list_run_segment_ids(TaskId task) const = 0;
-  /// Returns a hash of the segment that locate_task() refers to, the same in every job.
-  [[nodiscard]] virtual std::uint64_t get_scan_key(TaskId task) const = 0;
+  /// Returns TaskLocation::scan_key, also on a node that does not coordinate the job.
+  [[nodiscard]] virtual ScanKey get_scan_key(TaskId task) const = 0;
 
   [[nodiscard]] virtual std::size_t get_work_memory_bytes(const Work& work) const = 0;
   [[nodiscard]] virtual std::size_t get_partial_memory_bytes(std::int64_t segment_id) const = 0;
@@ -100,7 +108,7 @@ class PlannedJob : public JobDescription {
   [[nodiscard]] std::int64_t get_task_count(std::int64_t segment_id) const override;
   [[nodiscard]] TaskLocation locate_task(TaskId task) const override;
   [[nodiscard]] std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override;
-  [[nodiscard]] std::uint64_t get_scan_key(TaskId task) const override;
+  [[nodiscard]] ScanKey get_scan_key(TaskId task) const override;
   [[nodiscard]] std::size_t get_work_memory_bytes(const Work& work) const override;
   [[nodiscard]] std::size_t get_partial_memory_bytes(std::int64_t segment_id) const override;
   [[nodiscard]] std::size_t get_frame_memory_bytes(const Block& frame) const override;

@@ -29,6 +29,19 @@ Subtree decode_subtree(const wire::Subtree& message) {
   return {message.segment_id(), message.begin(), message.end()};
 }
 
+void encode_scan_key(const ScanKey& key, wire::ScanKey& message) {
+  const auto [time_index, level, lat, lon] = key.indices;
+  message.set_time_index(time_index);
+  message.set_level(level);
+  message.set_lat(lat);
+  message.set_lon(lon);
+}
+
+ScanKey decode_scan_key(const wire::ScanKey& message, const ChainProfile& profile) {
+  return {profile.scan_box.dataset_hash,
+          {message.time_index(), message.level(), message.lat(), message.lon()}};
+}
+
 void encode_error(const Error& error, wire::Error& message) {
   message.set_code(std::string(get_error_code_name(error.code)));
   message.set_message(error.message);

@@ -55,6 +55,9 @@ struct NodeContext {
 
 void encode_subtree(const Subtree& subtree, wire::Subtree& message);
 [[nodiscard]] Subtree decode_subtree(const wire::Subtree& message);
+void encode_scan_key(const ScanKey& key, wire::ScanKey& message);
+/// `profile` is that of the job whose session carried `message`.
+[[nodiscard]] ScanKey decode_scan_key(const wire::ScanKey& message, const ChainProfile& profile);
 void encode_error(const Error& error, wire::Error& message);
 [[nodiscard]] Error decode_error(const wire::Error& message);
 

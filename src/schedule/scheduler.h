@@ -30,8 +30,8 @@ struct SchedulerOptions {
   /// few more than the CPU permits, so that input overlaps computation. Small queries have as many
   /// slots again.
   std::size_t work_slot_count = 4;
-  /// Large queries get fewer slots if more units of work than this would wait for the disks.
-  std::size_t disk_queue_depth = 3;
+  /// Large queries get fewer slots if more than a few units of work would wait for each disk.
+  std::size_t disk_count = 1;
 
   // The memory pools. They cover every Block that the scheduler or running work holds, including
   // frames in the transport's queues and result frames that the host has not yet released.

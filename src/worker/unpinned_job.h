@@ -31,7 +31,7 @@ class UnpinnedJob final : public JobDescription {
   std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override {
     return find_job()->list_run_segment_ids(task);
   }
-  std::uint64_t get_scan_key(TaskId task) const override { return find_job()->get_scan_key(task); }
+  ScanKey get_scan_key(TaskId task) const override { return find_job()->get_scan_key(task); }
   /// Includes the plan, which running work keeps alive.
   std::size_t get_work_memory_bytes(const Work& work) const override {
     return find_job()->get_work_memory_bytes(work) + plan_bytes_;

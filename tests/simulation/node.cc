@@ -29,6 +29,7 @@ struct Node::Process {
 
 Node::Node(World& world, std::size_t index)
     : disk{world.shape.disk_bytes_per_second},
+      page_cache(world.shape.page_cache_bytes, world.shape.disk_request_time),
       outgoing_link{world.shape.node_link_bytes_per_second},
       incoming_link{world.shape.node_link_bytes_per_second},
       world_(world),
@@ -180,7 +181,7 @@ void Node::start_work(WorkRequest request) {
 }
 
 void Node::start_shared_scan(std::vector<WorkRequest> requests) {
-  // The saving of a shared scan is not simulated.
+  // The members share their reads through the page cache. The saving of CPU time is not simulated.
   for (WorkRequest& request : requests) {
     start_work(std::move(request));
   }

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "schedule/scheduler.h"
+#include "simulation/archive_model.h"
 #include "simulation/event_queue.h"
 
 namespace nearcut::simulation {
@@ -58,6 +59,7 @@ class Node : private SchedulerHost {
   [[nodiscard]] bool is_idle() const;
 
   RateLimit disk;
+  PageCache page_cache;
   RateLimit outgoing_link;
   RateLimit incoming_link;
   /// When the thread that sends and receives packets has handled those so far.

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "catalog/placement_balancer.h"
+#include "simulation/archive_scenario.h"
 #include "simulation/fault_scenario.h"
 #include "storage/synthetic_dataset.h"
 
@@ -362,13 +363,10 @@ Result<Figures> run_placement(const ScenarioSize& size) {
 
 const std::map<std::string, PerformanceScenario>& get_performance_scenarios() {
   static const std::map<std::string, PerformanceScenario> scenarios = {
-      {"faults", run_faults},
-      {"full-load", run_full_load},
-      {"long-scan", run_long_scan},
-      {"placement", run_placement},
-      {"reducing-link", run_reducing_link},
-      {"scale-out", run_scale_out},
-      {"single-query", run_single_query},
+      {"archive", run_archive},     {"faults", run_faults},
+      {"full-load", run_full_load}, {"long-scan", run_long_scan},
+      {"placement", run_placement}, {"reducing-link", run_reducing_link},
+      {"scale-out", run_scale_out}, {"single-query", run_single_query},
       {"straggler", run_straggler}};
   return scenarios;
 }

@@ -189,7 +189,11 @@ void SimulatedWork::read_segments() {
     return;
   }
   const double byte_count = job_.get_stream_bytes(work_.task, 0) / static_cast<double>(step_count_);
-  Time end_time = replica->disk.reserve_bytes(byte_count, now);
+  const std::optional<ArchiveBox>& box = job_.get_shape().box;
+  Time end_time =
+      box ? replica->page_cache.read_blocks(
+                box->list_blocks(work_.task, computed_step_count_, step_count_), replica->disk, now)
+          : replica->disk.reserve_bytes(byte_count, now);
   if (request_.identity->is_small) {
     // The disk serves small queries between the chunks of large ones.
     end_time = now + from_seconds(byte_count / replica->disk.bytes_per_second);

@@ -47,6 +47,15 @@ SymbolicJob::SymbolicJob(std::size_t job_index, JobShape shape, std::size_t stor
               .can_share_scans = shape_.can_share_scans,
               .input_bytes = shape_.get_input_bytes(),
               .result_bytes = shape_.get_result_bytes()};
+  profile_.scan_box = {
+      .first = SymbolicJob::get_scan_key({}).indices,
+      .last = SymbolicJob::get_scan_key({shape_.segment_count - 1, shape_.tasks_per_segment - 1})
+                  .indices};
+  const std::int64_t row_length =
+      shape_.box ? shape_.box->get_tiles_per_row() : shape_.segment_count;
+  profile_.segment_counts = {1, 1, shape_.segment_count / row_length, row_length};
+  profile_.segment_chunk_bytes = static_cast<double>(
+      shape_.box ? shape_.box->get_segment_chunk_bytes() : shape_.task_input_bytes);
   if (shape_.cut_index) {
     profile_.combiner_placement =
         *shape_.cut_index < stage_count ? Placement::compute : Placement::storage;
@@ -122,7 +131,17 @@ std::int64_t SymbolicJob::get_task_count(std::int64_t /*segment_id*/) const {
 
 TaskLocation SymbolicJob::locate_task(TaskId task) const {
   const auto [first, second] = get_replicas(task);
-  return {{make_node_id(first), make_node_id(second)}, shape_.task_input_bytes};
+  return {
+      {make_node_id(first), make_node_id(second)},
+      shape_.box ? shape_.box->get_task_box(task).get_selected_bytes() : shape_.task_input_bytes,
+      get_scan_key(task)};
+}
+
+ScanKey SymbolicJob::get_scan_key(TaskId task) const {
+  const SegmentPosition position =
+      shape_.box ? shape_.box->locate_segment(task)
+                 : SegmentPosition{.time = task.task_index, .lon = task.segment_id};
+  return {.indices = {position.time, position.level, position.lat, position.lon}};
 }
 
 std::vector<std::int64_t> SymbolicJob::list_run_segment_ids(TaskId task) const {

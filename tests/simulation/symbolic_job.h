@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "schedule/job_description.h"
+#include "simulation/archive_model.h"
 
 namespace nearcut::simulation {
 
@@ -65,6 +66,8 @@ struct JobShape {
   std::size_t copy_count = 0;
   /// The input segments of which both replicas are corrupt. Each task has one input segment.
   std::set<std::int64_t> corrupt_input_ids;
+  /// If set, tasks read the chunks of this box through the page cache.
+  std::optional<ArchiveBox> box;
 
   [[nodiscard]] double get_input_bytes() const {
     return static_cast<double>(segment_count * tasks_per_segment * task_input_bytes);
@@ -101,9 +104,7 @@ class SymbolicJob : public JobDescription {
   [[nodiscard]] std::int64_t get_task_count(std::int64_t segment_id) const override;
   [[nodiscard]] TaskLocation locate_task(TaskId task) const override;
   [[nodiscard]] std::vector<std::int64_t> list_run_segment_ids(TaskId task) const override;
-  [[nodiscard]] std::uint64_t get_scan_key(TaskId task) const override {
-    return get_input_id(task);
-  }
+  [[nodiscard]] ScanKey get_scan_key(TaskId task) const override;
   [[nodiscard]] std::size_t get_work_memory_bytes(const Work& work) const override;
   [[nodiscard]] std::size_t get_partial_memory_bytes(std::int64_t segment_id) const override;
   [[nodiscard]] std::size_t get_frame_memory_bytes(const Block& frame) const override;

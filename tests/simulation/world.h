@@ -30,6 +30,9 @@ struct ClusterShape {
   std::size_t storage_thread_count = 8;
   std::size_t compute_thread_count = 8;
   double disk_bytes_per_second = 1e9;
+  /// These two apply only to jobs with a JobShape::box.
+  Time disk_request_time = 500us;
+  double page_cache_bytes = 64e6;
   double node_link_bytes_per_second = 3e9;
   /// Between all storage nodes and all compute nodes, in each direction.
   double shared_link_bytes_per_second = 1e12;

@@ -64,6 +64,7 @@ AttemptId AttemptTable::start_attempt(Attempt attempt, const PartialDestination&
   command.set_attempt_id(attempt.attempt_id);
   encode_subtree(attempt.subtree, *command.mutable_subtree());
   command.set_cut_index(route.cut_index);
+  command.set_placement_rank(route.placement_rank);
   command.set_task_input_bytes(attempt.input_bytes);
   if (route.source != nullptr) {
     sessions_.open_session(*route.source);
@@ -146,6 +147,7 @@ void AttemptTable::count_queued(const Attempt& attempt, int change) {
   if (!attempt.is_started &&
       (attempt.kind == AttemptKind::task || attempt.kind == AttemptKind::probe)) {
     Session& node = *attempt.route.node;
+    queued_count_ += change;
     node.queued_count += change;
     node.queued_input_bytes += change * attempt.input_bytes;
     node.unsent_task_count += change > 0 ? 1 : 0;

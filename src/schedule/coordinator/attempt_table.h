@@ -18,6 +18,8 @@ struct Route {
   /// The node that sends to `node` once that has reserved its memory, or nullptr.
   Session* source = nullptr;
   std::size_t cut_index = 0;
+  /// As in wire::StartAttempt.
+  std::uint32_t placement_rank = 0;
 };
 
 /// Where a partial goes. Without a combiner, a task writes result frames.
@@ -78,6 +80,8 @@ class AttemptTable {
 
   [[nodiscard]] Attempt* find_attempt(AttemptId attempt_id);
   [[nodiscard]] std::vector<AttemptId> list_attempts(const Session& session) const;
+  /// Returns the sum of Session::queued_count.
+  [[nodiscard]] std::int64_t get_queued_count() const { return queued_count_; }
 
  private:
   void count_queued(const Attempt& attempt, int change);
@@ -89,6 +93,7 @@ class AttemptTable {
   LinkAccount& link_;
   std::unordered_map<AttemptId, Attempt> attempts_;
   AttemptId last_attempt_id_ = 0;
+  std::int64_t queued_count_ = 0;
 };
 
 }  // namespace nearcut::schedule

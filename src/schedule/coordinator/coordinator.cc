@@ -206,6 +206,17 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
     case wire::Event::kOrphan:
       segments_.handle_retained_partial({decode_subtree(event.orphan()), &session});
       break;
+    case wire::Event::kScanOffer:
+      if (const wire::ScanOffer& offer = event.scan_offer(); phase_ == Phase::running) {
+        segments_.handle_scan_offer(
+            {&session, decode_scan_key(offer.key(), job_.description.get_chain_profile()),
+             offer.placement_rank(), offer.min_job_bytes()});
+      }
+      break;
+    case wire::Event::kWithdrawnScan:
+      segments_.handle_withdrawn_scan(
+          session, decode_scan_key(event.withdrawn_scan(), job_.description.get_chain_profile()));
+      break;
     case wire::Event::kJobFailed:
       if (phase_ != Phase::delivered) {
         finish_job({tl::make_unexpected(decode_error(event.job_failed()))});

@@ -22,7 +22,8 @@ constexpr double kShortQueueNanoseconds = 15e6;
 /// ones redundantly.
 constexpr double kLongQueueNanoseconds = 1e9;
 /// The queue in which a node looks for tasks that can share a scan (journal/shared-scans.md).
-constexpr std::size_t kMaxSharedQueuedCount = 64;
+constexpr std::size_t kMaxSharedQueuedCount = 128;
+constexpr std::int64_t kUnofferedTasksPerNode = 16;
 
 constexpr int kImmediateRetryCount = 2;
 constexpr Time kRetryDelayStep = std::chrono::milliseconds(100);
@@ -86,6 +87,12 @@ std::int64_t Dispatcher::get_free_capacity() const {
   return capacity_ - waiting_count_ - failing_count_;
 }
 
+std::int64_t Dispatcher::get_unoffered_capacity() const {
+  const std::int64_t limit = kUnofferedTasksPerNode * std::ssize(job_.request.storage_node_ids);
+  return is_sharing_scans_ ? limit - waiting_count_ - job_.attempts.get_queued_count()
+                           : get_free_capacity();
+}
+
 std::vector<TaskId> Dispatcher::list_tasks() const {
   std::vector<TaskId> task_ids;
   for (const auto& [task_id, task] : tasks_) {
@@ -96,7 +103,11 @@ std::vector<TaskId> Dispatcher::list_tasks() const {
 
 void Dispatcher::add_task(TaskId task_id) {
   const TaskLocation location = job_.description.locate_task(task_id);
-  Task& task = tasks_[task_id] = {.id = task_id, .input_bytes = location.input_bytes};
+  Task& task = tasks_[task_id] = {
+      .id = task_id, .input_bytes = location.input_bytes, .scan_key = location.scan_key};
+  if (job_.description.get_chain_profile().can_share_scans) {
+    tasks_by_scan_key_.emplace(task.scan_key, task_id);
+  }
   for (const std::string& node_id : location.replica_node_ids) {
     task.replicas.push_back(&job_.sessions.get_session(node_id));
   }
@@ -114,6 +125,18 @@ bool Dispatcher::adopt_orphan(TaskId task_id, Session& node) {
   task.is_adopted = true;
   start_attempt(task, job_.router.get_local_route(node));
   return true;
+}
+
+bool Dispatcher::join_scan(const ScanOffer& offer) {
+  if (!can_share_scans() || !job_.sessions.is_usable(*offer.node)) {
+    return false;
+  }
+  bool has_joined = false;
+  for (auto entry = tasks_by_scan_key_.lower_bound({offer.key, {}});
+       entry != tasks_by_scan_key_.end() && entry->first == offer.key; ++entry) {
+    has_joined |= move_to_scan(tasks_.at(entry->second), offer);
+  }
+  return has_joined;
 }
 
 void Dispatcher::finish_task(TaskId task_id) {
@@ -247,12 +270,40 @@ void Dispatcher::dequeue_task(Task& task) {
 void Dispatcher::erase_task(Task& task) {
   dequeue_task(task);
   failing_count_ -= task.failure_count > 0 ? 1 : 0;
+  tasks_by_scan_key_.erase({task.scan_key, task.id});
   tasks_.erase(TaskId(task.id));
 }
 
-void Dispatcher::start_attempt(Task& task, const Route& route) {
+void Dispatcher::start_attempt(Task& task, Route route, std::uint32_t min_rank) {
+  const bool is_first_replica = !task.replicas.empty() && route.node == task.replicas.front();
+  route.placement_rank = min_rank + ((min_rank % 2 == 1) == is_first_replica ? 0 : 1);
   dequeue_task(task);
   task.attempt_ids.push_back(owner_.start_task(task.id, route, task.input_bytes));
+}
+
+bool Dispatcher::move_to_scan(Task& task, const ScanOffer& offer) {
+  if (!task.is_movable() || std::ranges::count(task.replicas, offer.node) == 0) {
+    return false;
+  }
+  const Route route = job_.router.get_local_route(*offer.node);
+  if (task.is_waiting) {
+    // A scan of rank 0 follows this task to the first replica.
+    if (offer.placement_rank == 0 || offer.node->queued_count >= kMaxSharedQueuedCount) {
+      return offer.node == task.replicas.front();
+    }
+    if (!owner_.request_link(task.id, route, task.input_bytes)) {
+      return false;
+    }
+  } else {
+    const Attempt& attempt = *job_.attempts.find_attempt(task.attempt_ids.front());
+    if (attempt.is_started || attempt.route.node == offer.node || task.attempt_ids.size() > 1 ||
+        attempt.route.placement_rank >= offer.placement_rank) {
+      return !attempt.is_started && attempt.route.node == offer.node;
+    }
+    release_attempts(task);
+  }
+  start_attempt(task, route, offer.placement_rank);
+  return true;
 }
 
 void Dispatcher::release_attempts(Task& task, Urgency urgency) {
@@ -293,11 +344,14 @@ void Dispatcher::mark_dispatchable(Session& node) {
   }
 }
 
-bool Dispatcher::shares_scans_on(const Session& node) const {
+bool Dispatcher::can_share_scans() const {
   const ChainProfile& profile = job_.description.get_chain_profile();
   return profile.can_share_scans && !job_.request.identity.is_small &&
-         routed_cut_index_ == profile.task_stage_count && node.peer->has_concurrent_scans &&
-         job_.sessions.is_usable(node);
+         routed_cut_index_ == profile.task_stage_count;
+}
+
+bool Dispatcher::shares_scans_on(const Session& node) const {
+  return can_share_scans() && node.peer->has_concurrent_scans && job_.sessions.is_usable(node);
 }
 
 std::optional<Route> Dispatcher::find_shared_scan_route(const Task& task) const {
@@ -349,10 +403,10 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
     }
     return false;
   };
+  is_sharing_scans_ = shares_scans_on(*task.replicas.front());
   const std::optional<Route> route =
-      shares_scans_on(*task.replicas.front())
-          ? find_shared_scan_route(task)
-          : job_.router.find_route(task.id, task.replicas, std::cref(accepts));
+      is_sharing_scans_ ? find_shared_scan_route(task)
+                        : job_.router.find_route(task.id, task.replicas, std::cref(accepts));
   if (!route || !owner_.request_link(task.id, *route, task.input_bytes)) {
     return false;
   }
@@ -407,7 +461,10 @@ void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
   if (attempt.route.node->peer->has_free_slot && age < job_.node.options.silence_timeout) {
     return;
   }
-  const bool is_overdue = age > kOverdueFactor * job_.node.options.silence_timeout;
+  // A scan that has moved before is probably waiting for its turn, not for a stalled node.
+  const std::uint32_t rank = attempt.route.placement_rank;
+  const bool is_overdue =
+      age > std::max(rank, 1U) * kOverdueFactor * job_.node.options.silence_timeout;
   if (!task.is_movable() && !is_overdue) {
     return;
   }
@@ -416,7 +473,7 @@ void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
       [&](Session& node) { return is_overdue ? node.queued_count == 0 : is_idle(node); });
   if (route) {
     release_attempts(task);
-    start_attempt(task, *route);
+    start_attempt(task, *route, rank + 1);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "schedule/coordinator/job_context.h"
+#include "schedule/coordinator/scan_offers.h"
 
 namespace nearcut::schedule {
 
@@ -33,6 +34,9 @@ class Dispatcher {
   /// Returns how many more tasks may be added. Dispatching makes room.
   [[nodiscard]] std::int64_t get_free_capacity() const;
   [[nodiscard]] std::int64_t get_capacity() const { return capacity_; }
+  /// Returns how many more tasks the job should add without an offer. Beside other jobs, a long
+  /// queue of its own would use the combiner memory that it needs to join their scans.
+  [[nodiscard]] std::int64_t get_unoffered_capacity() const;
   [[nodiscard]] bool has_task(TaskId task_id) const { return tasks_.contains(task_id); }
   [[nodiscard]] std::vector<TaskId> list_tasks() const;
 
@@ -41,6 +45,9 @@ class Dispatcher {
   void set_has_all_tasks(bool has_all_tasks) { has_all_tasks_ = has_all_tasks; }
   /// Assigns the task to `node`, which has an orphan of it. Returns false if it already runs.
   bool adopt_orphan(TaskId task_id, Session& node);
+  /// Queues the tasks of the offered segment on the offering node, unless they have started or have
+  /// a higher placement rank. Returns true if that node has or will get one of them.
+  [[nodiscard]] bool join_scan(const ScanOffer& offer);
   /// Removes a task that succeeded or is no longer needed. Ignores an unknown one.
   void finish_task(TaskId task_id);
   /// Removes a task, if known, and returns the nodes on which it continues as an orphan.
@@ -65,6 +72,7 @@ class Dispatcher {
     TaskId id;
     std::vector<Session*> replicas;
     std::uint64_t input_bytes = 0;
+    ScanKey scan_key;
     std::vector<AttemptId> attempt_ids;
     bool is_waiting = false;
     bool is_adopted = false;
@@ -82,10 +90,13 @@ class Dispatcher {
   /// Removes the task from the waiting sets and the retry schedule.
   void dequeue_task(Task& task);
   void erase_task(Task& task);
-  void start_attempt(Task& task, const Route& route);
+  /// The attempt gets the lowest placement rank from `min_rank` on that fits its node.
+  void start_attempt(Task& task, Route route, std::uint32_t min_rank = 0);
+  [[nodiscard]] bool move_to_scan(Task& task, const ScanOffer& offer);
   void release_attempts(Task& task, Urgency urgency = Urgency::immediate);
   void schedule_retry(Task& task, const Session* failed_node);
   void retry_due_tasks();
+  [[nodiscard]] bool can_share_scans() const;
   /// Returns true if the job queues many tasks on `node`, where they can meet those of other jobs.
   [[nodiscard]] bool shares_scans_on(const Session& node) const;
   /// Returns the first replica, or else an idle one.
@@ -106,6 +117,8 @@ class Dispatcher {
   /// Bounds the waiting and the failing tasks.
   std::int64_t capacity_;
   std::map<TaskId, Task> tasks_;
+  /// Empty unless the chain can share scans.
+  std::set<std::pair<ScanKey, TaskId>> tasks_by_scan_key_;
   std::int64_t waiting_count_ = 0;
   std::int64_t failing_count_ = 0;
   std::int64_t finished_count_ = 0;
@@ -113,6 +126,8 @@ class Dispatcher {
   std::vector<Session*> dispatchable_nodes_;
   bool should_rebalance_ = false;
   bool has_all_tasks_ = false;
+  /// True if the last dispatched task went to a node with concurrent scans.
+  bool is_sharing_scans_ = false;
   /// The preferred cut when the queued attempts were routed.
   std::size_t routed_cut_index_;
   /// Session::nanoseconds_per_byte over all nodes.

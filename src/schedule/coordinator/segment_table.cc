@@ -11,6 +11,8 @@ constexpr std::int64_t kSlotsPerWaitingTask = 8;
 /// Tiny results that wait for a slow client would otherwise be bounded only by the workers' memory.
 constexpr std::int64_t kOpenSegmentsPerWaitingTask = 4;
 constexpr std::int64_t kMinOpenSegmentLimit = 1024;
+/// Bounds the number of ranges in the client's cursor.
+constexpr std::size_t kMaxEarlySegmentCount = 2048;
 constexpr int kMaxFinalizationFailureCount = 8;
 /// A lost combiner costs the work of one checkpoint interval, which is this fraction of the job's
 /// age.
@@ -68,8 +70,8 @@ void SegmentTable::handle_retained_partial(const RetainedPartial& partial) {
   const Subtree& subtree = partial.subtree;
   const auto entry = segments_.find(subtree.segment_id);
   if (entry == segments_.end() || !is_tree_node(subtree, entry->second.task_count)) {
-    subtree.segment_id < next_segment_id_ ? directory_.discard_partial(partial)
-                                          : directory_.add_partial(partial);
+    is_unopened(subtree.segment_id) ? directory_.add_partial(partial)
+                                    : directory_.discard_partial(partial);
     return;
   }
   Segment& segment = entry->second;
@@ -84,6 +86,22 @@ void SegmentTable::handle_retained_partial(const RetainedPartial& partial) {
   } else if (!dispatcher_.has_task(subtree.get_first_task()) ||
              !dispatcher_.adopt_orphan(subtree.get_first_task(), *partial.node)) {
     directory_.discard_partial(partial);
+  }
+}
+
+void SegmentTable::handle_scan_offer(const ScanOffer& offer) {
+  const auto lacks_tasks = [&](std::int64_t segment_id) {
+    const auto entry = segments_.find(segment_id);
+    return entry == segments_.end()
+               ? is_unopened(segment_id) && early_segment_ids_.size() < kMaxEarlySegmentCount
+               : !entry->second.is_delivered &&
+                     entry->second.next_task_index < entry->second.task_count;
+  };
+  // Several result segments can read one input segment, so both steps may apply.
+  const bool has_joined = !is_paused_ && dispatcher_.join_scan(offer);
+  const bool will_join = !is_paused_ && offers_.add_offer(offer, std::cref(lacks_tasks));
+  if (!has_joined && !will_join) {
+    encode_scan_key(offer.key, *job_.sessions.add_command(*offer.node).mutable_declined_scan());
   }
 }
 
@@ -156,6 +174,7 @@ bool SegmentTable::fail_attempt(const Attempt& attempt, const Session* failed_no
 
 void SegmentTable::handle_node_lost(const Session& node) {
   directory_.remove_node(node);
+  offers_.remove_node(node);
   for (auto& [segment_id, segment] : segments_) {
     if (segment.destination.combiner == &node) {
       reset_segment(segment);
@@ -283,12 +302,40 @@ bool SegmentTable::can_open_segment() const {
          std::ssize(merged_segment_ids_) < dispatcher_.get_capacity() / 2;
 }
 
-void SegmentTable::open_next_segment() {
-  const std::int64_t segment_id = next_segment_id_++;
+bool SegmentTable::is_unopened(std::int64_t segment_id) const {
+  return segment_id >= next_segment_id_ && !early_segment_ids_.contains(segment_id);
+}
+
+std::optional<std::int64_t> SegmentTable::select_next_segment() const {
+  if (!can_open_segment()) {
+    return std::nullopt;
+  }
+  const std::optional<std::int64_t> offered_id =
+      offers_.select_segment([this](std::int64_t segment_id) { return is_unopened(segment_id); });
+  if (offered_id && early_segment_ids_.size() < kMaxEarlySegmentCount) {
+    return offered_id;
+  }
+  return dispatcher_.get_unoffered_capacity() > expected_task_count_
+             ? std::optional(next_segment_id_)
+             : std::nullopt;
+}
+
+void SegmentTable::answer_offers(std::int64_t segment_id) {
+  for (const ScanOffer& offer : offers_.take_offers(segment_id)) {
+    handle_scan_offer(offer);
+  }
+}
+
+void SegmentTable::open_segment(std::int64_t segment_id) {
+  early_segment_ids_.insert(segment_id);
+  while (early_segment_ids_.erase(next_segment_id_) > 0) {
+    ++next_segment_id_;
+  }
   const std::optional<std::int64_t> first_frame_index = job_.find_first_missing_frame(segment_id);
   if (!first_frame_index) {
     ++job_.statistics.completed_segment_count;
     directory_.discard_subtree({segment_id, 0, std::numeric_limits<std::int64_t>::max()});
+    answer_offers(segment_id);
     return;
   }
   Segment& segment =
@@ -303,6 +350,7 @@ void SegmentTable::open_next_segment() {
   } else {
     segment.unfinished_tasks.insert(segment.next_task_index++);
     activate_task(segment, 0);
+    answer_offers(segment_id);
   }
 }
 
@@ -327,11 +375,15 @@ void SegmentTable::create_tasks() {
        id != filling_segment_ids_.end() && dispatcher_.get_free_capacity() > 0;) {
     Segment& segment = segments_.at(*id);
     create_segment_tasks(segment);
-    id = segment.next_task_index < segment.task_count ? std::next(id)
-                                                      : filling_segment_ids_.erase(id);
+    if (segment.next_task_index < segment.task_count) {
+      ++id;
+    } else {
+      id = filling_segment_ids_.erase(id);
+      answer_offers(segment.id);
+    }
   }
-  while (can_open_segment()) {
-    open_next_segment();
+  while (const std::optional<std::int64_t> segment_id = select_next_segment()) {
+    open_segment(*segment_id);
   }
   dispatcher_.set_has_all_tasks(next_segment_id_ == job_.description.get_segment_count() &&
                                 filling_segment_ids_.empty() && expected_task_count_ == 0);

@@ -12,17 +12,26 @@
 
 namespace nearcut::schedule {
 
-/// The open result segments of one job. It opens them in order, creates a task only when the
-/// combiner has a slot for its partial, follows the merges, checkpoints them, and passes each
-/// result frame on once.
+/// The open result segments of one job. It opens first those whose input other jobs are about to
+/// read, and otherwise the next in order. It creates a task only when the combiner has a slot for
+/// its partial, follows the merges, checkpoints them, and passes each result frame on once.
 class SegmentTable : private TaskOwner {
  public:
   explicit SegmentTable(JobContext& job)
-      : job_(job), dispatcher_(job, *this), directory_(job.sessions), start_time_(job.node.now) {}
+      : job_(job),
+        dispatcher_(job, *this),
+        directory_(job.sessions),
+        offers_(job.description),
+        start_time_(job.node.now) {}
 
   void handle_segment_opened(const wire::SegmentSlots& grant);
   void handle_held_partial(const wire::HeldPartial& event);
   void handle_retained_partial(const RetainedPartial& partial);
+  /// Joins the scan, now or once its tasks exist, or else declines it.
+  void handle_scan_offer(const ScanOffer& offer);
+  void handle_withdrawn_scan(const Session& node, const ScanKey& key) {
+    offers_.remove_offer(node, key);
+  }
   /// Returns false if earlier frames of the attempt were lost.
   [[nodiscard]] bool handle_result_frame(Attempt& attempt, std::int64_t frame_index, Block frame);
   /// Completes the attempt if all its nodes have finished and all its frames have arrived.
@@ -81,7 +90,11 @@ class SegmentTable : private TaskOwner {
   [[nodiscard]] std::int64_t estimate_link_bytes(TaskId task, const Route& route,
                                                  std::uint64_t input_bytes) const;
   [[nodiscard]] bool can_open_segment() const;
-  void open_next_segment();
+  [[nodiscard]] bool is_unopened(std::int64_t segment_id) const;
+  [[nodiscard]] std::optional<std::int64_t> select_next_segment() const;
+  void open_segment(std::int64_t segment_id);
+  /// Requires that all tasks of the segment have been created.
+  void answer_offers(std::int64_t segment_id);
   void request_slots(Segment& segment);
   void create_tasks();
   void create_segment_tasks(Segment& segment);
@@ -99,8 +112,11 @@ class SegmentTable : private TaskOwner {
   JobContext& job_;
   Dispatcher dispatcher_;
   PartialDirectory directory_;
+  ScanOffers offers_;
   std::map<std::int64_t, Segment> segments_;
   std::int64_t next_segment_id_ = 0;
+  /// The segments beyond `next_segment_id_` that have been opened for an offer.
+  std::set<std::int64_t> early_segment_ids_;
   std::uint64_t last_segment_epoch_ = 0;
   /// The segments that lack a combiner, and those with slots and uncreated tasks.
   std::set<std::int64_t> unassigned_segment_ids_;

@@ -257,6 +257,7 @@ void Worker::close_session(WorkerJob& job, StopMode mode) {
   job.is_session_open = false;
   job.contact_time = context_.now;
   job.deferred_commands.clear();
+  runner_.get_scans().remove_job(job);
   while (!job.attached_work_ids.empty()) {
     runner_.detach_attempt(job, job.attached_work_ids.begin()->first);
   }
@@ -336,6 +337,10 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
     case wire::Command::kDiscardPartial:
       runner_.discard_orphans(*job, decode_subtree(command.discard_partial()));
       checkpoints_.discard_partial(*job, decode_subtree(command.discard_partial()));
+      break;
+    case wire::Command::kDeclinedScan:
+      runner_.get_scans().close_offer(decode_scan_key(command.declined_scan(), job->get_profile()),
+                                      *job);
       break;
     case wire::Command::KIND_NOT_SET:
       break;

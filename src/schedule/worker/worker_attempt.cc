@@ -247,14 +247,14 @@ void WorkerAttempt::report_started() {
   }
   // The coordinator answers by starting the source, or by refilling the queue.
   const bool is_awaited =
-      work_.input == WorkInput::cut_stream || job_->queued_work_ids.size() < kMaxQueuedCount / 2;
+      work_.input == WorkInput::cut_stream || job_->queued_attempts.size() < kMaxQueuedCount / 2;
   job_->add_event(is_awaited ? Urgency::immediate : Urgency::deferrable)
       .set_started_attempt_id(get_attempt_id());
 }
 
 Urgency WorkerAttempt::get_outcome_urgency() const {
   // The node's last work reports at once, so that the statistics are complete when the job ends.
-  const bool has_other_work = !job_->queued_work_ids.empty() || job_->running_count > 1;
+  const bool has_other_work = !job_->queued_attempts.empty() || job_->running_count > 1;
   return has_other_work && work_.output != WorkOutput::result ? Urgency::deferrable
                                                               : Urgency::immediate;
 }

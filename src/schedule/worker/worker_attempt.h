@@ -46,7 +46,9 @@ class WorkerAttempt {
     return command_.action() == wire::StartAttempt::SEND_PARTIAL;
   }
   /// Returns nothing if the work cannot share a scan.
-  [[nodiscard]] std::optional<std::uint64_t> get_scan_key() const { return scan_key_; }
+  [[nodiscard]] const std::optional<ScanKey>& get_scan_key() const { return scan_key_; }
+  [[nodiscard]] std::uint32_t get_placement_rank() const { return command_.placement_rank(); }
+  [[nodiscard]] Time get_creation_time() const { return creation_time_; }
   [[nodiscard]] WorkId get_scan_id() const { return scan_id_; }
   /// Returns the slots that its user is charged while the work runs. Reading is about 2/3 of the
   /// work, so with this weight a byte costs the same in a shared scan of any size.
@@ -110,7 +112,8 @@ class WorkerAttempt {
   wire::StartAttempt command_;
   Work work_;
   std::size_t required_bytes_;
-  std::optional<std::uint64_t> scan_key_;
+  Time creation_time_ = context_.now;
+  std::optional<ScanKey> scan_key_;
   WorkId scan_id_ = 0;
   std::size_t member_count_ = 1;
   Phase phase_ = Phase::queued;

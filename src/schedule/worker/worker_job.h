@@ -14,6 +14,8 @@
 
 namespace nearcut::schedule {
 
+class WorkerAttempt;
+
 /// The current and recent use of a node's work slots by a user or a job.
 class SlotUsage {
  public:
@@ -99,19 +101,25 @@ struct WorkerJob {
   // The state of the AttemptRunner.
   std::map<AttemptId, WorkId> attached_work_ids;
   std::multimap<Subtree, WorkId> orphan_work_ids;
-  std::deque<WorkId> queued_work_ids;
   std::size_t running_count = 0;
-  /// A copy of the first queued work, which every flush examines.
-  Work next_work;
   /// The attempts with AttemptUsage::is_producing.
   std::size_t producer_count = 0;
   /// Result frames that wait for credit.
   std::size_t backlog_bytes = 0;
 
+  // The state of the WorkQueue and its ScanQueue.
+  std::deque<WorkerAttempt*> queued_attempts;
+  /// The number of scans that the node had started when the job was last served.
+  std::uint64_t last_scan_index = 0;
+  bool receives_offers = false;
+  /// True if the job has left an offer unanswered since it last joined a scan.
+  bool joins_scans_late = false;
+
   // The state of the Combiner.
   std::map<std::int64_t, CombinedSegment> segments;
 
   [[nodiscard]] bool is_small() const { return identity->is_small; }
+  [[nodiscard]] const ChainProfile& get_profile() const { return description->get_chain_profile(); }
   [[nodiscard]] wire::Event& add_event(Urgency urgency = Urgency::immediate) {
     if (urgency == Urgency::immediate || !is_batched) {
       request_flush();

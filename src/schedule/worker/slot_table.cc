@@ -1,0 +1,77 @@
+#include "schedule/worker/slot_table.h"
+
+namespace nearcut::schedule {
+namespace {
+
+constexpr double kDiskWaitSampleWeight = 0.1;
+constexpr double kMinDiskBoundFraction = 0.25;
+/// Outlasts a phase in which scans with many members keep the CPUs busy.
+constexpr Time kColdReadDuration = std::chrono::seconds(2);
+/// Large work beyond what keeps the disks busy would only delay the other work, and could no longer
+/// gain members or move to another replica (journal/fault-cost.md).
+constexpr std::size_t kMaxWaitersPerDisk = 3;
+
+/// Adds `change` to an entry, which exists only while it is not 0.
+template <typename Key>
+void add_count(std::map<Key, int>& counts, const std::type_identity_t<Key>& key, int change) {
+  if (change != 0 && (counts[key] += change) == 0) {
+    counts.erase(key);
+  }
+}
+
+}  // namespace
+
+void SlotTable::count_attempt(const WorkerAttempt& attempt, int change) {
+  add_count(scan_counts_by_job_, &attempt.get_job(), attempt.get_scan_key() ? change : 0);
+}
+
+void SlotTable::update_usage(const WorkerAttempt& attempt, const AttemptUsage& previous,
+                             const AttemptUsage& current) {
+  WorkerJob& job = attempt.get_job();
+  const int slot_change = int{current.has_slot} - int{previous.has_slot};
+  add_count(used_slots_[job.is_small()], attempt.get_scan_id(), slot_change);
+  add_count(scan_slots_, attempt.get_scan_id(), attempt.get_scan_key() ? slot_change : 0);
+  if (const int change = int{current.is_running} - int{previous.is_running}; change != 0) {
+    running_count_ += change;
+    job.running_count += change;
+    job.usage.slots.add_slots(change * attempt.get_slot_charge(), context_.now);
+    job.user_usage->slots.add_slots(change * attempt.get_slot_charge(), context_.now);
+  }
+}
+
+void SlotTable::handle_tick() {
+  is_cpu_saturated_ = context_.host.is_cpu_saturated();
+  const std::size_t used_count = used_slots_[0].size() + used_slots_[1].size();
+  if (used_count == 0) {
+    return;
+  }
+  const std::size_t waiter_count = std::min(context_.host.get_disk_waiter_count(), used_count);
+  const double fraction = static_cast<double>(waiter_count) / static_cast<double>(used_count);
+  disk_wait_fraction_ += kDiskWaitSampleWeight * (fraction - disk_wait_fraction_);
+  if (is_disk_bound()) {
+    cold_read_deadline_ = context_.now + kColdReadDuration;
+  }
+}
+
+bool SlotTable::has_free_slot(bool is_small) const {
+  const SchedulerOptions& options = context_.options;
+  const std::size_t slot_count = used_slots_[is_small].size() + 1;
+  return slot_count <= options.work_slot_count &&
+         (is_small || disk_wait_fraction_ * static_cast<double>(slot_count) <=
+                          static_cast<double>(kMaxWaitersPerDisk * options.disk_count));
+}
+
+bool SlotTable::has_enough_scans() const {
+  return is_cpu_saturated_ && has_concurrent_scans() && !has_cold_reads() &&
+         scan_slots_.size() >= context_.options.cpu_permit_count;
+}
+
+bool SlotTable::can_delay_scan() const {
+  return has_cold_reads() ? !used_slots_[0].empty()
+                          : 2 * used_slots_[0].size() >= context_.options.work_slot_count &&
+                                context_.host.is_cpu_saturated();
+}
+
+bool SlotTable::is_disk_bound() const { return disk_wait_fraction_ >= kMinDiskBoundFraction; }
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "schedule/worker/worker_attempt.h"
+
+namespace nearcut::schedule {
+
+/// Counts the work slots in use, and decides from the load of CPUs and disks how many are useful.
+class SlotTable {
+ public:
+  explicit SlotTable(const NodeContext& context) : context_(context) {}
+
+  /// `change` is 1 when `attempt` is created and -1 when it ends.
+  void count_attempt(const WorkerAttempt& attempt, int change);
+  /// Also charges the attempt's job and user.
+  void update_usage(const WorkerAttempt& attempt, const AttemptUsage& previous,
+                    const AttemptUsage& current);
+  void handle_tick();
+
+  [[nodiscard]] bool has_free_slot(bool is_small) const;
+  /// A further scan would only wait for a CPU permit, and no task could join it meanwhile.
+  [[nodiscard]] bool has_enough_scans() const;
+  /// Returns true if running work keeps the bottleneck busy while a scan waits for memory.
+  [[nodiscard]] bool can_delay_scan() const;
+  /// Returns true if several jobs have work that can share scans.
+  [[nodiscard]] bool has_concurrent_scans() const { return scan_counts_by_job_.size() > 1; }
+  /// Returns true if work has recently waited for a disk, so that a repeated read is expensive.
+  [[nodiscard]] bool has_cold_reads() const { return context_.now < cold_read_deadline_; }
+  [[nodiscard]] bool is_disk_bound() const;
+  [[nodiscard]] std::size_t get_running_count() const { return running_count_; }
+
+ private:
+  const NodeContext& context_;
+  /// The attempts that have a scan key.
+  std::map<const WorkerJob*, int> scan_counts_by_job_;
+  /// The attempts that use each slot, by WorkerAttempt::get_scan_id().
+  /// Indexed by JobIdentity::is_small.
+  std::array<std::map<WorkId, int>, 2> used_slots_;
+  /// The same for the attempts that have a scan key.
+  std::map<WorkId, int> scan_slots_;
+  std::size_t running_count_ = 0;
+  /// The state at the last tick.
+  bool is_cpu_saturated_ = false;
+  /// The recent fraction of used slots that wait for a local disk.
+  double disk_wait_fraction_ = 0;
+  Time cold_read_deadline_{};
+};
+
+}  // namespace nearcut::schedule

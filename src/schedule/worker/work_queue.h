@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "schedule/worker/scan_queue.h"
+#include "schedule/worker/slot_table.h"
+
+namespace nearcut::schedule {
+
+/// The attempts that wait on a node, and the order in which they start.
+class WorkQueue {
+ public:
+  WorkQueue(const NodeContext& context, const SlotTable& slots)
+      : context_(context), slots_(slots), scans_(context) {}
+
+  void add_attempt(WorkerAttempt& attempt);
+  void remove_attempt(const WorkerAttempt& attempt);
+
+  /// Returns the next attempt for which there is a slot, or nullptr: transfers first, then small
+  /// queries, then the user with the least usage, then that user's job with the least usage. A job
+  /// whose scans all await further members is passed over for a bounded number of scans.
+  [[nodiscard]] WorkerAttempt* select_attempt() const;
+  /// Returns `first` and the attempts that are to share its scan, which together need at most
+  /// `available_bytes`. Returns none if the scan should wait for more memory.
+  [[nodiscard]] std::vector<WorkerAttempt*> select_scan_members(WorkerAttempt& first,
+                                                                std::size_t available_bytes) const;
+  /// Removes `members`, which start together.
+  void start_members(const std::vector<WorkerAttempt*>& members);
+
+  [[nodiscard]] ScanQueue& get_scans() { return scans_; }
+  [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
+  /// Returns true if a large job has work for which there is a slot.
+  [[nodiscard]] bool has_startable_work() const;
+
+ private:
+  struct ScanChoice {
+    WorkerAttempt* attempt = nullptr;
+    ScanReadiness readiness = ScanReadiness::awaits_answer;
+    double score = -1;
+  };
+
+  [[nodiscard]] bool can_start_work(const WorkerJob& job) const;
+  /// Such a coordinator has given its queued work to other nodes.
+  [[nodiscard]] bool is_coordinator_unreachable(const WorkerJob& job) const;
+  /// Returns the best scan of `next_job` and of its user's jobs with about the same usage.
+  [[nodiscard]] ScanChoice select_scan(const WorkerJob& next_job) const;
+  /// Returns true if `candidate` may join the scan that `first` starts in its user's turn.
+  [[nodiscard]] bool can_join_scan(const WorkerAttempt& candidate,
+                                   const WorkerAttempt& first) const;
+
+  const NodeContext& context_;
+  const SlotTable& slots_;
+  /// The jobs with queued work.
+  std::vector<WorkerJob*> waiting_jobs_;
+  /// Copies of partials, which need memory but no slot.
+  std::deque<WorkerAttempt*> transfers_;
+  ScanQueue scans_;
+  std::size_t queued_count_ = 0;
+  std::uint64_t started_scan_count_ = 0;
+};
+
+}  // namespace nearcut::schedule

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+#include <vector>
+
+#include "plan/query_plan.h"
+#include "simulation/event_queue.h"
+
+namespace nearcut::simulation {
+
+// An archive has the layout of the 0.1-degree dataset, in days and degrees.
+inline constexpr std::int64_t kSegmentDays = 64;
+inline constexpr std::int64_t kTileDegrees = 60;
+inline constexpr std::int64_t kBytesPerSquareDegree = 300;
+
+/// Consecutive time steps of one chunk position. Consecutive ids are adjacent on the disk.
+struct StoredBlock {
+  std::uint64_t id = 0;
+  double byte_count = 0;
+};
+
+/// The input of a time mean, which has a result segment per tile and a task per input segment.
+struct ArchiveBox {
+  IndexRange days;
+  IndexRange lat;
+  IndexRange lon;
+
+  [[nodiscard]] std::int64_t get_tile_count() const;
+  [[nodiscard]] std::int64_t get_tiles_per_row() const;
+  [[nodiscard]] std::int64_t get_tasks_per_tile() const;
+  [[nodiscard]] std::uint64_t get_selected_bytes() const;
+  /// As in ChainProfile.
+  [[nodiscard]] std::uint64_t get_segment_chunk_bytes() const;
+  [[nodiscard]] SegmentPosition locate_segment(TaskId task) const;
+  [[nodiscard]] ArchiveBox get_task_box(TaskId task) const;
+  /// Returns what the task reads of part `step_index` of its segment's days.
+  [[nodiscard]] std::vector<StoredBlock> list_blocks(TaskId task, std::int64_t step_index,
+                                                     std::int64_t step_count) const;
+};
+
+/// The page cache of a disk with a cost per request. It evicts the oldest block.
+class PageCache {
+ public:
+  PageCache(double limit_bytes, Time request_time)
+      : limit_bytes_(limit_bytes), request_time_(request_time) {}
+
+  /// Returns the time at which all `blocks` are in memory. Adjacent misses are one request.
+  [[nodiscard]] Time read_blocks(const std::vector<StoredBlock>& blocks, RateLimit& disk, Time now);
+
+ private:
+  double limit_bytes_;
+  Time request_time_;
+  double used_bytes_ = 0;
+  std::deque<StoredBlock> blocks_;
+  std::unordered_map<std::uint64_t, Time> ready_times_;
+  std::uint64_t last_read_id_ = 0;
+};
+
+}  // namespace nearcut::simulation
