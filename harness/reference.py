@@ -214,14 +214,35 @@ def compute_overlaps(
     )
 
 
+def compute_threshold_factors(
+    source: Axis, target: Axis, fractions: scipy.sparse.csr_array, min_fraction: float
+) -> np.ndarray:
+    """Returns the factors by which coordinate noise lowers the threshold of each target cell."""
+    tolerance = source.get_tolerances().min()
+    differences = np.abs(np.diff(source.centres, 3)) / 2
+    noise = differences[differences <= 2 * tolerance].max(initial=0)
+    if differences.size == 0:
+        noise = source.overlap_tolerance / 2
+    noise *= 1 / max(min_fraction, 0.5) - 1
+    widths = target.upper_edges - target.lower_edges
+    coverages = np.minimum(fractions.sum(axis=1), 1)
+    whole_fractions = np.where((1 - coverages) * widths <= 2 * tolerance, coverages, 1)
+    return whole_fractions * np.maximum(0, 1 - noise * np.diff(fractions.indptr) / widths)
+
+
 def apply_regrid(field: Field, parameters: JsonObject) -> Field:
     lat_weights, lat = compute_overlaps(field.lat, parameters["resolution"], is_longitude=False)
     lon_weights, lon = compute_overlaps(field.lon, parameters["resolution"], is_longitude=True)
+    min_fraction = parameters.get("min_valid_fraction", 0)
+    thresholds = (min_fraction - 1e-9) * np.outer(
+        compute_threshold_factors(field.lat, lat, lat_weights, min_fraction),
+        compute_threshold_factors(field.lon, lon, lon_weights, min_fraction),
+    )
 
     def regrid_plane(values: np.ndarray) -> np.ndarray:
         total = lat_weights @ np.nan_to_num(values) @ lon_weights.T
         fraction = lat_weights @ np.isfinite(values).astype(np.float64) @ lon_weights.T
-        is_valid = (fraction > 0) & (fraction >= parameters.get("min_valid_fraction", 0) - 1e-9)
+        is_valid = (fraction > 0) & (fraction >= thresholds)
         return total / np.where(is_valid, fraction, np.nan)
 
     variables = {

@@ -84,6 +84,20 @@ def test_p21_rounding_noise_does_not_fill_cloudy_cells(ingest, arithmetic):
     assert get_values(dataset.select(lat=0.05, lon=(179.05, -179.05)), "sst").size == 20
 
 
+@pytest.mark.parametrize("arithmetic", NOISY_LONGITUDES)
+def test_rounding_noise_does_not_decide_a_fraction_at_its_threshold(ingest, arithmetic):
+    values = np.where(np.arange(3600) % 2 == 0, 290, np.nan)
+    lat = np.linspace(60.05, 60.95, 10).astype(NOISY_LONGITUDES[arithmetic].dtype)
+    box = ingest(lat=lat, lon=NOISY_LONGITUDES[arithmetic], sst=(values, {})).select()
+
+    for method in ("conservative", "bilinear"):
+        for fraction, expected in ((0.5, 290), (0.502, np.nan)):
+            query = box.regrid(0.2, method=method, min_valid_fraction=fraction)
+            assert_values(query, "sst", [expected] * 9000)
+    assert_values(box.regrid(0.5, min_valid_fraction=0.6), "sst", [290, np.nan] * 720)
+    assert_values(box.regrid(0.5, min_valid_fraction=0.4), "sst", [290] * 1440)
+
+
 @pytest.mark.parametrize("stored_type", ["f4", "f8"])
 def test_p22_rounding_noise_does_not_change_selections(ingest, stored_type):
     lat = np.float32(-89.95) + np.float32(0.1) * np.arange(1800, dtype="f4")
@@ -400,6 +414,19 @@ def test_p44_regrid_conserves_sea_ice_extent(ingest_sample):
             expected[name].values, rel=1e-4
         )
     assert_refused(ice.regrid(1).reduce_time().reduce_space("area"), "remove 'regrid'")
+
+
+def test_partly_missing_cells_do_not_count_whole_after_a_time_reduction(ingest):
+    values = np.array([290, 290, 290, np.nan])
+    box = ingest(lat=(0.5, 1.5), lon=np.arange(4) + 0.5, time=(0, 1), sst=(values, {})).select()
+    area = get_values(box.reduce_time().reduce_space("area"), "sst_mean_area")
+
+    for statistic in ("area", "sum"):
+        assert_refused(box.regrid(2).reduce_time().reduce_space(statistic), "remove 'regrid'")
+    assert_values(box.reduce_time().regrid(2).reduce_space("area"), "sst_mean_area", area)
+    whole_cells = box.regrid(2, min_valid_fraction=1).reduce_time()
+    assert_values(whole_cells.reduce_space("area"), "sst_mean_area", area * 2 / 3)
+    assert_values(box.regrid(2).reduce_time().reduce_space("mean"), "sst_mean_mean", [290])
 
 
 @pytest.mark.parametrize("axes", [["lat", "lon"], ["lat"], ["lon"]])

@@ -136,7 +136,8 @@ Result<bool> needs_coverage_columns(std::span<const FilterRequest> filters, std:
   const auto keeps_coverage = [](const FilterRequest& filter) {
     return has_name(filter, {"mask", "polygon", "convert_units", "levels"});
   };
-  if (has_name(*integral, {"reduce_space"}) && get_text_parameter(regrid, "method") != "bilinear" &&
+  const bool is_bilinear = get_text_parameter(regrid, "method") == "bilinear";
+  if (has_name(*integral, {"reduce_space"}) && !is_bilinear &&
       std::all_of(later_filters.begin(), integral, keeps_coverage)) {
     return true;
   }
@@ -144,13 +145,16 @@ Result<bool> needs_coverage_columns(std::span<const FilterRequest> filters, std:
     return has_name(filter, {"mask", "polygon"});
   };
   JsonObjectReader parameters = regrid.parameters;
-  if (std::ranges::none_of(filters.first(index), removes_cells) ||
-      parameters.get_optional<double>("min_valid_fraction") > 0) {
+  const auto min_valid_fraction = parameters.get_optional<double>("min_valid_fraction");
+  // By default, a bilinear regrid gives no value to a cell with a missing neighbour.
+  if (min_valid_fraction
+          ? *min_valid_fraction > 0
+          : is_bilinear && std::ranges::none_of(filters.first(index), removes_cells)) {
     return false;
   }
   return make_error(
       ErrorCode::invalid_argument,
-      "filter '{}' cannot measure the valid area of cells that are partly masked before "
+      "filter '{}' cannot measure the valid area of cells that are partly missing before "
       "'regrid'; remove 'regrid', since areas and integrals need none, or set its "
       "'min_valid_fraction' to choose the cells that count whole",
       integral->definition.name);

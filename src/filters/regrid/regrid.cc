@@ -1,5 +1,8 @@
 // The filter `regrid`: its parameters and its output schema.
 
+#include <algorithm>
+#include <cmath>
+
 #include "filters/common/gather.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
@@ -99,6 +102,43 @@ void exclude_ignored_overlaps(const Axis& source, const Axis& target, const Axis
   }
 }
 
+/// Returns the rounding noise of the coordinates in degrees: half their largest third difference
+/// that is within the coordinate tolerance. An even or smoothly stretched axis has none.
+double measure_coordinate_noise(const Axis& axis) {
+  const std::vector<double>& values = axis.values;
+  const double max_noise = 2 * get_coordinate_tolerance(axis);
+  double noise = values.size() > 3 ? 0 : axis.overlap_tolerance / 2;
+  for (std::size_t index = 3; index < values.size(); ++index) {
+    const double difference =
+        std::abs(values[index] - values[index - 3] - 3 * (values[index - 1] - values[index - 2])) /
+        2;
+    noise = difference <= max_noise ? std::max(noise, difference) : noise;
+  }
+  return noise;
+}
+
+/// Lowers the thresholds by the weight that coordinate noise can move between the valid and the
+/// missing part of a target cell, so that a fraction of exactly `min_valid_fraction` is enough.
+void allow_coordinate_noise(const Axis& source, const Axis& target, const AxisMapping& mapping,
+                            const RegridParameters& parameters,
+                            std::vector<double>& threshold_factors) {
+  const bool is_conservative = parameters.method == RegridMethod::conservative;
+  if (is_conservative) {
+    exclude_ignored_overlaps(source, target, mapping, threshold_factors);
+  }
+  const double noise =
+      measure_coordinate_noise(source) * std::min(1.0, 1 / parameters.min_valid_fraction - 1);
+  for (std::int64_t index = 0; index < target.size(); ++index) {
+    if (const std::span<const Tap> taps = mapping.get_taps(index); !taps.empty()) {
+      const double width = is_conservative
+                               ? target.upper_bounds[index] - target.lower_bounds[index]
+                               : get_distance_to_next(source, taps.front().source_index);
+      threshold_factors[index] *=
+          std::max(0.0, 1 - noise * static_cast<double>(taps.size()) / width);
+    }
+  }
+}
+
 void add_coverage_columns(const Schema& input, Schema& output, RegridWeights& weights) {
   weights.row_coverages = compute_coverages(*output.grid.lat, weights.mapping.lat);
   weights.column_coverages = compute_coverages(*output.grid.lon, weights.mapping.lon);
@@ -142,11 +182,11 @@ Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& ar
   RegridWeights weights{std::move(mapping),
                         compute_cell_weights(*schema.grid.lat, method, min_fraction),
                         compute_cell_weights(*schema.grid.lon, method, 1)};
-  if (method == RegridMethod::conservative && parameters.min_valid_fraction == 1) {
-    exclude_ignored_overlaps(*source.lat, *schema.grid.lat, weights.mapping.lat,
-                             weights.row_threshold_factors);
-    exclude_ignored_overlaps(*source.lon, *schema.grid.lon, weights.mapping.lon,
-                             weights.column_threshold_factors);
+  if (parameters.min_valid_fraction > kValidFractionTolerance) {
+    allow_coordinate_noise(*source.lat, *schema.grid.lat, weights.mapping.lat, parameters,
+                           weights.row_threshold_factors);
+    allow_coordinate_noise(*source.lon, *schema.grid.lon, weights.mapping.lon, parameters,
+                           weights.column_threshold_factors);
   }
   if (arguments.needs_coverage) {
     add_coverage_columns(arguments.input_schema, schema, weights);
