@@ -29,11 +29,16 @@ def measure_parallel_rate(
         return byte_count / 1e9 / measure_seconds(lambda: list(executor.map(function, items)))
 
 
-def run_native_benchmark(name: str, *arguments: object, copy_count: int = 1) -> list[JsonObject]:
+def run_native_benchmark(
+    name: str,
+    *arguments: object,
+    copy_count: int = 1,
+    build_directory: Path = NEARCUT_BINARY.parent.parent,
+) -> list[JsonObject]:
     """Builds a program of bench/native, runs copies of it at once and returns their figures."""
-    build_command = ["cmake", "--build", str(NEARCUT_BINARY.parent.parent), "--target", name]
+    build_command = ["cmake", "--build", str(build_directory), "--target", name]
     subprocess.run(build_command, check=True, stdout=subprocess.DEVNULL)
-    command = [str(NEARCUT_BINARY.with_name(name)), *map(str, arguments)]
+    command = [str(build_directory / "bin" / name), *map(str, arguments)]
     with ThreadPoolExecutor(copy_count) as executor:
         outputs = executor.map(subprocess.check_output, [command] * copy_count)
         return [json.loads(output.splitlines()[-1]) for output in outputs]

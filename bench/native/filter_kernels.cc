@@ -18,7 +18,7 @@ namespace {
 constexpr std::int64_t kDayCount = 32;
 constexpr SyntheticField kField{.seed = 1, .lat_count = 1800};
 constexpr Region kGeneratedRegion{{0, 2}, 0, {0, kField.lat_count}, {0, 2 * kField.lat_count}};
-constexpr int kRepeatCount = 301;
+constexpr int kRepeatCount = 31;
 
 struct SyntheticCells {
   std::vector<std::int16_t> sst = std::vector<std::int16_t>(kGeneratedRegion.get_cell_count());
@@ -46,12 +46,19 @@ std::vector<Scenario> list_scenarios() {
       {"main_job_float32", {mask, format_regrid(0.5), mean}, DataType::float32},
       {"regrid_quarter_degree", {mask, format_regrid(0.25), mean}},
       {"regrid_two_degrees", {mask, format_regrid(2), mean}},
+      {"regrid_fine", {mask, format_regrid(0.125), mean}},
+      {"regrid_fine_std",
+       {mask, format_regrid(0.125), R"({"name": "reduce_time", "statistics": ["mean", "std"]})"}},
+      {"upsample", {mask, format_regrid(0.06), mean}},
+      {"derive",
+       {mask, R"({"name": "derive", "variable": "sst", "expression": "sst - quality_level"})",
+        format_regrid(0.5), mean}},
       {"bilinear", {format_regrid(0.25, "bilinear"), mean}},
       {"nearest", {format_regrid(0.25, "nearest"), mean}},
       {"time_mean", {mask, mean}},
       {"time_spread", {mask, R"({"name": "reduce_time", "statistics": ["std", "min", "max"]})"}},
       {"arithmetic_mask",
-       {format_mask("sst - 273.15 > 2 * quality_level"), format_regrid(0.5), mean}},
+       {format_mask("abs(sst - quality_level - 285) < 12"), format_regrid(0.5), mean}},
       {"logarithm", {format_mask("log(sst) > 5.65"), format_regrid(0.5), mean}},
       {"gradient", {R"({"name": "gradient"})", format_regrid(0.5), mean}}};
 }
@@ -141,7 +148,7 @@ std::string run_scenario(const SyntheticCells& cells, const Scenario& scenario) 
   for (std::size_t stage = 0; stage < statistics.size(); ++stage) {
     const auto nanoseconds = static_cast<double>(statistics[stage].busy_nanoseconds);
     total_nanoseconds += nanoseconds;
-    members += fmt::format(R"("{}.{}": {:.1f}, )", scenario.name, pipeline.stages[stage].name,
+    members += fmt::format(R"("{}.{}": {:.2f}, )", scenario.name, pipeline.stages[stage].name,
                            static_cast<double>(statistics[0].input_bytes) / nanoseconds);
     details += fmt::format(" {} {:.0f}", pipeline.stages[stage].name,
                            1000 * nanoseconds / static_cast<double>(region.get_cell_count()));
