@@ -33,6 +33,13 @@ class DeriveFilter final : public Filter {
     result_ = allocate_column(column_type_, get_max_buffer_cells(output_region), arena);
   }
 
+  Status init(const Region& output_region) override {
+    // Skipped cells must not expose earlier contents of the memory.
+    std::fill_n(static_cast<std::uint64_t*>(result_.values), get_max_buffer_cells(output_region),
+                0);
+    return {};
+  }
+
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
     evaluator_.evaluate_values(input, result_);
     std::ranges::copy(input.columns, columns_.begin());

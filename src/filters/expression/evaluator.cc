@@ -11,14 +11,49 @@ namespace {
 /// The number of 64-bit elements in a stack slot: values, or words of a bitmap.
 constexpr std::size_t kSlotSize = 512;
 
+using Chains = std::vector<std::optional<ArithmeticChain>>;
+
+std::size_t get_next_index(const Chains& chains, std::size_t index) {
+  const auto& chain = chains[index];
+  return index + (chain ? chain->instruction_count : 1);
+}
+
+Chains find_chains(std::span<const Instruction> instructions) {
+  Chains chains(instructions.size());
+  for (std::size_t index = 0; index < chains.size(); index = get_next_index(chains, index)) {
+    chains[index] = match_arithmetic_chain(instructions.subspan(index));
+  }
+  return chains;
+}
+
+bool has_numeric_slots(std::span<const Instruction> instructions, const Chains& chains) {
+  for (std::size_t index = 0; index < chains.size(); index = get_next_index(chains, index)) {
+    if (const auto& chain = chains[index];
+        chain ? !chain->is_condition() : instructions[index].type != ExpressionType::boolean) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Clears the bits of `cells` where a variable of `chain` is missing.
+void exclude_missing_operands(const ArithmeticChain& chain, const Buffer& input,
+                              std::size_t first_word, std::span<std::uint64_t> cells) {
+  for (const auto& [opcode, operand] : chain.steps) {
+    if (operand != nullptr && operand->opcode == Opcode::load_variable) {
+      intersect_bitmaps(cells.data(), input.columns[operand->variable_index].validity + first_word,
+                        cells);
+    }
+  }
+}
+
 }  // namespace
 
 ExpressionEvaluator::ExpressionEvaluator(const ExpressionProgram& program)
     : program_(program),
-      validity_(program),
-      block_word_count_(program.count_numeric_instructions() == 0
-                            ? kSlotSize
-                            : kSlotSize / kCellsPerValidityWord) {
+      chains_(find_chains(program.instructions)),
+      has_numeric_slots_(has_numeric_slots(program.instructions, chains_)),
+      validity_(program, has_numeric_slots_) {
   for (const Instruction& instruction : program.instructions) {
     stored_ranges_.push_back({.range = instruction.range});
   }
@@ -36,6 +71,12 @@ void ExpressionEvaluator::evaluate_condition(const Buffer& input, std::uint64_t*
 void ExpressionEvaluator::evaluate_values(const Buffer& input, MutableColumn output) {
   const std::span validity(output.validity, get_word_count(input));
   set_all_valid(input.lon.size(), validity);
+  if (const auto& chain = chains_.front(); chain && chain->instruction_count == chains_.size()) {
+    exclude_missing_operands(*chain, input, 0, validity);
+    return evaluate_chain(
+        *chain, input, 0,
+        {validity, static_cast<double*>(output.values), /*requires_finite_values=*/true});
+  }
   run_program(input, kCellsPerValidityWord, output.values, output.validity);
   if (program_.result_type == ExpressionType::real) {
     select_stored_range({.values = output.values, .validity = output.validity}, kFiniteValues, {},
@@ -47,13 +88,19 @@ void ExpressionEvaluator::run_program(const Buffer& input, std::size_t elements_
                                       void* output, std::uint64_t* validity) {
   const std::size_t total_word_count = get_word_count(input);
   // The result must fit in a slot too, also when it is a condition that was widened to integers.
-  const std::size_t max_word_count = std::min(block_word_count_, kSlotSize / elements_per_word);
+  const std::size_t max_word_count =
+      kSlotSize / (has_numeric_slots_ ? kCellsPerValidityWord : elements_per_word);
   for (std::size_t first_word = 0; first_word < total_word_count; first_word += max_word_count) {
     const std::size_t word_count = std::min(max_word_count, total_word_count - first_word);
     std::size_t depth = 0;
-    for (std::size_t index = 0; index < program_.instructions.size(); ++index, ++depth) {
-      depth -= get_operand_count(program_.instructions[index].opcode);
-      run_instruction(index, input, first_word, depth, word_count);
+    for (std::size_t index = 0; index < chains_.size(); index = get_next_index(chains_, index)) {
+      if (const auto& chain = chains_[index]) {
+        run_chain(index, *chain, input, first_word, depth, word_count);
+      } else {
+        depth -= get_operand_count(program_.instructions[index].opcode);
+        run_instruction(index, input, first_word, depth, word_count);
+      }
+      ++depth;
     }
     if (validity != nullptr) {
       intersect_bitmaps(validity + first_word, validity_.get_result(),
@@ -80,6 +127,33 @@ void ExpressionEvaluator::run_instruction(std::size_t index, const Buffer& input
                             ? nullptr
                             : input.columns[instruction.variable_index].validity + first_word,
                         word_count);
+  }
+}
+
+void ExpressionEvaluator::run_chain(std::size_t index, const ArithmeticChain& chain,
+                                    const Buffer& input, std::size_t first_word, std::size_t depth,
+                                    std::size_t word_count) {
+  std::uint64_t* const slot = &stack_[depth * kSlotSize];
+  std::uint64_t value_validity[kSlotSize / kCellsPerValidityWord];
+  const std::span cells(chain.is_condition() ? slot : value_validity, word_count);
+  const std::size_t next_index = index + chain.instruction_count;
+  if (program_.result_type == ExpressionType::boolean && chain.is_condition() &&
+      next_index < chains_.size() && program_.instructions[next_index].opcode == Opcode::bit_and) {
+    // The result matters only where the left operand is true.
+    std::copy_n(slot - kSlotSize, word_count, cells.begin());
+  } else {
+    std::ranges::fill(cells, UINT64_MAX);
+  }
+  exclude_missing_operands(chain, input, first_word, cells);
+  if (validity_.is_needed()) {
+    const ExpressionType type =
+        chain.is_condition() ? ExpressionType::boolean : ExpressionType::real;
+    validity_.load_slot(depth, {Opcode::load_variable, type}, cells.data(), word_count);
+  }
+  evaluate_chain(chain, input, first_word,
+                 {cells, chain.is_condition() ? nullptr : reinterpret_cast<double*>(slot)});
+  if (chain.steps.back().opcode == Opcode::not_equal) {
+    std::ranges::transform(cells, cells.begin(), std::bit_not());
   }
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "filters/expression/arithmetic_chain.h"
 #include "filters/expression/program.h"
 #include "filters/expression/validity_stack.h"
 
@@ -23,7 +24,7 @@ class ExpressionEvaluator {
   void evaluate_condition(const Buffer& input, std::uint64_t* output);
 
   /// For an integer or real program, writes int64 or float64 values. A result that is not finite is
-  /// missing.
+  /// missing. The values of missing cells may stay unwritten.
   void evaluate_values(const Buffer& input, MutableColumn output);
 
  private:
@@ -40,13 +41,17 @@ class ExpressionEvaluator {
                    std::uint64_t* validity);
   void run_instruction(std::size_t index, const Buffer& input, std::size_t first_word,
                        std::size_t depth, std::size_t word_count);
+  void run_chain(std::size_t index, const ArithmeticChain& chain, const Buffer& input,
+                 std::size_t first_word, std::size_t depth, std::size_t word_count);
   void load_operand(std::size_t index, const Buffer& input, std::size_t first_word,
                     OperandSlots slots);
   [[nodiscard]] ValueRange get_stored_range(std::size_t instruction_index, const Column& column);
 
   const ExpressionProgram& program_;
+  /// For each instruction, the chain that replaces it and its successors, if any.
+  std::vector<std::optional<ArithmeticChain>> chains_;
+  bool has_numeric_slots_;
   ValidityStack validity_;
-  std::size_t block_word_count_;
   std::vector<StoredRange> stored_ranges_;
   std::span<std::uint64_t> stack_;
 };

@@ -202,6 +202,44 @@ TEST_P(PackedConditionTest, ThresholdOnPackedValuesEqualsComparisonOfDecodedValu
   }
 }
 
+TEST_P(PackedConditionTest, ThresholdOnShiftedAndScaledValuesIsAnExactRangeTest) {
+  const auto data =
+      make_extreme_values(static_cast<DataType>(GetParam()), {0, 0.01F, 273.15F, {9}});
+  EXPECT_EQ(count_numeric_instructions(data, "(v - 273.15) * -1.8 + 32 > 2"), 0U);
+  const double converted = (37 * double{0.01F} + double{273.15F} - 273.15) * -1.8 + 32;
+  for (const double threshold :
+       {converted, std::nextafter(converted, 1e9), std::nextafter(converted, -1e9), 1e300}) {
+    for (const char* comparison : {"<", "<=", ">", ">=", "==", "!="}) {
+      expect_same_as_unpacked(data, "(",
+                              fmt::format(" - 273.15) * -1.8 + 32 {} {}", comparison, threshold));
+    }
+  }
+}
+
+TEST(ExpressionTest, ArithmeticChainsGiveTheBitsOfSingleInstructions) {
+  const TestDataset data = TestDataset(2, {0, 1}, make_sequence(0, 0.1, 700))
+                               .add_random_variable("a", DataType::int16, 1)
+                               .add_random_variable("b", DataType::float32, 2)
+                               .add_variable("k", DataType::int32, make_sequence(-350, 1, 2800));
+  for (const char* form :
+       {"{0} - {1}", "-abs({0} - {1} + 2.5) ** 2 / {2}", "1e307 * {0} * {1}",
+        "sqrt({0} / {1}) - {0} * {2}", "{0} * {1} <= {2}", "{0} > 9 and {0} - {1} > 3",
+        "{2} < 900 and {0} / {0} != {1} / {1}", "{2} > 0 and {0} - {0} != {1}",
+        "not {0} + {1} >= 80 or {0} < {1}", "isnan({0} - {1}) and {0} * 1.0 == {0}"}) {
+    // No chain includes the function `max`.
+    const std::string chained = fmt::format(fmt::runtime(form), "a", "b", "k");
+    const std::string single =
+        fmt::format(fmt::runtime(form), "max(a, a)", "max(b, b)", "max(k, k)");
+    for (const std::string prefix : {R"({"name": "mask", "keep": ")",
+                                     R"({"name": "derive", "variable": "c", "expression": ")"}) {
+      SCOPED_TRACE(prefix + chained);
+      const TestResult expected = plan_chain(data, prefix + single + "\"}").run();
+      const TestChain chain = plan_chain(data, prefix + chained + "\"}");
+      for_each_simd_target([&] { expect_same_bits(chain.run(), expected); });
+    }
+  }
+}
+
 TEST_P(PackedConditionTest, BitTestOnPackedValuesEqualsTestOfWidenedValues) {
   const auto type = static_cast<DataType>(GetParam());
   const TestDataset data = make_extreme_values(type, {});

@@ -87,17 +87,46 @@ ValueRange get_comparison_range(Opcode opcode, double threshold) {
   }
 }
 
-/// Matches `variable <comparison> constant`.
-std::optional<Instruction> match_range_test(Opcode opcode, const ExpressionProgram& left,
-                                            const ExpressionProgram& right) {
-  const Instruction& variable = left.instructions.back();
-  const std::optional<double> threshold = find_exact_constant(right);
-  if (variable.opcode != Opcode::load_variable || !threshold) {
+/// Returns exactly the values x for which `x <opcode> constant` is in `range`, or nullopt.
+std::optional<ValueRange> invert_operation(Opcode opcode, double constant, ValueRange range) {
+  if (!std::isfinite(constant) || constant == 0) {
     return std::nullopt;
   }
-  return Instruction{.opcode = Opcode::test_range,
-                     .variable_index = variable.variable_index,
-                     .range = get_comparison_range(opcode, *threshold)};
+  switch (opcode) {
+    case Opcode::add:
+      return find_stored_range(range, 1, constant);
+    case Opcode::subtract:
+      return find_stored_range(range, 1, -constant);
+    case Opcode::multiply:
+      return find_stored_range(range, constant, 0);
+    default:
+      return std::nullopt;
+  }
+}
+
+/// Matches `variable <comparison> constant`, where the variable may be shifted and scaled by real
+/// constants.
+std::optional<Instruction> match_range_test(Opcode opcode, const ExpressionProgram& left,
+                                            const ExpressionProgram& right) {
+  const std::optional<double> threshold = find_exact_constant(right);
+  if (!threshold) {
+    return std::nullopt;
+  }
+  std::optional<ValueRange> range = get_comparison_range(opcode, *threshold);
+  const std::vector<Instruction>& instructions = left.instructions;
+  std::size_t count = instructions.size();
+  for (; range && count > 2 && instructions[count - 2].opcode == Opcode::load_constant &&
+         instructions[count - 2].type == real;
+       count -= 2) {
+    range = invert_operation(instructions[count - 1].opcode,
+                             std::bit_cast<double>(instructions[count - 2].constant_bits), *range);
+  }
+  const Instruction& variable = instructions[count - 1];
+  if (!range || variable.opcode != Opcode::load_variable) {
+    return std::nullopt;
+  }
+  return Instruction{
+      .opcode = Opcode::test_range, .variable_index = variable.variable_index, .range = *range};
 }
 
 /// Matches `variable & constant == constant`, if truncation to the column's type loses no bit.

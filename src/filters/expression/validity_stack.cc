@@ -22,13 +22,11 @@ std::uint64_t find_nonzero_cells(ExpressionType type, const std::uint64_t* value
 
 }  // namespace
 
-ValidityStack::ValidityStack(const ExpressionProgram& program)
+ValidityStack::ValidityStack(const ExpressionProgram& program, bool has_numeric_slots)
     : is_mask_(program.result_type == ExpressionType::boolean),
       allows_short_circuit_(is_mask_ ||
                             std::ranges::any_of(program.instructions, is_missing_value_test)),
-      slot_count_(is_mask_ && program.count_numeric_instructions() == 0
-                      ? 0
-                      : program.get_max_stack_depth()) {}
+      slot_count_(is_mask_ && !has_numeric_slots ? 0 : program.get_max_stack_depth()) {}
 
 void ValidityStack::allocate_scratch(std::size_t max_word_count, Arena& arena) {
   stride_ = max_word_count;

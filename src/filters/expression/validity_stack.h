@@ -13,7 +13,7 @@ namespace nearcut {
 /// missing. In any other program, a condition on a missing number is missing too.
 class ValidityStack {
  public:
-  explicit ValidityStack(const ExpressionProgram& program);
+  ValidityStack(const ExpressionProgram& program, bool has_numeric_slots);
 
   /// Returns false for a mask that only combines tests of variables, which handle missing cells.
   [[nodiscard]] bool is_needed() const { return slot_count_ != 0; }
