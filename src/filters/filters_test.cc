@@ -296,6 +296,19 @@ TEST(LevelsTest, SelectsLevelsAtTheStoredPrecisionOrTheNearest) {
               HasSubstr("no dimension 'level'"));
 }
 
+TEST(ReduceTimeTest, InfiniteValuesGiveTheSameMeanWithAndWithoutTheDeviation) {
+  const TestDataset data = TestDataset(3, {0}, {0, 1, 2})
+                               .add_variable("v", DataType::float64,
+                                             {1, kInfinity, 2, kInfinity, -kInfinity, 4, 3, 5, 9});
+  for (const char* statistics : {R"("mean")", R"(["mean", "std"])"}) {
+    const TestResult result =
+        plan_chain(data, fmt::format(R"({{"name": "reduce_time", "statistics": {}}})", statistics))
+            .run();
+
+    EXPECT_THAT(result.at("v_mean"), ElementsAre(kInfinity, testing::IsNan(), 5));
+  }
+}
+
 TEST(SimdTargetTest, EnvironmentVariableLimitsTheTarget) {
   const TestDataset data = make_flagged_series();
   setenv("NEARCUT_SIMD_TARGET", "mmx", /*replace=*/1);

@@ -46,12 +46,12 @@ IndexRange AxisMapping::get_source_range(IndexRange targets) const {
 }
 
 std::vector<Boundary> AxisMapping::map_source_boundaries(
-    std::span<const Boundary> source_boundaries) const {
+    std::span<const Boundary> source_boundaries, bool uses_first_tap) const {
   std::vector<std::int64_t> source_indices;
   std::int64_t source_index = 0;
   visit_targets({0, get_target_count()}, [&](std::span<const Tap> taps, std::int64_t) {
     if (!taps.empty()) {
-      source_index = taps[(taps.size() - 1) / 2].source_index;
+      source_index = taps[uses_first_tap ? 0 : (taps.size() - 1) / 2].source_index;
     }
     source_indices.push_back(wrap_index(source_index, std::ssize(source_boundaries)));
   });

@@ -59,9 +59,9 @@ class AxisMapping {
   /// source cell, because a filter produces output only in response to input.
   [[nodiscard]] IndexRange get_source_range(IndexRange targets) const;
 
-  /// Assigns each target to the storage unit that holds its middle tap.
+  /// Assigns each target to the storage unit that holds its first or its middle tap.
   [[nodiscard]] std::vector<Boundary> map_source_boundaries(
-      std::span<const Boundary> source_boundaries) const;
+      std::span<const Boundary> source_boundaries, bool uses_first_tap) const;
 
  private:
   /// 0 for a source axis that is not periodic.
@@ -83,8 +83,11 @@ struct HorizontalMapping {
 
   /// Replaces the source's latitude and longitude boundaries in `schema` by the target's.
   void map_schema_boundaries(Schema& schema) const {
-    schema.lat_boundaries = lat.map_source_boundaries(schema.lat_boundaries);
-    schema.lon_boundaries = lon.map_source_boundaries(schema.lon_boundaries);
+    // A chunk is decoded from its first row on, so halo rows are cheap only after a tile.
+    schema.lat_boundaries =
+        lat.map_source_boundaries(schema.lat_boundaries, /*uses_first_tap=*/true);
+    schema.lon_boundaries =
+        lon.map_source_boundaries(schema.lon_boundaries, /*uses_first_tap=*/false);
   }
 };
 

@@ -178,7 +178,8 @@ Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& ar
   if (method == RegridMethod::nearest) {
     return create_gather_plan(std::move(schema), {.horizontal = std::move(mapping)});
   }
-  const double min_fraction = parameters.min_valid_fraction - kValidFractionTolerance;
+  const double min_fraction =
+      std::max(parameters.min_valid_fraction - kValidFractionTolerance, 0.0);
   RegridWeights weights{std::move(mapping),
                         compute_cell_weights(*schema.grid.lat, method, min_fraction),
                         compute_cell_weights(*schema.grid.lon, method, 1)};

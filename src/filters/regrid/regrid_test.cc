@@ -106,6 +106,24 @@ TEST(RegridTest, MatchesDenseSumOnWideRowsWithFewValidCells) {
   }
 }
 
+TEST(RegridTest, EveryKernelGivesTheSameBitsAndConfinesAnInfinity) {
+  TestDataset data = TestDataset(1, make_sequence(40.05, 0.1, 12), make_sequence(0.05, 0.1, 1100))
+                         .add_random_variable("a", DataType::int16, 1)
+                         .add_random_variable("b", DataType::float32, 2);
+  data.values[1][550] = std::numeric_limits<double>::infinity();
+  for (const double ratio :
+       {0.3, 0.9, 1.0, 1.3, 2.0, 2.5, 2.7, 3.3, 3.5, 4.0, 5.0, 6.1, 9.7, 30.0}) {
+    SCOPED_TRACE(ratio);
+    const TestChain chain =
+        plan_chain(data, format_regrid(fmt::format(R"("resolution": {})", ratio / 10)));
+    const TestResult expected = chain.run();
+
+    EXPECT_LE(std::ranges::count_if(expected.at("b"), [](double x) { return std::isinf(x); }),
+              std::pow(std::ceil(1 / ratio) + 1, 2));
+    for_each_simd_target([&] { expect_same_bits(chain.run({{1, 5, 67}, 2}), expected); });
+  }
+}
+
 TEST(RegridTest, ComparesValidFractionOfTheWholeCellWithThreshold) {
   const TestDataset data =
       TestDataset(1, {2.5, 7.5}, {1.25, 3.75, 6.25, 8.75})

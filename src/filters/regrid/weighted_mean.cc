@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "filters/common/output_buffer.h"
-#include "filters/regrid/weighted_mean_kernels.h"
+#include "filters/regrid/row_means.h"
 
 namespace nearcut {
 namespace {
@@ -38,78 +38,6 @@ std::int64_t count_max_open_rows(const AxisMapping& mapping, IndexRange rows) {
   return max_count;
 }
 
-/// Calls `visitor(block_index, block_begin, tap)` for the `taps` of one target cell.
-template <typename Visitor>
-void visit_tap_blocks(std::span<const Tap> taps, const Visitor& visitor) {
-  std::int64_t block_index = -1;
-  std::int64_t block_begin = 0;
-  for (const Tap& tap : taps) {
-    if (block_index < 0 || tap.source_index >= block_begin + kTapBlockSize) {
-      ++block_index;
-      block_begin = tap.source_index;
-    }
-    visitor(block_index, block_begin, tap);
-  }
-}
-
-TargetColumns allocate_target_columns(const AxisMapping& mapping, IndexRange lon, Arena& arena) {
-  TargetColumns columns{.width = lon.size(), .blocks_per_cell = 1};
-  mapping.visit_targets(lon, [&](std::span<const Tap> taps, std::int64_t) {
-    visit_tap_blocks(taps, [&](std::int64_t block_index, std::int64_t, const Tap&) {
-      columns.blocks_per_cell = std::max(columns.blocks_per_cell, block_index + 1);
-    });
-  });
-  const std::int64_t cell_count = round_up(columns.width, kTargetGroupSize);
-  const std::int64_t block_count = cell_count * columns.blocks_per_cell;
-  columns.block_offsets = arena.allocate_array<std::int32_t>(block_count);
-  columns.block_weights = arena.allocate_array<double>(block_count * kTapBlockSize);
-  columns.threshold_factors = arena.allocate_array<double>(cell_count);
-  columns.group_windows = arena.allocate_array<GroupWindow>(cell_count / kTargetGroupSize);
-  return columns;
-}
-
-/// `source_columns` are offsets in the source region.
-GroupWindow make_group_window(IndexRange source_columns) {
-  if (source_columns.empty()) {
-    return {};
-  }
-  const std::int64_t first_group = source_columns.begin / kSourceGroupSize;
-  const std::int64_t byte_offset = first_group / 8;
-  const std::int64_t last_bit = (source_columns.end - 1) / kSourceGroupSize - byte_offset * 8;
-  if (last_bit >= 64) {
-    return {.is_truncated = true};
-  }
-  return {.mask = (UINT64_MAX << first_group % 8) & (UINT64_MAX >> (63 - last_bit)),
-          .byte_offset = static_cast<std::uint32_t>(byte_offset)};
-}
-
-void fill_target_columns(const RegridWeights& weights, IndexRange lon, IndexRange source_lon,
-                         const TargetColumns& columns) {
-  std::ranges::fill(columns.block_offsets, 0);
-  std::ranges::fill(columns.block_weights, 0);
-  std::ranges::fill(columns.threshold_factors, 0);
-  const std::vector<double>& factors = weights.column_threshold_factors;
-  std::int64_t cell = 0;
-  weights.mapping.lon.visit_targets(lon, [&](std::span<const Tap> taps, std::int64_t shift) {
-    visit_tap_blocks(taps, [&](std::int64_t block_index, std::int64_t block_begin, const Tap& tap) {
-      const std::int64_t block = cell * columns.blocks_per_cell + block_index;
-      columns.block_offsets[block] =
-          static_cast<std::int32_t>(block_begin + shift - source_lon.begin);
-      columns.block_weights[block * kTapBlockSize + tap.source_index - block_begin] += tap.weight;
-    });
-    columns.threshold_factors[cell] = factors[wrap_index(lon.begin + cell, std::ssize(factors))];
-    ++cell;
-  });
-  for (std::int64_t group = 0; group < std::ssize(columns.group_windows); ++group) {
-    const std::int64_t first = lon.begin + group * kTargetGroupSize;
-    const IndexRange sources = intersect_ranges(
-        source_lon, weights.mapping.lon.get_source_range(
-                        {first, std::clamp(lon.end, first, first + kTargetGroupSize)}));
-    columns.group_windows[group] =
-        make_group_window({sources.begin - source_lon.begin, sources.end - source_lon.begin});
-  }
-}
-
 /// Sums source rows into target rows as they arrive, and sums along longitude once per target row.
 /// The order of each sum follows from its taps alone, so no result depends on regions or buffers.
 class WeightedMeanFilter final : public Filter {
@@ -137,7 +65,13 @@ class WeightedMeanFilter final : public Filter {
   }
 
   Status init(const Region& output_region) override {
-    fill_target_columns(weights_, output_region.lon, source_region_.lon, columns_);
+    fill_target_columns(weights_.mapping.lon, weights_.column_threshold_factors, output_region.lon,
+                        columns_);
+    for (std::size_t index = 0; index < sums_.size(); ++index) {
+      // Skipped cells must not expose earlier contents of the memory.
+      std::fill_n(static_cast<double*>(output_buffer_.get_column(index).values),
+                  get_max_buffer_cells(output_region), 0);
+    }
     for (const SumRing& ring : sums_) {
       std::ranges::fill(ring.arrays, 0);
       std::ranges::fill(ring.occupied_groups, 0);
@@ -204,7 +138,7 @@ class WeightedMeanFilter final : public Filter {
   }
 
   std::int64_t get_sum_array_size() const {
-    return get_row_stride(source_region_.lon.size()) + kSourceGroupSize;
+    return get_row_stride(source_region_.lon.size()) + kRowSumPadding;
   }
 
   bool is_row_complete(std::int64_t row, const Buffer& input) const {
@@ -220,8 +154,13 @@ class WeightedMeanFilter final : public Filter {
                        &ring.occupied_groups[slot * get_group_word_count(input.lon.size())],
                        input.lon.size()};
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
-    const auto first = std::ranges::lower_bound(taps, input.lat.begin, {}, &Tap::source_index);
-    const auto last = std::ranges::lower_bound(taps, input.lat.end, {}, &Tap::source_index);
+    auto first = taps.begin();
+    auto last = taps.end();
+    if (!taps.empty() && !(input.lat.contains(taps.front().source_index) &&
+                           input.lat.contains(taps.back().source_index))) {
+      first = std::ranges::lower_bound(taps, input.lat.begin, {}, &Tap::source_index);
+      last = std::ranges::lower_bound(taps, input.lat.end, {}, &Tap::source_index);
+    }
     accumulate_source_rows({input.columns[variable_index], input.lat.begin, {first, last}}, sums,
                            /*is_continued=*/first != taps.begin());
     return sums;

@@ -10,7 +10,7 @@ namespace nearcut {
 
 struct RegridWeights {
   HorizontalMapping mapping;
-  /// A target cell is missing if its valid source cells have less weight than the product of the
+  /// A target cell is missing if its valid source cells have no more weight than the product of the
   /// factors of its row and its column.
   std::vector<double> row_threshold_factors;
   std::vector<double> column_threshold_factors;

@@ -9,7 +9,7 @@
 #define HWY_TARGET_INCLUDE "filters/statistics/moment_accumulator.cc"
 #include <hwy/foreach_target.h>
 
-#include "filters/common/simd-inl.h"
+#include "filters/common/occupied_groups-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearcut::HWY_NAMESPACE {
@@ -50,7 +50,10 @@ HWY_INLINE void update_deviations(const MomentAccumulator& state, std::size_t in
   const DoubleVector shares = hn::Div(weights, hn::Add(previous_weights, weights));
   const DoubleVector factors = hn::Mul(previous_weights, shares);
   const DoubleVector deviations = hn::Sub(means, load_cells(state.running_means, index));
-  add_where(mask, hn::Mul(deviations, shares), &state.running_means[index]);
+  // Infinite values are added, so that they act on the mean as they do on a sum.
+  const DoubleMask is_finite = hn::Lt(hn::Abs(deviations), hn::Set(kDoubles, kInfinity));
+  add_where(mask, hn::IfThenElse(is_finite, hn::Mul(deviations, shares), means),
+            &state.running_means[index]);
   if (!state.squared_deviations.empty()) {
     add_where(mask, hn::Mul(hn::Mul(factors, deviations), deviations),
               &state.squared_deviations[index]);
@@ -64,10 +67,15 @@ HWY_INLINE void update_deviations(const MomentAccumulator& state, std::size_t in
   }
 }
 
-HWY_INLINE void update_counts(std::uint64_t validity_bits, std::int32_t* counts) {
-  const auto is_valid = hn::LoadMaskBits(kCounts, reinterpret_cast<std::uint8_t*>(&validity_bits));
-  hn::StoreU(hn::Sub(hn::LoadU(kCounts, counts), hn::VecFromMask(kCounts, is_valid)), kCounts,
-             counts);
+/// Counts the valid cells of one group of 8.
+HWY_INLINE void update_counts(std::uint64_t group_bits, std::int32_t* counts) {
+  constexpr hn::CappedTag<std::int32_t, 8> kGroup;
+  for (std::size_t offset = 0; offset < 8; offset += hn::MaxLanes(kGroup)) {
+    const std::uint64_t bits = group_bits >> offset;
+    const auto is_valid = hn::LoadMaskBits(kGroup, reinterpret_cast<const std::uint8_t*>(&bits));
+    hn::StoreU(hn::Sub(hn::LoadU(kGroup, counts + offset), hn::VecFromMask(kGroup, is_valid)),
+               kGroup, counts + offset);
+  }
 }
 
 /// Updates every array but the counts. `x` and `cell` locate `values` in their row and column.
@@ -99,27 +107,64 @@ HWY_INLINE void update_moments(const MomentAccumulator& state, std::size_t index
   }
 }
 
-template <typename T, bool kHasOnlySums>
+/// The sets of arrays, besides the counts, that have a loop without tests for the others.
+enum class ArraySet : std::uint8_t { sums, deviations, any };
+
+ArraySet find_array_set(const MomentAccumulator& state, const SampleProperties& properties) {
+  if (!state.minima.empty() || !state.maxima.empty() || !state.weights.empty() ||
+      !state.covariate_means.empty() || state.sums.empty() == state.running_means.empty()) {
+    return ArraySet::any;
+  }
+  const bool has_unit_weights = properties.weight == 1 && properties.weights_along_row == nullptr;
+  return !state.sums.empty() ? ArraySet::sums
+         : has_unit_weights  ? ArraySet::deviations
+                             : ArraySet::any;
+}
+
+/// Adds one vector of samples of weight 1 to the running means and squared deviations.
+HWY_INLINE void update_unweighted_deviations(const MomentAccumulator& state, std::size_t index,
+                                             DoubleMask is_valid, DoubleVector values) {
+  const MomentAccumulator cells{
+      .counts = state.counts.subspan(index, kDoubleLaneCount),
+      .running_means = state.running_means.subspan(index, kDoubleLaneCount),
+      .squared_deviations = state.squared_deviations.subspan(index, kDoubleLaneCount)};
+  update_deviations(cells, 0, is_valid, hn::Set(kDoubles, 1), values, hn::Zero(kDoubles));
+}
+
+template <typename T, ArraySet kArrays>
 void accumulate_typed_moments(const MomentAccumulator state, IndexRange rows, const Column column,
                               const SampleProperties properties) {
-  const T* stored_values = static_cast<const T*>(column.values);
-  std::int64_t first_cell = 0;
-  for (std::int64_t row = rows.begin; row < rows.end; ++row) {
-    for (std::int64_t x = 0; x < state.width; x += 64, first_cell += 64) {
-      std::uint64_t bits = column.validity[first_cell >> 6];
-      const std::int64_t cell_count = bits == 0 ? 0 : std::min<std::int64_t>(64, state.width - x);
-      for (std::int64_t cell = 0; cell < cell_count; cell += kDoubleLaneCount) {
-        const std::size_t index = row * state.row_stride + x + cell;
-        const DoubleVector values = apply_packing(
-            load_as_doubles(stored_values + first_cell + cell), column.scale, column.offset);
-        if constexpr (kHasOnlySums) {
-          add_where(convert_bits_to_mask(bits), values, &state.sums[index]);
-        } else {
-          update_moments(state, index, convert_bits_to_mask(bits), values, properties, x + cell,
-                         first_cell + cell);
-        }
-        update_counts(bits, &state.counts[index]);
-        bits >>= kDoubleLaneCount;
+  const std::size_t word_count = get_row_word_count(state.width);
+  const auto accumulate_group = [&](std::size_t first_index, std::size_t first_cell,
+                                    std::size_t group) HWY_ATTR {
+    const std::uint64_t group_bits =
+        reinterpret_cast<const std::uint8_t*>(column.validity)[first_cell / 8 + group];
+#pragma GCC unroll 2
+    for (std::size_t offset = 0; offset < 8; offset += kDoubleLaneCount) {
+      const std::size_t x = 8 * group + offset;
+      const std::size_t index = first_index + x;
+      const DoubleMask is_valid = convert_bits_to_mask(group_bits >> offset);
+      const DoubleVector values =
+          apply_packing(load_as_doubles(static_cast<const T*>(column.values) + first_cell + x),
+                        column.scale, column.offset);
+      if constexpr (kArrays == ArraySet::sums) {
+        add_where(is_valid, values, &state.sums[index]);
+      } else if constexpr (kArrays == ArraySet::deviations) {
+        update_unweighted_deviations(state, index, is_valid, values);
+      } else {
+        update_moments(state, index, is_valid, values, properties, x, first_cell + x);
+      }
+    }
+    update_counts(group_bits, &state.counts[first_index + 8 * group]);
+  };
+  for (std::int64_t row = 0; row < rows.size(); ++row) {
+    const std::uint64_t* const validity[] = {column.validity + row * word_count};
+    for (std::size_t word = 0; word < word_count; word += 8) {
+      for (std::uint64_t groups = find_occupied_groups(validity, word, word_count); groups != 0;
+           groups &= groups - 1) {
+        accumulate_group((rows.begin + row) * state.row_stride,
+                         row * word_count * kCellsPerValidityWord,
+                         8 * word + std::countr_zero(groups));
       }
     }
   }
@@ -175,7 +220,8 @@ HWY_INLINE DoubleVector compute_moment(const MomentAccumulator& state, Moment mo
     case Moment::sum:
       return load_cells(state.sums, index);
     case Moment::mean:
-      return hn::Div(load_cells(state.sums, index), weights);
+      return state.sums.empty() ? load_cells(state.running_means, index)
+                                : hn::Div(load_cells(state.sums, index), weights);
     case Moment::min:
       return load_cells(state.minima, index);
     case Moment::max:
@@ -214,11 +260,12 @@ HWY_INLINE void write_rows(const MomentAccumulator& state, IndexRange rows, Muta
 
 void accumulate_moments(const MomentAccumulator& state, IndexRange rows, const Column& column,
                         const SampleProperties& properties) {
-  const bool has_only_sums = !state.sums.empty() && state.minima.empty() && state.maxima.empty() &&
-                             state.running_means.empty() && state.weights.empty();
   visit_data_type(column.type, [&]<typename T>(T) {
-    (has_only_sums ? accumulate_typed_moments<T, true>
-                   : accumulate_typed_moments<T, false>)(state, rows, column, properties);
+    constexpr std::array kKernels = {accumulate_typed_moments<T, ArraySet::sums>,
+                                     accumulate_typed_moments<T, ArraySet::deviations>,
+                                     accumulate_typed_moments<T, ArraySet::any>};
+    kKernels[static_cast<std::size_t>(find_array_set(state, properties))](state, rows, column,
+                                                                          properties);
   });
 }
 
@@ -331,23 +378,27 @@ MomentAccumulator allocate_moments(std::span<const Moment> moments, bool is_weig
   const std::int64_t cell_count =
       round_up((row_count - 1) * row_stride + round_up(width, kMaxLaneCount),
                Arena::kAlignment / sizeof(std::int32_t));
+  const auto has_any_of = [&](std::initializer_list<Moment> users) {
+    return std::ranges::find_first_of(moments, users) != moments.end();
+  };
   const auto allocate_if_needed = [&](std::initializer_list<Moment> users) {
-    const bool is_needed = std::ranges::find_first_of(moments, users) != moments.end();
-    return arena.allocate_array<double>(is_needed ? cell_count : 0);
+    return arena.allocate_array<double>(has_any_of(users) ? cell_count : 0);
   };
   using enum Moment;
-  return {.width = width,
-          .row_stride = row_stride,
-          .counts = arena.allocate_array<std::int32_t>(cell_count),
-          .weights = arena.allocate_array<double>(is_weighted ? cell_count : 0),
-          .sums = allocate_if_needed({sum, mean}),
-          .minima = allocate_if_needed({min}),
-          .maxima = allocate_if_needed({max}),
-          .running_means = allocate_if_needed({variance, standard_deviation, slope, correlation}),
-          .squared_deviations = allocate_if_needed({variance, standard_deviation, correlation}),
-          .covariate_means = allocate_if_needed({slope, correlation}),
-          .squared_covariate_deviations = allocate_if_needed({slope, correlation}),
-          .deviation_products = allocate_if_needed({slope, correlation})};
+  const auto centred_moments = {variance, standard_deviation, slope, correlation};
+  return {
+      .width = width,
+      .row_stride = row_stride,
+      .counts = arena.allocate_array<std::int32_t>(cell_count),
+      .weights = arena.allocate_array<double>(is_weighted ? cell_count : 0),
+      .sums = allocate_if_needed({sum, has_any_of(centred_moments) && !is_weighted ? sum : mean}),
+      .minima = allocate_if_needed({min}),
+      .maxima = allocate_if_needed({max}),
+      .running_means = allocate_if_needed(centred_moments),
+      .squared_deviations = allocate_if_needed({variance, standard_deviation, correlation}),
+      .covariate_means = allocate_if_needed({slope, correlation}),
+      .squared_covariate_deviations = allocate_if_needed({slope, correlation}),
+      .deviation_products = allocate_if_needed({slope, correlation})};
 }
 
 MomentAccumulator allocate_means(std::int64_t row_count, std::int64_t width, Arena& arena) {

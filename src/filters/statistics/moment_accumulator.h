@@ -35,7 +35,7 @@ struct MomentAccumulator {
   std::span<double> sums;
   std::span<double> minima;
   std::span<double> maxima;
-  /// The state of Welford's algorithm. The moment `mean` uses `sums` instead.
+  /// The state of Welford's algorithm. The moment `mean` uses `sums` if they exist.
   std::span<double> running_means;
   std::span<double> squared_deviations;
   std::span<double> covariate_means;

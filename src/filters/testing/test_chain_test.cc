@@ -309,7 +309,8 @@ void expect_values_near(const std::vector<double>& actual, const std::vector<dou
   for (std::size_t index = 0; index < actual.size(); ++index) {
     ASSERT_TRUE(std::isnan(expected[index])
                     ? std::isnan(actual[index])
-                    : std::abs(actual[index] - expected[index]) <= tolerance)
+                    : actual[index] == expected[index] ||
+                          std::abs(actual[index] - expected[index]) <= tolerance)
         << fmt::format("cell {} is {}; expected {}", index, actual[index], expected[index]);
   }
 }

@@ -1,0 +1,272 @@
+#include "filters/regrid/row_means.h"
+
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "filters/regrid/row_means.cc"
+#include <hwy/foreach_target.h>
+
+#include "filters/regrid/sums-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearcut::HWY_NAMESPACE {
+namespace {
+
+/// The sum along longitude uses vectors of one tap block.
+using BlockTag = hn::CappedTag<double, kTapBlockSize>;
+using BlockVector = hn::Vec<BlockTag>;
+constexpr BlockTag kBlock;
+constexpr std::int64_t kBlockLanes = hn::MaxLanes(kBlock);
+
+/// Adds the lanes of each argument that are `kDistance` apart. The sums of `first` go to the lower
+/// lane of each pair, and those of `second` to the upper one. Narrower vectors are just added.
+template <std::int64_t kDistance, typename Tag = BlockTag>
+HWY_INLINE BlockVector add_lane_pairs(hn::Vec<Tag> first, hn::Vec<Tag> second) {
+  // Unqualified, because the scalar instruction set does not declare these functions.
+  if constexpr (kDistance >= kBlockLanes) {
+    return hn::Add(first, second);
+  } else if constexpr (kDistance == 2) {
+    return hn::Add(ConcatUpperLower(Tag(), second, first), ConcatLowerUpper(Tag(), second, first));
+  } else {
+    return hn::Add(InterleaveLower(Tag(), first, second), InterleaveUpper(Tag(), first, second));
+  }
+}
+
+/// Returns the sums over the blocks of target cell `cell` of one vector of taps, from `position`
+/// on. `kBlockCount` is columns.blocks_per_cell, or 0 if that is not a constant.
+template <bool kIsFinite, std::size_t kBlockCount>
+HWY_INLINE Sums<BlockVector> sum_blocks(const RowSums& sums, const TargetColumns& columns,
+                                        std::size_t cell, std::size_t position) {
+  const std::size_t block_count = kBlockCount > 0 ? kBlockCount : columns.blocks_per_cell;
+  const std::int32_t* const offsets = &columns.block_offsets[cell * block_count];
+  const double* const weights = &columns.block_weights[cell * block_count * kTapBlockSize];
+  Sums<BlockVector> total{hn::Zero(kBlock), hn::Zero(kBlock)};
+#pragma GCC unroll 3
+  for (std::size_t block = 0; block < block_count; ++block) {
+    const BlockVector taps = hn::Load(kBlock, weights + block * kTapBlockSize + position);
+    const std::size_t offset = offsets[block] + position;
+    BlockVector values = hn::LoadU(kBlock, sums.values + offset);
+    if constexpr (!kIsFinite) {
+      // A zero weight does not cancel the infinity of another target cell.
+      values = hn::IfThenElseZero(hn::Gt(taps, hn::Zero(kBlock)), values);
+    }
+    total = {multiply_add(values, taps, total.values),
+             multiply_add(hn::LoadU(kBlock, sums.weights + offset), taps, total.weights)};
+  }
+  return total;
+}
+
+/// With the default `kDistance`, returns the sums of the kBlockLanes target cells from `cell` on.
+///
+/// Each instruction set adds in the same order: over the blocks of a cell, then the positions in a
+/// block that are 1 apart, then 2. Where those are lanes of one vector, the addition also merges
+/// the vectors of two cells.
+template <bool kIsFinite, std::size_t kBlockCount, std::int64_t kDistance = kTapBlockSize / 2>
+HWY_INLINE Sums<BlockVector> sum_taps(const RowSums& sums, const TargetColumns& columns,
+                                      std::size_t cell, std::size_t position = 0) {
+  if constexpr (kDistance == 0) {
+    return sum_blocks<kIsFinite, kBlockCount>(sums, columns, cell, position);
+  } else {
+    constexpr bool kMergesCells = kDistance < kBlockLanes;
+    const auto first =
+        sum_taps<kIsFinite, kBlockCount, kDistance / 2>(sums, columns, cell, position);
+    const auto second = sum_taps<kIsFinite, kBlockCount, kDistance / 2>(
+        sums, columns, cell + (kMergesCells ? kDistance : 0),
+        position + (kMergesCells ? 0 : kDistance));
+    return {add_lane_pairs<kDistance>(first.values, second.values),
+            add_lane_pairs<kDistance>(first.weights, second.weights)};
+  }
+}
+
+/// Sums one vector of target cells from their blocks.
+template <bool kIsFinite, std::size_t kBlockCount>
+struct BlockKernel {
+  static HWY_INLINE Sums<DoubleVector> sum_cells(const RowSums& sums, const TargetColumns& columns,
+                                                 std::size_t cell) {
+    const auto lower = sum_taps<kIsFinite, kBlockCount>(sums, columns, cell);
+#if HWY_TARGET <= HWY_AVX3
+    const auto upper = sum_taps<kIsFinite, kBlockCount>(sums, columns, cell + kBlockLanes);
+    return {hn::Combine(kDoubles, upper.values, lower.values),
+            hn::Combine(kDoubles, upper.weights, lower.weights)};
+#else
+    return lower;
+#endif
+  }
+};
+
+#if HWY_TARGET <= HWY_AVX3
+/// Returns the lanes `indices` of the concatenation of `kCount` vectors.
+template <std::int64_t kCount>
+HWY_INLINE DoubleVector permute_vectors(const DoubleVector* vectors, __m512i indices) {
+  constexpr std::int64_t kLastPair = (kCount - 1) / 2 * 2;
+  const DoubleVector last{
+      kCount % 2 == 1
+          ? _mm512_maskz_permutexvar_pd(0xff, indices, vectors[kLastPair].raw)
+          : _mm512_permutex2var_pd(vectors[kLastPair].raw, indices, vectors[kCount - 1].raw)};
+  if constexpr (kLastPair == 0) {
+    return last;
+  } else {
+    const __mmask8 is_in_last_pair =
+        _mm512_cmpge_epi64_mask(indices, _mm512_set1_epi64(kLastPair * kDoubleLaneCount));
+    return {_mm512_mask_mov_pd(permute_vectors<kLastPair>(vectors, indices).raw, is_in_last_pair,
+                               last.raw)};
+  }
+}
+
+/// Sums one target group with a cell in each lane, in the order of BlockKernel.
+template <bool kIsFinite, std::size_t kShapeIndex>
+struct PermutationKernel {
+  static constexpr std::int64_t kVectorCount = kPermutationShapes[kShapeIndex].vector_count;
+  static constexpr std::int64_t kTapCount = kPermutationShapes[kShapeIndex].tap_count;
+  static_assert(kVectorCount * kDoubleLaneCount <= kRowSumPadding);
+
+  static HWY_INLINE Sums<DoubleVector> sum_cells(const RowSums& sums, const TargetColumns& columns,
+                                                 std::size_t cell) {
+    const std::size_t offset = columns.group_offsets[cell / kTargetGroupSize];
+    return {sum_array<kIsFinite>(sums.values + offset, columns, cell),
+            sum_array<true>(sums.weights + offset, columns, cell)};
+  }
+
+  template <bool kIsArrayFinite>
+  static HWY_INLINE DoubleVector sum_array(const double* array, const TargetColumns& columns,
+                                           std::size_t cell) {
+    DoubleVector vectors[kVectorCount];
+#pragma GCC unroll 8
+    for (std::int64_t index = 0; index < kVectorCount; ++index) {
+      vectors[index] = hn::LoadU(kDoubles, array + index * kDoubleLaneCount);
+    }
+    DoubleVector totals[kTapBlockSize] = {};
+#pragma GCC unroll 8
+    for (std::int64_t tap = 0; tap < kTapCount; ++tap) {
+      const std::size_t element = cell * kTapCount + tap * kTargetGroupSize;
+      const DoubleVector weights = hn::Load(kDoubles, &columns.tap_weights[element]);
+      DoubleVector terms = permute_vectors<kVectorCount>(
+          vectors, _mm512_maskz_cvtepu8_epi64(0xff, _mm_loadu_si64(&columns.tap_columns[element])));
+      if constexpr (!kIsArrayFinite) {
+        terms = hn::IfThenElseZero(hn::Gt(weights, hn::Zero(kDoubles)), terms);
+      }
+      totals[tap % kTapBlockSize] = multiply_add(terms, weights, totals[tap % kTapBlockSize]);
+    }
+    const DoubleVector first_pair = hn::Add(totals[0], totals[1]);
+    return kTapCount == 2
+               ? first_pair
+               : hn::Add(first_pair, kTapCount == 3 ? totals[2] : hn::Add(totals[2], totals[3]));
+  }
+};
+#endif
+
+/// Rounds a mean that is within rounding error of an integer, so that the mean of equal packed
+/// values decodes exactly as they do.
+HWY_INLINE DoubleVector round_near_integers(DoubleVector means) {
+  const DoubleVector rounding_addend = hn::Set(kDoubles, 0x1.8p52);
+  const DoubleVector rounded = hn::Sub(hn::Add(means, rounding_addend), rounding_addend);
+  const DoubleVector tolerance = hn::Mul(hn::Abs(means), hn::Set(kDoubles, 0x1p-47));
+  return hn::IfThenElse(hn::Lt(hn::Abs(hn::Sub(means, rounded)), tolerance), rounded, means);
+}
+
+/// Returns a bit for each target group of `window` that may read an occupied source group.
+HWY_INLINE std::uint64_t find_occupied_targets(const RowSums& sums, const WordWindow& window) {
+  constexpr VectorTag<std::uint64_t> kWords;
+  std::uint64_t source_groups = 0;
+  std::memcpy(&source_groups,
+              reinterpret_cast<const char*>(sums.occupied_groups) + window.byte_offset,
+              sizeof(source_groups));
+  std::uint64_t target_groups = window.truncated_groups;
+#pragma GCC unroll 2
+  for (std::int64_t group = 0; group < kTargetGroupsPerWord; group += kDoubleLaneCount) {
+    const auto selected =
+        hn::And(hn::Set(kWords, source_groups), hn::Load(kWords, &window.masks[group]));
+    target_groups |= convert_mask_to_bits(kWords, hn::Ne(selected, hn::Zero(kWords))) << group;
+  }
+  return target_groups;
+}
+
+/// Writes the means of one target group, and returns their validity.
+template <bool kIsInteger, typename Kernel>
+HWY_INLINE std::uint8_t write_group(const RowSums& sums, const TargetColumns& columns,
+                                    double row_threshold_factor, std::size_t group,
+                                    double* output) {
+  std::uint64_t validity = 0;
+#pragma GCC unroll 2
+  for (std::int64_t offset = 0; offset < kTargetGroupSize; offset += kDoubleLaneCount) {
+    const std::size_t cell = group * kTargetGroupSize + offset;
+    const Sums<DoubleVector> total = Kernel::sum_cells(sums, columns, cell);
+    const DoubleVector means = hn::Div(total.values, total.weights);
+    // The sign of a sum that underflows to zero would depend on the number of padding taps.
+    hn::Store(kIsInteger ? round_near_integers(means) : hn::Add(means, hn::Zero(kDoubles)),
+              kDoubles, output + cell);
+    const DoubleVector min_weights = hn::Mul(hn::Set(kDoubles, row_threshold_factor),
+                                             hn::Load(kDoubles, &columns.threshold_factors[cell]));
+    const DoubleMask is_covered = hn::Gt(total.weights, min_weights);
+    validity |= convert_mask_to_bits(
+                    kDoubles, kIsInteger ? is_covered : hn::And(is_covered, hn::Eq(means, means)))
+                << offset;
+  }
+  return static_cast<std::uint8_t>(validity);
+}
+
+template <bool kIsInteger, typename Kernel>
+void write_means(const RowSums& row_sums, const TargetColumns& target_columns,
+                 double row_threshold_factor, MutableColumn output) {
+  // Stores of validity bytes cannot alias these copies, so their members stay in registers.
+  const RowSums sums{row_sums.values, row_sums.weights, row_sums.occupied_groups};
+  const TargetColumns columns = target_columns;
+  const std::size_t word_count = columns.word_windows.size();
+  for (std::size_t first_word = 0; first_word < word_count; first_word += 8) {
+    std::uint64_t groups = 0;
+    for (std::size_t word = std::min(first_word + 8, word_count); word-- > first_word;) {
+      output.validity[word] = 0;
+      groups = groups << 8 | find_occupied_targets(sums, columns.word_windows[word]);
+    }
+    for (; groups != 0; groups &= groups - 1) {
+      const std::size_t group = first_word * kTargetGroupsPerWord + std::countr_zero(groups);
+      reinterpret_cast<std::uint8_t*>(output.validity)[group] = write_group<kIsInteger, Kernel>(
+          sums, columns, row_threshold_factor, group, static_cast<double*>(output.values));
+    }
+  }
+}
+
+template <bool kIsInteger, template <bool, std::size_t> typename Kernel, std::size_t... kIndices>
+auto get_mean_writer(std::size_t index, std::index_sequence<kIndices...>) {
+  static constexpr std::array kWriters = {write_means<kIsInteger, Kernel<kIsInteger, kIndices>>...};
+  return kWriters[index];
+}
+
+template <bool kIsInteger>
+auto select_mean_writer(const TargetColumns& columns) {
+#if HWY_TARGET <= HWY_AVX3
+  if (columns.shape_index) {
+    return get_mean_writer<kIsInteger, PermutationKernel>(
+        *columns.shape_index, std::make_index_sequence<kPermutationShapes.size()>());
+  }
+#endif
+  constexpr std::int64_t kMaxUnrolledBlockCount = kDoubleLaneCount > 1 ? 3 : 0;
+  return get_mean_writer<kIsInteger, BlockKernel>(
+      columns.blocks_per_cell <= kMaxUnrolledBlockCount ? columns.blocks_per_cell : 0,
+      std::make_index_sequence<kMaxUnrolledBlockCount + 1>());
+}
+
+}  // namespace
+
+void compute_row_means(const RowSums& sums, const TargetColumns& columns,
+                       double row_threshold_factor, DataType source_type, MutableColumn output) {
+  const auto writer = is_floating_point(source_type) ? select_mean_writer<false>(columns)
+                                                     : select_mean_writer<true>(columns);
+  writer(sums, columns, row_threshold_factor, output);
+}
+
+}  // namespace nearcut::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nearcut {
+
+void compute_row_means(const RowSums& sums, const TargetColumns& columns,
+                       double row_threshold_factor, DataType source_type, MutableColumn output) {
+  NEARCUT_DISPATCH(compute_row_means)(sums, columns, row_threshold_factor, source_type, output);
+}
+
+}  // namespace nearcut
+#endif
