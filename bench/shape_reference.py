@@ -64,7 +64,9 @@ def compute_answer(shape: Shape, scratch_directory: Path) -> xr.Dataset:
     months = [(12 * date.year + date.month) * shape.is_monthly for date in shape.list_dates()]
     moments = np.zeros((months[-1] - months[0] + 1, 3, *map(len, coordinates.values())))
     for day, month in zip(shape.days, months, strict=True):
-        accumulate_day(compute_masked_values(shape, day), *overlaps, moments[month - months[0]])
+        accumulate_day(
+            compute_masked_values(shape, day), overlaps[0], overlaps[1], moments[month - months[0]]
+        )
     counts, means, squared_deviations = moments.swapaxes(0, 1)
     variables = {"sst_count": counts, "sst_mean": np.where(counts > 0, means, np.nan)}
     if shape.has_deviation:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from bench.common import FIRST_DATE
 from harness.cluster import JsonObject
@@ -80,12 +81,12 @@ class SourceDataset:
         land, clouds, warmth = (make_pattern(generator, exponent) for exponent in (2.5, 1.7, 3))
         is_cloudy = clouds > 0.5
         celsius = 16 + 6 * warmth + generator.normal(0, 0.08, warmth.shape)
-        sst_fill = SST_PACKING["_FillValue"] if self.is_packed else np.float32(np.nan)
+        sst_fill = np.array(SST_PACKING["_FillValue"] if self.is_packed else np.float32(np.nan))
         sst = (100 * celsius).astype("i2") if self.is_packed else (celsius + 273.15).astype("f4")
         levels = 5 - np.digitize(clouds, [-0.3, 0, 0.25, 0.5]).astype("i1")
         flags = (64 * (clouds > 0) + 4 * (celsius < 4)).astype("i2")
         biases = (4 * warmth + 6 * levels - 30).astype("i1")
-        patterns_and_land_values = {
+        patterns_and_land_values: dict[str, tuple[np.ndarray, ArrayLike]] = {
             "sst": (np.where(is_cloudy, sst_fill, sst), sst_fill),
             "quality_level": (levels, BYTE_FILL),
             "l2p_flags": (flags, 2),
