@@ -44,14 +44,23 @@ std::vector<Pipeline> get_work_pipelines(const QueryPlan& plan, const Work& work
   return pipelines;
 }
 
-std::int64_t get_source_buffer_cells(std::span<const Pipeline> pipelines) {
+std::int64_t get_source_buffer_cells(
+    std::span<const Pipeline> pipelines,
+    const std::function<std::int64_t(const Region&)>& get_cells = get_max_buffer_cells) {
   std::int64_t cell_count = kCellsPerValidityWord;
   for (const Pipeline& pipeline : pipelines) {
-    pipeline.visit_source_regions([&](const Region& region) {
-      cell_count = std::max(cell_count, get_max_buffer_cells(region));
-    });
+    pipeline.visit_source_regions(
+        [&](const Region& region) { cell_count = std::max(cell_count, get_cells(region)); });
   }
   return cell_count;
+}
+
+std::int64_t get_input_cells(const QueryPlan& plan, const Work& work,
+                             std::span<const Pipeline> pipelines) {
+  return get_source_buffer_cells(pipelines, [&](const Region& region) {
+    return work.input == WorkInput::segments ? SegmentSource::get_max_band_cells(plan, region)
+                                             : get_max_buffer_cells(region);
+  });
 }
 
 /// Returns the cells of the first source's dataset that the node of `work` is expected to store.
@@ -71,7 +80,7 @@ std::size_t get_input_memory_bytes(const QueryPlan& plan, const Work& work,
   if (work.input == WorkInput::root_partial) {
     return get_block_capacity(plan.get_partial_bytes(work.task.segment_id));
   }
-  const std::int64_t cell_count = get_source_buffer_cells(pipelines);
+  const std::int64_t cell_count = get_input_cells(plan, work, pipelines);
   if (work.input == WorkInput::cut_stream) {
     return BufferStorage::get_memory_bytes(*plan.stages[work.cut_stream_index].input_schema,
                                            cell_count) +
@@ -196,7 +205,7 @@ class WorkRunner {
   }
 
   std::unique_ptr<BufferSource> create_source() {
-    const std::int64_t cell_count = get_source_buffer_cells(pipelines_);
+    const std::int64_t cell_count = get_input_cells(plan_, work_, pipelines_);
     if (work_.input == WorkInput::segments) {
       auto source = std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_),
                                                     cell_count, environment_);

@@ -5,36 +5,56 @@
 namespace nearcut {
 namespace {
 
-/// Returns the rows of the buffer that starts at `first_row`. Unless chunks are much lower than
-/// buffers, it lies in one row of chunks, so a shared scan switches members only between buffers.
-IndexRange get_buffer_rows(const Source& source, const Region& region, std::int64_t first_row) {
-  const std::int64_t max_row_count = get_max_buffer_rows(region);
+/// The rows of a larger band would leave the L2 cache before the filters read them.
+constexpr std::int64_t kMaxBandCellCount = 4 * kBufferCellCount;
+
+/// A band is the rows of one read. If it spans a row of chunks, they are decompressed into it.
+std::int64_t get_max_band_rows(const Source& source, const Region& region) {
+  const BlockShape& chunk_shape = source.scan.dataset->layout.chunk_shape;
+  const std::int64_t row_count = std::min(chunk_shape.lat, region.lat.size());
+  const bool spans_chunks =
+      chunk_shape.time == 1 && row_count * get_row_stride(region.lon.size()) <= kMaxBandCellCount;
+  return std::max(get_max_buffer_rows(region), spans_chunks ? row_count : 0);
+}
+
+/// Returns the first of the fewest equal parts of `rows` that have at most `max_row_count` rows.
+IndexRange get_leading_rows(IndexRange rows, std::int64_t max_row_count) {
+  const std::int64_t part_count = divide_rounding_up(rows.size(), max_row_count);
+  return {rows.begin, rows.begin + divide_rounding_up(rows.size(), part_count)};
+}
+
+/// Returns the band that starts at `first_row`. Unless chunks are much lower than bands, it lies in
+/// one row of chunks, so a shared scan switches members only between bands.
+IndexRange get_band_rows(const Source& source, const Region& region, std::int64_t first_row) {
+  const std::int64_t max_row_count = get_max_band_rows(source, region);
   const std::int64_t chunk_height = source.scan.dataset->layout.chunk_shape.lat;
-  std::int64_t row_count = region.lat.end - first_row;
-  if (2 * chunk_height >= max_row_count) {
-    row_count = std::min(row_count, chunk_height - (first_row + source.lat_offset) % chunk_height);
-  }
-  const std::int64_t buffer_count = divide_rounding_up(row_count, max_row_count);
-  return {first_row, first_row + divide_rounding_up(row_count, buffer_count)};
+  const std::int64_t end_row =
+      first_row - (first_row + source.lat_offset) % chunk_height +
+      std::max<std::int64_t>(max_row_count / chunk_height, 1) * chunk_height;
+  return get_leading_rows({first_row, std::min(end_row, region.lat.end)}, max_row_count);
 }
 
 }  // namespace
 
+std::int64_t SegmentSource::get_max_band_cells(const QueryPlan& plan, const Region& region) {
+  return get_max_band_rows(plan.sources.front(), region) * get_row_stride(region.lon.size());
+}
+
 SegmentSource::SegmentSource(const QueryPlan& plan, const Region& local_region,
-                             std::int64_t buffer_cell_count, WorkEnvironment& environment)
+                             std::int64_t band_cell_count, WorkEnvironment& environment)
     : local_region_(local_region),
       sources_(plan.sources),
       environment_(environment),
-      storage_(*plan.stages.front().input_schema, buffer_cell_count),
+      storage_(*plan.stages.front().input_schema, band_cell_count),
       readers_(plan.sources.size()) {}
 
 Status SegmentSource::stream_region(const Region& region, BufferSink& sink) {
   NEARCUT_RETURN_IF_ERROR(open_readers(region));
   for (std::int64_t time_index = region.time.begin; time_index < region.time.end; ++time_index) {
     for (std::int64_t row = region.lat.begin; row < region.lat.end;) {
-      const IndexRange lat = get_buffer_rows(sources_.front(), region, row);
-      NEARCUT_RETURN_IF_ERROR(read_buffer(time_index, lat));
-      NEARCUT_RETURN_IF_ERROR(sink.write_buffer({time_index, lat, region.lon, storage_.columns}));
+      const IndexRange lat = get_band_rows(sources_.front(), region, row);
+      NEARCUT_RETURN_IF_ERROR(read_band(time_index, lat));
+      NEARCUT_RETURN_IF_ERROR(write_band(region, time_index, lat, sink));
       row = lat.end;
     }
   }
@@ -54,7 +74,7 @@ Status SegmentSource::open_readers(const Region& region) {
   return {};
 }
 
-Status SegmentSource::read_buffer(std::int64_t time_index, IndexRange lat) {
+Status SegmentSource::read_band(std::int64_t time_index, IndexRange lat) {
   storage_.exchange_memory([&](Block& memory) {
     const Source& source = sources_.front();
     readers_.front()->prepare_rows(time_index + source.time_offset, lat.begin + source.lat_offset,
@@ -75,6 +95,26 @@ Status SegmentSource::read_buffer(std::int64_t time_index, IndexRange lat) {
   for (const std::size_t column : selection_columns_) {
     storage_.columns[column].values = nullptr;
     storage_.columns[column].validity = reinterpret_cast<std::uint64_t*>(storage_.values[column]);
+  }
+  return {};
+}
+
+Status SegmentSource::write_band(const Region& region, std::int64_t time_index, IndexRange lat,
+                                 BufferSink& sink) {
+  while (!lat.empty()) {
+    const Buffer buffer{time_index, get_leading_rows(lat, get_max_buffer_rows(region)), region.lon,
+                        storage_.columns};
+    NEARCUT_RETURN_IF_ERROR(sink.write_buffer(buffer));
+    lat.begin = buffer.lat.end;
+    for (Column& column : storage_.columns) {
+      if (column.values != nullptr) {
+        column.values = static_cast<const std::byte*>(column.values) +
+                        buffer.get_padded_cell_count() * get_element_bytes(column.type);
+      }
+      if (column.validity != nullptr) {
+        column.validity += buffer.get_padded_cell_count() / kCellsPerValidityWord;
+      }
+    }
   }
   return {};
 }

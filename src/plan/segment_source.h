@@ -11,10 +11,13 @@ namespace nearcut {
 /// Produces stream 0 of a plan from one reader per source.
 class SegmentSource : public BufferSource {
  public:
-  /// `buffer_cell_count` is the largest get_max_buffer_cells() of the regions.
+  /// `band_cell_count` is the largest get_max_band_cells() of the regions.
   /// `local_region` is passed to RegionReader::set_local_region() of the first source.
-  SegmentSource(const QueryPlan& plan, const Region& local_region, std::int64_t buffer_cell_count,
+  SegmentSource(const QueryPlan& plan, const Region& local_region, std::int64_t band_cell_count,
                 WorkEnvironment& environment);
+
+  /// Returns the most cells of `region` that the source holds at once, row padding included.
+  [[nodiscard]] static std::int64_t get_max_band_cells(const QueryPlan& plan, const Region& region);
 
   /// Delivers the values of every variable, despite ValueConstraint::is_only_use.
   void disable_selections() { allows_selections_ = false; }
@@ -24,7 +27,9 @@ class SegmentSource : public BufferSource {
  private:
   void enable_selections(std::size_t source_index);
   [[nodiscard]] Status open_readers(const Region& region);
-  [[nodiscard]] Status read_buffer(std::int64_t time_index, IndexRange lat);
+  [[nodiscard]] Status read_band(std::int64_t time_index, IndexRange lat);
+  [[nodiscard]] Status write_band(const Region& region, std::int64_t time_index, IndexRange lat,
+                                  BufferSink& sink);
 
   Region local_region_;
   const std::vector<Source>& sources_;

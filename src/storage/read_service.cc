@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/chunk_slot.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/local_segment.h"
 #include "storage/read_protocol.h"
@@ -69,14 +70,11 @@ class ReplyBuilder {
                     chunk.bytes.size());
         return {};
       }
-      NEARCUT_ASSIGN_OR_RETURN(
-          const ChunkValues values,
-          decode_chunk(chunk.bytes, element_bytes,
-                       decode_buffer_.get_bytes().first(shard.get_chunk_bytes())));
-      statistics_.decompressed_bytes += shard.get_chunk_bytes();
-      copy_cells(values, chunk_region, cells, writer_.add_item(ChunkForm::cropped, cropped_bytes),
-                 cells.lon.size());
-      return {};
+      ChunkSlot slot(decode_buffer_.get_bytes().first(shard.get_chunk_bytes()));
+      NEARCUT_RETURN_IF_ERROR(
+          slot.load_chunk(chunk, {element_bytes, chunk_region, cells, cells, cells}, statistics_));
+      return slot.copy_cells(cells, writer_.add_item(ChunkForm::cropped, cropped_bytes),
+                             cells.lon.size(), statistics_);
     };
     NEARCUT_RETURN_IF_ERROR(
         segment_.read_chunks(row, read_buffer_.get_bytes(), statistics_, std::cref(add_chunk)));

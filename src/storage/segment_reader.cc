@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/blocking_scope.h"
-#include "storage/codec/cell_selection.h"
+#include "storage/chunk_slot.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/extent_reader.h"
 #include "storage/local_segment.h"
@@ -18,52 +18,6 @@
 
 namespace nearcut {
 namespace {
-
-enum class ChunkOrigin : std::uint8_t {
-  /// A constant or cropped chunk, which is valid only for this reader's constraints and region.
-  substituted,
-  decompressed,
-  /// The values are in the slot of another member of a shared scan.
-  borrowed,
-};
-
-/// Holds one decompressed chunk of one variable.
-struct ChunkSlot {
-  /// Has the size of a chunk, and kCodecPaddingBytes follow it.
-  MutableByteSpan storage;
-  ChunkValues values;
-  /// The cells that `values` spans, and those among them that were loaded.
-  Region region;
-  Region loaded_region;
-  ChunkOrigin origin = ChunkOrigin::substituted;
-
-  /// `requested_region` contains the cells that a cropped chunk holds.
-  Status load_chunk(const EncodedChunk& chunk, const ShardDescriptor& shard,
-                    const Region& chunk_region, const Region& requested_region,
-                    bool keeps_bit_planes) {
-    const std::size_t element_bytes = get_element_bytes(shard.type);
-    const bool is_cropped = chunk.form == ChunkForm::cropped;
-    loaded_region = {};
-    origin =
-        chunk.form == ChunkForm::compressed ? ChunkOrigin::decompressed : ChunkOrigin::substituted;
-    region = is_cropped ? intersect_regions(chunk_region, requested_region) : chunk_region;
-    if (chunk.form == ChunkForm::compressed) {
-      NEARCUT_ASSIGN_OR_RETURN(values,
-                               decode_chunk(chunk.bytes, element_bytes, storage, keeps_bit_planes));
-    } else {
-      const std::size_t expected_bytes = (is_cropped ? region.get_cell_count() : 1) * element_bytes;
-      if (chunk.bytes.size() != expected_bytes) {
-        return make_error(ErrorCode::data_loss, "received a chunk of {} bytes, expected {}",
-                          chunk.bytes.size(), expected_bytes);
-      }
-      std::memcpy(storage.data(), chunk.bytes.data(), expected_bytes);
-      values = {is_cropped ? ValueLayout::plain : ValueLayout::constant, element_bytes,
-                storage.first(expected_bytes)};
-    }
-    loaded_region = intersect_regions(region, shard.region);
-    return {};
-  }
-};
 
 /// The unread items of the last reply for one tile.
 struct RemoteCursor {
@@ -172,68 +126,118 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return {time_index / shape.time, shape.time > 1 ? 0 : lat_index / shape.lat};
   }
 
-  [[nodiscard]] const ChunkValues* find_chunk(const Dataset& dataset, std::size_t variable_index,
-                                              const Region& cells) const override {
+  /// Returns the index in `scan_` of another reader's variable, if both read the same shards.
+  [[nodiscard]] std::optional<std::size_t> find_shard_index(const Dataset& dataset,
+                                                            std::size_t variable_index) const {
     const auto match = std::ranges::find(scan_.variable_indices, variable_index);
-    if (match == scan_.variable_indices.end() || dataset.version != dataset_.version ||
-        dataset.uuid != dataset_.uuid ||
-        dataset.layout.segment_shape != dataset_.layout.segment_shape) {
-      return nullptr;
+    const auto get_identity = [](const Dataset& version) {
+      return std::tie(version.version, version.uuid, version.layout.segment_shape,
+                      version.extents.front().generation);
+    };
+    if (match == scan_.variable_indices.end() || slots_.empty() ||
+        (&dataset != &dataset_ && get_identity(dataset) != get_identity(dataset_))) {
+      return std::nullopt;
     }
-    const std::size_t slot_count = slots_.size() / scan_.variable_indices.size();
-    for (const ChunkSlot& slot : std::span(slots_).subspan(
-             (match - scan_.variable_indices.begin()) * slot_count, slot_count)) {
-      if (slot.origin == ChunkOrigin::decompressed && slot.loaded_region == cells) {
-        return &slot.values;
+    return match - scan_.variable_indices.begin();
+  }
+
+  [[nodiscard]] const ChunkSlot* find_chunk(const Dataset& dataset, std::size_t variable_index,
+                                            const Region& cells) const override {
+    if (const auto shard_index = find_shard_index(dataset, variable_index)) {
+      const std::size_t slot_count = slots_.size() / scan_.variable_indices.size();
+      for (const ChunkSlot& slot :
+           std::span(slots_).subspan(*shard_index * slot_count, slot_count)) {
+        if (slot.can_lend(cells)) {
+          return &slot;
+        }
       }
     }
     return nullptr;
   }
 
+  [[nodiscard]] std::optional<Region> find_needed_cells(const Dataset& dataset,
+                                                        std::size_t variable_index,
+                                                        const Region& cells) const override {
+    std::optional<Region> needed_cells;
+    Region tile = layout_.region;
+    for (const TileSpan& span : layout_.spans) {
+      tile.lon = span.lon;
+      if (const Region overlap = intersect_regions(tile, cells);
+          !overlap.empty() && tile.level_index == cells.level_index) {
+        needed_cells = extend_bounds(needed_cells, overlap);
+      }
+    }
+    return needed_cells && find_shard_index(dataset, variable_index) ? needed_cells : std::nullopt;
+  }
+
   void discard_borrowed_chunks() override {
     for (ChunkSlot& slot : slots_) {
-      if (slot.origin == ChunkOrigin::borrowed) {
-        slot.loaded_region = {};
-      }
+      slot.discard_borrowed_chunk();
     }
   }
 
-  /// Returns true if `slot` now refers to the chunk in another member of the shared scan.
-  bool borrow_chunk(const ShardDescriptor& shard, bool accepts_bit_planes,
-                    const ChunkPosition& position, ChunkSlot& slot) {
-    const Region region = ChunkGrid(shard.region, shard.chunk_shape).get_chunk_region(position);
-    const Region cells = intersect_regions(region, shard.region);
-    const ChunkValues* values = member_->borrow_chunk(dataset_, shard.key.variable_index, cells);
-    if (values == nullptr || (values->layout == ValueLayout::bit_planes && !accepts_bit_planes)) {
-      return false;
+  [[nodiscard]] bool has_partners() const { return member_ != nullptr && member_->has_partners(); }
+
+  /// `span_cells` are those that the current call of read_rows() takes from the chunk's tile.
+  [[nodiscard]] ChunkUse describe_use(const OpenSegment& segment, const ChunkRow& row,
+                                      std::int64_t index, const Region& span_cells) const {
+    const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
+    const BlockShape& shape = shard.chunk_shape;
+    const Region chunk{get_block_cells(row.first.time, shape.time), span_cells.level_index,
+                       get_block_cells(row.first.lat, shape.lat),
+                       get_block_cells(row.first.lon + index, shape.lon)};
+    const Region stored = intersect_regions(chunk, shard.region);
+    const Region requested = intersect_regions(
+        stored, {layout_.region.time, span_cells.level_index, layout_.region.lat, span_cells.lon});
+    return {get_element_bytes(shard.type),
+            chunk,
+            stored,
+            requested,
+            requested,
+            shape.time == 1 && contains_region(span_cells, requested),
+            selectors_[row.shard_index].has_value()};
+  }
+
+  /// Calls `load`, whose time a shared scan does not count as that of this member's filters.
+  template <typename Function>
+  Status measure_load(std::uint64_t chunk_bytes, const Function& load) {
+    if (!has_partners()) {
+      return load();
     }
-    slot = {slot.storage, *values, region, cells, ChunkOrigin::borrowed};
-    statistics_.shared_bytes += shard.get_chunk_bytes();
-    return true;
+    const std::chrono::nanoseconds start_time = member_->get_cpu_time();
+    NEARCUT_RETURN_IF_ERROR(load());
+    member_->record_load(member_->get_cpu_time() - start_time, chunk_bytes);
+    return {};
   }
 
   /// Fills `first_slot`, and the following slots of `row` up to the first that can be borrowed.
   Status fill_slots(OpenSegment& segment, ChunkRow row, const TileSpan& span,
-                    ChunkSlot* first_slot) {
-    if (member_ == nullptr || member_->has_left()) {
-      return load_chunks(segment, row, span, first_slot);
-    }
+                    const Region& span_cells, ChunkSlot* first_slot) {
     const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
-    for (std::int64_t index = 0; index < row.chunk_count; ++index) {
-      if (borrow_chunk(shard, selectors_[row.shard_index].has_value(),
-                       {row.first.time, row.first.lat, row.first.lon + index}, first_slot[index])) {
+    for (std::int64_t index = 0; index < row.chunk_count && has_partners(); ++index) {
+      const ChunkUse use = describe_use(segment, row, index, span_cells);
+      const ChunkSlot* lender =
+          member_->borrow_chunk(dataset_, shard.key.variable_index, use.requested_cells);
+      if (lender != nullptr && first_slot[index].borrow_chunk(*lender, use, statistics_)) {
         row.chunk_count = index;
       }
     }
     if (row.chunk_count == 0) {
       return {};
     }
-    const std::chrono::nanoseconds start_time = member_->get_cpu_time();
-    const std::uint64_t start_bytes = statistics_.decompressed_bytes;
-    NEARCUT_RETURN_IF_ERROR(load_chunks(segment, row, span, first_slot));
-    member_->record_load(member_->get_cpu_time() - start_time,
-                         statistics_.decompressed_bytes - start_bytes);
-    return {};
+    const auto load_slot = [&](std::int64_t index, const EncodedChunk& chunk) {
+      ChunkUse use = describe_use(segment, row, index, span_cells);
+      if (chunk.form == ChunkForm::compressed && has_partners()) {
+        if (const auto shared_cells =
+                member_->find_shared_cells(dataset_, shard.key.variable_index, use.stored_cells)) {
+          use.needed_cells = extend_bounds(shared_cells, use.needed_cells);
+          use.is_copied_once = false;
+        }
+      }
+      return first_slot[index].load_chunk(chunk, use, statistics_);
+    };
+    return measure_load(row.chunk_count * shard.get_chunk_bytes(),
+                        [&] { return read_chunks(segment, row, span, std::cref(load_slot)); });
   }
 
   [[nodiscard]] Status validate_region(const Region& region) const {
@@ -264,7 +268,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
           get_cell_count(dataset_.layout.chunk_shape) *
           get_element_bytes(dataset_.variables[variable_index].stored_type);
       for (std::int64_t index = 0; index < slots_per_variable; ++index) {
-        slots_.push_back({.storage = {storage, chunk_bytes}});
+        slots_.emplace_back(MutableByteSpan(storage, chunk_bytes));
         storage += get_slot_bytes(dataset_, variable_index);
       }
     }
@@ -286,27 +290,33 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     const BlockShape& chunk_shape = dataset_.layout.chunk_shape;
     ChunkPosition position{time_index / chunk_shape.time, rows.begin / chunk_shape.lat,
                            span.chunks.begin};
+    const Region span_cells{
+        {time_index, time_index + 1}, layout_.region.level_index, rows, span.lon};
+    const std::size_t element_bytes =
+        get_element_bytes(dataset_.variables[scan_.variable_indices[shard_index]].stored_type);
     for (ChunkSlot& slot : get_slots(shard_index, position.lat, span)) {
-      const Region cells{
-          {time_index, time_index + 1},
-          layout_.region.level_index,
-          rows,
-          intersect_ranges(span.lon, get_block_cells(position.lon, chunk_shape.lon))};
-      if (!contains_region(slot.loaded_region, cells)) {
+      Region cells = span_cells;
+      cells.lon = intersect_ranges(span.lon, get_block_cells(position.lon, chunk_shape.lon));
+      if (!slot.has_cells(cells)) {
         const ChunkRow row{shard_index, position, span.chunks.end - position.lon};
-        NEARCUT_RETURN_IF_ERROR(fill_slots(open_segment(cells), row, span, &slot));
+        NEARCUT_RETURN_IF_ERROR(fill_slots(open_segment(cells), row, span, span_cells, &slot));
       }
       const std::int64_t cell_offset =
           row_offset + span.cell_offset + (cells.lon.begin - span.lon.begin);
       const std::int64_t row_stride = get_row_stride(layout_.region.lon.size());
       if (std::optional<CellSelector>& selector = selectors_[shard_index]) {
-        selector->select_cells(
-            slot.values, slot.region, cells,
+        NEARCUT_RETURN_IF_ERROR(slot.select_cells(
+            *selector, cells,
             {reinterpret_cast<std::uint64_t*>(destination) + row_offset / kCellsPerValidityWord,
-             row_stride / kCellsPerValidityWord, cell_offset - row_offset});
+             row_stride / kCellsPerValidityWord, cell_offset - row_offset},
+            statistics_));
       } else {
-        copy_cells(slot.values, slot.region, cells,
-                   destination + cell_offset * slot.values.element_bytes, row_stride);
+        const auto copy_cells = [&] {
+          return slot.copy_cells(cells, destination + cell_offset * element_bytes, row_stride,
+                                 statistics_);
+        };
+        NEARCUT_RETURN_IF_ERROR(slot.is_compressed() ? measure_load(/*chunk_bytes=*/0, copy_cells)
+                                                     : copy_cells());
       }
       ++position.lon;
     }
@@ -345,21 +355,11 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     }
   }
 
-  /// Loads the chunks of `row` into the slots from `first_slot` on.
-  Status load_chunks(OpenSegment& segment, const ChunkRow& row, const TileSpan& span,
-                     ChunkSlot* first_slot) {
+  Status read_chunks(OpenSegment& segment, const ChunkRow& row, const TileSpan& span,
+                     const ChunkConsumer& consume) {
     const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
     Region requested = intersect_regions(shard.region, layout_.region);
     requested.lon = span.lon;
-    const ChunkGrid grid(requested, shard.chunk_shape);
-    const auto load_slot = [&](std::int64_t index, const EncodedChunk& chunk) {
-      if (chunk.form == ChunkForm::compressed) {
-        statistics_.decompressed_bytes += shard.get_chunk_bytes();
-      }
-      const ChunkPosition position{row.first.time, row.first.lat, row.first.lon + index};
-      return first_slot[index].load_chunk(chunk, shard, grid.get_chunk_region(position), requested,
-                                          selectors_[row.shard_index].has_value());
-    };
     if (segment.local) {
       if (read_buffer_.empty()) {
         read_buffer_ = allocate_padded_block(layout_.read_buffer_bytes);
@@ -367,15 +367,15 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
       if (std::exchange(segment.prefetch_region, requested) != requested) {
         segment.local->set_prefetch_region(requested);
       }
-      const Status status = segment.local->read_chunks(row, read_buffer_.get_bytes(), statistics_,
-                                                       std::cref(load_slot));
+      const Status status =
+          segment.local->read_chunks(row, read_buffer_.get_bytes(), statistics_, consume);
       if (status) {
         return {};
       }
       replicas_->report_bad_shard(shard, status.error());
       segment.local.reset();
     }
-    return read_remote_chunks(segment.scan, requested, row, span, std::cref(load_slot));
+    return read_remote_chunks(segment.scan, requested, row, span, consume);
   }
 
   Status read_remote_chunks(const SegmentScan& scan, const Region& requested, const ChunkRow& row,

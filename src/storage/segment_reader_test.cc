@@ -366,7 +366,28 @@ TEST_F(SegmentReaderTest, DecompressesAChunkOnceForConsecutivePoints) {
   for (std::int64_t index = 0; index < 25; ++index) {
     expect_pattern({{3, 4}, 0, {index, index + 1}, {4 * index, 4 * index + 1}});
   }
-  EXPECT_EQ(statistics.decompressed_bytes, 25U * 100 * 10);
+  // The first point takes one row of a strip.
+  EXPECT_EQ(statistics.decompressed_bytes, (32U + 25 * 100) * 10);
+}
+
+TEST_F(SegmentReaderTest, DecompressesOneStripOrRowForAHalo) {
+  const auto get_bits = [](const CellIndex& cell) -> ValueBits {
+    return (cell.time + cell.lat / 9 + cell.lon / 7) % 6;
+  };
+  load_dataset(make_dataset({2}, 200, 600, {{2, 100, 300}, {1, 100, 300}},
+                            {DataType::int16, DataType::int8}),
+               get_bits);
+  const Region region{{0, 2}, 0, {0, 101}, {0, 301}};
+  for (const bool is_halo_local : {true, false}) {
+    replicas->is_local = [&](const SegmentPosition& position) {
+      return is_halo_local || position == SegmentPosition();
+    };
+    create_reader();
+    EXPECT_TRUE(get_value(read_region(region)) ==
+                std::vector({make_cells(*scan.dataset, 1, region, get_bits),
+                             make_cells(*scan.dataset, 0, region, get_bits)}));
+    EXPECT_EQ(statistics.decompressed_bytes, 2U * 101 * (300 + 32) * 3);
+  }
 }
 
 TEST_F(SegmentReaderTest, SkipsOnlyChunksThatEveryPackingExcludes) {

@@ -35,7 +35,7 @@ struct SegmentScan {
 enum class ChunkForm : std::uint8_t {
   /// One element that stands for all cells.
   constant,
-  /// A Blosc frame, after which kCodecPaddingBytes are readable.
+  /// A frame, after which kCodecPaddingBytes are readable.
   compressed,
   /// Only the requested cells, dense and row-major.
   cropped,

@@ -97,7 +97,7 @@ void ScanMember::remove_holder(ChunkHolder& holder) {
 
 void ScanMember::advance_position(ScanPosition position, std::uint64_t chunk_bytes,
                                   Block* unused_memory) {
-  if (has_left() || position == position_ || scan_->members_.size() == 1) {
+  if (!has_partners() || position == position_) {
     return;
   }
   position_ = position;
@@ -122,23 +122,40 @@ void ScanMember::record_load(std::chrono::nanoseconds cpu_time, std::uint64_t ch
   }
 }
 
-const ChunkValues* ScanMember::borrow_chunk(const Dataset& dataset, std::size_t variable_index,
-                                            const Region& cells) const {
+template <typename Visitor>
+void ScanMember::visit_other_holders(const Visitor& visit) const {
   if (has_left()) {
-    return nullptr;
+    return;
   }
   for (const auto& member : scan_->members_) {
     // This member's own readers may overwrite their chunks before it is suspended.
-    if (member.get() == this) {
-      continue;
-    }
-    for (const ChunkHolder* holder : member->holders_) {
-      if (const ChunkValues* values = holder->find_chunk(dataset, variable_index, cells)) {
-        return values;
-      }
+    if (member.get() != this && std::ranges::any_of(member->holders_, visit)) {
+      return;
     }
   }
-  return nullptr;
+}
+
+const ChunkSlot* ScanMember::borrow_chunk(const Dataset& dataset, std::size_t variable_index,
+                                          const Region& cells) const {
+  const ChunkSlot* slot = nullptr;
+  visit_other_holders([&](const ChunkHolder* holder) {
+    slot = holder->find_chunk(dataset, variable_index, cells);
+    return slot != nullptr;
+  });
+  return slot;
+}
+
+std::optional<Region> ScanMember::find_shared_cells(const Dataset& dataset,
+                                                    std::size_t variable_index,
+                                                    const Region& cells) const {
+  std::optional<Region> shared_cells;
+  visit_other_holders([&](const ChunkHolder* holder) {
+    if (const auto needed_cells = holder->find_needed_cells(dataset, variable_index, cells)) {
+      shared_cells = extend_bounds(shared_cells, *needed_cells);
+    }
+    return shared_cells == cells;
+  });
+  return shared_cells;
 }
 
 void ScanMember::begin_blocking(WaitCause cause) {

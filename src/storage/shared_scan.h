@@ -7,12 +7,12 @@
 #include <functional>
 #include <limits>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/blocking_scope.h"
 #include "base/fiber.h"
 #include "grid/dataset.h"
-#include "storage/codec/chunk_values.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {
@@ -25,15 +25,20 @@ struct ScanPosition {
   auto operator<=>(const ScanPosition&) const = default;
 };
 
+class ChunkSlot;
+
 /// A reader of a ScanMember.
 class ChunkHolder {
  public:
   virtual ~ChunkHolder() = default;
-  /// Returns the chunk if this reader has decompressed it and still holds it, or else nullptr.
-  /// `cells` are all cells of the chunk that one shard holds.
-  [[nodiscard]] virtual const ChunkValues* find_chunk(const Dataset& dataset,
-                                                      std::size_t variable_index,
-                                                      const Region& cells) const = 0;
+  /// Returns a slot that can lend `cells`, which lie in one chunk, or else nullptr.
+  [[nodiscard]] virtual const ChunkSlot* find_chunk(const Dataset& dataset,
+                                                    std::size_t variable_index,
+                                                    const Region& cells) const = 0;
+  /// Returns the bounding region of those of `cells` that lie in this reader's open region.
+  [[nodiscard]] virtual std::optional<Region> find_needed_cells(const Dataset& dataset,
+                                                                std::size_t variable_index,
+                                                                const Region& cells) const = 0;
   /// Discards every reference to the chunks of other readers.
   virtual void discard_borrowed_chunks() = 0;
 };
@@ -103,6 +108,7 @@ class ScanMember final : private BlockingObserver {
   ScanMember(SharedScan& scan, ScanWork work);
 
   [[nodiscard]] bool has_left() const { return scan_ == nullptr; }
+  [[nodiscard]] bool has_partners() const { return !has_left() && scan_->members_.size() > 1; }
   /// Returns the CPU time of this member on all threads.
   [[nodiscard]] std::chrono::nanoseconds get_cpu_time() const;
 
@@ -124,11 +130,20 @@ class ScanMember final : private BlockingObserver {
 
   /// Returns ChunkHolder::find_chunk() of another member, or nullptr. The bytes are valid until
   /// ChunkHolder::discard_borrowed_chunks().
-  [[nodiscard]] const ChunkValues* borrow_chunk(const Dataset& dataset, std::size_t variable_index,
-                                                const Region& cells) const;
+  [[nodiscard]] const ChunkSlot* borrow_chunk(const Dataset& dataset, std::size_t variable_index,
+                                              const Region& cells) const;
+
+  /// Returns the bounding region of ChunkHolder::find_needed_cells() of the other members.
+  [[nodiscard]] std::optional<Region> find_shared_cells(const Dataset& dataset,
+                                                        std::size_t variable_index,
+                                                        const Region& cells) const;
 
  private:
   friend class SharedScan;
+
+  /// Calls `visit` for the holders of the other members until it returns true.
+  template <typename Visitor>
+  void visit_other_holders(const Visitor& visit) const;
 
   void begin_blocking(WaitCause cause) override;
   void end_blocking() override;

@@ -22,7 +22,7 @@ constexpr int kBitsPerByte = 8;
 constexpr std::int64_t kBitsPerWord = 64;
 /// The bytes of each bit plane that are compared at once.
 constexpr std::size_t kStepBytes = 128;
-static_assert(kStepBytes <= kCodecPaddingBytes);
+static_assert(kStepBytes <= kCodecPaddingBytes && kStepBytes >= kBitRowsMarginBytes);
 
 using ByteTag = hn::CappedTag<std::uint8_t, 64>;
 using WordTag = hn::CappedTag<std::uint64_t, 8>;
@@ -82,16 +82,9 @@ HWY_INLINE void test_bytes(std::span<const std::uint8_t> values, ByteRange range
   }
 }
 
-/// Rows of bits without padding.
-struct DenseRows {
-  const std::uint8_t* bits;
-  std::size_t first_bit;
-  std::size_t row_bit_count;
-};
-
 /// Requires rows of `destination` that are at least one vector long.
 template <typename Tag>
-HWY_INLINE void copy_bit_rows(Tag tag, const DenseRows source, const Region& selection,
+HWY_INLINE void copy_bit_rows(Tag tag, const BitRows source, const Region& selection,
                               const BitmapRows destination) {
   constexpr std::int64_t kLaneCount = hn::MaxLanes(Tag());
   const IndexRange row_bits{destination.first_bit, destination.first_bit + selection.lon.size()};
@@ -109,9 +102,10 @@ HWY_INLINE void copy_bit_rows(Tag tag, const DenseRows source, const Region& sel
     };
     const auto replaced_bits = get_bits_from(row_bits.begin);
     const auto copied_bits = hn::AndNot(get_bits_from(row_bits.end), replaced_bits);
-    std::size_t bit = source.first_bit + first_word * kBitsPerWord - row_bits.begin;
+    std::size_t bit = kBitRowsMarginBytes * kBitsPerByte + source.first_bit +
+                      first_word * kBitsPerWord - row_bits.begin;
     for (std::int64_t row = 0; row < row_count; ++row, bit += source.row_bit_count) {
-      const std::uint8_t* bytes = source.bits + bit / kBitsPerByte;
+      const std::uint8_t* bytes = source.bits - kBitRowsMarginBytes + bit / kBitsPerByte;
       const int shift = static_cast<int>(bit % kBitsPerByte);
       const auto bits = hn::ShiftRightSame(load_words(tag, bytes), shift) |
                         hn::ShiftLeftSame(load_words(tag, bytes + 1), kBitsPerByte - shift);
@@ -123,6 +117,14 @@ HWY_INLINE void copy_bit_rows(Tag tag, const DenseRows source, const Region& sel
 }
 
 }  // namespace
+
+void copy_selected_bits(const BitRows& source, const Region& selection, BitmapRows destination) {
+  if (static_cast<std::size_t>(destination.row_word_count) >= hn::Lanes(WordTag())) {
+    copy_bit_rows(WordTag(), source, selection, destination);
+  } else {
+    copy_bit_rows(hn::CappedTag<std::uint64_t, 1>(), source, selection, destination);
+  }
+}
 
 void select_chunk_cells(const ChunkValues& values, const Region& region, const Region& selection,
                         std::span<const ByteRange> ranges, BitmapRows destination) {
@@ -152,13 +154,8 @@ void select_chunk_cells(const ChunkValues& values, const Region& region, const R
       std::memset(bits, 0xff, byte_count);
     }
   }
-  const DenseRows source{padded_bits, kStepBytes * kBitsPerByte + first_cell % kBitsPerByte,
-                         static_cast<std::size_t>(region.lon.size())};
-  if (static_cast<std::size_t>(destination.row_word_count) >= hn::Lanes(WordTag())) {
-    copy_bit_rows(WordTag(), source, selection, destination);
-  } else {
-    copy_bit_rows(hn::CappedTag<std::uint64_t, 1>(), source, selection, destination);
-  }
+  copy_selected_bits({bits, first_cell % kBitsPerByte, static_cast<std::size_t>(region.lon.size())},
+                     selection, destination);
 }
 
 }  // namespace nearcut::HWY_NAMESPACE
@@ -187,12 +184,29 @@ std::vector<ByteRange> find_selected_bytes(DataType type, const Packing& packing
 
 }  // namespace
 
-void CellSelector::select_cells(const ChunkValues& values, const Region& region,
-                                const Region& selection, BitmapRows destination) {
-  if (const Packing& packing = variable_.get_packing(selection.time.begin); &packing != packing_) {
+void copy_bit_rows(const BitRows& source, const Region& selection, BitmapRows destination) {
+  NEARCUT_DISPATCH(copy_selected_bits)(source, selection, destination);
+}
+
+void CellSelector::update_packing(std::int64_t time_index) {
+  if (const Packing& packing = variable_.get_packing(time_index); &packing != packing_) {
     packing_ = &packing;
     ranges_ = find_selected_bytes(variable_.stored_type, packing, constraint_);
+    selected_bytes_.reset();
+    for (const ByteRange range : ranges_) {
+      selected_bytes_ |= ~ByteSet() >> (UINT8_MAX - range.maximum + range.minimum) << range.minimum;
+    }
   }
+}
+
+const ByteSet& CellSelector::get_selected_bytes(std::int64_t time_index) {
+  update_packing(time_index);
+  return selected_bytes_;
+}
+
+void CellSelector::select_cells(const ChunkValues& values, const Region& region,
+                                const Region& selection, BitmapRows destination) {
+  update_packing(selection.time.begin);
   NEARCUT_DISPATCH(select_chunk_cells)(values, region, selection, ranges_, destination);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <vector>
 
@@ -17,12 +18,25 @@ struct ByteRange {
   std::uint8_t maximum = 0;
 };
 
+using ByteSet = std::bitset<256>;
+
 struct BitmapRows {
   std::uint64_t* words = nullptr;
   std::int64_t row_word_count = 0;
   /// The bit of each row that belongs to the first cell.
   std::int64_t first_bit = 0;
 };
+
+/// Rows of bits, before and after which kBitRowsMarginBytes are readable.
+struct BitRows {
+  const std::uint8_t* bits;
+  std::size_t first_bit;
+  std::size_t row_bit_count;
+};
+inline constexpr std::size_t kBitRowsMarginBytes = 128;
+
+/// Copies the bits of one time step of `selection`, as CellSelector::select_cells() writes them.
+void copy_bit_rows(const BitRows& source, const Region& selection, BitmapRows destination);
 
 class CellSelector {
  public:
@@ -37,12 +51,18 @@ class CellSelector {
   void select_cells(const ChunkValues& values, const Region& region, const Region& selection,
                     BitmapRows destination);
 
+  /// Returns the stored bytes that are valid and satisfy the constraint at `time_index`.
+  [[nodiscard]] const ByteSet& get_selected_bytes(std::int64_t time_index);
+
  private:
+  void update_packing(std::int64_t time_index);
+
   const DatasetVariable& variable_;
   ValueConstraint constraint_;
   /// The selected values under the last packing.
   const Packing* packing_ = nullptr;
   std::vector<ByteRange> ranges_;
+  ByteSet selected_bytes_;
 };
 
 }  // namespace nearcut

@@ -4,6 +4,11 @@
 
 namespace nearcut {
 
+tl::unexpected<Error> make_malformed_frame_error(ByteSpan frame, std::size_t chunk_bytes) {
+  return make_error(ErrorCode::data_loss, "malformed frame: frame_bytes={} chunk_bytes={}",
+                    frame.size(), chunk_bytes);
+}
+
 Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes, MutableByteSpan storage,
                                  bool keeps_bit_planes) {
   if (is_blosc_frame(frame)) {
@@ -16,8 +21,7 @@ Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes, Muta
                             storage.data(), header->get_column_count())) {
     return ChunkValues{ValueLayout::plain, element_bytes, storage};
   }
-  return make_error(ErrorCode::data_loss, "malformed frame: frame_bytes={} chunk_bytes={}",
-                    frame.size(), storage.size());
+  return make_malformed_frame_error(frame, storage.size());
 }
 
 }  // namespace nearcut

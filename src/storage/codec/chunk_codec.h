@@ -50,4 +50,7 @@ namespace nearcut {
                                                MutableByteSpan storage,
                                                bool keeps_bit_planes = false);
 
+[[nodiscard]] tl::unexpected<Error> make_malformed_frame_error(ByteSpan frame,
+                                                               std::size_t chunk_bytes);
+
 }  // namespace nearcut

@@ -54,13 +54,13 @@ class WindowWriter {
 
 /// Consumes the fill value and the validity bitmap, if the frame has them.
 template <typename Kernels, typename T>
-bool read_validity(BinaryDecoder& body, const FrameHeader& header, std::size_t first_strip,
-                   std::size_t end_strip, T& fill, Bitmap& validity) {
+bool read_validity(BinaryDecoder& body, const FrameHeader& header, const Window& window, T& fill,
+                   Bitmap& validity) {
   if (header.has_flag(kHasFill)) {
     fill = body.read_number<T>();
-    return read_bitmap<Kernels>(body, header, first_strip, end_strip, validity);
+    return read_bitmap<Kernels>(body, header, window, validity);
   }
-  for (std::size_t strip = first_strip; strip < end_strip; ++strip) {
+  for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
     std::fill_n(validity.words + strip * header.get_row_count(), header.get_row_count(),
                 header.get_column_mask(strip));
   }
@@ -71,14 +71,16 @@ template <typename Kernels, typename T>
 bool decode_differences(BinaryDecoder body, const FrameHeader header, const Window& window,
                         WindowWriter<T>& writer) {
   using R = Residual<T>;
-  const std::size_t first_strip = window.get_first_strip();
-  const std::size_t end_strip = window.get_end_strip();
+  // The position of a strip's residuals depends on all rows of the earlier strips.
+  const Window counted_cells{
+      {0, window.get_end_strip() == 1 ? window.rows.end : header.last_row + 1},
+      {0, window.columns.end}};
   T fill = 0;
   Bitmap validity;
   Bitmap changes;
-  if (!read_validity<Kernels>(body, header, 0, end_strip, fill, validity) ||
+  if (!read_validity<Kernels>(body, header, counted_cells, fill, validity) ||
       (header.has_flag(kOmitsZeros) &&
-       !read_sparse_words<Kernels>(body, header, 0, end_strip, changes))) {
+       !read_sparse_words<Kernels>(body, header, counted_cells, changes))) {
     return false;
   }
   const Word* presence = header.has_flag(kOmitsZeros) ? changes.words : validity.words;
@@ -90,7 +92,7 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
   // The words of `presence` before `word_index` have `residual_index` set bits.
   std::size_t word_index = 0;
   std::size_t residual_index = 0;
-  for (std::size_t strip = first_strip; strip < end_strip; ++strip) {
+  for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
     const std::size_t first_word = strip * header.get_row_count();
     residual_index +=
         count_set_bits(presence + word_index, (first_word - word_index) * sizeof(Word));
@@ -143,15 +145,13 @@ struct LevelPlanes {
 
   template <typename Kernels>
   bool read_planes(BinaryDecoder body, const FrameHeader& header, const Window& window) {
-    const std::size_t first_strip = window.get_first_strip();
-    const std::size_t end_strip = window.get_end_strip();
-    bool is_valid = read_validity<Kernels>(body, header, first_strip, end_strip, fill, validity);
+    bool is_valid = read_validity<Kernels>(body, header, window, fill, validity);
     minimum = body.read_number<std::uint8_t>();
     for (int plane = 0; plane < kMaxPlaneCount && is_valid; ++plane) {
       if (plane < header.bit_count) {
-        is_valid = read_bitmap<Kernels>(body, header, first_strip, end_strip, gray_planes[plane]);
+        is_valid = read_bitmap<Kernels>(body, header, window, gray_planes[plane]);
       } else {
-        std::fill_n(gray_planes[plane].words + first_strip * header.get_row_count(),
+        std::fill_n(gray_planes[plane].words + window.get_first_strip() * header.get_row_count(),
                     window.get_strip_count() * header.get_row_count(), 0);
       }
     }

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "storage/binary_encoding.h"
+#include "storage/codec/strip_decoder.h"
 #include "storage/codec/strip_kernels.h"
 
 // Readers of the parts of a frame: bitmaps, and Rice-coded residuals.
@@ -31,11 +32,10 @@ struct alignas(64) Bitmap {
   Word words[kMaxWordCount + kKernelPaddingBytes / sizeof(Word)];
 };
 
-/// Consumes the sparse form of a bitmap, and decodes its strips from `first_strip` to `end_strip`.
+/// Consumes the sparse form of a bitmap, and decodes the strips of `window` up to its last row.
 template <typename Kernels>
 [[nodiscard]] bool read_sparse_words(BinaryDecoder& body, const FrameHeader& header,
-                                     std::size_t first_strip, std::size_t end_strip,
-                                     Bitmap& bitmap) {
+                                     const Window& window, Bitmap& bitmap) {
   // Level 0 is the bitmap, and each further level flags the non-zero bytes of the one before it.
   const std::size_t last_byte = header.get_word_count() * sizeof(Word) - 1;
   const auto get_level_bytes = [&](int level) { return (last_byte >> 3 * level) + 1; };
@@ -58,23 +58,31 @@ template <typename Kernels>
     return false;
   }
   const std::size_t row_count = header.get_row_count();
-  const std::size_t first_flag = first_strip * row_count / 2;
-  Kernels::expand_bytes(flags + first_flag, (end_strip * row_count + 1) / 2 - first_flag,
-                        source + count_set_bits(flags, first_flag),
-                        reinterpret_cast<std::uint8_t*>(bitmap.words + 2 * first_flag));
+  std::size_t counted_flags = 0;
+  // Whole strips are expanded together.
+  const std::size_t step = window.rows.end > header.last_row ? window.get_strip_count() : 1;
+  for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip();
+       strip += step) {
+    const std::size_t first_flag = strip * row_count / 2;
+    const std::size_t end_flag = ((strip + step - 1) * row_count + window.rows.end + 1) / 2;
+    source += count_set_bits(flags + counted_flags, first_flag - counted_flags);
+    counted_flags = first_flag;
+    Kernels::expand_bytes(flags + first_flag, end_flag - first_flag, source,
+                          reinterpret_cast<std::uint8_t*>(bitmap.words + 2 * first_flag));
+  }
   return true;
 }
 
 /// Like read_sparse_words(), for a bitmap that is stored as the changes from row to row.
 template <typename Kernels>
-[[nodiscard]] bool read_bitmap(BinaryDecoder& body, const FrameHeader& header,
-                               std::size_t first_strip, std::size_t end_strip, Bitmap& bitmap) {
-  if (!read_sparse_words<Kernels>(body, header, first_strip, end_strip, bitmap)) {
+[[nodiscard]] bool read_bitmap(BinaryDecoder& body, const FrameHeader& header, const Window& window,
+                               Bitmap& bitmap) {
+  if (!read_sparse_words<Kernels>(body, header, window, bitmap)) {
     return false;
   }
   const std::size_t row_count = header.get_row_count();
-  for (std::size_t strip = first_strip; strip < end_strip; ++strip) {
-    Kernels::accumulate_words(bitmap.words + strip * row_count, row_count);
+  for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
+    Kernels::accumulate_words(bitmap.words + strip * row_count, window.rows.end);
   }
   return true;
 }

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/result.h"
+#include "storage/codec/cell_selection.h"
+#include "storage/codec/chunk_values.h"
+#include "storage/codec/strip_decoder.h"
+#include "storage/read_statistics.h"
+#include "storage/segment_scan.h"
+
+namespace nearcut {
+
+/// How a chunk will be read, which decides when and how much of it is decompressed.
+struct ChunkUse {
+  std::size_t element_bytes = 1;
+  /// The cells of the whole chunk, those that its shard holds, and those that the reader requested.
+  Region chunk_region;
+  Region stored_cells;
+  Region requested_cells;
+  /// Also covers the cells that other members of a shared scan will borrow.
+  Region needed_cells;
+  /// One call of ChunkSlot::copy_cells() takes all of `needed_cells`.
+  bool is_copied_once = false;
+  /// The reader calls ChunkSlot::select_cells() instead.
+  bool is_selected = false;
+};
+
+/// Holds one chunk of one variable, as a frame or decompressed.
+class ChunkSlot {
+ public:
+  /// `storage` has the size of a chunk and is aligned, and kCodecPaddingBytes follow it.
+  explicit ChunkSlot(MutableByteSpan storage) : storage_(storage) {}
+
+  [[nodiscard]] bool has_cells(const Region& cells) const;
+  /// Constant and cropped chunks are valid only for their reader's constraints and region.
+  [[nodiscard]] bool can_lend(const Region& cells) const {
+    return origin_ == Origin::stored && has_cells(cells);
+  }
+  [[nodiscard]] bool is_compressed() const { return !frame_.empty(); }
+
+  [[nodiscard]] Status load_chunk(const EncodedChunk& chunk, const ChunkUse& use,
+                                  ReadStatistics& statistics);
+
+  /// Takes the chunk from `lender`, which must not change before discard_borrowed_chunk(). Returns
+  /// false if its form does not allow `use`.
+  [[nodiscard]] bool borrow_chunk(const ChunkSlot& lender, const ChunkUse& use,
+                                  ReadStatistics& statistics);
+  void discard_borrowed_chunk();
+
+  /// Like nearcut::copy_cells().
+  [[nodiscard]] Status copy_cells(const Region& cells, std::byte* destination,
+                                  std::int64_t row_stride, ReadStatistics& statistics) const;
+
+  /// Like CellSelector::select_cells().
+  [[nodiscard]] Status select_cells(CellSelector& selector, const Region& cells,
+                                    BitmapRows destination, ReadStatistics& statistics);
+
+ private:
+  enum class Origin : std::uint8_t { substituted, stored, borrowed };
+
+  /// The last result of strips::select_levels(), unless `words` is null.
+  struct Selection {
+    strips::Window window;
+    ByteSet selected_bytes;
+    const strips::Word* words = nullptr;
+  };
+
+  [[nodiscard]] strips::Window get_window(const Region& cells) const;
+  [[nodiscard]] std::uint64_t get_decoded_bytes(const strips::Window& window) const;
+  /// Returns the size of a Selection of `frame`, or 0 if it is not a frame of levels.
+  [[nodiscard]] static std::size_t get_selection_bytes(ByteSpan frame);
+  [[nodiscard]] Status decode_cells(ByteSpan frame, const Region& cells, std::byte* destination,
+                                    std::int64_t row_stride, ReadStatistics& statistics) const;
+
+  MutableByteSpan storage_;
+  Origin origin_ = Origin::substituted;
+  /// If not empty, it replaces the bytes of `values_`. It follows the words of a Selection.
+  ByteSpan frame_;
+  ChunkValues values_;
+  /// The cells that `values_` spans, and those among them that are available.
+  Region region_;
+  Region loaded_cells_;
+  Selection selection_;
+};
+
+}  // namespace nearcut
