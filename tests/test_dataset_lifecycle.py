@@ -176,6 +176,7 @@ def test_compaction_replaces_a_damaged_tail_and_expired_tails_are_collected(tmp_
     with start_cluster(compute_count=1, settings=settings) as cluster:
         nodes = cluster.get_nodes("storage")
         cluster.run("ingest", "sst", paths[0], *SEGMENT_SHAPE)
+        first_result = cluster.query({"dataset": "sst"})
         for shard in list_shards(nodes[0]):
             if shard.name.startswith("c.1."):
                 Path(nodes[0]["data_dir"], shard).write_bytes(b"damaged")
@@ -184,9 +185,8 @@ def test_compaction_replaces_a_damaged_tail_and_expired_tails_are_collected(tmp_
 
         segments = [cluster.run_json("dataset", "locate", "sst", index) for index in range(36)]
         wait_until_stored_twice(nodes, {Path(path) for item in segments for path in item["files"]})
-        assert (
-            "expired" in cluster.run("dataset", "show", "sst", "--version", 1, check=False).stderr
-        )
+        assert len(cluster.run_json("dataset", "versions", "sst")["versions"]) == 1
+        assert cluster.query({"dataset": "sst", "version": 1}).equals(first_result)
         with cluster.pause_node(nodes[1]):
             assert_dataset_holds(cluster, paths)
 

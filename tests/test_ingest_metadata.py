@@ -243,7 +243,7 @@ def test_p40_variables_that_are_left_out_are_named(archive):
     assert "longitude coordinate: u(time, lat, edge)" in archive.ingest_files()
     source = make_series([1])
     archive.write_source(source.assign(error=source.v), "b.nc")
-    assert "an append cannot add a variable: error" in archive.ingest_files("--append")
+    assert "1 new time steps of v, error" in archive.ingest_files("--append")
 
 
 def test_p40_zarr_array_with_an_inconsistent_shape_is_refused(archive):

@@ -30,12 +30,12 @@ QUERY = {"dataset": "sst", "variables": ["sst"], "box": NINO_BOX, "filters": MAI
 QUERY_BLOCKS = [block for block in BLOCKS if block.is_query()]
 
 
-def write_ghrsst_files(directory, *dates):
+def write_ghrsst_files(directory, *dates, seed=0):
     directory.mkdir(parents=True, exist_ok=True)
     shape, paths = (1, LAT.size, LON.size), []
     for date in dates:
         name = date.replace("-", "")
-        generator = np.random.default_rng(int(name))
+        generator = np.random.default_rng(int(name) + seed)
         packing = {"scale_factor": 0.01, "add_offset": 273.15, "units": "K"}
         variables = {
             "sea_surface_temperature": (generator.integers(0, 3000, shape, "i2"), packing),
@@ -190,9 +190,10 @@ def test_simulator_runs_seeds_and_a_scenario(examples, checkout_shell):
 
 
 @pytest.mark.examples("ingest")
-def test_ingest_loads_a_directory_and_appends_a_file(examples, tmp_path):
-    paths = write_ghrsst_files(tmp_path / "archive", "2023-12-30", "2023-12-31")
-    paths += write_ghrsst_files(tmp_path / "incoming", "2024-01-01")
+def test_ingest_loads_a_directory_and_follows_a_daily_feed(examples, tmp_path):
+    paths = write_ghrsst_files(tmp_path / "archive", "2023-12-29", "2023-12-31")[:1]
+    paths += write_ghrsst_files(tmp_path / "incoming", "2023-12-30", "2024-01-01", "2042-01-01")[:2]
+    paths[2:2] = write_ghrsst_files(tmp_path / "final", "2023-12-31", seed=1)
 
     with start_cluster(2, 1) as cluster:
         open_client_shell(tmp_path, cluster).run_bash(examples.pop_script("sh"))
@@ -200,7 +201,7 @@ def test_ingest_loads_a_directory_and_appends_a_file(examples, tmp_path):
 
     variables = ["sea_surface_temperature", "quality_level"]
     assert_matches_reference(result, compute_reference(paths, {"variables": variables}))
-    assert result.nearcut_dataset_version == 2 and "wind_speed" not in result
+    assert result.nearcut_dataset_version == 5 and "wind_speed" not in result
 
 
 @pytest.mark.examples("storage")

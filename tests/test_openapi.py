@@ -129,6 +129,9 @@ def call_dataset_operations(call_operation):
     call_operation("transferDataset", {"owner": "root"}, dataset="sst")
     call_operation("deleteDataset", dataset="sst")
     assert call_operation("restoreVersion", {"version": 1}, dataset="sst")["version"] == 2
+    assert call_operation("tagVersion", {}, dataset="sst", tag="paper")["version"] == 2
+    assert call_operation("getDataset", dataset="sst", version="paper")["tags"] == {"paper": 2}
+    call_operation("removeTag", dataset="sst", tag="paper")
     assert len(call_operation("listVersions", dataset="sst")["versions"]) == 2
     assert call_operation("deleteDataset", dataset="sst", purge=True)["is_purged"]
 

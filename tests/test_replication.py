@@ -88,6 +88,19 @@ def test_scrubbing_repairs_shards_and_blobs_that_no_query_reads():
         wait_until(lambda: blob_path.read_bytes() == intact_blob, "the blob is repaired")
 
 
+def test_scrubbing_repairs_shards_that_only_a_tagged_version_has():
+    with start_cluster(2, 1, settings={"scrub_interval_seconds": 1}) as cluster:
+        generate_dataset(cluster)
+        cluster.run("dataset", "tag", "sst", "paper")
+        cluster.run("dataset", "remove-steps", "sst", "--time", "2020-01-01")
+        node = cluster.get_nodes("storage")[0]
+        intact_shards = read_shards(node)
+
+        damage_all_shards(node)
+
+        wait_until(lambda: read_shards(node) == intact_shards, "all shards are repaired")
+
+
 def test_damage_that_is_found_during_a_scrub_starts_another_scrub():
     with start_cluster(2, 1, settings={"scrub_bytes_per_second": 60_000}) as cluster:
         generate_dataset(cluster)

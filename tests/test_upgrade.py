@@ -17,7 +17,7 @@ from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster,
 from harness.faults import enter_network_namespace
 from harness.gateway import GatewayClient
 from harness.network import can_create_namespaces
-from harness.replicas import read_shards, wait_until_replicated
+from harness.replicas import count_replicas, read_shards, wait_until_replicated
 
 FIXTURE_PATH = REPOSITORY_DIRECTORY / "tests/fixtures/cluster-v1.tar.xz"
 RELEASE_COMMIT = "ab8f75c"
@@ -113,6 +113,23 @@ def test_stored_datasets_get_the_corrected_results(cluster):
     for name, (step, variable, expected) in cases.items():
         result = cluster.query({"dataset": name, "variables": ["v"], "filters": [step]})
         np.testing.assert_array_equal(result[variable].values.ravel(), expected, err_msg=name)
+
+
+def test_stored_data_are_corrected_one_segment_at_a_time(cluster):
+    source = decode_sources(*load_sources(cluster, "appended", 1, 2, 3, 4))
+    sources = {day: source.sel(time=[day]).drop_attrs() for day in source.time.values}
+    nodes = cluster.get_nodes("storage")
+
+    for day in (1, -0.5):
+        earlier_shards = set(count_replicas(nodes))
+        sources[day] = make_source([day], seed=1)
+        path = write_netcdf(sources[day], cluster.directory / "corrected.nc")
+        cluster.run("ingest", "appended", path, "--update")
+
+        new_shards = set(count_replicas(nodes)) - earlier_shards
+        assert {shard.name.split(".")[1] for shard in new_shards} == {"0"}
+        assert_dataset_equals(cluster, "appended", *(sources[key] for key in sorted(sources)))
+    assert_all_versions_are_whole(cluster)
 
 
 def test_tokens_roles_and_restrictions_are_kept(cluster):

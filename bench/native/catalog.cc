@@ -147,6 +147,7 @@ Result<std::vector<std::string>> append_days(EtcdClient& etcd, DataCatalog& cata
         {[](const IngestRecord&) { return false; }, [](const VersionRecord&) { return true; }},
         load_version));
     const std::string generation = generate_random_hex(16);
+    const Dataset base = dataset;
     dataset.version = day + 1;
     Axis days = *time;
     for (std::vector<double>* values : {&days.values, &days.lower_bounds, &days.upper_bounds}) {
@@ -154,7 +155,8 @@ Result<std::vector<std::string>> append_days(EtcdClient& etcd, DataCatalog& cata
     }
     dataset.grid.time = std::make_shared<Axis>(std::move(days));
     dataset.extents.push_back({{day, day + 1}, generation});
-    plan = plan_ingest_attempt(dataset);
+    plan = day == 0 ? plan_ingest_attempt(dataset)
+                    : plan_change_attempt(plan.record.version(), base, {dataset}, generation);
     NEARCUT_RETURN_IF_ERROR(
         etcd.put_key(get_ingest_key(generate_random_hex(32)), plan.record.SerializeAsString()));
     NEARCUT_RETURN_IF_ERROR(catalog.update_records([&](const DataSnapshot& snapshot) {

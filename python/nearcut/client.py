@@ -20,9 +20,9 @@ from nearcut.query_values import (
 
 
 class Dataset:
-    """A dataset of the cluster. Without a `version`, each query reads the latest one."""
+    """A dataset of the cluster. `version` is a number, a tag, or None for each query's latest."""
 
-    def __init__(self, connection: Connection, name: str, version: int | None) -> None:
+    def __init__(self, connection: Connection, name: str, version: int | str | None) -> None:
         self.name = name
         self.version = version
         self._connection = connection
@@ -103,7 +103,7 @@ class Client:
     def __init__(self, config: ClientConfig) -> None:
         self._connection = Connection(config)
 
-    def dataset(self, name: str, version: int | None = None) -> Dataset:
+    def dataset(self, name: str, version: int | str | None = None) -> Dataset:
         return Dataset(self._connection, name, version)
 
     def query(self, query: Mapping[str, Any]) -> Query:

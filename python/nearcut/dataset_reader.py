@@ -42,7 +42,7 @@ def start_stream(query: Query) -> ResultStream:
 
 
 class DatasetReader:
-    def __init__(self, client: Client, name: str, version: int | None) -> None:
+    def __init__(self, client: Client, name: str, version: int | str | None) -> None:
         self.metadata = retry_while_refused(
             lambda: client.dataset(name, version).describe(coordinates=True)
         )

@@ -36,7 +36,7 @@ class NearcutBackend(BackendEntrypoint):
         *,
         drop_variables: str | Iterable[str] | None = None,
         client: Client | None = None,
-        version: int | None = None,
+        version: int | str | None = None,
         **decode_options: Any,
     ) -> xr.Dataset:
         """Pins `version`, or else the latest one. `client` defaults to `nearcut.connect()`."""

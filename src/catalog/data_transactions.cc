@@ -2,6 +2,8 @@
 
 #include "base/hash.h"
 #include "catalog/dataset_codec.h"
+#include "catalog/dataset_versions.h"
+#include "grid/time_segments.h"
 
 namespace nearcut {
 namespace {
@@ -14,29 +16,6 @@ ExtentRecord convert_to_record(const TimeExtent& extent) {
   record.set_time_end(extent.time.end);
   record.set_generation(extent.generation);
   return record;
-}
-
-/// Gives the segment that the last extent fills one extent, and returns the earlier extents in it.
-std::vector<TimeExtent> compact_extents(Dataset& dataset) {
-  const TimeExtent appended = dataset.extents.back();
-  const std::int64_t length = dataset.layout.segment_shape.time;
-  const std::int64_t segment_begin = appended.time.begin / length * length;
-  const IndexRange segment{segment_begin, segment_begin + length};
-  if (appended.time.begin == segment.begin || appended.time.end < segment.end) {
-    return {};
-  }
-  dataset.extents.pop_back();
-  std::vector<TimeExtent> tails;
-  for (TimeExtent& extent : dataset.extents) {
-    if (extent.time.end > segment.begin) {
-      tails.push_back({intersect_ranges(extent.time, segment), extent.generation});
-      extent.time.end = segment.begin;
-    }
-  }
-  dataset.extents.push_back({segment, appended.generation + "-compacted"});
-  dataset.extents.push_back({{segment.end, appended.time.end}, appended.generation});
-  std::erase_if(dataset.extents, [](const TimeExtent& extent) { return extent.time.empty(); });
-  return tails;
 }
 
 void summarize_dataset(const Dataset& dataset, VersionRecord& version) {
@@ -55,6 +34,25 @@ void summarize_dataset(const Dataset& dataset, VersionRecord& version) {
     version.set_uncompressed_bytes(version.uncompressed_bytes() +
                                    cell_count * get_element_bytes(variable.stored_type));
   }
+}
+
+/// `base` has the pages of the steps that `dataset` omits.
+IngestPlan plan_version(const Dataset& dataset, const TimeExtent& upload,
+                        const VersionRecord& base) {
+  IngestPlan plan;
+  *plan.record.mutable_extent() = convert_to_record(upload);
+  VersionRecord& version = *plan.record.mutable_version();
+  summarize_dataset(dataset, version);
+  version.set_generation(upload.generation);
+  plan.blobs = split_dataset_into_blobs(dataset);
+  version.add_blob_ids(compute_sha256(as_byte_span(plan.blobs.front())));
+  for (int index = 1; index <= dataset.omitted_step_count / kTimeStepsPerPage; ++index) {
+    version.add_blob_ids(base.blob_ids(index));
+  }
+  for (const std::string& blob : std::span(plan.blobs).subspan(1)) {
+    version.add_blob_ids(compute_sha256(as_byte_span(blob)));
+  }
+  return plan;
 }
 
 }  // namespace
@@ -98,26 +96,43 @@ Transaction build_dataset_transaction(const DataSnapshot& snapshot, std::string_
   return transaction;
 }
 
-TimeExtent convert_to_extent(const ExtentRecord& record) {
-  return {{record.time_begin(), record.time_end()}, record.generation()};
+TimeExtent get_upload_extent(const IngestRecord& ingest, const Dataset& dataset) {
+  const ExtentRecord& record = ingest.extent();
+  TimeExtent extent{{record.time_begin(), record.time_end()}, record.generation()};
+  for (const DatasetVariable& variable : dataset.variables) {
+    extent.stored_types.emplace_back(variable.stored_type);
+  }
+  for (const std::size_t index : ingest.change().kept_variable_indices()) {
+    extent.stored_types[index].reset();
+  }
+  return extent;
 }
 
-IngestPlan plan_ingest_attempt(Dataset dataset, const VersionRecord& base) {
-  IngestPlan plan;
-  *plan.record.mutable_extent() = convert_to_record(dataset.extents.back());
-  for (const TimeExtent& tail : compact_extents(dataset)) {
-    *plan.record.add_tail_extents() = convert_to_record(tail);
+IngestPlan plan_ingest_attempt(const Dataset& dataset) {
+  return plan_version(dataset, dataset.extents.back(), {});
+}
+
+IngestPlan plan_change_attempt(const VersionRecord& base_record, const Dataset& base,
+                               const DatasetChange& change, const std::string& generation) {
+  SplicedDataset spliced = splice_dataset(base, change, generation);
+  spliced.dataset.version = base_record.version() + 1;
+  IngestPlan plan = plan_version(spliced.dataset, {spliced.upload_time, generation}, base_record);
+  IngestRecord::Change& record = *plan.record.mutable_change();
+  record.set_first_time_index(spliced.first_time_index);
+  record.set_discards_data(spliced.discards_data);
+  record.set_is_append(spliced.is_append);
+  for (const IndexRange steps : spliced.uploaded_steps) {
+    record.add_uploaded_step_edges(steps.begin);
+    record.add_uploaded_step_edges(steps.end);
   }
-  VersionRecord& version = *plan.record.mutable_version();
-  summarize_dataset(dataset, version);
-  version.set_generation(plan.record.extent().generation());
-  plan.blobs = split_dataset_into_blobs(dataset);
-  version.add_blob_ids(compute_sha256(as_byte_span(plan.blobs.front())));
-  for (int index = 1; index <= dataset.omitted_step_count / kTimeStepsPerPage; ++index) {
-    version.add_blob_ids(base.blob_ids(index));
+  for (std::size_t index = 0; change.source && index < change.source->variables.size(); ++index) {
+    if (!find_stored_type(*change.source, change.source->extents.back(), index)) {
+      record.add_kept_variable_indices(index);
+    }
   }
-  for (const std::string& blob : std::span(plan.blobs).subspan(1)) {
-    version.add_blob_ids(compute_sha256(as_byte_span(blob)));
+  plan.record.mutable_version()->set_has_all_variables(base_record.has_all_variables());
+  if (spliced.is_append) {
+    record_append(base_record, *plan.record.mutable_version());
   }
   return plan;
 }
@@ -142,9 +157,10 @@ tl::unexpected<Error> make_changed_dataset_error(std::string_view name, std::int
 Status check_ingest_base(const DataSnapshot& snapshot, const IngestRecord& ingest) {
   const VersionRecord& version = ingest.version();
   const DatasetRecord& dataset = snapshot.get_dataset(version.name());
-  const bool is_append = ingest.extent().time_begin() > 0;
-  if (dataset.last_version() + 1 != version.version() ||
-      (is_append && dataset.latest().uuid() != version.uuid())) {
+  // Such an append was begun by a release whose commit compacted in another way.
+  const bool is_outdated = ingest.extent().time_begin() > 0 && !ingest.has_change();
+  if (is_outdated || dataset.last_version() + 1 != version.version() ||
+      (ingest.has_change() && dataset.latest().uuid() != version.uuid())) {
     return make_changed_dataset_error(version.name(), version.version() - 1);
   }
   if (dataset.abort_count() != ingest.abort_count()) {
@@ -188,7 +204,7 @@ Result<Transaction> build_commit_transaction(const DataSnapshot& snapshot,
       record.has_latest() ? get_version_owner(record, record.last_version()) : ingest.user();
   set_latest_version(record, version, owner, now);
   Transaction transaction = build_dataset_transaction(
-      snapshot, version.name(), record, {now, /*is_extended=*/ingest.extent().time_begin() > 0});
+      snapshot, version.name(), record, {now, /*is_extended=*/ingest.change().is_append()});
   transaction.conditions.push_back(snapshot.require_unchanged(get_placement_key()));
   transaction.conditions.push_back(snapshot.require_unchanged(key));
   transaction.deleted_keys.push_back(key);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "catalog/data_catalog.h"
+#include "catalog/dataset_splice.h"
 
 // The changes of datasets, as functions without I/O for DataCatalog::update_records().
 
@@ -36,12 +37,16 @@ struct Retirement {
                                                     const DatasetRecord& record,
                                                     const Retirement& retirement);
 
-[[nodiscard]] TimeExtent convert_to_extent(const ExtentRecord& record);
+/// Returns the extent of the shards that `ingest`, whose version is `dataset`, uploads.
+[[nodiscard]] TimeExtent get_upload_extent(const IngestRecord& ingest, const Dataset& dataset);
 
-/// Plans the attempt that writes the last extent of `dataset`. If that extent fills a segment that
-/// earlier extents began, the committed version has one new extent for the whole segment.
-/// `base` is the version that holds the steps that `dataset` omits, if any.
-[[nodiscard]] IngestPlan plan_ingest_attempt(Dataset dataset, const VersionRecord& base = {});
+/// Plans the attempt that creates `dataset`, which has one extent.
+[[nodiscard]] IngestPlan plan_ingest_attempt(const Dataset& dataset);
+
+/// Plans attempt `generation`, which applies `change` to the latest version.
+[[nodiscard]] IngestPlan plan_change_attempt(const VersionRecord& base_record, const Dataset& base,
+                                             const DatasetChange& change,
+                                             const std::string& generation);
 
 /// Returns the version that attempt `generation` committed, or null.
 [[nodiscard]] const VersionRecord* find_committed_version(const DataSnapshot& snapshot,
@@ -51,7 +56,7 @@ struct Retirement {
                                                                std::int64_t base_version);
 
 /// Returns ErrorCode::failed_precondition if the dataset has changed since the attempt began.
-/// Versions are immutable, so otherwise validate_append() or validate_replacement() still holds.
+/// Versions are immutable, so otherwise validate_change() or validate_replacement() still holds.
 [[nodiscard]] Status check_ingest_base(const DataSnapshot& snapshot, const IngestRecord& ingest);
 
 /// Stores `proposal` at `key`, or renews the attempt that is open there. The response is the

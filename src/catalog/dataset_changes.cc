@@ -4,6 +4,8 @@
 
 #include "base/text.h"
 #include "catalog/data_transactions.h"
+#include "catalog/dataset_versions.h"
+#include "grid/tag_name.h"
 
 namespace nearcut {
 namespace {
@@ -35,22 +37,40 @@ tl::unexpected<Error> make_no_version_error(std::string_view name) {
   return make_error(ErrorCode::not_found, "unknown dataset '{}'; see `nearcut dataset list`", name);
 }
 
-Result<const VersionRecord*> find_readable_version(const DataSnapshot& snapshot,
-                                                   std::string_view name, std::int64_t version) {
+Result<ReadableVersion> find_version(const DataSnapshot& snapshot, std::string_view name,
+                                     std::int64_t version) {
   if (snapshot.get_dataset(name).last_version() == 0) {
     return make_no_version_error(name);
   }
-  std::vector<std::string> numbers;
-  for (const VersionRecord* record : list_readable_versions(snapshot, name)) {
-    if (record->version() == version) {
-      return record;
-    }
-    numbers.push_back(std::to_string(record->version()));
+  return find_readable_version(snapshot, name, version);
+}
+
+/// Writing a record, even unchanged, fails a concurrent removal, which assumed that no other
+/// version needs its files.
+void write_retired_version(const DataSnapshot& snapshot, const VersionRecord& version,
+                           Transaction& transaction) {
+  const std::string key = get_retired_version_key(version);
+  transaction.conditions.push_back(snapshot.require_unchanged(key));
+  transaction.puts.push_back({key, version.SerializeAsString()});
+}
+
+/// Stores `version.record`, which may have had no record of its own.
+Transaction build_version_transaction(const DataSnapshot& snapshot,
+                                      const ReadableVersion& version) {
+  const auto& [changed, stored] = version;
+  DatasetRecord record = snapshot.get_dataset(changed.name());
+  const std::int64_t latest_version = record.latest().version();
+  if (changed.version() == latest_version) {
+    *record.mutable_latest() = changed;
   }
-  return make_error(
-      ErrorCode::not_found,
-      "version {} of dataset '{}' has expired or does not exist; readable versions: {}", version,
-      name, numbers.empty() ? "none" : join_names(numbers));
+  Transaction transaction = build_dataset_transaction(snapshot, changed.name(), record, {});
+  if (changed.version() != latest_version) {
+    write_retired_version(snapshot, changed, transaction);
+  }
+  if (stored->version() != latest_version && stored->version() != changed.version()) {
+    write_retired_version(snapshot, *stored, transaction);
+  }
+  return transaction;
 }
 
 }  // namespace
@@ -125,13 +145,14 @@ Result<Transaction> build_abort_transaction(const DataSnapshot& snapshot, std::s
 Result<Transaction> build_restore_transaction(const DataSnapshot& snapshot, std::string_view name,
                                               std::int64_t version, const std::string& generation,
                                               const User& user, std::int64_t now) {
-  NEARCUT_ASSIGN_OR_RETURN(const VersionRecord* source,
-                           find_readable_version(snapshot, name, version));
+  NEARCUT_ASSIGN_OR_RETURN(const ReadableVersion readable, find_version(snapshot, name, version));
+  const VersionRecord* source = &readable.record;
   NEARCUT_RETURN_IF_ERROR(check_version_owner(snapshot, *source, user, "restore"));
   DatasetRecord record = snapshot.get_dataset(name);
   if (record.has_latest()) {
     NEARCUT_RETURN_IF_ERROR(check_version_owner(snapshot, record.latest(), user, "replace"));
-    if (std::ranges::equal(record.latest().blob_ids(), source->blob_ids())) {
+    if (std::ranges::equal(record.latest().blob_ids(), source->blob_ids()) &&
+        std::ranges::equal(record.latest().shape(), source->shape())) {
       return Transaction{};
     }
   }
@@ -140,13 +161,51 @@ Result<Transaction> build_restore_transaction(const DataSnapshot& snapshot, std:
   restored.set_generation(generation);
   restored.clear_retirement_time();
   restored.clear_is_extended();
+  restored.clear_appends();
+  restored.clear_retained_versions();
+  restored.clear_tags();
   set_latest_version(record, restored, get_version_owner(record, version), now);
   Transaction transaction = build_dataset_transaction(snapshot, name, record, {.time = now});
-  // Rewriting the source fails a concurrent removal, which assumed that no version needs its files.
-  const std::string source_key = get_retired_version_key(*source);
-  transaction.conditions.push_back(snapshot.require_unchanged(source_key));
-  transaction.puts.push_back({source_key, source->SerializeAsString()});
+  if (readable.stored_record != &snapshot.get_dataset(name).latest()) {
+    write_retired_version(snapshot, *readable.stored_record, transaction);
+  }
   return transaction;
+}
+
+Result<Transaction> build_tag_transaction(const DataSnapshot& snapshot, std::string_view name,
+                                          std::int64_t version, const std::string& tag) {
+  NEARCUT_RETURN_IF_ERROR(check_portable_name(tag, "tag"));
+  if (!is_tag_name(tag)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "invalid tag '{0}': it needs a letter to differ from a version number, as in 'v{0}'", tag);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(ReadableVersion readable, find_version(snapshot, name, version));
+  if (const auto tagged_version = find_tagged_version(snapshot, name, tag)) {
+    if (*tagged_version == version) {
+      return Transaction{};
+    }
+    return make_error(ErrorCode::already_exists,
+                      "tag '{0}' already names version {1} of dataset '{2}'; choose another name, "
+                      "or run `nearcut dataset untag {2} {0}` first",
+                      tag, *tagged_version, name);
+  }
+  readable.record.add_tags(tag);
+  return build_version_transaction(snapshot, readable);
+}
+
+Result<Transaction> build_untag_transaction(const DataSnapshot& snapshot, std::string_view name,
+                                            const std::string& tag, const User& user,
+                                            std::int64_t now) {
+  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t version, find_tagged_version(snapshot, name, tag));
+  NEARCUT_ASSIGN_OR_RETURN(ReadableVersion readable, find_version(snapshot, name, version));
+  NEARCUT_RETURN_IF_ERROR(check_version_owner(snapshot, readable.record, user, "untag"));
+  auto& tags = *readable.record.mutable_tags();
+  const std::vector<std::string> names(tags.begin(), tags.end());
+  tags.DeleteSubrange(static_cast<int>(*find_name(names, tag)), 1);
+  readable.record.set_retirement_time(now);
+  readable.record.clear_is_extended();
+  return build_version_transaction(snapshot, readable);
 }
 
 Result<Transaction> build_transfer_transaction(const DataSnapshot& snapshot, std::string_view name,

@@ -19,7 +19,7 @@ namespace nearcut {
 [[nodiscard]] Status check_version_owner(const DataSnapshot& snapshot, const VersionRecord& version,
                                          const User& user, std::string_view action);
 
-/// Returns the versions of dataset `name` that are not purged, in ascending order.
+/// Returns the version records of dataset `name` that are not purged, in ascending order.
 [[nodiscard]] std::vector<const VersionRecord*> list_readable_versions(const DataSnapshot& snapshot,
                                                                        std::string_view name);
 
@@ -46,16 +46,28 @@ namespace nearcut {
                                                             const std::string& generation,
                                                             const User& user, std::int64_t now);
 
+/// Gives the readable `version` a tag, which exempts it from expiry. A tag never moves. Has no
+/// writes if the version has the tag.
+[[nodiscard]] Result<Transaction> build_tag_transaction(const DataSnapshot& snapshot,
+                                                        std::string_view name, std::int64_t version,
+                                                        const std::string& tag);
+
+/// Removes a tag. The retention of its version begins anew at `now`.
+[[nodiscard]] Result<Transaction> build_untag_transaction(const DataSnapshot& snapshot,
+                                                          std::string_view name,
+                                                          const std::string& tag, const User& user,
+                                                          std::int64_t now);
+
 /// Makes `owner` the owner of all versions.
 [[nodiscard]] Result<Transaction> build_transfer_transaction(const DataSnapshot& snapshot,
                                                              std::string_view name,
                                                              const std::string& owner);
 
-/// How long a retired version stays readable.
+/// How long the record of a retired version is kept, unless is_version_retained() holds.
 struct VersionRetention {
   /// After an append, whose version has all of its data.
   std::chrono::seconds extended;
-  /// After a deletion, a replacement or a restore.
+  /// After a deletion, a replacement, a correction or a restore.
   std::chrono::seconds discarded;
 
   [[nodiscard]] std::int64_t get_expiry_time(const VersionRecord& retired) const {

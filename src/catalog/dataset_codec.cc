@@ -13,7 +13,8 @@ namespace stored = dataset_proto;
 using StoredAttributes = google::protobuf::RepeatedPtrField<stored::Attribute>;
 using StoredNumbers = google::protobuf::RepeatedField<double>;
 
-constexpr std::uint32_t kFormatVersion = 1;
+/// Version 2 adds the translation of extents.
+constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::uint32_t kCorrectionVersion = 1;
 /// Keeps time indices far from overflow.
 constexpr std::int64_t kMaxPageTimeBegin = std::int64_t{1} << 40;
@@ -127,15 +128,18 @@ std::string encode_header(const Dataset& dataset) {
   encode_shape(dataset.layout.segment_shape, *header.mutable_segment_shape());
   encode_shape(dataset.layout.chunk_shape, *header.mutable_chunk_shape());
   header.set_run_length(dataset.layout.run_length);
+  header.set_free_segment_time(dataset.free_segment_time);
   return header.SerializeAsString();
 }
 
 Result<Dataset> decode_header(const std::string& blob) {
   stored::Header header;
-  if (!header.ParseFromString(blob) || header.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::invalid_argument,
-                      "dataset header is malformed or unsupported: format_version={}, expected {}",
-                      header.format_version(), kFormatVersion);
+  if (!header.ParseFromString(blob) || header.format_version() < 1 ||
+      header.format_version() > kFormatVersion) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "dataset header is malformed or unsupported: format_version={}, expected 1 to {}",
+        header.format_version(), kFormatVersion);
   }
   Dataset dataset;
   dataset.uuid = header.uuid();
@@ -155,6 +159,7 @@ Result<Dataset> decode_header(const std::string& blob) {
   dataset.layout.segment_shape = decode_shape(header.segment_shape());
   dataset.layout.chunk_shape = decode_shape(header.chunk_shape());
   dataset.layout.run_length = header.run_length();
+  dataset.free_segment_time = header.free_segment_time();
   return dataset;
 }
 
@@ -172,6 +177,26 @@ void encode_packing(const Packing& packing, std::size_t variable_index, stored::
 void encode_extent(const TimeExtent& extent, stored::ExtentStart& output) {
   output.set_time_begin(extent.time.begin);
   output.set_generation(extent.generation);
+  output.set_stored_offset(extent.stored_offset);
+  output.set_segment_depth(extent.segment_depth);
+  for (const std::optional<DataType>& type : extent.stored_types) {
+    output.add_stored_types(type ? std::string(get_data_type_name(*type)) : "");
+  }
+}
+
+Status append_extent(const stored::ExtentStart& input, Dataset& dataset) {
+  TimeExtent& extent =
+      dataset.extents.emplace_back(TimeExtent{{input.time_begin(), input.time_begin()},
+                                              input.generation(),
+                                              input.stored_offset(),
+                                              input.segment_depth()});
+  for (const std::string& name : input.stored_types()) {
+    extent.stored_types.emplace_back();
+    if (!name.empty()) {
+      NEARCUT_ASSIGN_OR_RETURN(extent.stored_types.back(), parse_data_type(name));
+    }
+  }
+  return {};
 }
 
 std::string encode_page(const Dataset& dataset, IndexRange time) {
@@ -191,6 +216,10 @@ std::string encode_page(const Dataset& dataset, IndexRange time) {
   for (const TimeExtent& extent : find_extents(dataset, extended_time)) {
     encode_extent(extent, time.contains(extent.time.begin) ? *page.add_extents()
                                                            : *page.mutable_preceding_extent());
+  }
+  if (time.end >= get_step_count(dataset) && !dataset.extents.empty()) {
+    page.set_truncated_step_count(
+        std::max<std::int64_t>(dataset.extents.back().time.end - get_step_count(dataset), 0));
   }
   return page.SerializeAsString();
 }
@@ -213,17 +242,16 @@ void correct_last_packing(DatasetVariable& variable) {
 }
 
 Status append_page(stored::TimePage page, Dataset& dataset, Axis& time) {
-  const auto add_extent = [&dataset](const stored::ExtentStart& start) {
-    dataset.extents.push_back({{start.time_begin(), start.time_begin()}, start.generation()});
-  };
   if (time.values.empty() && page.has_preceding_extent()) {
     dataset.omitted_step_count = page.time_begin();
-    add_extent(page.preceding_extent());
+    NEARCUT_RETURN_IF_ERROR(append_extent(page.preceding_extent(), dataset));
   } else {
     page.clear_preceding_packings();
   }
   append_cells(page.cells(), time);
-  std::ranges::for_each(page.extents(), add_extent);
+  for (const stored::ExtentStart& extent : page.extents()) {
+    NEARCUT_RETURN_IF_ERROR(append_extent(extent, dataset));
+  }
   for (const auto* packings : {&page.preceding_packings(), &page.packings()}) {
     for (const stored::Packing& packing : *packings) {
       if (packing.variable_index() >= dataset.variables.size()) {
@@ -260,7 +288,10 @@ Result<std::vector<std::string>> load_suffix_blobs(
   std::int64_t next_index = 1;
   if (time_index >= kTimeStepsPerPage) {
     NEARCUT_ASSIGN_OR_RETURN(const Dataset header, decode_header(blobs.front()));
-    const std::int64_t segment_begin = time_index - time_index % header.layout.segment_shape.time;
+    const std::int64_t depth = header.layout.segment_shape.time;
+    const std::int64_t segment_begin = has_translated_extents(header)
+                                           ? std::max<std::int64_t>(time_index - 2 * depth, 0)
+                                           : time_index - time_index % depth;
     const std::int64_t blob_index = 1 + segment_begin / kTimeStepsPerPage;
     NEARCUT_ASSIGN_OR_RETURN(std::string blob, load_blob(blob_index));
     NEARCUT_ASSIGN_OR_RETURN(const stored::TimePage page, parse_page(blob));
@@ -285,12 +316,14 @@ Result<Dataset> assemble_dataset_from_blobs(const std::string& name, std::int64_
   dataset.version = version;
   auto time = std::make_shared<Axis>(*dataset.grid.time);
   bool needs_correction = false;
+  std::int64_t truncated_step_count = 0;
   for (const std::string& blob : std::span(blobs).subspan(1)) {
     NEARCUT_ASSIGN_OR_RETURN(stored::TimePage page, parse_page(blob));
+    truncated_step_count = page.truncated_step_count();
     needs_correction |= page.correction_version() < kCorrectionVersion;
     NEARCUT_RETURN_IF_ERROR(append_page(std::move(page), dataset, *time));
   }
-  std::int64_t extent_end = dataset.omitted_step_count + time->size();
+  std::int64_t extent_end = dataset.omitted_step_count + time->size() + truncated_step_count;
   for (auto extent = dataset.extents.rbegin(); extent != dataset.extents.rend(); ++extent) {
     extent->time.end = std::exchange(extent_end, extent->time.begin);
   }

@@ -36,6 +36,13 @@ Dataset assemble_planned_version(const IngestPlan& plan) {
   return assemble_dataset_from_blobs("sst", plan.record.version().version(), plan.blobs).value();
 }
 
+IngestPlan plan_append(const IngestPlan& base_plan, std::int64_t day_count,
+                       const std::string& generation) {
+  const Dataset base = assemble_planned_version(base_plan);
+  return plan_change_attempt(base_plan.record.version(), base, make_append(base, day_count),
+                             generation);
+}
+
 Dataset assemble_suffix(const IngestPlan& plan) {
   const VersionRecord& version = plan.record.version();
   const auto blobs = load_suffix_blobs(
@@ -87,20 +94,21 @@ TEST(DatasetValidationTest, RejectsNamesThatAreNotPlainText) {
 TEST(DatasetValidationTest, RejectsAnAppendThatChangesTheLayout) {
   const Dataset base = make_daily_dataset(10);
   Dataset appended = append_days(base, 1, "second");
-  ASSERT_TRUE(validate_append(base, appended));
+  ASSERT_TRUE(validate_change(base, {appended}));
 
   ++appended.layout.run_length;
 
-  EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr("layout"));
+  EXPECT_THAT(validate_change(base, {appended}).error().message, HasSubstr("layout"));
 }
 
-TEST(DatasetValidationTest, RejectsAnAppendThatChangesThePackingOfAnExistingStep) {
+TEST(IngestPlanTest, AnAppendCannotChangeThePackingOfAnExistingStep) {
   const Dataset base = make_daily_dataset(10);
   Dataset appended = append_days(base, 1, "second");
 
   appended.variables[0].packings.back().time_begin = 9;
 
-  EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr("packings"));
+  EXPECT_EQ(splice_dataset(base, {appended}, "second").dataset.variables[0].get_packing(9).offset,
+            base.variables[0].get_packing(9).offset);
 }
 
 TEST(DatasetValidationTest, RejectsAnAppendThatChangesOrRemovesTheMeaningOfValues) {
@@ -109,9 +117,9 @@ TEST(DatasetValidationTest, RejectsAnAppendThatChangesOrRemovesTheMeaningOfValue
        {std::pair{0, "units"}, {1, "flag_meanings"}, {1, "flag_values"}}) {
     Dataset appended = append_days(base, 1, "second");
     appended.variables[index].attributes.at(name) = "m";
-    EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr(name));
+    EXPECT_THAT(validate_change(base, {appended}).error().message, HasSubstr(name));
     appended.variables[index].attributes.erase(name);
-    EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr(name));
+    EXPECT_THAT(validate_change(base, {appended}).error().message, HasSubstr(name));
   }
 }
 
@@ -122,7 +130,7 @@ TEST(DatasetValidationTest, RejectsAnAppendThatMovesCellEdges) {
   lat->lower_bounds[1] += 1;
   appended.grid.lat = lat;
 
-  EXPECT_THAT(validate_append(base, appended).error().message, HasSubstr("grid"));
+  EXPECT_THAT(validate_change(base, {appended}).error().message, HasSubstr("grid"));
 }
 
 TEST(DatasetValidationTest, RejectsOnlyReplacementsThatDiscardData) {
@@ -144,14 +152,13 @@ TEST(IngestPlanTest, AppendsToASuffixGiveTheSameRecordsAsAppendsToTheWholeDatase
       const std::string generation = std::to_string(index);
       const Dataset suffix = assemble_suffix(plan);
       ASSERT_LE(suffix.grid.time->size(), kTimeStepsPerPage + segment_length);
-      const Dataset appended =
-          parse_dataset(serialize_dataset(append_days(suffix, day_count, generation))).value();
-      ASSERT_TRUE(validate_append(suffix, appended));
+      const DatasetChange change = make_append(suffix, day_count);
+      ASSERT_TRUE(validate_change(suffix, change));
 
-      const IngestPlan actual = plan_ingest_attempt(appended, plan.record.version());
+      const IngestPlan actual =
+          plan_change_attempt(plan.record.version(), suffix, change, generation);
 
-      plan =
-          plan_ingest_attempt(append_days(assemble_planned_version(plan), day_count, generation));
+      plan = plan_append(plan, day_count, generation);
       ASSERT_EQ(actual.record.SerializeAsString(), plan.record.SerializeAsString());
     }
   }
@@ -172,24 +179,22 @@ TEST(IngestPlanTest, LoadsAllPagesIfTheyLackThePrecedingState) {
 }
 
 TEST(IngestPlanTest, CompactsTailsWhenTheirSegmentIsFull) {
-  const IngestPlan partial = plan_ingest_attempt(append_days(make_daily_dataset(100), 27, "b"));
-  const IngestPlan full =
-      plan_ingest_attempt(append_days(assemble_planned_version(partial), 3, "c"));
+  const IngestPlan partial = plan_append(plan_ingest_attempt(make_daily_dataset(100)), 27, "b");
+  const IngestPlan full = plan_append(partial, 3, "c");
 
-  EXPECT_EQ(partial.record.tail_extents_size(), 0);
+  EXPECT_THAT(format_extents(assemble_planned_version(partial)),
+              ElementsAre("0:100 first", "100:127 b"));
   EXPECT_THAT(format_extents(assemble_planned_version(full)),
               ElementsAre("0:64 first", "64:128 c-compacted", "128:130 c"));
-  ASSERT_EQ(full.record.tail_extents_size(), 2);
-  EXPECT_EQ(convert_to_extent(full.record.tail_extents(0)).time, (IndexRange{64, 100}));
-  EXPECT_EQ(convert_to_extent(full.record.extent()).time, (IndexRange{127, 130}));
+  EXPECT_EQ(full.record.change().first_time_index(), 64);
+  EXPECT_EQ(get_upload_extent(full.record, {}).time, (IndexRange{127, 130}));
 }
 
 TEST(IngestPlanTest, AppendsToThirtyYearsRewriteOnePageAndKeepRecordsSmall) {
   IngestPlan plan = plan_ingest_attempt(make_daily_dataset(30 * 365));
 
   for (int day = 0; day < 70; ++day) {
-    IngestPlan next = plan_ingest_attempt(
-        append_days(assemble_planned_version(plan), 1, fmt::format("{:024}", day)));
+    IngestPlan next = plan_append(plan, 1, fmt::format("{:024}", day));
 
     const auto is_new = [&](const auto& blob) { return std::ranges::count(plan.blobs, blob) == 0; };
     ASSERT_EQ(std::ranges::count_if(next.blobs, is_new), 1);
@@ -206,7 +211,7 @@ class CommitTransactionTest : public ::testing::Test {
     const Dataset base = make_daily_dataset(10);
     *dataset_.mutable_latest() = plan_ingest_attempt(base).record.version();
     dataset_.set_last_version(1);
-    snapshot_.ingests["ingest"] = plan_ingest_attempt(append_days(base, 1, "second")).record;
+    snapshot_.ingests["ingest"] = plan_append(plan_ingest_attempt(base), 1, "second").record;
     snapshot_.key_revisions = {
         {get_dataset_key("sst"), 5}, {get_placement_key(), 6}, {"ingest", 7}};
   }

@@ -7,6 +7,8 @@
 #include <set>
 
 #include "base/text.h"
+#include "grid/time_segments.h"
+#include "grid/type_widening.h"
 #include "grid/units.h"
 #include "storage/shard_descriptor.h"
 
@@ -89,15 +91,31 @@ Status validate_variables(const Dataset& dataset) {
   return {};
 }
 
+bool has_valid_translation(const Dataset& dataset, const TimeExtent& extent) {
+  constexpr std::int64_t kMaxOffset = std::int64_t{1} << 50;
+  const bool is_shifted = extent.stored_offset != 0 || extent.segment_depth != 0;
+  return (has_translated_extents(dataset) || !is_shifted) &&
+         IndexRange{-kMaxOffset, kMaxOffset}.contains(extent.stored_offset) &&
+         extent.time.begin >= -extent.stored_offset &&
+         IndexRange{0, kMaxLayoutLength + 1}.contains(extent.segment_depth) &&
+         (extent.stored_types.empty() || extent.stored_types.size() == dataset.variables.size());
+}
+
 Status validate_extents(const Dataset& dataset) {
   std::int64_t covered_end = dataset.extents.empty() ? 0 : dataset.extents.front().time.begin;
   bool is_contiguous = is_valid_first_index(dataset, covered_end);
   for (const TimeExtent& extent : dataset.extents) {
     NEARCUT_RETURN_IF_ERROR(validate_identifier("generation", extent.generation));
+    if (!has_valid_translation(dataset, extent)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the extent at time_begin={} has an invalid translation",
+                        extent.time.begin);
+    }
     is_contiguous = is_contiguous && extent.time.begin == covered_end && !extent.time.empty();
     covered_end = extent.time.end;
   }
-  if (!is_contiguous || covered_end != get_step_count(dataset)) {
+  if (!is_contiguous || covered_end < get_step_count(dataset) ||
+      dataset.extents.back().time.begin >= get_step_count(dataset)) {
     return make_error(ErrorCode::invalid_argument,
                       "the extents do not cover each of the {} time steps once",
                       get_step_count(dataset));
@@ -119,28 +137,9 @@ Status validate_layout(const Dataset& dataset) {
   return validate_shard_descriptor(describe_shard(dataset, 0, {}, full_segment));
 }
 
-bool is_same_extent(const TimeExtent& left, const TimeExtent& right) {
-  return left.time == right.time && left.generation == right.generation;
-}
-
-bool is_same_variable(const DatasetVariable& left, const DatasetVariable& right) {
-  return left.name == right.name && left.stored_type == right.stored_type &&
-         left.is_flag == right.is_flag;
-}
-
-/// Requires that `appended` omits the same steps as `base`.
-bool keeps_packings(const Dataset& base, const Dataset& appended) {
-  const IndexRange time{std::max<std::int64_t>(base.omitted_step_count - 1, 0),
-                        get_step_count(base)};
-  const auto get_fields = [](const Packing& packing) {
-    const auto& [time_begin, scale, offset, missing_values, valid_min, valid_max] = packing;
-    return std::tie(time_begin, scale, offset, missing_values, valid_min, valid_max);
-  };
-  return std::ranges::equal(
-      base.variables, appended.variables, [&](const auto& left, const auto& right) {
-        return std::ranges::equal(left.packings, find_packings(right.packings, time), {},
-                                  get_fields, get_fields);
-      });
+bool can_replace_variable(const DatasetVariable& stored, const DatasetVariable& next) {
+  return stored.name == next.name && can_hold_values(next.stored_type, stored.stored_type) &&
+         (stored.is_flag || !next.is_flag);
 }
 
 std::string format_attribute(const Attributes& attributes, std::string_view name) {
@@ -186,19 +185,27 @@ Status check_appended_attributes(const Dataset& base, const Dataset& appended) {
                           base.name, change);
 }
 
-/// Returns whether `appended` begins with the cells of `base`.
-bool keeps_cells(const Axis& base, const Axis& appended) {
-  const auto keeps_prefix = [&](std::vector<double> Axis::* member) {
-    return (base.*member).empty() == (appended.*member).empty() &&
-           std::ranges::mismatch(base.*member, appended.*member).in1 == (base.*member).end();
+bool has_same_cells(const Axis& left, const Axis& right) {
+  const auto get_cells = [](const Axis& axis) {
+    return std::tie(axis.is_dimension, axis.is_periodic, axis.values, axis.lower_bounds,
+                    axis.upper_bounds);
   };
-  return base.is_dimension == appended.is_dimension && base.is_periodic == appended.is_periodic &&
-         std::ranges::all_of(std::array{&Axis::values, &Axis::lower_bounds, &Axis::upper_bounds},
-                             keeps_prefix);
+  return get_cells(left) == get_cells(right);
 }
 
-bool has_same_cells(const Axis& base, const Axis& appended) {
-  return base.size() == appended.size() && keeps_cells(base, appended);
+Status validate_removal(const Dataset& base, IndexRange steps) {
+  const std::int64_t step_count = get_step_count(base);
+  if (steps.empty() || intersect_ranges(steps, {0, step_count}) != steps) {
+    return make_error(ErrorCode::invalid_argument, "dataset '{}' has no time indices {}:{}",
+                      base.name, steps.begin, steps.end);
+  }
+  if (steps.size() == step_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "this would remove every time step of dataset '{0}'; to do that, run "
+                      "`nearcut dataset delete {0}`",
+                      base.name);
+  }
+  return {};
 }
 
 /// Describes why `replacement`, which has all variables of `existing`, may hold other quantities.
@@ -258,22 +265,33 @@ Status validate_dataset(const Dataset& dataset) {
   return validate_layout(dataset);
 }
 
-Status validate_append(const Dataset& base, const Dataset& appended) {
+Status validate_change(const Dataset& base, const DatasetChange& change) {
+  if (!change.source) {
+    return validate_removal(base, change.removed_steps);
+  }
+  const Dataset& appended = *change.source;
   const Grid& grid = appended.grid;
-  const std::span earlier_extents(appended.extents.begin(), appended.extents.end() - 1);
-  const bool omits_same_steps = base.omitted_step_count == appended.omitted_step_count;
+  const TimeExtent& upload = appended.extents.back();
+  bool has_declared_types = true;
+  for (std::size_t index = 0; index < appended.variables.size(); ++index) {
+    const DataType type = appended.variables[index].stored_type;
+    has_declared_types &= find_stored_type(appended, upload, index).value_or(type) == type;
+  }
   const std::pair<std::string_view, bool> comparisons[] = {
-      {"extents",
-       omits_same_steps && std::ranges::equal(base.extents, earlier_extents, is_same_extent)},
-      {"variables", std::ranges::equal(base.variables, appended.variables, is_same_variable)},
+      {"extents", upload.time.begin >= appended.omitted_step_count &&
+                      upload.time.end == get_step_count(appended)},
+      {"variables",
+       has_declared_types &&
+           std::ranges::mismatch(base.variables, appended.variables, can_replace_variable).in1 ==
+               base.variables.end()},
       {"layout", base.layout.segment_shape == appended.layout.segment_shape &&
                      base.layout.chunk_shape == appended.layout.chunk_shape &&
                      base.layout.run_length == appended.layout.run_length},
       {"grid",
        base.grid.calendar == grid.calendar && has_same_cells(*base.grid.level, *grid.level) &&
            has_same_cells(*base.grid.lat, *grid.lat) && has_same_cells(*base.grid.lon, *grid.lon)},
-      {"time steps", keeps_cells(*base.grid.time, *grid.time)},
-      {"packings", omits_same_steps && keeps_packings(base, appended)},
+      {"time axis", base.grid.time->is_dimension &&
+                        base.grid.time->lower_bounds.empty() == grid.time->lower_bounds.empty()},
   };
   for (const auto& [property, is_equal] : comparisons) {
     if (!is_equal) {

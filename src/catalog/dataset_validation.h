@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "catalog/dataset_splice.h"
 #include "grid/dataset.h"
 
 // These functions return ErrorCode::invalid_argument, unless they state another code.
@@ -14,9 +15,9 @@ namespace nearcut {
 /// Checks the invariants that grid/dataset.h states, on which planning and reading rely.
 [[nodiscard]] Status validate_dataset(const Dataset& dataset);
 
-/// Checks that the valid dataset `appended` describes the stored shards of `base` as `base` does,
-/// with the same units and flags, and adds one extent.
-[[nodiscard]] Status validate_append(const Dataset& base, const Dataset& appended);
+/// Checks that the source of `change`, a valid dataset, has the grid, layout, variables, units and
+/// flags of `base`, or else that the change removes some but not all steps.
+[[nodiscard]] Status validate_change(const Dataset& base, const DatasetChange& change);
 
 enum class DataOrigin : std::uint8_t { ingested, synthetic };
 

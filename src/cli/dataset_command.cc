@@ -1,10 +1,15 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "catalog/dataset_versions.h"
 #include "cli/commands.h"
 #include "cli/discard_confirmation.h"
 #include "cli/output.h"
+#include "cli/query_arguments.h"
 #include "client/catalog_write.h"
+#include "client/ingest/ingest_session.h"
+#include "client/ingest/step_removal.h"
+#include "grid/tag_name.h"
 
 namespace nearcut {
 namespace {
@@ -15,6 +20,9 @@ std::string get_dataset_path(const Arguments& arguments) {
 
 /// Formats a string without quotes, and an array as a list.
 std::string format_value(const Json& value) {
+  if (value.is_null()) {
+    return "unknown";
+  }
   if (!value.is_array()) {
     return value.is_string() ? value.get<std::string>() : format_json(value);
   }
@@ -66,11 +74,14 @@ void print_dataset(const Json& dataset) {
     rows.push_back({"variable " + name, join_names(properties)});
   }
   rows.push_back({"size", format_byte_size(dataset.at("uncompressed_bytes"))});
-  for (const char* key :
-       {"segment_shape", "chunk_shape", "segment_count", "readable_versions", "allowed_users"}) {
+  for (const char* key : {"segment_shape", "chunk_shape", "segment_count", "allowed_users"}) {
     if (!dataset.at(key).empty()) {
       rows.push_back({key, format_value(dataset.at(key))});
     }
+  }
+  rows.push_back({"readable_versions", format_version_numbers(dataset.at("readable_versions"))});
+  for (const auto& [tag, version] : dataset.at("tags").items()) {
+    rows.push_back({"tag " + tag, format_value(version)});
   }
   print_table(rows);
 }
@@ -85,8 +96,8 @@ void print_segment(const Json& segment) {
 
 Status print_resource(const Arguments& arguments, std::string path,
                       void (*print_text)(const Json&)) {
-  if (const auto version = arguments.find_integer("--version")) {
-    path += fmt::format("?version={}", *version);
+  if (arguments.has_value("--version")) {
+    path += "?version=" + encode_url_component(arguments.get_text("--version"));
   }
   return request_and_print(arguments, {.url = std::move(path)}, print_text);
 }
@@ -106,12 +117,16 @@ Status locate_segment(const Arguments& arguments) {
 }
 
 void print_versions(const Json& listing) {
-  Table rows{{"VERSION", "COMMITTED", "SHAPE", "SIZE", "OWNER", "EXPIRES"}};
+  Table rows{{"VERSION", "COMMITTED", "SHAPE", "SIZE", "OWNER", "EXPIRES", "TAGS", "EXTENDS"}};
   for (const Json& version : listing.at("versions")) {
+    const std::int64_t first = version.at("first_prefix_version");
+    const std::int64_t last = version.at("version").get<std::int64_t>() - 1;
     rows.push_back({format_value(version.at("version")), format_value(version.at("commit_time")),
                     format_shape(version.at("shape")),
                     format_byte_size(version.at("uncompressed_bytes")),
-                    format_value(version.at("owner")), version.value("expiry_time", "")});
+                    format_value(version.at("owner")), version.value("expiry_time", ""),
+                    version.at("tags").empty() ? "" : format_value(version.at("tags")),
+                    first <= last ? fmt::format("{} to {}", first, last) : ""});
   }
   print_table(rows);
 }
@@ -135,10 +150,33 @@ Status delete_dataset(const Arguments& arguments) {
   return {};
 }
 
+/// Returns the number of the version that --version states as a number or a tag.
+Result<std::int64_t> resolve_version(const Connection& connection, const Arguments& arguments) {
+  const std::string text = arguments.get_text("--version");
+  if (!is_tag_name(text)) {
+    NEARCUT_ASSIGN_OR_RETURN(const Json number, parse_json(text, "--version"));
+    if (!number.is_number_integer()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "--version is '{}', expected an integer or a tag", text);
+    }
+    return number.get<std::int64_t>();
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Json listing,
+                           fetch_version_listing(connection, arguments.get_text("DATASET")));
+  for (const Json& version : listing.at("versions")) {
+    if (find_name(version.at("tags"), text)) {
+      return version.at("version").get<std::int64_t>();
+    }
+  }
+  return make_error(ErrorCode::not_found,
+                    "no version has the tag '{}'; see `nearcut dataset versions {}`", text,
+                    arguments.get_text("DATASET"));
+}
+
 Status restore_version(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write, CatalogWrite::begin(connection, Role::ingest));
-  const std::int64_t version = *arguments.find_integer("--version");
+  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t version, resolve_version(connection, arguments));
   NEARCUT_RETURN_IF_ERROR(
       confirm_discard(connection, arguments, DiscardScope::latest_version, version));
   NEARCUT_ASSIGN_OR_RETURN(
@@ -149,6 +187,54 @@ Status restore_version(const Arguments& arguments) {
   }
   fmt::print(stderr, "the latest version of dataset '{}' is {}, with the contents of version {}\n",
              arguments.get_text("DATASET"), format_value(response.at("version")), version);
+  return {};
+}
+
+std::string get_tag_path(const Arguments& arguments) {
+  return get_dataset_path(arguments) + "/tags/" + encode_url_component(arguments.get_text("NAME"));
+}
+
+Status tag_version(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  Json body = Json::object();
+  if (arguments.has_value("--version")) {
+    NEARCUT_ASSIGN_OR_RETURN(body["version"], resolve_version(connection, arguments));
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Json response, write_json(connection, Role::ingest, "PUT",
+                                                           get_tag_path(arguments), body));
+  if (arguments.has_value("--json")) {
+    print_json(response);
+  }
+  fmt::print(stderr, "version {} of dataset '{}' has the tag '{}', and does not expire\n",
+             format_value(response.at("version")), arguments.get_text("DATASET"),
+             arguments.get_text("NAME"));
+  return {};
+}
+
+Status remove_tag(const Arguments& arguments) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  NEARCUT_RETURN_IF_ERROR(
+      write_json(connection, Role::ingest, "DELETE", get_tag_path(arguments), nullptr));
+  return {};
+}
+
+Status remove_steps(const Arguments& arguments) {
+  const std::string name = arguments.get_text("DATASET");
+  NEARCUT_ASSIGN_OR_RETURN(const auto time, parse_time_range(arguments.get_text("--time")));
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
+  const auto confirm_removal = [&](std::int64_t step_count) {
+    return confirm_step_discard(connection, arguments, "removes", step_count);
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const StepRemoval removal,
+                           remove_time_steps(connection, name, time, confirm_removal));
+  if (removal.removed_step_count == 0) {
+    fmt::print(stderr,
+               "version {} of dataset '{}' has no time step in that range; nothing was removed\n",
+               removal.version, name);
+  } else {
+    fmt::print(stderr, "committed version {} of dataset '{}': removed {} time steps\n",
+               removal.version, name, removal.removed_step_count);
+  }
   return {};
 }
 
@@ -184,15 +270,17 @@ Status restrict_dataset(const Arguments& arguments) {
 
 Command make_dataset_command() {
   const Parameter dataset{.name = "DATASET", .help = "The dataset's name", .is_required = true};
-  const Parameter version{.name = "--version",
-                          .help = "A version other than the latest",
-                          .type = ValueType::integer,
-                          .value_name = "N"};
+  const Parameter version{
+      .name = "--version", .help = "A version other than the latest", .value_name = "N|TAG"};
   const Parameter restored_version{.name = "--version",
                                    .help = "A version that `nearcut dataset versions` lists",
-                                   .type = ValueType::integer,
-                                   .value_name = "N",
+                                   .value_name = "N|TAG",
                                    .is_required = true};
+  const Parameter tag{.name = "NAME", .help = "The tag", .is_required = true};
+  const Parameter time{.name = "--time",
+                       .help = "A period such as 2020-03, or the first and last periods",
+                       .value_name = "FIRST:LAST",
+                       .is_required = true};
   const Parameter owner{.name = "USER", .help = "The new owner", .is_required = true};
   const Parameter segment_id{.name = "SEGMENT_ID",
                              .help = "A segment id, as in error messages",
@@ -204,7 +292,7 @@ Command make_dataset_command() {
   const Parameter users{
       .name = "USER", .help = "The users with access", .is_required = true, .is_repeated = true};
   return {.name = "dataset",
-          .summary = "List, inspect, restrict, delete and restore datasets",
+          .summary = "List, inspect, tag, correct, restrict, delete and restore datasets",
           .subcommands = {
               {.name = "list",
                .summary = "List the datasets that you may read",
@@ -236,6 +324,22 @@ Command make_dataset_command() {
                .examples = {"nearcut dataset restore sst --version 3"},
                .parameters = {dataset, restored_version, make_yes_flag(), make_json_flag()},
                .run = restore_version},
+              {.name = "tag",
+               .summary = "Name a version, which then never expires",
+               .examples = {"nearcut dataset tag sst paper-2027",
+                            "nearcut dataset tag sst submitted --version 3"},
+               .parameters = {dataset, tag, version, make_json_flag()},
+               .run = tag_version},
+              {.name = "untag",
+               .summary = "Remove a tag, so that its version can expire",
+               .examples = {"nearcut dataset untag sst submitted"},
+               .parameters = {dataset, tag},
+               .run = remove_tag},
+              {.name = "remove-steps",
+               .summary = "Publish a version without some time steps",
+               .examples = {"nearcut dataset remove-steps sst --time 2042-01-01:2042-01-02"},
+               .parameters = {dataset, time, make_yes_flag()},
+               .run = remove_steps},
               {.name = "transfer",
                .summary = "Name the user who may delete, replace and restore a dataset",
                .examples = {"nearcut dataset transfer sst alice"},

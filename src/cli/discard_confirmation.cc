@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
-#include "client/retry.h"
+#include "client/ingest/ingest_session.h"
 
 namespace nearcut {
 namespace {
@@ -26,7 +26,17 @@ std::uint64_t get_version_bytes(const Json& version) { return version.at("uncomp
 
 bool is_retired(const Json& version) { return !version.at("is_latest").get<bool>(); }
 
-Status ask_user() {
+std::string describe_restore(const std::string& name, std::int64_t version, const Json& listing) {
+  const std::chrono::seconds retention(
+      listing.at("discarded_retention_seconds").get<std::int64_t>());
+  return fmt::format("`nearcut dataset restore {} --version {}` undoes that within {}", name,
+                     version, format_retention(retention));
+}
+
+Status ask_user(const Arguments& arguments) {
+  if (::isatty(STDIN_FILENO) == 0 || ::isatty(STDERR_FILENO) == 0 || arguments.has_value("--yes")) {
+    return {};
+  }
   fmt::print(stderr, "Continue? [y/N] ");
   std::string line;
   std::getline(std::cin, line);
@@ -48,12 +58,12 @@ Parameter make_yes_flag() {
 Status confirm_discard(const Connection& connection, const Arguments& arguments, DiscardScope scope,
                        std::optional<std::int64_t> restored_version) {
   const std::string name = arguments.get_text("DATASET");
-  const HttpRequest request{.url = "/v1/datasets/" + encode_url_component(name) + "/versions"};
-  NEARCUT_ASSIGN_OR_RETURN(const Json listing,
-                           send_during_failover(connection, request).and_then(parse_json_response));
+  NEARCUT_ASSIGN_OR_RETURN(const Json listing, fetch_version_listing(connection, name));
   auto versions = listing.at("versions").get<std::vector<Json>>();
   if (restored_version && std::ranges::none_of(versions, [&](const Json& version) {
-        return is_retired(version) && version.at("version") == *restored_version;
+        const std::int64_t number = version.at("version");
+        return version.value("first_prefix_version", number) <= *restored_version &&
+               *restored_version < number + (is_retired(version) ? 1 : 0);
       })) {
     return {};
   }
@@ -76,19 +86,33 @@ Status confirm_discard(const Connection& connection, const Arguments& arguments,
       fmt::format("{}, {}", format_count(largest.at("shape").value("time", 1), "time step"),
                   format_byte_size(get_version_bytes(largest)));
   if (scope == DiscardScope::latest_version) {
-    const std::chrono::seconds retention(
-        listing.at("discarded_retention_seconds").get<std::int64_t>());
-    fmt::print(stderr,
-               "this discards version {0} of dataset '{1}' ({2}); `nearcut dataset restore {1} "
-               "--version {0}` undoes that within {3}\n",
-               number, name, size, format_retention(retention));
+    fmt::print(stderr, "this discards version {} of dataset '{}' ({}); {}\n", number, name, size,
+               describe_restore(name, number, listing));
   } else {
     fmt::print(stderr,
                "this permanently discards {} of dataset '{}'; the largest is version {} ({})\n",
                format_count(std::ssize(versions), "version"), name, number, size);
+    for (const Json& version : versions) {
+      for (const std::string& tag : version.value("tags", std::vector<std::string>())) {
+        fmt::print(stderr, "this includes the version with the tag '{}'\n", tag);
+      }
+    }
   }
-  const bool is_terminal = ::isatty(STDIN_FILENO) != 0 && ::isatty(STDERR_FILENO) != 0;
-  return is_terminal && !arguments.has_value("--yes") ? ask_user() : Status{};
+  return ask_user(arguments);
+}
+
+Status confirm_step_discard(const Connection& connection, const Arguments& arguments,
+                            std::string_view action, std::int64_t step_count) {
+  const std::string name = arguments.get_text("DATASET");
+  NEARCUT_ASSIGN_OR_RETURN(const Json listing, fetch_version_listing(connection, name));
+  const Json& versions = listing.at("versions");
+  if (versions.empty()) {
+    return {};
+  }
+  fmt::print(stderr, "this {} {} of dataset '{}'; {}\n", action,
+             format_count(step_count, "time step"), name,
+             describe_restore(name, versions.back().at("version"), listing));
+  return ask_user(arguments);
 }
 
 }  // namespace nearcut

@@ -22,4 +22,8 @@ enum class DiscardScope : std::uint8_t { latest_version, all_versions_permanentl
                                      DiscardScope scope,
                                      std::optional<std::int64_t> restored_version = {});
 
+/// Like confirm_discard(), for time steps. `action` is a verb such as "removes".
+[[nodiscard]] Status confirm_step_discard(const Connection& connection, const Arguments& arguments,
+                                          std::string_view action, std::int64_t step_count);
+
 }  // namespace nearcut

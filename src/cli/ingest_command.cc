@@ -17,12 +17,17 @@ Result<IngestMode> parse_mode(const Arguments& arguments) {
   if (is_append && arguments.has_value("--replace")) {
     return make_error(ErrorCode::invalid_argument, "--append and --replace exclude each other");
   }
+  const bool is_update = arguments.has_value("--update");
+  if (is_update && (is_append || arguments.has_value("--replace"))) {
+    return make_error(ErrorCode::invalid_argument, "--update and {} exclude each other",
+                      is_append ? "--append" : "--replace");
+  }
   if (arguments.has_value("--skip-existing")) {
     return is_append ? Result<IngestMode>(IngestMode::append_new_steps)
                      : make_error(ErrorCode::invalid_argument, "--skip-existing requires --append");
   }
-  if (is_append) {
-    return IngestMode::append;
+  if (is_append || is_update) {
+    return is_append ? IngestMode::append : IngestMode::update;
   }
   return arguments.has_value("--replace") ? IngestMode::replace : IngestMode::create;
 }
@@ -82,11 +87,12 @@ Result<IngestOptions> parse_options(const Arguments& arguments) {
 }
 
 std::string format_summary(const IngestOptions& options, const IngestSummary& summary) {
-  if (summary.new_step_count == 0) {
+  if (summary.new_step_count + summary.replaced_step_count == 0) {
     return fmt::format(
         "version {} of dataset '{}' already has all {} time steps of the sources; nothing was "
-        "appended",
-        summary.version, options.dataset_name, summary.existing_step_count);
+        "{}",
+        summary.version, options.dataset_name, summary.existing_step_count,
+        options.mode == IngestMode::update ? "changed" : "appended");
   }
   std::string text =
       summary.version == 0
@@ -99,6 +105,9 @@ std::string format_summary(const IngestOptions& options, const IngestSummary& su
                 "committed version {} of dataset '{}': {} new time steps of {} from {} sources",
                 summary.version, options.dataset_name, summary.new_step_count,
                 join_names(summary.variable_names), summary.file_count);
+  if (summary.replaced_step_count > 0) {
+    text += fmt::format("; replaced {} time steps", summary.replaced_step_count);
+  }
   text += fmt::format("; uploaded {} segments ({} uncompressed)", summary.uploaded_segment_count,
                       format_byte_size(summary.uploaded_bytes));
   if (summary.reused_segment_count > 0) {
@@ -128,6 +137,10 @@ Result<IngestSummary> ingest_with_progress(const Arguments& arguments, IngestOpt
     progress.emplace();
     return confirm_discard(connection, arguments, DiscardScope::latest_version);
   };
+  options.confirm_update = [&](std::int64_t step_count) {
+    progress.emplace();
+    return confirm_step_discard(connection, arguments, "replaces", step_count);
+  };
   return ingest_sources(connection, options);
 }
 
@@ -146,6 +159,7 @@ Command make_ingest_command() {
       .summary = "Load NetCDF files and Zarr stores into a dataset",
       .examples = {"nearcut ingest sst /archive/sst --variables sst,quality_level",
                    "nearcut ingest sst /archive/sst/20240101.nc --append",
+                   "nearcut ingest sst /archive/sst/reprocessed --update",
                    "nearcut ingest sst paths.txt --part 2/8"},
       .parameters =
           {{.name = "DATASET", .help = "The dataset to create or extend", .is_required = true},
@@ -163,7 +177,11 @@ Command make_ingest_command() {
             .help = "Add time steps after the dataset's last one",
             .type = ValueType::flag},
            {.name = "--skip-existing",
-            .help = "With --append, skip existing time steps without comparing their values",
+            .help = "With --append, skip existing time steps without comparing their values, and "
+                    "insert late ones",
+            .type = ValueType::flag},
+           {.name = "--update",
+            .help = "Replace the time steps that the dataset has, and insert the others",
             .type = ValueType::flag},
            {.name = "--replace",
             .help =

@@ -9,6 +9,7 @@
 #include "cli/argument_text.h"
 #include "cli/position_file.h"
 #include "grid/date_text.h"
+#include "grid/tag_name.h"
 
 namespace nearcut {
 namespace {
@@ -48,7 +49,10 @@ Status set_text(const Flag& flag, Json& query) {
   return {};
 }
 
-Status set_integer(const Flag& flag, Json& query) {
+Status set_version(const Flag& flag, Json& query) {
+  if (is_tag_name(flag.text)) {
+    return set_text(flag, query);
+  }
   NEARCUT_ASSIGN_OR_RETURN(query[get_key(flag)], parse_json(flag.text, flag.name));
   return {};
 }
@@ -83,15 +87,7 @@ std::size_t find_date_separator(const std::string& text) {
 }
 
 Status set_time_bounds(const Flag& flag, Json& query) {
-  const std::size_t colon_index = find_date_separator(flag.text);
-  const std::array bounds{flag.text.substr(0, colon_index), flag.text.substr(colon_index + 1)};
-  for (const std::string& bound : bounds) {
-    if (const Result<DateText> date = parse_date_text(bound); !date && !bound.empty()) {
-      return make_error(ErrorCode::invalid_argument, "{}: {}; a range is FIRST:LAST", flag.name,
-                        date.error().message);
-    }
-  }
-  query["box"]["time"] = bounds;
+  NEARCUT_ASSIGN_OR_RETURN(query["box"]["time"], parse_time_range(flag.text));
   return {};
 }
 
@@ -150,11 +146,10 @@ struct QueryFlag {
 std::vector<QueryFlag> list_query_flags() {
   return {
       {set_text, {.name = "--dataset", .help = "The dataset to read", .value_name = "NAME"}},
-      {set_integer,
+      {set_version,
        {.name = "--dataset-version",
         .help = "A version other than the latest",
-        .type = ValueType::integer,
-        .value_name = "N"}},
+        .value_name = "N|TAG"}},
       {set_list, {.name = "--variables", .help = "The output variables", .value_name = "A,B"}},
       {set_time_bounds,
        {.name = "--time",
@@ -244,6 +239,18 @@ Result<std::string> build_query_text(const Arguments& arguments) {
     return make_error(ErrorCode::invalid_argument, "a query file or --dataset is required");
   }
   return format_json(query);
+}
+
+Result<std::array<std::string, 2>> parse_time_range(const std::string& text) {
+  const std::size_t colon_index = find_date_separator(text);
+  const std::array bounds{text.substr(0, colon_index), text.substr(colon_index + 1)};
+  for (const std::string& bound : bounds) {
+    if (const Result<DateText> date = parse_date_text(bound); !date && !bound.empty()) {
+      return make_error(ErrorCode::invalid_argument, "--time: {}; a range is FIRST:LAST",
+                        date.error().message);
+    }
+  }
+  return bounds;
 }
 
 }  // namespace nearcut

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -12,5 +13,8 @@ namespace nearcut {
 
 /// Returns the query that `arguments` state, as a JSON object. The server validates its contents.
 [[nodiscard]] Result<std::string> build_query_text(const Arguments& arguments);
+
+/// Parses the value of --time: one period, or FIRST:LAST.
+[[nodiscard]] Result<std::array<std::string, 2>> parse_time_range(const std::string& text);
 
 }  // namespace nearcut

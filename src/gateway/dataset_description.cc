@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/data_transactions.h"
+#include "catalog/dataset_changes.h"
+#include "catalog/dataset_versions.h"
 #include "formats/result/description.h"
 #include "grid/time_segments.h"
 #include "storage/segment_store.h"
@@ -47,11 +49,15 @@ Json summarize_version(const VersionRecord& version) {
       shape[kAxisNames[index]] = version.shape(index);
     }
   }
-  const auto commit_time = static_cast<double>(version.commit_time());
+  // The time is not known of a version whose record has expired.
+  const Json commit_time =
+      version.commit_time() == 0
+          ? Json()
+          : Json(format_time_value(Calendar::standard, static_cast<double>(version.commit_time())));
   return {{"name", version.name()},
           {"version", version.version()},
           {"uuid", version.uuid()},
-          {"commit_time", format_time_value(Calendar::standard, commit_time)},
+          {"commit_time", commit_time},
           {"shape", shape},
           {"variable_names", version.variable_names()},
           {"uncompressed_bytes", version.uncompressed_bytes()}};
@@ -80,15 +86,16 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
   for (const TimeExtent& extent : dataset.extents) {
     description["extents"].push_back({{"time_begin", extent.time.begin},
                                       {"time_end", extent.time.end},
-                                      {"generation", extent.generation}});
+                                      {"generation", extent.generation},
+                                      {"stored_offset", extent.stored_offset}});
   }
-  std::set<std::int64_t> readable_versions{version.version()};
-  for (const VersionRecord* other : snapshot.list_versions()) {
-    if (other->name() == dataset.name) {
-      readable_versions.insert(other->version());
+  description["readable_versions"] = list_version_numbers(snapshot, dataset.name);
+  description["tags"] = Json::object();
+  for (const VersionRecord* record : list_readable_versions(snapshot, dataset.name)) {
+    for (const std::string& tag : record->tags()) {
+      description["tags"][tag] = record->version();
     }
   }
-  description["readable_versions"] = readable_versions;
   description["owner"] = get_version_owner(snapshot.get_dataset(dataset.name), version.version());
   description["allowed_users"] = snapshot.get_dataset(dataset.name).allowed_users();
   return description;

@@ -3,6 +3,7 @@
 #include "catalog/dataset_codec.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_description.h"
+#include "grid/tag_name.h"
 #include "service/catalog_lease.h"
 #include "service/path_parameters.h"
 #include "worker/capacity.h"
@@ -21,7 +22,9 @@ Result<VersionRecord> find_requested_version(const DatasetSources& data,
   const std::string& name = exchange.get_path_parameter("dataset");
   std::optional<std::int64_t> version;
   if (const auto text = exchange.find_query_parameter("version")) {
-    NEARCUT_ASSIGN_OR_RETURN(version, parse_index_parameter("version", *text));
+    NEARCUT_ASSIGN_OR_RETURN(
+        version, is_tag_name(*text) ? data.resolver.resolve_tag(name, *text, exchange.get_user())
+                                    : parse_index_parameter("version", *text));
   }
   Result<VersionRecord> record = data.resolver.find_version(name, version);
   NEARCUT_RETURN_IF_ERROR(

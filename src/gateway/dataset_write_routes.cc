@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "catalog/data_transactions.h"
 #include "catalog/dataset_validation.h"
+#include "catalog/dataset_versions.h"
 #include "catalog/record_removal.h"
 #include "catalog/users.h"
 #include "gateway/dataset_description.h"
@@ -68,7 +69,10 @@ Status list_versions(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
         !permission) {
       summary["denial_reason"] = permission.error().message;
     }
-    if (version != &record.latest()) {
+    summary["tags"] = version->tags();
+    summary["first_prefix_version"] = get_first_prefix_version(*version);
+    summary["has_all_variables"] = version->has_all_variables();
+    if (version != &record.latest() && !is_version_retained(*snapshot, *version)) {
       summary["expiry_time"] = format_time_value(
           Calendar::standard, static_cast<double>(routes.retention.get_expiry_time(*version)));
     }
@@ -134,6 +138,45 @@ Status restore_version(const DatasetWriteRoutes& routes, HttpExchange& exchange)
   return exchange.send_response(kJsonContentType, response);
 }
 
+Status tag_version(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  const std::string& tag = exchange.get_path_parameter("tag");
+  NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kMaxBodyBytes));
+  JsonObjectReader reader(body, "the tag request");
+  const auto requested_version = reader.get_optional<std::int64_t>("version");
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  const auto plan_tag = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
+    const DatasetRecord& record = snapshot.get_dataset(name);
+    if (!requested_version && !record.has_latest()) {
+      return make_unknown_dataset_error(snapshot, name);
+    }
+    const std::int64_t version = requested_version.value_or(record.last_version());
+    NEARCUT_ASSIGN_OR_RETURN(Transaction transaction,
+                             build_tag_transaction(snapshot, name, version, tag));
+    return PlannedWrite{std::move(transaction),
+                        format_json({{"name", name}, {"tag", tag}, {"version", version}})};
+  };
+  const std::string operation = fmt::format(
+      "tag {} as '{}'",
+      requested_version ? fmt::format("version {}", *requested_version) : "the latest version",
+      tag);
+  NEARCUT_ASSIGN_OR_RETURN(const std::string response,
+                           write_dataset(routes, exchange, operation, plan_tag));
+  return exchange.send_response(kJsonContentType, response);
+}
+
+Status remove_tag(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
+  const std::string& tag = exchange.get_path_parameter("tag");
+  const auto plan_removal = [&](const DataSnapshot& snapshot) {
+    return build_untag_transaction(snapshot, exchange.get_path_parameter("dataset"), tag,
+                                   exchange.get_user(), get_record_time())
+        .map(make_planned_write);
+  };
+  NEARCUT_RETURN_IF_ERROR(
+      write_dataset(routes, exchange, fmt::format("untag '{}'", tag), plan_removal));
+  return {};
+}
+
 Status transfer_dataset(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kMaxBodyBytes));
   JsonObjectReader reader(body, "the transfer request");
@@ -185,6 +228,8 @@ void DatasetWriteRoutes::add_routes(HttpServer& server) const {
   add_route("DELETE", "", Role::ingest, delete_dataset);
   add_route("DELETE", "/ingests", Role::ingest, abort_ingests);
   add_route("POST", "/restore", Role::ingest, restore_version);
+  add_route("PUT", "/tags/{tag}", Role::ingest, tag_version);
+  add_route("DELETE", "/tags/{tag}", Role::ingest, remove_tag);
   add_route("PUT", "/owner", Role::admin, transfer_dataset);
   add_route("PUT", "/access", Role::admin, restrict_dataset);
 }

@@ -14,10 +14,11 @@ Result<IngestAttempt> load_ingest_attempt(DataCatalog& catalog, VersionResolver&
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto entry, snapshot->find_ingest(generation));
   const IngestRecord& record = entry.second;
-  NEARCUT_ASSIGN_OR_RETURN(auto dataset,
-                           resolver.load_version(record.version(), record.extent().time_begin()));
-  return IngestAttempt{record, std::move(dataset), convert_to_extent(record.extent()),
-                       std::move(snapshot)};
+  NEARCUT_RETURN_IF_ERROR(check_ingest_base(*snapshot, record));
+  NEARCUT_ASSIGN_OR_RETURN(
+      auto dataset, resolver.load_version(record.version(), record.change().first_time_index()));
+  TimeExtent extent = get_upload_extent(record, *dataset);
+  return IngestAttempt{record, std::move(dataset), std::move(extent), std::move(snapshot)};
 }
 
 Result<IngestRecord> find_permitted_ingest(const DataSnapshot& snapshot,
@@ -25,16 +26,17 @@ Result<IngestRecord> find_permitted_ingest(const DataSnapshot& snapshot,
   NEARCUT_ASSIGN_OR_RETURN(const auto entry, snapshot.find_ingest(generation));
   const IngestRecord& ingest = entry.second;
   NEARCUT_RETURN_IF_ERROR(check_ingest_base(snapshot, ingest));
-  NEARCUT_RETURN_IF_ERROR(check_ingest_permission(snapshot, ingest.version().name(),
-                                                  ingest.extent().time_begin() > 0, user));
+  NEARCUT_RETURN_IF_ERROR(
+      check_ingest_permission(snapshot, ingest.version().name(),
+                              !ingest.has_change() || ingest.change().discards_data(), user));
   return ingest;
 }
 
 Status check_ingest_permission(const DataSnapshot& snapshot, const std::string& name,
-                               bool is_append, const User& user) {
+                               bool discards_data, const User& user) {
   NEARCUT_RETURN_IF_ERROR(check_dataset_access(snapshot, name, user));
   const DatasetRecord& record = snapshot.get_dataset(name);
-  return is_append || !record.has_latest()
+  return !discards_data || !record.has_latest()
              ? Status{}
              : check_version_owner(snapshot, record.latest(), user, "replace");
 }

@@ -10,9 +10,9 @@ namespace nearcut {
 /// An open ingest attempt, as a storage node sees it.
 struct IngestAttempt {
   IngestRecord record;
-  /// The version that the commit publishes. It may omit the segments before those of `extent`.
+  /// The version that the commit publishes. It may omit the segments before the changed ones.
   std::shared_ptr<const Dataset> dataset;
-  /// The time steps that the attempt writes, before any compaction.
+  /// See get_upload_extent().
   TimeExtent extent;
   std::shared_ptr<const DataSnapshot> snapshot;
 };
@@ -28,9 +28,9 @@ struct IngestAttempt {
                                                          std::string_view generation,
                                                          const User& user);
 
-/// Any user with access to dataset `name` may create it or append to it, and its owner may replace
-/// it.
+/// Any user with access to dataset `name` may create it or add steps to it, and its owner may
+/// discard data.
 [[nodiscard]] Status check_ingest_permission(const DataSnapshot& snapshot, const std::string& name,
-                                             bool is_append, const User& user);
+                                             bool discards_data, const User& user);
 
 }  // namespace nearcut

@@ -21,10 +21,6 @@ bool has_synthetic_structure(const Dataset& dataset) {
          dataset.grid.lon->size() == 2 * dataset.grid.lat->size();
 }
 
-bool is_append(const Dataset& dataset) {
-  return dataset.extents.size() > 1 || dataset.omitted_step_count > 0;
-}
-
 DataOrigin get_origin(bool is_synthetic) {
   return is_synthetic ? DataOrigin::synthetic : DataOrigin::ingested;
 }
@@ -50,45 +46,59 @@ IngestOpener::IngestOpener(DataCatalog& catalog, const Membership& membership,
       renewal_interval_seconds_(
           std::clamp<std::int64_t>(ingest_timeout.count() / 4, 1, kMaxRenewalIntervalSeconds)) {}
 
-Status IngestOpener::validate_successor(const DataSnapshot& snapshot, const Dataset& dataset,
-                                        const BeginIngestRequest& request, const User& user) const {
-  NEARCUT_RETURN_IF_ERROR(
-      check_ingest_permission(snapshot, dataset.name, is_append(dataset), user));
-  if (request.has_synthetic_seed() && !has_synthetic_structure(dataset)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "dataset '{}' lacks the grid or variables of synthetic data", dataset.name);
+Result<IngestOpener::Planner> IngestOpener::prepare_creation(
+    const DatasetRecord& record, Dataset dataset, const BeginIngestRequest& request) const {
+  if (record.has_latest() && !request.may_discard_data()) {
+    NEARCUT_ASSIGN_OR_RETURN(const auto existing, resolver_.load_version(record.latest()));
+    NEARCUT_RETURN_IF_ERROR(
+        validate_replacement(*existing, get_origin(record.latest().is_synthetic()), dataset,
+                             get_origin(request.has_synthetic_seed())));
   }
-  const DatasetRecord& record = snapshot.get_dataset(dataset.name);
-  const VersionRecord& latest = record.latest();
-  if (is_append(dataset)) {
-    if (!record.has_latest() || latest.uuid() != dataset.uuid ||
-        latest.version() != dataset.version) {
-      return make_changed_dataset_error(dataset.name, dataset.version);
-    }
-    if (request.has_synthetic_seed() && !latest.is_synthetic()) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          "dataset '{}' holds ingested data, to which synthetic steps cannot be appended",
-          dataset.name);
-    }
-    NEARCUT_ASSIGN_OR_RETURN(const auto base, dataset.omitted_step_count > 0
-                                                  ? resolver_.load_suffix(latest)
-                                                  : resolver_.load_version(latest));
-    return validate_append(*base, dataset);
-  }
-  if (!record.has_latest() || request.may_discard_data()) {
-    return {};
-  }
-  NEARCUT_ASSIGN_OR_RETURN(const auto existing, resolver_.load_version(latest));
-  return validate_replacement(*existing, get_origin(latest.is_synthetic()), dataset,
-                              get_origin(request.has_synthetic_seed()));
+  dataset.version = record.last_version() + 1;
+  dataset.free_segment_time = 0;
+  return [dataset = std::move(dataset), has_all_variables = request.has_all_variables()](
+             const std::string& uuid, const std::string& generation) mutable {
+    dataset.uuid = uuid;
+    dataset.extents = {{{0, get_step_count(dataset)}, generation}};
+    IngestPlan plan = plan_ingest_attempt(dataset);
+    plan.record.mutable_version()->set_has_all_variables(has_all_variables);
+    return plan;
+  };
 }
 
-Status IngestOpener::send_metadata(const PlacementMap& map, const IngestRecord& ingest,
-                                   Dataset dataset, const VersionRecord& base) const {
-  dataset.uuid = ingest.version().uuid();
-  dataset.extents.back().generation = ingest.extent().generation();
-  const IngestPlan plan = plan_ingest_attempt(std::move(dataset), base);
+Result<IngestOpener::Planner> IngestOpener::prepare_change(
+    const DatasetRecord& record, Dataset source, const BeginIngestRequest& request) const {
+  const VersionRecord& latest = record.latest();
+  if (!record.has_latest() || latest.uuid() != source.uuid || latest.version() != source.version) {
+    return make_changed_dataset_error(source.name, source.version);
+  }
+  if (request.has_synthetic_seed() && !latest.is_synthetic()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "dataset '{}' holds ingested data, to which synthetic steps cannot be appended",
+        source.name);
+  }
+  DatasetChange change{.removed_steps = {request.removed_time_begin(), request.removed_time_end()}};
+  if (change.removed_steps.empty()) {
+    change.source = std::move(source);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(auto base, resolver_.load_suffix(latest));
+  NEARCUT_RETURN_IF_ERROR(validate_change(*base, change));
+  if (!can_splice_suffix(*base, change)) {
+    if (request.has_synthetic_seed()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "synthetic steps must follow the last step of dataset '{}'", base->name);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(base, resolver_.load_version(latest));
+  }
+  return [latest, base, change = std::move(change)](const std::string&,
+                                                    const std::string& generation) {
+    return plan_change_attempt(latest, *base, change, generation);
+  };
+}
+
+Status IngestOpener::send_metadata(const PlacementMap& map, const IngestPlan& plan,
+                                   const VersionRecord& base) const {
   std::vector<std::string_view> blobs;
   for (const std::string& blob : plan.blobs) {
     if (std::ranges::count(base.blob_ids(), compute_sha256(as_byte_span(blob))) == 0) {
@@ -104,6 +114,7 @@ IngestState IngestOpener::describe_ingest(const IngestRecord& ingest) const {
   state.set_uuid(ingest.version().uuid());
   state.set_version(ingest.version().version());
   state.set_generation(ingest.extent().generation());
+  state.set_upload_time_begin(ingest.extent().time_begin());
   state.set_renewal_interval_seconds(renewal_interval_seconds_);
   state.set_placement_map(serialize_placement_map(*catalog_.get_snapshot()->placement));
   const auto members = membership_.get_members();
@@ -121,17 +132,29 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
                                                const WriteToken& token) const {
   NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, parse_dataset(request.dataset()));
   NEARCUT_ASSIGN_OR_RETURN(const auto base, update_placement(catalog_, membership_));
-  NEARCUT_RETURN_IF_ERROR(validate_successor(*base, dataset, request, user));
+  const std::string name = dataset.name;
+  const DatasetRecord& record = base->get_dataset(name);
+  const bool is_change =
+      request.is_change() || dataset.extents.size() > 1 || dataset.omitted_step_count > 0;
+  NEARCUT_RETURN_IF_ERROR(check_ingest_permission(*base, name, /*discards_data=*/!is_change, user));
+  if (request.has_synthetic_seed() && !has_synthetic_structure(dataset)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "dataset '{}' lacks the grid or variables of synthetic data", name);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Planner plan_attempt,
+                           is_change ? prepare_change(record, std::move(dataset), request)
+                                     : prepare_creation(record, std::move(dataset), request));
+  IngestRecord proposal = plan_attempt(generate_record_id(), generate_record_id()).record;
+  if (proposal.change().discards_data()) {
+    NEARCUT_RETURN_IF_ERROR(check_ingest_permission(*base, name, /*discards_data=*/true, user));
+    if (!request.may_discard_data()) {
+      return make_error(ErrorCode::already_exists,
+                        "an append cannot change the existing time steps of dataset '{}'", name);
+    }
+  }
   if (request.is_dry_run()) {
     return IngestState();
   }
-  const DatasetRecord& record = base->get_dataset(dataset.name);
-  if (!is_append(dataset)) {
-    dataset.uuid = generate_record_id();
-  }
-  dataset.version = record.last_version() + 1;
-  dataset.extents.back().generation = generate_record_id();
-  IngestRecord proposal = plan_ingest_attempt(dataset, record.latest()).record;
   if (request.has_synthetic_seed()) {
     proposal.set_synthetic_seed(request.synthetic_seed());
     proposal.mutable_version()->set_is_synthetic(true);
@@ -142,17 +165,17 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
   proposal.set_abort_count(record.abort_count());
 
   const std::string key = get_attempt_key(std::move(request), record);
-  NEARCUT_ASSIGN_OR_RETURN(
-      const std::string generation,
-      catalog_.commit_write(get_write_log_key(ResourceKind::dataset, dataset.name), token,
-                            [&](const DataSnapshot& current) {
-                              return plan_attempt_opening(current, key, proposal);
-                            }));
+  NEARCUT_ASSIGN_OR_RETURN(const std::string generation,
+                           catalog_.commit_write(get_write_log_key(ResourceKind::dataset, name),
+                                                 token, [&](const DataSnapshot& current) {
+                                                   return plan_attempt_opening(current, key,
+                                                                               proposal);
+                                                 }));
   const auto snapshot = catalog_.get_snapshot();
   NEARCUT_ASSIGN_OR_RETURN(const IngestRecord ingest,
                            find_permitted_ingest(*snapshot, generation, user));
-  NEARCUT_RETURN_IF_ERROR(
-      send_metadata(*snapshot->placement, ingest, std::move(dataset), record.latest()));
+  NEARCUT_RETURN_IF_ERROR(send_metadata(
+      *snapshot->placement, plan_attempt(ingest.version().uuid(), generation), record.latest()));
   IngestState state = describe_ingest(ingest);
   state.set_is_joined(generation != proposal.extent().generation());
   return state;

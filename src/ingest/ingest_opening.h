@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "catalog/data_transactions.h"
 #include "replica/blob_service.h"
 #include "replica/version_resolver.h"
 
@@ -23,15 +24,19 @@ class IngestOpener {
                                                   const User& user) const;
 
  private:
-  /// Applies all rules on permissions, compatibility and discarding data.
-  [[nodiscard]] Status validate_successor(const DataSnapshot& snapshot, const Dataset& dataset,
-                                          const BeginIngestRequest& request,
-                                          const User& user) const;
+  /// Plans the attempt that has these identifiers. A change ignores `uuid`.
+  using Planner = std::function<IngestPlan(const std::string& uuid, const std::string& generation)>;
 
-  /// Writes the blobs of `ingest` that `base` does not have. A request that joins the attempt
+  /// These two apply the rules on compatibility.
+  [[nodiscard]] Result<Planner> prepare_creation(const DatasetRecord& record, Dataset dataset,
+                                                 const BeginIngestRequest& request) const;
+  [[nodiscard]] Result<Planner> prepare_change(const DatasetRecord& record, Dataset source,
+                                               const BeginIngestRequest& request) const;
+
+  /// Writes the blobs of `plan` that `base` does not have. A request that joins the attempt
   /// writes them again, because the one that began it may have failed first.
-  [[nodiscard]] Status send_metadata(const PlacementMap& map, const IngestRecord& ingest,
-                                     Dataset dataset, const VersionRecord& base) const;
+  [[nodiscard]] Status send_metadata(const PlacementMap& map, const IngestPlan& plan,
+                                     const VersionRecord& base) const;
 
   /// Returns what a client needs to upload the shards of `ingest`.
   [[nodiscard]] IngestState describe_ingest(const IngestRecord& ingest) const;

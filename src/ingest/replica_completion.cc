@@ -1,8 +1,8 @@
 #include "ingest/replica_completion.h"
 
 #include "catalog/data_transactions.h"
+#include "ingest/shard_rewriter.h"
 #include "replica/data_messages.h"
-#include "storage/shard_writer.h"
 
 namespace nearcut {
 namespace {
@@ -19,7 +19,9 @@ class ReplicaCompletion {
         copier_(node, attempt.snapshot->placement, meter, stop_token,
                 [this](std::size_t, const ShardKey&) { ++missing_count_; }) {}
 
-  Result<std::int64_t> copy_uploads() {
+  [[nodiscard]] std::int64_t get_missing_count() const { return missing_count_; }
+
+  Status copy_uploads() {
     for (const std::size_t group_index : group_indices_) {
       NEARCUT_RETURN_IF_ERROR(copier_.add_absent_shards(group_index, dataset_, attempt_.extent));
     }
@@ -30,31 +32,45 @@ class ReplicaCompletion {
       }
     }
     NEARCUT_RETURN_IF_ERROR(store_.sync_generation(dataset_.uuid, attempt_.extent.generation));
-    return missing_count_;
+    return {};
   }
 
-  Status compact_tails() {
-    if (attempt_.record.tail_extents().empty()) {
+  Status rewrite_segments(VersionResolver& resolver, const ReplicaSources& replicas) {
+    std::vector<TimeExtent> extents;
+    std::ranges::copy_if(dataset_.extents, std::back_inserter(extents),
+                         [&](const TimeExtent& extent) {
+                           return is_rewritten_by(extent, attempt_.extent.generation);
+                         });
+    if (extents.empty()) {
       return {};
     }
-    const TimeExtent& compacted = find_extents(dataset_, attempt_.extent.time).front();
-    ShardBatch batch(store_);
-    for (const std::size_t group_index : group_indices_) {
-      NEARCUT_RETURN_IF_ERROR(map_.visit_group_shards(
-          group_index, dataset_, compacted, [&](const ShardDescriptor& shard) {
-            return store_.contains_shard(shard.key) ? Status{}
-                                                    : compact_shard(group_index, shard, batch);
-          }));
+    NEARCUT_ASSIGN_OR_RETURN(
+        const auto base,
+        resolver.load_version(attempt_.snapshot->get_dataset(dataset_.name).latest(),
+                              attempt_.record.change().first_time_index()));
+    const ShardRewriter rewriter(replicas, attempt_, *base);
+    for (const TimeExtent& extent : extents) {
+      ShardBatch batch(store_);
+      const auto rewrite_if_absent = [&](const ShardDescriptor& shard) {
+        return missing_count_ > 0 || store_.contains_shard(shard.key)
+                   ? Status{}
+                   : rewrite_shard(rewriter, extent, shard, batch);
+      };
+      for (const std::size_t group_index : group_indices_) {
+        NEARCUT_RETURN_IF_ERROR(
+            map_.visit_group_shards(group_index, dataset_, extent, rewrite_if_absent));
+      }
+      NEARCUT_RETURN_IF_ERROR(batch.commit_shards());
+      NEARCUT_RETURN_IF_ERROR(store_.sync_generation(dataset_.uuid, extent.generation));
     }
-    NEARCUT_RETURN_IF_ERROR(batch.commit_shards());
-    return store_.sync_generation(dataset_.uuid, compacted.generation);
+    return {};
   }
 
   Status write_metadata() {
     const auto& version_blob_ids = attempt_.record.version().blob_ids();
     std::set<std::string> blob_ids(version_blob_ids.begin(), version_blob_ids.end());
-    if (attempt_.extent.time.begin > 0) {
-      // Repair maintains the blobs that an append inherits, as it does the shards.
+    if (attempt_.record.has_change()) {
+      // Repair maintains the blobs that a change inherits, as it does the shards.
       for (const std::string& blob_id :
            attempt_.snapshot->get_dataset(dataset_.name).latest().blob_ids()) {
         blob_ids.erase(blob_id);
@@ -65,50 +81,30 @@ class ReplicaCompletion {
     });
     NEARCUT_RETURN_IF_ERROR(blobs_.replicate_blobs(blob_ids));
     FileBatch batch;
-    for (const TimeExtent& extent : find_extents(dataset_, attempt_.extent.time)) {
-      NEARCUT_RETURN_IF_ERROR(store_.add_zarr_metadata(dataset_, extent, batch));
+    for (const TimeExtent& extent : dataset_.extents) {
+      if (extent.generation.starts_with(attempt_.extent.generation)) {
+        NEARCUT_RETURN_IF_ERROR(store_.add_zarr_metadata(dataset_, extent, batch));
+      }
     }
     return batch.commit_files();
   }
 
  private:
-  Status compact_shard(std::size_t group_index, const ShardDescriptor& target, ShardBatch& batch) {
-    std::vector<ShardDescriptor> tails;
-    const auto add_tail = [&](const TimeExtent& extent) {
-      tails.push_back(
-          describe_shard(dataset_, target.key.variable_index, target.key.position, extent));
-    };
-    for (const ExtentRecord& extent : attempt_.record.tail_extents()) {
-      add_tail(convert_to_extent(extent));
-    }
-    add_tail(attempt_.extent);
+  Status rewrite_shard(const ShardRewriter& rewriter, const TimeExtent& extent,
+                       const ShardDescriptor& target, ShardBatch& batch) {
     NEARCUT_RETURN_IF_ERROR(copier_.check_running());
-    if (merge_shards(tails, target, batch)) {
-      return {};
-    }
-    // A local tail may be missing or corrupt.
-    for (const ShardDescriptor& tail : tails) {
-      NEARCUT_RETURN_IF_ERROR(copier_.add_shard(group_index, tail));
-    }
-    NEARCUT_RETURN_IF_ERROR(copier_.commit_copies());
-    return merge_shards(tails, target, batch);
-  }
-
-  Status merge_shards(const std::vector<ShardDescriptor>& tails, const ShardDescriptor& target,
-                      ShardBatch& batch) {
-    // The indexes of the tails together are as large as the writer's.
     NEARCUT_ASSIGN_OR_RETURN(
         const Reservation reservation,
-        node_.memory.reserve_bytes(2 * get_writer_memory_bytes(target), kIngestMemoryTimeout));
-    std::vector<std::shared_ptr<const ShardFile>> files;
-    std::vector<ShardInput> inputs;
-    for (const ShardDescriptor& tail : tails) {
-      NEARCUT_ASSIGN_OR_RETURN(files.emplace_back(), store_.open_shard(tail.key));
-      inputs.push_back(files.back()->get_input());
-    }
+        node_.memory.reserve_bytes(rewriter.get_memory_bytes(target), kIngestMemoryTimeout));
     NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, store_.stage_shard(target.key));
     NEARCUT_ASSIGN_OR_RETURN(auto writer, ShardWriter::create(target, staged.get_output()));
-    NEARCUT_RETURN_IF_ERROR(writer.add_shards(inputs));
+    const Status status = rewriter.write_cells(extent, writer);
+    if (!status && status.error().code == ErrorCode::not_found) {
+      // The upload belongs to other nodes, and to a part that has not finished.
+      ++missing_count_;
+      return {};
+    }
+    NEARCUT_RETURN_IF_ERROR(status);
     NEARCUT_RETURN_IF_ERROR(writer.finish());
     return batch.add_shard(std::move(staged), target);
   }
@@ -127,15 +123,16 @@ class ReplicaCompletion {
 }  // namespace
 
 Result<std::int64_t> complete_replicas(const ShardCopier::Dependencies& node, BlobService& blobs,
+                                       VersionResolver& resolver, const ReplicaSources& replicas,
                                        const IngestAttempt& attempt, WriteMeter& meter,
                                        const std::stop_token& stop_token) {
   ReplicaCompletion completion(node, blobs, attempt, meter, stop_token);
-  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t missing_count, completion.copy_uploads());
-  if (missing_count == 0) {
-    NEARCUT_RETURN_IF_ERROR(completion.compact_tails());
+  NEARCUT_RETURN_IF_ERROR(completion.copy_uploads());
+  NEARCUT_RETURN_IF_ERROR(completion.rewrite_segments(resolver, replicas));
+  if (completion.get_missing_count() == 0) {
     NEARCUT_RETURN_IF_ERROR(completion.write_metadata());
   }
-  return missing_count;
+  return completion.get_missing_count();
 }
 
 }  // namespace nearcut

@@ -1,6 +1,7 @@
 #include "ingest/upload_handlers.h"
 
 #include "catalog/upload_format.h"
+#include "grid/time_segments.h"
 #include "ingest/ingest_attempt.h"
 #include "replica/data_messages.h"
 #include "replica/shard_batch.h"
@@ -15,7 +16,8 @@ Result<ShardDescriptor> describe_upload(const IngestAttempt& attempt, const Uplo
   const IndexRange times = get_segment_times(dataset, attempt.extent);
   const IndexRange ids{times.begin * get_tile_count(dataset), times.end * get_tile_count(dataset)};
   const auto segment_id = static_cast<std::int64_t>(header.segment_id);
-  if (!ids.contains(segment_id) || header.variable_index >= dataset.variables.size()) {
+  if (!ids.contains(segment_id) || header.variable_index >= dataset.variables.size() ||
+      !find_stored_type(dataset, attempt.extent, header.variable_index)) {
     return make_error(ErrorCode::invalid_argument,
                       "the ingest has no shard with segment_id={} and variable_index={}",
                       header.segment_id, header.variable_index);
@@ -107,7 +109,8 @@ Result<RpcResponse> list_segments(const UploadHandlers& uploads, const IncomingM
   SegmentList list;
   const auto add_if_complete = [&](const SegmentPosition& position) {
     for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
-      if (!uploads.store.contains_shard({dataset.uuid, request.generation(), index, position})) {
+      if (find_stored_type(dataset, attempt.extent, index) &&
+          !uploads.store.contains_shard({dataset.uuid, request.generation(), index, position})) {
         return Status{};
       }
     }

@@ -26,7 +26,8 @@ class NodeDataService final : public DataService {
   }
 
   Status open_storage() {
-    NEARCUT_ASSIGN_OR_RETURN(storage_, StorageService::create(node_, catalog_, blobs_, resolver_));
+    NEARCUT_ASSIGN_OR_RETURN(storage_,
+                             StorageService::create(node_, catalog_, blobs_, resolver_, caller_));
     return {};
   }
 
@@ -64,6 +65,11 @@ class NodeDataService final : public DataService {
       const std::string& name, std::optional<std::int64_t> version) override {
     NEARCUT_ASSIGN_OR_RETURN(const VersionRecord record, resolver_.find_version(name, version));
     return resolver_.load_version(record);
+  }
+
+  Result<std::int64_t> resolve_tag(const User& user, const std::string& name,
+                                   const std::string& tag) override {
+    return resolver_.resolve_tag(name, tag, user);
   }
 
   Status check_dataset_access(const std::string& name, const User& user) const override {

@@ -19,7 +19,8 @@ constexpr std::size_t kMaxCachedFileCount = 256;
 Result<std::unique_ptr<StorageService>> StorageService::create(NodeContext& node,
                                                                DataCatalog& catalog,
                                                                BlobService& blobs,
-                                                               VersionResolver& resolver) {
+                                                               VersionResolver& resolver,
+                                                               HedgedCaller& caller) {
   const NodeConfig& config = node.config;
   MemoryBudget& read_memory = node.memory.read;
   const SegmentStoreOptions options{
@@ -30,12 +31,12 @@ Result<std::unique_ptr<StorageService>> StorageService::create(NodeContext& node
                            read_memory.reserve_bytes(options.cache_bytes));
   auto store = std::make_unique<SegmentStore>(node.disks, options);
   return std::unique_ptr<StorageService>(new StorageService(
-      node, catalog, blobs, resolver, std::move(cache_memory), std::move(store)));
+      node, catalog, blobs, resolver, caller, std::move(cache_memory), std::move(store)));
 }
 
 StorageService::StorageService(NodeContext& node, DataCatalog& catalog, BlobService& blobs,
-                               VersionResolver& resolver, Reservation cache_memory,
-                               std::unique_ptr<SegmentStore> store)
+                               VersionResolver& resolver, HedgedCaller& caller,
+                               Reservation cache_memory, std::unique_ptr<SegmentStore> store)
     : node_(node),
       catalog_(catalog),
       blobs_(blobs),
@@ -48,8 +49,11 @@ StorageService::StorageService(NodeContext& node, DataCatalog& catalog, BlobServ
   attempt_jobs_.add_job_type(
       kRunSynthesisJob,
       SegmentSynthesizer{node.self.id, *store_, node.memory.ingest, node.config.worker_threads});
-  attempt_jobs_.add_job_type(kRunCommitJob,
-                             std::bind_front(complete_replicas, copying_, std::ref(blobs)));
+  const ReplicaSources replicas{node.self.id, catalog, caller, store_.get(),
+                                std::bind_front(&StorageService::report_bad_shard, this)};
+  attempt_jobs_.add_job_type(
+      kRunCommitJob,
+      std::bind_front(complete_replicas, copying_, std::ref(blobs), std::ref(resolver), replicas));
   add_metrics();
 }
 

@@ -18,7 +18,8 @@ class StorageService final : public Service {
   [[nodiscard]] static Result<std::unique_ptr<StorageService>> create(NodeContext& node,
                                                                       DataCatalog& catalog,
                                                                       BlobService& blobs,
-                                                                      VersionResolver& resolver);
+                                                                      VersionResolver& resolver,
+                                                                      HedgedCaller& caller);
 
   [[nodiscard]] Status start() override;
   void stop() override;
@@ -32,7 +33,7 @@ class StorageService final : public Service {
 
  private:
   StorageService(NodeContext& node, DataCatalog& catalog, BlobService& blobs,
-                 VersionResolver& resolver, Reservation cache_memory,
+                 VersionResolver& resolver, HedgedCaller& caller, Reservation cache_memory,
                  std::unique_ptr<SegmentStore> store);
 
   void add_metrics();

@@ -1,10 +1,9 @@
 #include "plan/query.h"
 
-#include <algorithm>
-#include <cctype>
 #include <nlohmann/json.hpp>
 
 #include "filters/time/time_axis.h"
+#include "grid/tag_name.h"
 
 namespace nearcut {
 namespace {
@@ -52,13 +51,6 @@ std::vector<const Json*> read_filters(JsonObjectReader& reader) {
   return filters;
 }
 
-/// Text without a letter can only be a version number.
-bool is_tag_name(const Json& version) {
-  return version.is_string() &&
-         std::ranges::any_of(version.get_ref<const std::string&>(),
-                             [](unsigned char character) { return std::isalpha(character) != 0; });
-}
-
 }  // namespace
 
 Result<Query> parse_query(const Json& document) {
@@ -66,7 +58,8 @@ Result<Query> parse_query(const Json& document) {
   Query query;
   query.dataset_name = reader.get_required<std::string>("dataset");
   if (const Json* version = reader.find_member("version");
-      version != nullptr && is_tag_name(*version)) {
+      version != nullptr && version->is_string() &&
+      is_tag_name(version->get_ref<const std::string&>())) {
     query.dataset_tag = version->get<std::string>();
   } else {
     query.dataset_version = reader.get_optional<std::int64_t>("version");

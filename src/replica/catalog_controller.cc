@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/dataset_changes.h"
+#include "catalog/dataset_versions.h"
 #include "catalog/record_removal.h"
 
 namespace nearcut {
@@ -81,7 +82,8 @@ Status CatalogController::expire_records() {
   };
   const auto is_expired = [&](const VersionRecord& version) {
     const VersionRetention retention{config.version_retention, config.discarded_retention};
-    return now > retention.get_expiry_time(version) || is_version_purged(*snapshot, version);
+    return (now > retention.get_expiry_time(version) && !is_version_retained(*snapshot, version)) ||
+           is_version_purged(*snapshot, version);
   };
   if (Clock::now() - pruning_time_ >= kPruningInterval) {
     pruning_time_ = Clock::now();

@@ -40,6 +40,10 @@ class DataService : public Service {
   [[nodiscard]] virtual Result<std::shared_ptr<const Dataset>> resolve_dataset(
       const std::string& name, std::optional<std::int64_t> version) = 0;
 
+  /// Returns the version that has `tag`, if `user` has access to the dataset. May block.
+  [[nodiscard]] virtual Result<std::int64_t> resolve_tag(const User& user, const std::string& name,
+                                                         const std::string& tag) = 0;
+
   /// Returns ErrorCode::permission_denied if dataset `name` is restricted to other users. Never
   /// blocks. Call it after resolve_dataset(), which refreshes the restriction.
   [[nodiscard]] virtual Status check_dataset_access(const std::string& name,

@@ -12,11 +12,14 @@ namespace {
 constexpr std::size_t kMaxPendingShardCount = 2048;
 constexpr std::chrono::seconds kConfirmationTimeout{30};
 
-void add_segment_times(const Dataset& dataset, std::map<std::string, IndexRange>& segment_times) {
+void add_segment_times(const Dataset& dataset,
+                       std::map<std::string, std::set<std::int64_t>>& segment_times) {
   for (const TimeExtent& extent : dataset.extents) {
     const IndexRange times = get_segment_times(dataset, extent);
-    IndexRange& hull = segment_times.try_emplace(extent.generation, times).first->second;
-    hull = {std::min(hull.begin, times.begin), std::max(hull.end, times.end)};
+    std::set<std::int64_t>& used_times = segment_times[extent.generation];
+    for (std::int64_t time = times.begin; time < times.end; ++time) {
+      used_times.insert(time);
+    }
   }
 }
 
@@ -148,7 +151,7 @@ Status GarbageCollector::collect_named_generations(
 
 Status GarbageCollector::collect_generation(const Pass& pass, const Dataset& dataset,
                                             const std::string& generation,
-                                            IndexRange segment_times) {
+                                            const std::set<std::int64_t>& segment_times) {
   const PlacementMap& map = *pass.snapshot->placement;
   std::map<std::size_t, std::vector<ShardKey>> moved_shards;
   std::size_t moved_count = 0;

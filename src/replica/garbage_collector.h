@@ -46,7 +46,7 @@ class GarbageCollector {
 
  private:
   /// For each generation of one dataset, the values of SegmentPosition::time that are in use.
-  using SegmentTimes = std::map<std::string, IndexRange>;
+  using SegmentTimes = std::map<std::string, std::set<std::int64_t>>;
 
   struct Pass {
     std::shared_ptr<const DataSnapshot> snapshot;
@@ -71,7 +71,8 @@ class GarbageCollector {
                                                  const SegmentTimes& previous_times,
                                                  CollectedDataset& current);
   [[nodiscard]] Status collect_generation(const Pass& pass, const Dataset& dataset,
-                                          const std::string& generation, IndexRange segment_times);
+                                          const std::string& generation,
+                                          const std::set<std::int64_t>& segment_times);
   [[nodiscard]] Status delete_moved_shards(const PlacementGroup& group,
                                            const std::vector<ShardKey>& keys);
   [[nodiscard]] Status collect_blobs(Pass& pass, const std::vector<std::string>& blob_ids);

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/log.h"
+#include "catalog/dataset_versions.h"
 
 namespace nearcut {
 namespace {
@@ -62,19 +63,29 @@ Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_ind
   std::erase_if(blob_ids, [&](const auto& id) { return map.get_group_index(id) != group_index; });
   // Lost metadata of one dataset must not keep the others from being scrubbed.
   Status metadata_status = node_.blobs.replicate_blobs(blob_ids);
-  for (const auto& [key, record] : snapshot.datasets) {
-    if (!record.has_latest()) {
+  // Versions share most of their shards.
+  std::set<std::pair<std::string, std::int64_t>> scrubbed_segments;
+  for (const VersionRecord* version : snapshot.list_versions()) {
+    if (version != &snapshot.get_dataset(version->name()).latest() &&
+        !is_version_retained(snapshot, *version)) {
       continue;
     }
-    const auto dataset = node_.load_version(record.latest());
+    const auto dataset = node_.load_version(*version);
     if (!dataset) {
       metadata_status = tl::make_unexpected(dataset.error());
       continue;
     }
     for (const TimeExtent& extent : (*dataset)->extents) {
-      NEARCUT_RETURN_IF_ERROR(map.visit_group_shards(
-          group_index, **dataset, extent,
-          [&](const ShardDescriptor& shard) { return scrub_shard(shard, stop_token); }));
+      NEARCUT_RETURN_IF_ERROR(
+          map.visit_group_shards(group_index, **dataset, extent, [&](const ShardDescriptor& shard) {
+            return scrubbed_segments.contains({extent.generation, shard.key.position.time})
+                       ? Status{}
+                       : scrub_shard(shard, stop_token);
+          }));
+      const IndexRange times = get_segment_times(**dataset, extent);
+      for (std::int64_t time = times.begin; time < times.end; ++time) {
+        scrubbed_segments.emplace(extent.generation, time);
+      }
     }
   }
   return metadata_status;

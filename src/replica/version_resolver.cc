@@ -4,7 +4,9 @@
 
 #include "base/text.h"
 #include "catalog/dataset_codec.h"
+#include "catalog/dataset_splice.h"
 #include "catalog/dataset_validation.h"
+#include "catalog/dataset_versions.h"
 
 namespace nearcut {
 namespace {
@@ -12,16 +14,6 @@ namespace {
 /// The cache takes this fraction of the node's memory, out of its fixed overhead.
 constexpr std::size_t kCacheMemoryDivisor = 64;
 constexpr std::size_t kMaxListedDatasetCount = 20;
-
-std::optional<VersionRecord> find_numbered_version(const DataSnapshot& snapshot,
-                                                   const std::string& name, std::int64_t version) {
-  for (const VersionRecord* record : snapshot.list_versions()) {
-    if (record->version() == version && record->name() == name) {
-      return *record;
-    }
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -50,16 +42,24 @@ Result<VersionRecord> VersionResolver::find_version(const std::string& name,
   if (!version && record.has_latest()) {
     return record.latest();
   }
-  if (auto pinned = version ? find_numbered_version(*snapshot, name, *version) : std::nullopt) {
-    return *std::move(pinned);
-  }
   if (!version || record.last_version() == 0) {
     return make_unknown_dataset_error(*snapshot, name);
   }
-  return make_error(
-      ErrorCode::not_found, "version {} of dataset '{}' {}; its last version is {}", *version, name,
-      *version < 1 || *version > record.last_version() ? "does not exist" : "has expired",
-      record.last_version());
+  NEARCUT_ASSIGN_OR_RETURN(ReadableVersion readable,
+                           find_readable_version(*snapshot, name, *version));
+  return std::move(readable.record);
+}
+
+Result<std::int64_t> VersionResolver::resolve_tag(const std::string& name, const std::string& tag,
+                                                  const User& user) {
+  NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
+  NEARCUT_RETURN_IF_ERROR(lease_.confirm_catalog());
+  const auto snapshot = catalog_.get_snapshot();
+  NEARCUT_RETURN_IF_ERROR(check_dataset_access(*snapshot, name, user));
+  if (snapshot->get_dataset(name).last_version() == 0) {
+    return make_unknown_dataset_error(*snapshot, name);
+  }
+  return find_tagged_version(*snapshot, name, tag);
 }
 
 Result<std::shared_ptr<const Dataset>> VersionResolver::load_version(const VersionRecord& record,
@@ -96,6 +96,9 @@ VersionResolver::LoadResult VersionResolver::read_version(const VersionRecord& r
   }
   NEARCUT_ASSIGN_OR_RETURN(Dataset assembled,
                            assemble_dataset_from_blobs(record.name(), record.version(), *blobs));
+  if (record.is_prefix()) {
+    truncate_dataset(assembled, record.shape(0));
+  }
   auto dataset = std::make_shared<const Dataset>(std::move(assembled));
   std::size_t blob_bytes = 0;
   for (const std::string& blob : *blobs) {

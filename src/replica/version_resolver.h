@@ -26,6 +26,10 @@ class VersionResolver {
   [[nodiscard]] Result<VersionRecord> find_version(const std::string& name,
                                                    std::optional<std::int64_t> version);
 
+  /// See DataService::resolve_tag().
+  [[nodiscard]] Result<std::int64_t> resolve_tag(const std::string& name, const std::string& tag,
+                                                 const User& user);
+
   /// `record` may belong to an open ingest attempt. The result may omit the segments before that of
   /// step `time_index`, and costs no more than the steps that it has.
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> load_version(const VersionRecord& record,

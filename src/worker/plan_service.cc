@@ -106,8 +106,11 @@ PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
     return dataset;
   };
   NEARCUT_ASSIGN_OR_RETURN(
-      auto plan, planning_memory_.run_planner(query_text, {resolve_dataset, resolve_filter_},
-                                              pinned_versions));
+      auto plan,
+      planning_memory_.run_planner(query_text,
+                                   {resolve_dataset, resolve_filter_,
+                                    std::bind_front(&DataService::resolve_tag, &data_, user)},
+                                   pinned_versions));
   const Specification specification = make_specification(*plan);
   if (auto job = cache_.find_plan(specification.plan_key())) {
     return job;

@@ -1,5 +1,6 @@
 #include "cluster_simulation/dataset_client.h"
 
+#include <cmath>
 #include <cstring>
 #include <nlohmann/json.hpp>
 
@@ -20,26 +21,30 @@ constexpr std::int64_t kLonCount = 4;
 /// Exceeds the cell count of every dataset.
 constexpr std::int64_t kValuesPerWrite = 1'000'000;
 
-/// Calls `visitor` with the time index and the row-major dataset index of each cell of `region`.
+/// Calls `visitor` with the time index and the row-major index within its step of each cell.
 void visit_cells(const Region& region, const auto& visitor) {
   for (std::int64_t time = region.time.begin; time < region.time.end; ++time) {
     for (std::int64_t lat = region.lat.begin; lat < region.lat.end; ++lat) {
       for (std::int64_t lon = region.lon.begin; lon < region.lon.end; ++lon) {
-        visitor(time, (time * kLatCount + lat) * kLonCount + lon);
+        visitor(time, lat * kLonCount + lon);
       }
     }
   }
 }
 
-double compute_cell_value(WriteId write_id, std::int64_t cell_index) {
-  return static_cast<double>(write_id * kValuesPerWrite + cell_index);
+double compute_cell_value(WriteId write_id, std::int64_t day, std::int64_t cell_index) {
+  return static_cast<double>(write_id * kValuesPerWrite + day * kLatCount * kLonCount + cell_index);
 }
 
-Result<std::string> encode_shard(const ShardDescriptor& descriptor, const StepWrites& steps) {
+std::int64_t get_day(double time_value) { return std::llround(time_value / kSecondsPerDay); }
+
+Result<std::string> encode_shard(const Dataset& dataset, const ShardDescriptor& descriptor,
+                                 const StepWrites& steps) {
   const Region& region = descriptor.region;
   std::vector<double> values;
   visit_cells(region, [&](std::int64_t time, std::int64_t cell_index) {
-    values.push_back(compute_cell_value(steps[time], cell_index));
+    const std::int64_t day = get_day(get_time_value(dataset, time));
+    values.push_back(compute_cell_value(steps[day], day, cell_index));
   });
   std::string shard;
   NEARCUT_ASSIGN_OR_RETURN(ShardWriter writer,
@@ -62,7 +67,7 @@ class ResultChecker final : public ResultConsumer {
       }
     }
     contents_.version = version;
-    contents_.steps.resize(description.axes[kTimeAxis].size());
+    first_values_.resize(description.axes[kTimeAxis].size());
     is_received_.resize(description.get_cell_count());
     return count_frame();
   }
@@ -79,23 +84,37 @@ class ResultChecker final : public ResultConsumer {
     visit_cells(buffer.header.region, [&](std::int64_t time, std::int64_t cell_index) {
       double value = 0;
       std::memcpy(&value, std::exchange(bytes, bytes + sizeof(value)), sizeof(value));
-      WriteId& write_id = contents_.steps.at(time);
-      if (write_id == 0 && value > 0) {
-        write_id = static_cast<WriteId>(value) / kValuesPerWrite;
+      const std::int64_t result_index = time * kLatCount * kLonCount + cell_index;
+      double& first_value = first_values_.at(time);
+      if (first_value == 0) {
+        first_value = value - static_cast<double>(cell_index);
       }
-      if (value != compute_cell_value(write_id, cell_index) || is_received_.at(cell_index)) {
-        report_violation("wrong result",
-                         fmt::format("cell {} of write {} is repeated or has the wrong value {}",
-                                     cell_index, write_id, value));
+      if (first_value <= 0 || value != first_value + static_cast<double>(cell_index) ||
+          is_received_.at(result_index)) {
+        report_violation(
+            "wrong result",
+            fmt::format("cell {} is repeated or has the wrong value {}", result_index, value));
       }
-      is_received_[cell_index] = true;
+      is_received_[result_index] = true;
     });
     return count_frame();
   }
 
-  const DatasetContents& get_complete_contents() const {
+  const DatasetContents& get_complete_contents() {
     if (const auto count = std::ranges::count(is_received_, false); count > 0) {
       report_violation("wrong result", fmt::format("a complete result lacks {} cells", count));
+    }
+    for (const double value : first_values_) {
+      const WriteId write_id = static_cast<WriteId>(value) / kValuesPerWrite;
+      const std::int64_t day =
+          static_cast<WriteId>(value) % kValuesPerWrite / (kLatCount * kLonCount);
+      if (day < std::ssize(contents_.steps) || value != compute_cell_value(write_id, day, 0)) {
+        report_violation(
+            "wrong result",
+            fmt::format("the step with the first value {} is wrong or out of order", value));
+      }
+      contents_.steps.resize(day);
+      contents_.steps.push_back(write_id);
     }
     return contents_;
   }
@@ -110,6 +129,8 @@ class ResultChecker final : public ResultConsumer {
   }
 
   DatasetContents contents_;
+  /// The value of the first cell of each step.
+  std::vector<double> first_values_;
   std::vector<bool> is_received_;
   bool was_queued_ = false;
 };
@@ -133,24 +154,30 @@ Dataset draw_empty_dataset(const std::string& name) {
 Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection, Dataset base,
                                                     const StepWrites& steps) {
   const auto time_axis = std::make_shared<Axis>(*base.grid.time);
-  for (std::int64_t index = get_step_count(base); index < std::ssize(steps); ++index) {
-    time_axis->values.push_back(static_cast<double>(index) * kSecondsPerDay);
+  time_axis->values.clear();
+  for (std::int64_t day = 0; day < std::ssize(steps); ++day) {
+    if (steps[day] != 0) {
+      time_axis->values.push_back(static_cast<double>(day) * kSecondsPerDay);
+    }
   }
+  base.omitted_step_count = 0;
   base.grid.time = time_axis;
   IngestRequest request;
-  request.is_append = !base.extents.empty();
-  request.may_discard_data = !request.is_append;
+  request.is_change = !base.extents.empty();
+  request.may_discard_data = true;
   request.fingerprint = std::to_string(steps.back());
   request.confirm_replacement = [] { return Status{}; };
   request.dataset = std::move(base);
   NEARCUT_ASSIGN_OR_RETURN(auto session, IngestSession::begin(connection, std::move(request)));
   const Dataset& dataset = session->get_dataset();
   const TimeExtent& extent = dataset.extents.back();
-  for (std::int64_t id = get_segment_times(dataset, extent).begin * get_tile_count(dataset);
-       id < get_segment_count(dataset); ++id) {
+  const IndexRange times = get_segment_times(dataset, extent);
+  for (std::int64_t id = times.begin * get_tile_count(dataset);
+       id < times.end * get_tile_count(dataset); ++id) {
     const SegmentPosition position = get_segment_position(dataset, id);
     const std::string shard =
-        encode_shard(describe_shard(dataset, /*variable_index=*/0, position, extent), steps)
+        encode_shard(dataset, describe_shard(dataset, /*variable_index=*/0, position, extent),
+                     steps)
             .value();
     NEARCUT_RETURN_IF_ERROR(session->upload_shard(position, as_byte_span(shard)));
   }
@@ -158,8 +185,12 @@ Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection
 }
 
 Result<DatasetContents> query_dataset(const Connection& connection, const std::string& name,
-                                      bool should_interrupt) {
-  QueryRequest request{.query_text = format_json({{"dataset", name}}), .job_id = generate_job_id()};
+                                      bool should_interrupt, const Json& version) {
+  Json query{{"dataset", name}};
+  if (!version.is_null()) {
+    query["version"] = version;
+  }
+  QueryRequest request{.query_text = format_json(query), .job_id = generate_job_id()};
   ResultChecker checker;
   checker.remaining_frame_count = should_interrupt ? draw_integer(1, 4) : -1;
   Result<Json> statistics = stream_query(connection, request, checker, [] { return false; });

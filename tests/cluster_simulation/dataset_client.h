@@ -14,8 +14,8 @@ namespace nearcut::cluster_simulation {
 /// Returns a small dataset without time steps, with a seeded layout.
 [[nodiscard]] Dataset draw_empty_dataset(const std::string& name);
 
-/// Begins an attempt that extends `base` to `steps`, and uploads its shards. `base` is a fetched
-/// suffix for an append, or else the result of draw_empty_dataset().
+/// Begins an attempt that writes the days of `steps`, and uploads its shards. `base` is a fetched
+/// suffix for a change, or else the result of draw_empty_dataset().
 [[nodiscard]] Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection,
                                                                   Dataset base,
                                                                   const StepWrites& steps);
@@ -25,9 +25,11 @@ struct DatasetContents {
   StepWrites steps;
 };
 
-/// Queries a whole dataset. Reports a violation if a cell is wrong, missing or repeated. With
-/// `should_interrupt`, the client disconnects during the result and later resumes from its cursor.
+/// Queries a whole dataset, at the latest version if `version` is null. Reports a violation if a
+/// cell is wrong, missing or repeated. With `should_interrupt`, the client disconnects during the
+/// result and later resumes from its cursor.
 [[nodiscard]] Result<DatasetContents> query_dataset(const Connection& connection,
-                                                    const std::string& name, bool should_interrupt);
+                                                    const std::string& name, bool should_interrupt,
+                                                    const Json& version);
 
 }  // namespace nearcut::cluster_simulation

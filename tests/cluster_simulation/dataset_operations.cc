@@ -12,6 +12,13 @@
 namespace nearcut::cluster_simulation {
 namespace {
 
+StepWrites trim_absent_days(StepWrites steps) {
+  while (!steps.empty() && steps.back() == 0) {
+    steps.pop_back();
+  }
+  return steps;
+}
+
 /// Calls `send_write`, which makes `steps` the latest version, and records the write in the model.
 Status record_write(DatasetModel& dataset, StepWrites steps, const auto& send_write) {
   record_log_line(fmt::format("writing {} to '{}'", steps, dataset.name));
@@ -21,9 +28,13 @@ Status record_write(DatasetModel& dataset, StepWrites steps, const auto& send_wr
   return {};
 }
 
+/// Uploads those of `steps` that have `write_id`.
 Status ingest_steps(const Connection& connection, DatasetModel& dataset, Dataset base,
-                    const StepWrites& steps) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto session, upload_steps(connection, std::move(base), steps));
+                    const StepWrites& steps, WriteId write_id) {
+  StepWrites uploads = steps;
+  std::ranges::replace_if(uploads, [&](WriteId id) { return id != write_id; }, 0);
+  NEARCUT_ASSIGN_OR_RETURN(const auto session,
+                           upload_steps(connection, std::move(base), trim_absent_days(uploads)));
   if (draw_one_in(4)) {
     sleep_for(draw_duration(0s, 3s));
   }
@@ -37,7 +48,9 @@ Status ingest_steps(const Connection& connection, DatasetModel& dataset, Dataset
   });
 }
 
-Status append_steps(const Connection& connection, DatasetModel& dataset, WriteId write_id) {
+/// Calls `change` with the suffix and the steps of the latest version, or else creates the dataset.
+Status change_dataset(const Connection& connection, DatasetModel& dataset, WriteId write_id,
+                      const auto& change) {
   Result<DatasetContents> base = read_dataset(connection, dataset);
   if (!base && base.error().code == ErrorCode::not_found) {
     return replace_dataset(connection, dataset, write_id);
@@ -48,12 +61,87 @@ Status append_steps(const Connection& connection, DatasetModel& dataset, WriteId
     return make_error(ErrorCode::failed_precondition, "the version changed from {} to {}",
                       contents.version, suffix.version);
   }
-  contents.steps.insert(contents.steps.end(), draw_integer(1, 3), write_id);
-  return ingest_steps(connection, dataset, std::move(suffix), contents.steps);
+  return change(suffix, contents.steps);
+}
+
+Status append_steps(const Connection& connection, DatasetModel& dataset, WriteId write_id) {
+  return change_dataset(connection, dataset, write_id, [&](const Dataset& base, StepWrites& steps) {
+    steps.insert(steps.end(), draw_integer(1, 3), write_id);
+    return ingest_steps(connection, dataset, base, steps, write_id);
+  });
+}
+
+Status update_steps(const Connection& connection, DatasetModel& dataset, WriteId write_id) {
+  return change_dataset(connection, dataset, write_id, [&](const Dataset& base, StepWrites& steps) {
+    for (auto count = draw_integer(1, 5); count > 0; --count) {
+      steps[draw_integer(0, std::ssize(steps) - 1)] = write_id;
+    }
+    return ingest_steps(connection, dataset, base, steps, write_id);
+  });
+}
+
+Status remove_step(const Connection& connection, DatasetModel& dataset, WriteId write_id) {
+  return change_dataset(
+      connection, dataset, write_id, [&](const Dataset& base, StepWrites& steps) -> Status {
+        if (get_step_count(base) == 1) {
+          return {};
+        }
+        const std::int64_t index = draw_integer(base.omitted_step_count, get_step_count(base) - 1);
+        steps[static_cast<std::size_t>(get_time_value(base, index) / kSecondsPerDay)] = 0;
+        NEARCUT_ASSIGN_OR_RETURN(
+            const auto session,
+            IngestSession::begin(connection, {.dataset = base,
+                                              .is_change = true,
+                                              .may_discard_data = true,
+                                              .confirm_replacement = [] { return Status{}; },
+                                              .removed_steps = {index, index + 1}}));
+        return record_write(dataset, trim_absent_days(steps),
+                            [&] { return session->commit([](std::int64_t) {}); });
+      });
+}
+
+Status tag_version(const Connection& connection, DatasetModel& dataset, WriteId write_id) {
+  if (dataset.versions.empty()) {
+    return make_error(ErrorCode::not_found, "no version has been read");
+  }
+  const std::int64_t version = draw_element(dataset.versions).first;
+  const std::string tag = fmt::format("tag-{}", write_id);
+  NEARCUT_RETURN_IF_ERROR(write_json(connection, Role::ingest, "PUT",
+                                     fmt::format("/v1/datasets/{}/tags/{}", dataset.name, tag),
+                                     {{"version", version}}));
+  dataset.tags[tag] = version;
+  return {};
+}
+
+/// Runs between the writes, so no purge is concurrent with it.
+Status read_earlier_version(const Connection& connection, DatasetModel& dataset, WriteId) {
+  if (dataset.versions.empty()) {
+    return make_error(ErrorCode::not_found, "no version has been read");
+  }
+  std::int64_t number = draw_element(dataset.versions).first;
+  Json version = number;
+  if (!dataset.tags.empty() && !draw_one_in(3)) {
+    std::tie(version, number) = draw_element(dataset.tags);
+  }
+  const auto contents =
+      query_dataset(connection, dataset.name, /*should_interrupt=*/false, version);
+  if (!contents && contents.error().code == ErrorCode::not_found && version.is_string()) {
+    report_violation("stale read", contents.error().message);
+  }
+  NEARCUT_RETURN_IF_ERROR(contents);
+  if (contents->version != number || contents->steps != dataset.versions.at(number)) {
+    report_violation("wrong result", fmt::format("version {} of dataset '{}' has changed to {}",
+                                                 number, dataset.name, contents->steps));
+  }
+  return {};
 }
 
 Status delete_dataset(const Connection& connection, DatasetModel& dataset, WriteId) {
-  const std::string path = fmt::format("/v1/datasets/{}?purge={}", dataset.name, draw_one_in(2));
+  const bool is_purge = draw_one_in(2);
+  if (is_purge) {
+    dataset.tags.clear();
+  }
+  const std::string path = fmt::format("/v1/datasets/{}?purge={}", dataset.name, is_purge);
   return record_write(dataset, {},
                       [&] { return write_json(connection, Role::ingest, "DELETE", path, {}); });
 }
@@ -70,16 +158,18 @@ Status restore_version(const Connection& connection, DatasetModel& dataset, Writ
   });
 }
 
-constexpr WriteOperation<DatasetModel> kWrites[] = {{"replace", 3, replace_dataset},
-                                                    {"append", 5, append_steps},
-                                                    {"delete", 1, delete_dataset},
-                                                    {"restore", 1, restore_version}};
+constexpr WriteOperation<DatasetModel> kWrites[] = {
+    {"replace", 3, replace_dataset}, {"append", 5, append_steps},
+    {"update", 4, update_steps},     {"remove step", 2, remove_step},
+    {"tag", 2, tag_version},         {"read earlier version", 3, read_earlier_version},
+    {"delete", 1, delete_dataset},   {"restore", 1, restore_version}};
 
 }  // namespace
 
 Status replace_dataset(const Connection& connection, DatasetModel& dataset, WriteId write_id) {
-  return ingest_steps(connection, dataset, draw_empty_dataset(dataset.name),
-                      StepWrites(draw_integer(1, 5), write_id));
+  StepWrites steps(draw_integer(0, 6));
+  steps.insert(steps.end(), draw_integer(1, 5), write_id);
+  return ingest_steps(connection, dataset, draw_empty_dataset(dataset.name), steps, write_id);
 }
 
 std::span<const WriteOperation<DatasetModel>> list_dataset_writes() { return kWrites; }
@@ -87,7 +177,8 @@ std::span<const WriteOperation<DatasetModel>> list_dataset_writes() { return kWr
 Result<DatasetContents> read_dataset(const Connection& connection, DatasetModel& dataset,
                                      bool should_interrupt) {
   const std::size_t index = dataset.latest.get_acknowledged_index();
-  Result<DatasetContents> contents = query_dataset(connection, dataset.name, should_interrupt);
+  Result<DatasetContents> contents =
+      query_dataset(connection, dataset.name, should_interrupt, /*version=*/nullptr);
   const auto permitted_values = dataset.latest.list_permitted_values(index);
   // The version of a running query may expire or be purged after a concurrent write.
   if (!contents && (contents.error().code != ErrorCode::not_found || permitted_values.size() > 1)) {

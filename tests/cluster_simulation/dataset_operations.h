@@ -14,6 +14,8 @@ struct DatasetModel {
   RegisterModel<StepWrites> latest;
   /// The contents of each version that a read has returned.
   std::map<std::int64_t, StepWrites> versions;
+  /// The acknowledged tags since the last request for a purge.
+  std::map<std::string, std::int64_t> tags;
   bool has_restore_request = false;
 };
 

@@ -36,7 +36,8 @@ class RegisterModel {
 /// Identifies a write. Counts from 1.
 using WriteId = std::int64_t;
 
-/// The write that produced each time step of a dataset. Empty if the dataset does not exist.
+/// The write that produced each day of a dataset, or 0 for a day that it lacks. The last is not 0.
+/// Empty if the dataset does not exist.
 using StepWrites = std::vector<WriteId>;
 
 }  // namespace nearcut::cluster_simulation

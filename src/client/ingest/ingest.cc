@@ -1,15 +1,22 @@
 #include "client/ingest/ingest.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/processors.h"
 #include "base/text.h"
 #include "catalog/dataset_validation.h"
 #include "client/ingest/overlap_check.h"
 #include "client/ingest/segment_upload.h"
 #include "formats/series/source_paths.h"
+#include "formats/series/step_selection.h"
+#include "grid/step_copying.h"
 #include "storage/segment_layout.h"
 
 namespace nearcut {
 namespace {
+
+/// An update of more values replaces them without reading the stored ones first.
+constexpr double kMaxComparedValueCount = 2e9;
 
 /// Returns the ids of the segments in one part of the last extent. If possible, parts consist of
 /// whole segment times, so that they read different files.
@@ -60,8 +67,7 @@ class SourceIngest {
   SourceIngest(const Connection& connection, const IngestOptions& options)
       : connection_(connection),
         options_(options),
-        is_append_(options.mode == IngestMode::append ||
-                   options.mode == IngestMode::append_new_steps) {}
+        is_change_(options.mode != IngestMode::create && options.mode != IngestMode::replace) {}
 
   Result<IngestSummary> run_ingest() {
     NEARCUT_RETURN_IF_ERROR(validate_dataset_name(options_.dataset_name));
@@ -70,43 +76,82 @@ class SourceIngest {
                         format_byte_size(options_.memory_bytes),
                         format_byte_size(kMinIngestMemoryBytes));
     }
-    NEARCUT_RETURN_IF_ERROR(is_append_ ? prepare_append() : prepare_new_version());
-    if (summary_.new_step_count == 0) {
+    NEARCUT_RETURN_IF_ERROR(is_change_ ? prepare_change() : prepare_new_version());
+    if (summary_.new_step_count + summary_.replaced_step_count == 0) {
       summary_.version = series_.dataset.version;
       return summary_;
     }
-    NEARCUT_ASSIGN_OR_RETURN(
-        const auto session,
-        IngestSession::begin(connection_, {.dataset = series_.dataset,
-                                           .is_append = is_append_,
-                                           .may_discard_data = options_.mode == IngestMode::replace,
-                                           .fingerprint = compute_fingerprint(),
-                                           .confirm_replacement = options_.confirm_replacement}));
+    NEARCUT_ASSIGN_OR_RETURN(const auto session,
+                             IngestSession::begin(connection_, build_request()));
+    series_.dataset.omitted_step_count = session->get_dataset().omitted_step_count;
     NEARCUT_RETURN_IF_ERROR(upload_part(*session));
     NEARCUT_RETURN_IF_ERROR(commit_version(*session));
     return summary_;
   }
 
  private:
-  Status scan_sources(std::optional<ExistingDataset> existing_dataset) {
+  IngestRequest build_request() const {
+    IngestRequest request{
+        .dataset = series_.dataset,
+        .is_change = is_change_,
+        .may_discard_data = options_.mode == IngestMode::replace,
+        .fingerprint = compute_fingerprint(),
+        .confirm_replacement = options_.confirm_replacement,
+        .is_variable_kept = series_.is_variable_kept,
+        .has_all_variables = !is_change_ && options_.cf_options.variable_names.empty()};
+    if (summary_.replaced_step_count > 0) {
+      request.may_discard_data = true;
+      request.confirm_replacement =
+          std::bind_front(options_.confirm_update, summary_.replaced_step_count);
+    }
+    return request;
+  }
+
+  /// A dataset that was created without --variables gets every variable of its later files.
+  Result<bool> should_load_new_variables() {
+    if (series_.unloaded_names.empty()) {
+      return false;
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const Json listing,
+                             fetch_version_listing(connection_, options_.dataset_name));
+    const Json& versions = listing.at("versions");
+    if (!versions.empty() && versions.back().value("has_all_variables", false)) {
+      return true;
+    }
+    series_.warnings.push_back(
+        fmt::format("these variables are not loaded, because the dataset lacks them; to add them, "
+                    "list them with its other variables in --variables: {}",
+                    join_names({series_.unloaded_names.begin(), series_.unloaded_names.end()})));
+    return false;
+  }
+
+  Status scan_sources(const std::optional<ExistingDataset>& existing_dataset) {
     NEARCUT_ASSIGN_OR_RETURN(const auto paths, find_source_paths(options_.path_arguments));
     const auto report_progress = [&](std::size_t scanned_count) {
       options_.report_progress(
           static_cast<double>(scanned_count) / static_cast<double>(paths.size()),
           fmt::format("checking file {} of {}", scanned_count, paths.size()));
     };
-    const std::int64_t stored_step_count =
-        existing_dataset ? get_step_count(existing_dataset->suffix) : 0;
+    CfOptions cf_options = options_.cf_options;
+    for (const auto& [variable_name, standard_name] : options_.standard_names) {
+      cf_options.replaced_standard_names.push_back(variable_name);
+    }
     NEARCUT_ASSIGN_OR_RETURN(
-        series_, scan_source_series(paths, options_.cf_options, std::move(existing_dataset),
-                                    report_progress));
+        series_, scan_source_series(paths, cf_options, existing_dataset, report_progress));
+    NEARCUT_ASSIGN_OR_RETURN(const bool should_scan_again, should_load_new_variables());
+    if (should_scan_again) {
+      cf_options = series_.options;
+      std::ranges::copy(series_.unloaded_names, std::back_inserter(cf_options.variable_names));
+      NEARCUT_ASSIGN_OR_RETURN(
+          series_, scan_source_series(paths, cf_options, existing_dataset, report_progress));
+    }
     std::ranges::for_each(series_.warnings, options_.report_warning);
     plan_ = plan_ingest_resources(options_.memory_bytes, count_usable_processors(),
                                   series_.max_chunk_bytes);
     plan_.reader_count = std::min<std::size_t>(
         plan_.reader_count, options_.max_reader_count.value_or(plan_.reader_count));
     summary_.file_count = paths.size();
-    summary_.new_step_count = get_step_count(series_.dataset) - stored_step_count;
+    summary_.new_step_count = std::ranges::count(series_.is_step_stored, false);
     for (const DatasetVariable& variable : series_.dataset.variables) {
       summary_.variable_names.push_back(variable.name);
     }
@@ -148,7 +193,7 @@ class SourceIngest {
     return {};
   }
 
-  Status prepare_append() {
+  Status prepare_change() {
     NEARCUT_ASSIGN_OR_RETURN(Dataset existing,
                              fetch_dataset_suffix(connection_, options_.dataset_name));
     if (!existing.grid.time->is_dimension) {
@@ -170,26 +215,99 @@ class SourceIngest {
       return fetch_dataset(connection_, options_.dataset_name, version);
     };
     NEARCUT_RETURN_IF_ERROR(scan_sources(ExistingDataset{std::move(existing), load_all_steps}));
-    return check_existing_steps();
+    is_step_selected_ = series_.is_step_stored;
+    is_step_selected_.flip();
+    NEARCUT_RETURN_IF_ERROR(check_append_order());
+    NEARCUT_RETURN_IF_ERROR(check_existing_steps());
+    select_series_steps(series_, is_step_selected_);
+    return {};
+  }
+
+  std::string format_step_time(std::int64_t time_index) const {
+    return format_time_value(series_.dataset.grid.calendar,
+                             get_time_value(series_.dataset, time_index));
+  }
+
+  Status check_append_order() const {
+    const std::vector<bool>& is_stored = series_.is_step_stored;
+    const std::int64_t first_new_index = std::ranges::find(is_stored, false) - is_stored.begin();
+    const std::int64_t stored_end =
+        is_stored.rend() - std::find(is_stored.rbegin(), is_stored.rend(), true);
+    if (options_.mode != IngestMode::append || first_new_index >= stored_end) {
+      return {};
+    }
+    return make_error(
+        ErrorCode::invalid_argument,
+        "'{}' conflicts with dataset '{}': time step {} is new, but precedes the dataset's last "
+        "time step {}; to insert it, add --skip-existing, or pass --update instead of --append",
+        series_.files[find_step_file(series_, first_new_index)].path, options_.dataset_name,
+        format_step_time(first_new_index), format_step_time(stored_end - 1));
   }
 
   /// Counts the steps that both the sources and the dataset have, and compares their values.
   Status check_existing_steps() {
-    const auto first_step = series_.file_indices.front().begin();
-    const auto first_new_step = series_.file_indices.front().end() - summary_.new_step_count;
-    for (auto step = first_step; step != first_new_step;) {
-      const auto begin = std::find_if(step, first_new_step,
-                                      [](std::int32_t index) { return index != kNoSourceFile; });
-      step = std::find(begin, first_new_step, kNoSourceFile);
-      const IndexRange overlap =
-          shift_range({begin - first_step, step - first_step}, series_.dataset.omitted_step_count);
-      summary_.existing_step_count += overlap.size();
-      if (!overlap.empty() && options_.mode == IngestMode::append) {
-        options_.report_progress(0,
-                                 fmt::format("comparing {} existing time steps", overlap.size()));
-        NEARCUT_RETURN_IF_ERROR(check_overlapping_steps(connection_, series_, overlap, plan_));
+    std::vector<IndexRange> overlaps;
+    for (std::int64_t index = 0; index < std::ssize(series_.is_step_stored); ++index) {
+      if (series_.is_step_stored[index] && find_step_file(series_, index) != kNoSourceFile) {
+        append_index(index, overlaps);
+        ++summary_.existing_step_count;
       }
     }
+    for (const IndexRange overlap : overlaps) {
+      if (options_.mode == IngestMode::append) {
+        NEARCUT_RETURN_IF_ERROR(require_equal_steps(overlap));
+      } else if (options_.mode == IngestMode::update) {
+        NEARCUT_RETURN_IF_ERROR(select_changed_steps(overlap));
+      }
+    }
+    summary_.replaced_step_count =
+        std::ranges::count(is_step_selected_, true) - summary_.new_step_count;
+    summary_.existing_step_count -= summary_.replaced_step_count;
+    return {};
+  }
+
+  Result<std::vector<StepDifference>> compare_steps(IndexRange overlap) const {
+    options_.report_progress(0, fmt::format("comparing {} existing time steps", overlap.size()));
+    return compare_overlapping_steps(connection_, series_, overlap, plan_);
+  }
+
+  Status require_equal_steps(IndexRange overlap) const {
+    NEARCUT_ASSIGN_OR_RETURN(const auto differences, compare_steps(overlap));
+    for (const auto& [time_index, variable_index] : differences) {
+      const std::int32_t file_index = series_.file_indices[variable_index][time_index];
+      if (file_index != kNoSourceFile) {
+        return make_error(ErrorCode::invalid_argument,
+                          "'{}' conflicts with dataset '{}', which already has time step {} with "
+                          "other values of '{}'; pass --skip-existing to keep those and append "
+                          "only new steps, or --update to replace them",
+                          series_.files[file_index].path, options_.dataset_name,
+                          format_step_time(time_index),
+                          series_.dataset.variables[variable_index].name);
+      }
+    }
+    return {};
+  }
+
+  /// The comparison only avoids needless writes, so steps that cannot be compared are replaced.
+  Status select_changed_steps(IndexRange overlap) {
+    const Grid& grid = series_.dataset.grid;
+    const double value_count =
+        static_cast<double>(summary_.existing_step_count * std::ssize(series_.dataset.variables)) *
+        static_cast<double>(grid.level->size() * grid.lat->size() * grid.lon->size());
+    if (value_count <= kMaxComparedValueCount) {
+      const auto differences = compare_steps(overlap);
+      if (differences) {
+        for (const StepDifference& difference : *differences) {
+          is_step_selected_[difference.time_index] = true;
+        }
+        return {};
+      }
+      if (const ErrorCode code = differences.error().code;
+          code != ErrorCode::permission_denied && code != ErrorCode::unreadable_segments) {
+        return tl::make_unexpected(differences.error());
+      }
+    }
+    std::fill_n(is_step_selected_.begin() + overlap.begin, overlap.size(), true);
     return {};
   }
 
@@ -198,8 +316,8 @@ class SourceIngest {
     std::string fingerprint;
     std::vector<bool> is_included(series_.files.size());
     for (const std::vector<std::int32_t>& file_indices : series_.file_indices) {
-      for (const std::int32_t index : std::span(file_indices).last(summary_.new_step_count)) {
-        if (!is_included[index]) {
+      for (const std::int32_t index : file_indices) {
+        if (index != kNoSourceFile && !is_included[index]) {
           is_included[index] = true;
           fingerprint.append(series_.files[index].signature).push_back('/');
         }
@@ -257,8 +375,10 @@ class SourceIngest {
 
   const Connection& connection_;
   const IngestOptions& options_;
-  const bool is_append_;
+  const bool is_change_;
   SourceSeries series_;
+  /// For each step of the scanned series, whether a change uploads it.
+  std::vector<bool> is_step_selected_;
   IngestResourcePlan plan_;
   IngestSummary summary_;
 };

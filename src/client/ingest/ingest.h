@@ -18,10 +18,13 @@ enum class IngestMode : std::uint8_t {
   /// Replaces an existing dataset only if validate_replacement() accepts the sources.
   create,
   replace,
-  /// Steps that the dataset already has must have the same values in the sources.
+  /// Steps that the dataset already has must have the same values in the sources, and others must
+  /// follow its last one.
   append,
-  /// Steps that the dataset already has are not read.
+  /// Steps that the dataset already has are not read. Others are inserted wherever they belong.
   append_new_steps,
+  /// Steps that the dataset already has are replaced.
+  update,
 };
 
 struct IngestOptions {
@@ -44,6 +47,8 @@ struct IngestOptions {
   std::function<void(std::string_view message)> report_warning;
   /// See IngestRequest::confirm_replacement.
   std::function<Status()> confirm_replacement;
+  /// Is called instead in an update that replaces steps.
+  std::function<Status(std::int64_t replaced_step_count)> confirm_update;
 };
 
 struct IngestSummary {
@@ -53,7 +58,8 @@ struct IngestSummary {
   std::size_t file_count = 0;
   std::vector<std::string> variable_names;
   std::int64_t new_step_count = 0;
-  /// The steps of the sources that the dataset had before an append.
+  std::int64_t replaced_step_count = 0;
+  /// The steps of the sources that the dataset had, and that stay as they are.
   std::int64_t existing_step_count = 0;
   std::int64_t uploaded_segment_count = 0;
   /// The segments that an interrupted ingest had already stored.

@@ -1,5 +1,6 @@
 #include "client/ingest/ingest_session.h"
 
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/hash.h"
@@ -51,10 +52,26 @@ BeginIngestRequest encode_request(const IngestRequest& request) {
   encoded.set_dataset(serialize_dataset(request.dataset));
   encoded.set_fingerprint(compute_sha256(as_byte_span(request.fingerprint)));
   encoded.set_may_discard_data(request.may_discard_data);
+  encoded.set_is_change(request.is_change);
+  encoded.set_removed_time_begin(request.removed_steps.begin);
+  encoded.set_removed_time_end(request.removed_steps.end);
+  encoded.set_has_all_variables(request.has_all_variables);
   if (request.synthetic_seed) {
     encoded.set_synthetic_seed(*request.synthetic_seed);
   }
   return encoded;
+}
+
+TimeExtent describe_upload_extent(const IngestRequest& request) {
+  TimeExtent extent{{0, get_step_count(request.dataset)}, "unassigned"};
+  const std::vector<bool>& is_kept = request.is_variable_kept;
+  if (std::ranges::count(is_kept, true) > 0) {
+    for (std::size_t index = 0; index < is_kept.size(); ++index) {
+      const DataType type = request.dataset.variables[index].stored_type;
+      extent.stored_types.push_back(is_kept[index] ? std::nullopt : std::optional(type));
+    }
+  }
+  return extent;
 }
 
 class HttpIngestSession final : public IngestSession {
@@ -64,18 +81,16 @@ class HttpIngestSession final : public IngestSession {
 
   Status open_attempt() {
     Dataset& dataset = request_.dataset;
-    if (!request_.is_append) {
+    if (!request_.is_change) {
       dataset.uuid = "unassigned";
       dataset.version = 0;
-      dataset.extents.clear();
     }
-    const std::int64_t time_begin = dataset.extents.empty() ? 0 : dataset.extents.back().time.end;
-    dataset.extents.push_back({{time_begin, get_step_count(dataset)}, "unassigned"});
+    dataset.extents = {describe_upload_extent(request_)};
     NEARCUT_ASSIGN_OR_RETURN(const CatalogWrite write, retry_during_failover([this] {
                                return CatalogWrite::begin(connection_, Role::ingest);
                              }));
     BeginIngestRequest encoded = encode_request(request_);
-    if (!request_.is_append) {
+    if (!request_.is_change || request_.may_discard_data) {
       encoded.set_is_dry_run(true);
       NEARCUT_RETURN_IF_ERROR(send_begin_request(write, encoded));
       NEARCUT_RETURN_IF_ERROR(request_.confirm_replacement());
@@ -85,6 +100,9 @@ class HttpIngestSession final : public IngestSession {
     dataset.uuid = state.uuid();
     dataset.version = state.version();
     dataset.extents.back().generation = state.generation();
+    dataset.extents.back().time =
+        shift_range({0, dataset.grid.time->size()}, state.upload_time_begin());
+    dataset.omitted_step_count = state.upload_time_begin();
     path_ = "/v1/ingests/" + encode_url_component(state.generation());
     is_joined_ = state.is_joined();
     NEARCUT_RETURN_IF_ERROR(uploader_.update_placement(state));
@@ -181,6 +199,11 @@ Result<Dataset> fetch_dataset_suffix(const Connection& connection, const std::st
 Result<Dataset> fetch_dataset(const Connection& connection, const std::string& name,
                               std::int64_t version) {
   return fetch_metadata(connection, name, fmt::format("version={}", version));
+}
+
+Result<Json> fetch_version_listing(const Connection& connection, const std::string& name) {
+  const HttpRequest request{.url = "/v1/datasets/" + encode_url_component(name) + "/versions"};
+  return send_during_failover(connection, request).and_then(parse_json_response);
 }
 
 Result<std::unique_ptr<IngestSession>> IngestSession::begin(const Connection& connection,

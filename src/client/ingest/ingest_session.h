@@ -23,13 +23,18 @@ namespace nearcut {
 [[nodiscard]] Result<Dataset> fetch_dataset(const Connection& connection, const std::string& name,
                                             std::int64_t version);
 
+/// Returns the response of GET /v1/datasets/NAME/versions.
+[[nodiscard]] Result<Json> fetch_version_listing(const Connection& connection,
+                                                 const std::string& name);
+
 struct IngestRequest {
-  /// The version to create. For an append, this is a fetched dataset or suffix with the new time
-  /// steps and packings added, and `uuid`, `version` and `extents` unchanged. Otherwise those three
-  /// are ignored, and the new version replaces any dataset of the same name.
+  /// The time steps to upload; `extents` is ignored. For a change, `uuid` and `version` are those
+  /// of the latest version, whose variables come first. Otherwise the new version replaces any
+  /// dataset of the same name.
   Dataset dataset;
-  bool is_append = false;
-  /// Unless it is true, the cluster refuses what validate_replacement() refuses.
+  bool is_change = false;
+  /// Unless it is true, the cluster refuses to replace steps, and what validate_replacement()
+  /// refuses.
   bool may_discard_data = false;
   /// Identifies the input values, for example by the names, sizes and modification times of the
   /// files. Requests with equal datasets and fingerprints share one attempt: a repeated ingest
@@ -38,9 +43,15 @@ struct IngestRequest {
   /// If set, `dataset` is from describe_synthetic_dataset() and synthesize_shards() replaces the
   /// uploads.
   std::optional<std::uint64_t> synthetic_seed;
-  /// Is called before a valid request that is no append opens its attempt. Its error cancels the
-  /// ingest. The attempt fails if the dataset changes after the call has begun.
+  /// Is called before a valid request that can discard data opens its attempt. Its error cancels
+  /// the ingest. The attempt fails if the dataset changes after the call has begun.
   std::function<Status()> confirm_replacement;
+  /// If it is not empty, the change removes these steps and uploads nothing.
+  IndexRange removed_steps;
+  /// For each variable, whether the change uploads none of its values. May be empty.
+  std::vector<bool> is_variable_kept;
+  /// See BeginIngestRequest.
+  bool has_all_variables = false;
 };
 
 struct IngestOutcome {
@@ -64,8 +75,9 @@ class IngestSession {
                                                                     IngestRequest request);
   virtual ~IngestSession() = default;
 
-  /// Returns the dataset with its uuid. Its last extent is that of this attempt, which needs one
-  /// shard per variable for each segment that overlaps it: see describe_shard().
+  /// Returns the dataset with its uuid. Its steps have the time indices of the upload. Its extent
+  /// is that of this attempt, which needs one shard per variable for each segment that overlaps it:
+  /// see describe_shard().
   [[nodiscard]] virtual const Dataset& get_dataset() const = 0;
 
   /// Returns the segments with SegmentPosition::time in `segment_times` whose shards are all

@@ -9,6 +9,7 @@
 #include "base/mix_bits.h"
 #include "client/ingest/chunk_workers.h"
 #include "client/query/query_stream.h"
+#include "grid/step_copying.h"
 
 namespace nearcut {
 namespace {
@@ -67,16 +68,23 @@ class StepDigests {
   std::vector<std::atomic<std::uint64_t>> digests_;
 };
 
+std::span<const DatasetVariable> get_stored_variables(const SourceSeries& series) {
+  return std::span(series.dataset.variables).first(series.stored_variable_count);
+}
+
 /// Adds the result of make_subset_query() to StepDigests.
 class DigestConsumer final : public ResultConsumer {
  public:
-  DigestConsumer(const Dataset& dataset, IndexRange time, StepDigests& digests)
-      : dataset_(dataset), time_(time), digests_(digests) {}
+  DigestConsumer(const SourceSeries& series, IndexRange time, StepDigests& digests)
+      : dataset_(series.dataset),
+        stored_variables_(get_stored_variables(series)),
+        time_(time),
+        digests_(digests) {}
 
   Status accept_description(const ResultDescription& description) override {
     if (description.origin.dataset_uuid != dataset_.uuid ||
         description.axes[kTimeAxis].size() != time_.size() ||
-        !std::ranges::equal(description.variables, dataset_.variables, {}, &ResultVariable::name,
+        !std::ranges::equal(description.variables, stored_variables_, {}, &ResultVariable::name,
                             &DatasetVariable::name)) {
       return make_error(ErrorCode::failed_precondition,
                         "dataset '{}' changed during the append; run the command again",
@@ -102,18 +110,20 @@ class DigestConsumer final : public ResultConsumer {
 
  private:
   const Dataset& dataset_;
+  const std::span<const DatasetVariable> stored_variables_;
   const IndexRange time_;
   StepDigests& digests_;
   std::vector<ResultVariable> variables_;
 };
 
-QueryRequest make_subset_query(const Dataset& dataset, IndexRange time) {
+QueryRequest make_subset_query(const SourceSeries& series, IndexRange time) {
+  const Dataset& dataset = series.dataset;
   const Grid& grid = dataset.grid;
   Json query = {{"dataset", dataset.name}, {"version", dataset.version}, {"dtype", "float64"}};
   query["box"]["time"] =
       Json::array({format_time_value(grid.calendar, get_time_value(dataset, time.begin)),
                    format_time_value(grid.calendar, get_time_value(dataset, time.end - 1))});
-  for (const DatasetVariable& variable : dataset.variables) {
+  for (const DatasetVariable& variable : get_stored_variables(series)) {
     query["variables"].push_back(variable.name);
   }
   return {.query_text = format_json(query), .job_id = generate_job_id()};
@@ -121,42 +131,40 @@ QueryRequest make_subset_query(const Dataset& dataset, IndexRange time) {
 
 }  // namespace
 
-Status check_overlapping_steps(const Connection& connection, const SourceSeries& series,
-                               IndexRange time, const IngestResourcePlan& plan) {
+Result<std::vector<StepDifference>> compare_overlapping_steps(const Connection& connection,
+                                                              const SourceSeries& series,
+                                                              IndexRange time,
+                                                              const IngestResourcePlan& plan) {
   const Dataset& dataset = series.dataset;
   StepDigests stored_digests(dataset, time);
-  DigestConsumer consumer(dataset, time, stored_digests);
-  QueryRequest request = make_subset_query(dataset, time);
+  DigestConsumer consumer(series, time, stored_digests);
+  QueryRequest request = make_subset_query(series, time);
   NEARCUT_RETURN_IF_ERROR(stream_query(connection, request, consumer, [] { return false; }));
 
   StepDigests source_digests(dataset, time);
   ChunkWorkers workers(
       series, plan,
       [&](const ChunkTask& task, const SegmentPosition&, const Region& region, ByteSpan values) {
-        source_digests.add_cells(task.variable_index,
-                                 dataset.variables[task.variable_index].stored_type,
-                                 task.source_variable->metadata.packings.front(), region, values);
+        source_digests.add_cells(
+            task.variable_index, dataset.variables[task.variable_index].stored_type,
+            task.source_variable ? task.source_variable->metadata.packings.front()
+                                 : make_absent_packing(),
+            region, values);
         return Status();
       });
   NEARCUT_RETURN_IF_ERROR(
       workers.process_chunks({time, [](const SegmentPosition&) { return true; }}));
 
+  std::vector<StepDifference> differences;
   for (std::int64_t time_index = time.begin; time_index < time.end; ++time_index) {
     for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
-      if (source_digests.get_digest(index, time_index) !=
-          stored_digests.get_digest(index, time_index)) {
-        return make_error(
-            ErrorCode::invalid_argument,
-            "'{}' conflicts with dataset '{}', which already has time step {} with other values of "
-            "'{}'; pass --skip-existing to keep those and append only new steps",
-            series.files[series.file_indices[index][time_index - dataset.omitted_step_count]].path,
-            dataset.name,
-            format_time_value(dataset.grid.calendar, get_time_value(dataset, time_index)),
-            dataset.variables[index].name);
+      if (!series.is_variable_kept[index] && source_digests.get_digest(index, time_index) !=
+                                                 stored_digests.get_digest(index, time_index)) {
+        differences.push_back({time_index, index});
       }
     }
   }
-  return {};
+  return differences;
 }
 
 }  // namespace nearcut

@@ -59,6 +59,8 @@ struct CfOptions {
   /// The pattern of parse_file_name_time(), or "none" to ignore file names. If it is empty, a file
   /// that states no time gets the only date in its name.
   std::string time_pattern;
+  /// The variables whose standard name the caller replaces, so that the files may differ in it.
+  std::vector<std::string> replaced_standard_names;
 };
 
 struct CfAxis {

@@ -18,7 +18,10 @@ std::vector<IndexRange> split_at_units(IndexRange range, std::int64_t unit,
 
 Status ChunkTaskReader::read_cells(const ChunkTask& task, const CellConsumer& consume_cells) {
   const DatasetVariable& variable = series_.dataset.variables[task.variable_index];
-  if (Status status = task.source_variable->read_chunk(task.chunk_position, chunk_); !status) {
+  if (Status status = task.source_variable
+                          ? task.source_variable->read_chunk(task.chunk_position, chunk_)
+                          : Status();
+      !status) {
     status.error().message =
         fmt::format("cannot read '{}': {}", variable.name, status.error().message);
     return tl::make_unexpected(add_source_path(series_.files[task.file_index], status.error()));
@@ -29,7 +32,11 @@ Status ChunkTaskReader::read_cells(const ChunkTask& task, const CellConsumer& co
       const std::size_t slab_bytes = slab.get_cell_count() * element_bytes;
       values_.resize(std::max(values_.size(), slab_bytes));
       std::byte* destination = values_.data();
-      for (std::int64_t time_index = slab.time.begin; time_index < slab.time.end; ++time_index) {
+      if (!task.source_variable) {
+        std::fill_n(destination, slab_bytes, std::byte{});
+      }
+      for (std::int64_t time_index = slab.time.begin;
+           task.source_variable && time_index < slab.time.end; ++time_index) {
         const std::int64_t plane_index =
             first_index + (time_index - region.time.begin) * strides.time;
         for (std::int64_t row = slab.lat.begin; row < slab.lat.end; ++row) {

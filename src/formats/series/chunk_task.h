@@ -24,6 +24,7 @@ struct ChunkPiece {
 struct ChunkTask {
   std::int32_t file_index = 0;
   std::size_t variable_index = 0;
+  /// If it is null, all cells are 0.
   std::shared_ptr<const CfVariable> source_variable;
   ArrayIndices chunk_position;
   std::vector<ChunkPiece> pieces;

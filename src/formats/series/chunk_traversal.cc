@@ -1,4 +1,5 @@
 #include "formats/series/chunk_traversal.h"
+#include "grid/step_copying.h"
 
 #include <algorithm>
 #include <map>
@@ -119,6 +120,7 @@ class ChunkTraversal {
         for (const std::vector<std::int32_t>& file_group : group_files(variable_index, steps)) {
           NEARCUT_RETURN_IF_ERROR(visit_file_group(file_group, variable_index, segment_time));
         }
+        NEARCUT_RETURN_IF_ERROR(visit_absent_steps(variable_index, segment_time, steps));
       }
     }
     return {};
@@ -161,6 +163,30 @@ class ChunkTraversal {
     return {};
   }
 
+  Status visit_absent_steps(std::size_t variable_index, std::int64_t segment_time,
+                            IndexRange steps) const {
+    if (series_.is_variable_kept[variable_index]) {
+      return {};
+    }
+    const std::int64_t end_id = get_segment_id(dataset_, {.time = segment_time + 1});
+    for (std::int64_t id = get_segment_id(dataset_, {.time = segment_time}); id < end_id; ++id) {
+      const SegmentPosition position = get_segment_position(dataset_, id);
+      Region region = get_segment_region(dataset_, position);
+      ChunkTask task{kNoSourceFile, variable_index};
+      for (std::int64_t index = steps.begin; index < steps.end; ++index) {
+        if (series_.file_indices[variable_index][index - dataset_.omitted_step_count] ==
+            kNoSourceFile) {
+          region.time = {index, index + 1};
+          task.pieces.push_back({position, region});
+        }
+      }
+      if (!task.pieces.empty() && selection_.is_segment_needed(position)) {
+        NEARCUT_RETURN_IF_ERROR(consume_task_(std::move(task)));
+      }
+    }
+    return {};
+  }
+
   void close_unused_file(const std::vector<std::int32_t>& file_group) {
     if (open_files_.size() == kMaxOpenSourceCount) {
       open_files_.erase(std::ranges::find_if(open_files_, [&](const auto& entry) {
@@ -174,9 +200,16 @@ class ChunkTraversal {
     PerAxis<std::vector<std::pair<std::int64_t, std::int64_t>>> indices;
     const std::vector<double>& times = dataset_.grid.time->values;
     for (std::int64_t index = 0; index < file.axes.time.axis.size(); ++index) {
-      const std::int64_t time_index =
-          find_nearest_step(times, file.axes.time.axis.values[index]) + dataset_.omitted_step_count;
-      if (selection_.time.contains(time_index)) {
+      const std::vector<double>& file_times = file.axes.time.axis.values;
+      const std::int64_t step_index = find_nearest_step(times, file_times[index]);
+      const std::int64_t time_index = step_index + dataset_.omitted_step_count;
+      // The series may have dropped this step of the file.
+      const bool is_in_series =
+          find_nearest_step(file_times, times[step_index]) == index &&
+          std::ranges::any_of(series_.file_indices, [&](const auto& file_indices) {
+            return file_indices[step_index] == file_index;
+          });
+      if (is_in_series && selection_.time.contains(time_index)) {
         indices.time.emplace_back(time_index, file.axes.time.source_indices[index]);
       }
     }

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "formats/series/variable_meaning.h"
 #include "grid/axis_factory.h"
+#include "grid/type_widening.h"
 #include "grid/units.h"
 
 namespace nearcut {
@@ -91,18 +92,6 @@ Status align_axis(CfAxis& actual, const Axis& expected, double period) {
   }
   std::ranges::rotate(actual.source_indices, actual.source_indices.begin() + first_index);
   return {};
-}
-
-bool can_hold_values(DataType target_type, DataType source_type) {
-  const auto get_traits = [](DataType type) {
-    return visit_data_type(type, []<typename T>(T) {
-      return std::pair(std::numeric_limits<T>::digits, std::is_signed_v<T>);
-    });
-  };
-  const auto [target_digits, is_target_signed] = get_traits(target_type);
-  const auto [source_digits, is_source_signed] = get_traits(source_type);
-  return target_digits >= source_digits && (is_target_signed || !is_source_signed) &&
-         (is_floating_point(target_type) || !is_floating_point(source_type));
 }
 
 std::optional<DataType> find_common_type(DataType left, DataType right) {

@@ -9,15 +9,10 @@
 #include "formats/series/compatibility.h"
 #include "formats/series/source_paths.h"
 #include "grid/metadata_corrections.h"
+#include "grid/step_copying.h"
 
 namespace nearcut {
 namespace {
-
-bool have_equal_parameters(const Packing& left, const Packing& right) {
-  return std::tie(left.scale, left.offset, left.missing_values, left.valid_min, left.valid_max) ==
-         std::tie(right.scale, right.offset, right.missing_values, right.valid_min,
-                  right.valid_max);
-}
 
 std::vector<std::string> list_variable_names(const Dataset& dataset) {
   std::vector<std::string> names;
@@ -75,7 +70,8 @@ class SeriesBuilder {
     if (existing_dataset) {
       series_.dataset = std::move(existing_dataset->suffix);
       load_all_steps_ = std::move(existing_dataset->load_all_steps);
-      packings_.resize(series_.dataset.variables.size());
+      series_.stored_variable_count = series_.dataset.variables.size();
+      packings_.resize(series_.stored_variable_count);
     }
     if (options.variable_names.empty()) {
       series_.options.variable_names = list_variable_names(series_.dataset);
@@ -96,11 +92,8 @@ class SeriesBuilder {
                         status.error().message);
     }
     array_names_.insert(file->array_names.begin(), file->array_names.end());
-    if (!has_variable_selection_ && !file->unselected_names.empty()) {
-      file->warnings.push_back(
-          fmt::format("these variables are not loaded, because the dataset lacks them and an "
-                      "append cannot add a variable: {}",
-                      join_names(file->unselected_names)));
+    if (!has_variable_selection_) {
+      series_.unloaded_names.insert(file->unselected_names.begin(), file->unselected_names.end());
     }
     for (const std::string& warning : file->warnings) {
       if (warning_paths_.size() < kMaxWarningCount) {
@@ -130,8 +123,9 @@ class SeriesBuilder {
       }
     }
     if (series_.dataset.omitted_step_count > 0 &&
-        steps_.begin()->first < series_.dataset.grid.time->values.front()) {
-      NEARCUT_ASSIGN_OR_RETURN(series_.dataset, load_all_steps_());
+        (steps_.begin()->first <= series_.dataset.grid.time->values.front() ||
+         !are_steps_complete())) {
+      NEARCUT_RETURN_IF_ERROR(load_omitted_steps());
     }
     NEARCUT_RETURN_IF_ERROR(build_time_axis());
     for (const auto& [warning, path] : warning_paths_) {
@@ -147,7 +141,26 @@ class SeriesBuilder {
     std::optional<std::pair<double, double>> bounds;
     /// One element per variable.
     std::vector<std::int32_t> file_indices;
+    bool is_stored = false;
+
+    [[nodiscard]] std::int32_t get_file_index() const { return std::ranges::max(file_indices); }
   };
+
+  bool are_steps_complete() const {
+    return std::ranges::all_of(steps_, [this](const auto& entry) {
+      const std::vector<std::int32_t>& indices = entry.second.file_indices;
+      return indices.size() == packings_.size() && std::ranges::count(indices, kNoSourceFile) == 0;
+    });
+  }
+
+  Status load_omitted_steps() {
+    NEARCUT_ASSIGN_OR_RETURN(Dataset whole, load_all_steps_());
+    series_.dataset.grid.time = whole.grid.time;
+    for (std::size_t index = 0; index < whole.variables.size(); ++index) {
+      series_.dataset.variables[index].packings = std::move(whole.variables[index].packings);
+    }
+    return {};
+  }
 
   std::size_t find_variable_index(const std::string& name) const {
     const auto& variables = series_.dataset.variables;
@@ -168,9 +181,11 @@ class SeriesBuilder {
     } else {
       NEARCUT_RETURN_IF_ERROR(align_to_grid(file, dataset.grid));
     }
-    for (const CfVariable& variable : file.variables) {
-      NEARCUT_RETURN_IF_ERROR(is_append_ ? check_appended_variable(variable.metadata)
-                                         : merge_variable(variable.metadata));
+    for (CfVariable& variable : file.variables) {
+      if (find_name(series_.options.replaced_standard_names, variable.metadata.name)) {
+        variable.metadata.attributes.erase("standard_name");
+      }
+      NEARCUT_RETURN_IF_ERROR(merge_variable(variable.metadata));
     }
     if (is_append_) {
       return {};
@@ -190,32 +205,22 @@ class SeriesBuilder {
     std::vector<DatasetVariable>& variables = series_.dataset.variables;
     const std::size_t index = find_variable_index(variable.name);
     if (index < variables.size()) {
-      return merge_variable_metadata(variable, variables[index]);
+      return index < series_.stored_variable_count
+                 ? widen_stored_variable(variable, variables[index])
+                 : merge_variable_metadata(variable, variables[index]);
     }
     variables.emplace_back(variable).packings.clear();
     packings_.emplace_back();
     return {};
   }
 
-  Status check_appended_variable(const DatasetVariable& variable) const {
-    const std::size_t index = find_variable_index(variable.name);
-    if (index == series_.dataset.variables.size()) {
-      return make_error(ErrorCode::invalid_argument, "an append cannot add variable '{}' to: {}",
-                        variable.name, join_names(list_variable_names(series_.dataset)));
-    }
-    const DatasetVariable& stored = series_.dataset.variables[index];
+  static Status widen_stored_variable(const DatasetVariable& variable, DatasetVariable& stored) {
     DatasetVariable merged{stored.name, stored.stored_type, stored.is_flag, stored.attributes};
     NEARCUT_RETURN_IF_ERROR(merge_variable_metadata(variable, merged));
     const Packing& packing = variable.packings.front();
     const bool is_packed = packing.scale != 1 || packing.offset != 0;
-    if (merged.stored_type != stored.stored_type || (stored.is_flag && is_packed)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "variable '{}' is {}{}, which the dataset's {}{} cannot hold; ingest all "
-                        "files together instead",
-                        variable.name, is_packed ? "packed " : "",
-                        get_data_type_name(variable.stored_type), stored.is_flag ? "unpacked " : "",
-                        get_data_type_name(stored.stored_type));
-    }
+    stored.stored_type = merged.stored_type;
+    stored.is_flag &= !is_packed && !is_floating_point(merged.stored_type);
     return {};
   }
 
@@ -255,74 +260,110 @@ class SeriesBuilder {
     return {};
   }
 
-  Status build_time_axis() {
-    Axis time = *series_.dataset.grid.time;
-    std::optional<double> last_duration;
-    if (!is_append_) {
-      time = {.name = time.name, .is_dimension = time.is_dimension};
-      const auto step = std::ranges::find_if(
-          steps_, [](const auto& entry) { return entry.second.bounds.has_value(); });
-      if (step != steps_.end()) {
-        last_duration = step->second.bounds->second - step->second.bounds->first;
-      }
-    } else if (!time.lower_bounds.empty()) {
-      last_duration = time.upper_bounds.back() - time.lower_bounds.back();
-    }
-    series_.file_indices.assign(packings_.size(), std::vector(time.values.size(), kNoSourceFile));
-    const Axis stored_time = time;
-    for (auto& [time_value, step] : steps_) {
-      const std::optional<std::int64_t> stored_index =
-          find_equal_step(stored_time.values, time_value);
-      const std::int64_t time_index = stored_index.value_or(time.size());
-      step.file_indices.resize(packings_.size(), kNoSourceFile);
-      NEARCUT_RETURN_IF_ERROR(
-          check_step(time_value, step,
-                     stored_index || time.values.empty() || time.values.back() < time_value));
-      if (stored_index && series_.file_indices.front()[time_index] != kNoSourceFile) {
+  /// Gives each step that `stored_time` has its time and bounds, and adds the other stored steps.
+  Status add_stored_steps(const Axis& stored_time) {
+    for (auto& [time_value, step] : std::exchange(steps_, {})) {
+      const std::optional<std::int64_t> index = find_equal_step(stored_time.values, time_value);
+      const auto [entry, is_new] =
+          steps_.emplace(index ? stored_time.values[*index] : time_value, step);
+      if (!is_new) {
         return make_error(ErrorCode::invalid_argument, "duplicate {} in '{}' and '{}'",
-                          describe_step(time.values[time_index]),
-                          series_.files[series_.file_indices.front()[time_index]].path,
-                          series_.files[step.file_indices.front()].path);
-      }
-      if (!stored_index) {
-        NEARCUT_RETURN_IF_ERROR(check_period_is_new(time_value, step, time));
-        append_time_step(time_value, step, last_duration, time);
-        append_packings(step, series_.dataset.omitted_step_count + time_index);
-      }
-      for (std::size_t index = 0; index < packings_.size(); ++index) {
-        series_.file_indices[index].resize(time.values.size());
-        series_.file_indices[index][time_index] = step.file_indices[index];
+                          describe_step(entry->first), describe_origin(entry->second),
+                          describe_origin(step));
       }
     }
-    correct_time_axis(series_.dataset.grid.calendar, time);
-    // An append must not change the steps that the dataset has.
-    std::ranges::copy(stored_time.values, time.values.begin());
-    std::ranges::copy(stored_time.lower_bounds, time.lower_bounds.begin());
-    std::ranges::copy(stored_time.upper_bounds, time.upper_bounds.begin());
-    series_.dataset.grid.time = std::make_shared<Axis>(std::move(time));
+    for (std::int64_t index = 0; index < stored_time.size(); ++index) {
+      Step& step = steps_[stored_time.values[index]];
+      step.is_stored = true;
+      if (!stored_time.lower_bounds.empty()) {
+        step.bounds = {stored_time.lower_bounds[index], stored_time.upper_bounds[index]};
+      }
+    }
     return {};
   }
 
-  Status check_step(double time_value, const Step& step, bool is_in_order) const {
-    const Dataset& dataset = series_.dataset;
-    const std::string& path = series_.files[std::ranges::max(step.file_indices)].path;
-    if (const auto missing = std::ranges::find(step.file_indices, kNoSourceFile);
-        missing != step.file_indices.end()) {
-      return make_error(ErrorCode::invalid_argument,
-                        "'{}' lacks variable '{}', and no other file has it for {}; {}; for a "
-                        "renamed variable, pass --rename OLD=NEW",
-                        path, dataset.variables[missing - step.file_indices.begin()].name,
-                        describe_step(time_value),
-                        is_append_ ? "an append needs every variable of the dataset"
-                                   : "select the common variables with --variables");
+  /// Returns nothing if the axis has no bounds.
+  std::optional<double> find_first_duration() const {
+    const auto step = std::ranges::find_if(
+        steps_, [](const auto& entry) { return entry.second.bounds.has_value(); });
+    if (step == steps_.end() || (is_append_ && series_.dataset.grid.time->lower_bounds.empty())) {
+      return std::nullopt;
     }
-    if (!is_in_order) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          "'{}' conflicts with dataset '{}': {} is new, but precedes the dataset's last {}", path,
-          dataset.name, describe_step(time_value), describe_step(dataset.grid.time->values.back()));
+    return step->second.bounds->second - step->second.bounds->first;
+  }
+
+  Status build_time_axis() {
+    Dataset& dataset = series_.dataset;
+    Axis time{.name = dataset.grid.time->name, .is_dimension = dataset.grid.time->is_dimension};
+    if (is_append_) {
+      time = truncate_axis(*dataset.grid.time, 0);
+      NEARCUT_RETURN_IF_ERROR(add_stored_steps(*dataset.grid.time));
+    }
+    for (std::size_t index = 0; index < packings_.size(); ++index) {
+      NEARCUT_RETURN_IF_ERROR(assign_files(index));
+    }
+    std::optional<double> last_duration = find_first_duration();
+    for (const auto& [time_value, step] : steps_) {
+      NEARCUT_RETURN_IF_ERROR(check_period_is_new(time_value, step, time));
+      append_time_step(time_value, step, last_duration, time);
+      series_.is_step_stored.push_back(step.is_stored);
+    }
+    Axis corrected = time;
+    correct_time_axis(dataset.grid.calendar, corrected);
+    Axis merged = truncate_axis(corrected, 0);
+    for (std::int64_t index = 0; index < time.size(); ++index) {
+      append_axis_cell(series_.is_step_stored[index] ? time : corrected, index, merged);
+    }
+    dataset.grid.time = std::make_shared<Axis>(std::move(merged));
+    dataset.omitted_step_count = 0;
+    dataset.free_segment_time = 0;
+    dataset.extents.clear();
+    return {};
+  }
+
+  /// Sets the file and the packing of one variable for every step. A step may lack the variable if
+  /// it is new, or if the existing dataset already lacks it somewhere.
+  Status assign_files(std::size_t variable_index) {
+    DatasetVariable& variable = series_.dataset.variables[variable_index];
+    const auto& file_packings = packings_[variable_index];
+    const bool is_optional =
+        is_append_ && (variable_index >= series_.stored_variable_count ||
+                       std::ranges::any_of(variable.packings, is_absent_packing));
+    const bool is_kept = has_variable_selection_ && file_packings.empty() &&
+                         !find_name(series_.options.variable_names, variable.name);
+    series_.is_variable_kept.push_back(is_kept);
+    variable.packings.clear();
+    std::vector<std::int32_t>& file_indices = series_.file_indices.emplace_back();
+    for (auto& [time_value, step] : steps_) {
+      step.file_indices.resize(packings_.size(), kNoSourceFile);
+      const std::int32_t file_index = step.file_indices[variable_index];
+      if (file_index == kNoSourceFile && step.get_file_index() != kNoSourceFile && !is_optional &&
+          !(is_kept && step.is_stored)) {
+        return make_absent_variable_error(variable.name, time_value, step);
+      }
+      append_packing(file_index == kNoSourceFile
+                         ? make_absent_packing()
+                         : std::prev(file_packings.upper_bound(file_index))->second,
+                     std::ssize(file_indices), variable.packings);
+      file_indices.push_back(file_index);
     }
     return {};
+  }
+
+  Status make_absent_variable_error(const std::string& name, double time_value,
+                                    const Step& step) const {
+    const bool is_added = is_append_ && !step.is_stored;
+    return make_error(ErrorCode::invalid_argument,
+                      "'{}' lacks variable '{}', and no other file has it for {}; {}; for a "
+                      "renamed variable, pass --rename OLD=NEW",
+                      describe_origin(step), name, describe_step(time_value),
+                      is_added ? "an append needs every variable of the dataset"
+                               : "select the common variables with --variables");
+  }
+
+  const std::string& describe_origin(const Step& step) const {
+    const std::int32_t file_index = step.get_file_index();
+    return file_index == kNoSourceFile ? series_.dataset.name : series_.files[file_index].path;
   }
 
   /// Refuses a step whose period equals that of the last step of `time` or, if they come from
@@ -331,16 +372,14 @@ class SeriesBuilder {
     if (!step.bounds || time.lower_bounds.empty()) {
       return {};
     }
-    const auto previous_step = steps_.find(time.values.back());
-    if (previous_step != steps_.end() && !previous_step->second.bounds) {
+    const Step& previous = steps_.at(time.values.back());
+    if (!previous.bounds || (previous.is_stored && step.is_stored)) {
       return {};
     }
     const auto [lower, upper] = *step.bounds;
     const double previous_lower = time.lower_bounds.back();
     const double previous_upper = time.upper_bounds.back();
-    const std::int32_t file_index = step.file_indices.front();
-    const std::int32_t previous_index = series_.file_indices.front().back();
-    const bool is_repeated = file_index == previous_index
+    const bool is_repeated = step.get_file_index() == previous.get_file_index()
                                  ? lower == previous_lower && upper == previous_upper
                                  : (lower - previous_lower) * (upper - previous_upper) <= 0;
     if (!is_repeated || lower == upper || previous_lower == previous_upper) {
@@ -351,10 +390,8 @@ class SeriesBuilder {
         ErrorCode::invalid_argument,
         "duplicate period: {} in '{}' and {} in '{}' both cover {} to {}; omit one or, if the "
         "bounds are wrong, remove them as in --attribute time:bounds=",
-        describe_step(time.values.back()),
-        previous_index == kNoSourceFile ? series_.dataset.name : series_.files[previous_index].path,
-        describe_step(time_value), series_.files[file_index].path,
-        format_time_value(calendar, std::max(lower, previous_lower)),
+        describe_step(time.values.back()), describe_origin(previous), describe_step(time_value),
+        describe_origin(step), format_time_value(calendar, std::max(lower, previous_lower)),
         format_time_value(calendar, std::min(upper, previous_upper)));
   }
 
@@ -369,17 +406,6 @@ class SeriesBuilder {
       time.lower_bounds.push_back(lower);
       time.upper_bounds.push_back(upper);
       last_duration = upper - lower;
-    }
-  }
-
-  void append_packings(const Step& step, std::int64_t time_index) {
-    for (std::size_t index = 0; index < packings_.size(); ++index) {
-      const Packing& packing =
-          std::prev(packings_[index].upper_bound(step.file_indices[index]))->second;
-      std::vector<Packing>& packings = series_.dataset.variables[index].packings;
-      if (packings.empty() || !have_equal_parameters(packings.back(), packing)) {
-        packings.emplace_back(packing).time_begin = time_index;
-      }
     }
   }
 
@@ -413,11 +439,12 @@ Result<SourceSeries> scan_source_series(const std::vector<std::filesystem::path>
   return builder.finish_series();
 }
 
-std::int64_t find_nearest_step(const std::vector<double>& times, double time_value) {
-  const auto next = std::lower_bound(times.begin(), times.end() - 1, time_value);
-  const bool is_previous_nearer =
-      next != times.begin() && time_value - next[-1] < *next - time_value;
-  return next - times.begin() - (is_previous_nearer ? 1 : 0);
+std::int32_t find_step_file(const SourceSeries& series, std::int64_t step_index) {
+  std::int32_t file_index = kNoSourceFile;
+  for (const std::vector<std::int32_t>& file_indices : series.file_indices) {
+    file_index = std::max(file_index, file_indices[step_index]);
+  }
+  return file_index;
 }
 
 Result<CfFile> open_series_file(const SourceSeries& series, std::int32_t file_index) {

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,12 +23,21 @@ struct SourceFile {
 
 /// Source files that form one dataset. Holds no file open.
 struct SourceSeries {
-  /// Has a name and a layout only if it continues an existing dataset.
+  /// Has no extents, and a name, uuid, version and layout only if it continues an existing dataset.
+  /// The packings are those of the files.
   Dataset dataset;
   std::vector<SourceFile> files;
   /// For each variable and element of `dataset.grid.time`, an index into `files`. It is
-  /// kNoSourceFile for a step that only the existing dataset has.
+  /// kNoSourceFile where no file has the values.
   std::vector<std::vector<std::int32_t>> file_indices;
+  /// For each element of `dataset.grid.time`, whether the existing dataset has it.
+  std::vector<bool> is_step_stored;
+  /// The existing dataset has this many of the first variables.
+  std::size_t stored_variable_count = 0;
+  /// For each variable, whether `options` exclude it, so that existing steps keep its values.
+  std::vector<bool> is_variable_kept;
+  /// The variables of the files that were not loaded only because the existing dataset lacks them.
+  std::set<std::string> unloaded_names;
   CfOptions options;
   /// The decompressed size of the largest source chunk.
   std::size_t max_chunk_bytes = 0;
@@ -43,8 +53,8 @@ struct ExistingDataset {
 };
 
 /// Reads the metadata of all `paths` and orders their time steps. The earliest file defines the
-/// grid, unless the series continues `existing_dataset`. A step that the existing dataset has keeps
-/// its metadata; other steps must follow its last one.
+/// grid, unless the series continues `existing_dataset`. Its steps are then part of the series, and
+/// keep their times and bounds.
 ///
 /// Every error names the file: one that is unreadable, repeats a time step, lacks a variable, or
 /// conflicts with the others.
@@ -53,9 +63,8 @@ struct ExistingDataset {
     std::optional<ExistingDataset> existing_dataset = std::nullopt,
     const std::function<void(std::size_t scanned_count)>& report_progress = {});
 
-/// Returns the index of the element of `times` (sorted, not empty) that is nearest to `time_value`.
-/// The times of a file may differ from those of its series by rounding errors.
-[[nodiscard]] std::int64_t find_nearest_step(const std::vector<double>& times, double time_value);
+/// Returns a file that has element `step_index` of the time axis, or kNoSourceFile.
+[[nodiscard]] std::int32_t find_step_file(const SourceSeries& series, std::int64_t step_index);
 
 /// Opens a file of the series, aligned to its grid, and checks that it has not changed.
 [[nodiscard]] Result<CfFile> open_series_file(const SourceSeries& series, std::int32_t file_index);

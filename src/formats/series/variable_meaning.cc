@@ -122,6 +122,12 @@ std::string find_time_method(const Attributes& attributes) {
   return "";
 }
 
+std::string normalize_standard_name(std::string_view name) {
+  std::string normalized = to_lower_case(trim_whitespace(name));
+  std::ranges::replace(normalized, ' ', '_');
+  return normalized;
+}
+
 }  // namespace
 
 Status merge_variable_meaning(const DatasetVariable& variable, DatasetVariable& merged) {
@@ -132,6 +138,15 @@ Status merge_variable_meaning(const DatasetVariable& variable, DatasetVariable& 
                       "'{0}' has the cell method 'time: {1}', expected 'time: {2}'; to join them, "
                       "pass --attribute {0}:cell_methods=",
                       variable.name, method, expected_method);
+  }
+  const auto name = get_attribute<std::string>(variable.attributes, "standard_name");
+  const auto expected_name = get_attribute<std::string>(merged.attributes, "standard_name");
+  if (!name.empty() && !expected_name.empty() &&
+      normalize_standard_name(name) != normalize_standard_name(expected_name)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "'{0}' has the standard_name '{1}', expected '{2}'; if both denote one "
+                      "quantity, pass --attribute '{0}:standard_name={2}'",
+                      variable.name, name, expected_name);
   }
   NEARCUT_RETURN_IF_ERROR(merge_flags(variable, merged));
   return merge_scalar_coordinates(variable, merged);

@@ -122,7 +122,8 @@ paths:
       summary: Describe a dataset
       x-role: read
       parameters:
-        - &version {name: version, in: query, schema: &count {type: integer, minimum: 0}}
+        - &version {name: version, in: query, description: A number or a tag,
+                    schema: &version_or_tag {anyOf: [&count {type: integer, minimum: 0}, *text]}}
         - {name: coordinates, in: query, description: Adds all axis values, schema: &flag {type: boolean}}
       responses:
         "200":
@@ -179,7 +180,11 @@ paths:
                     items:
                       type: object
                       properties:
-                        {name: *text, version: *count, uuid: *text, commit_time: *text, expiry_time: *text,
+                        {name: *text, version: *count, uuid: *text, expiry_time: *text,
+                         commit_time: &commit_time {description: Null if it is no longer known, type: [string, "null"]},
+                         tags: {type: array, items: *text},
+                         first_prefix_version: {description: The versions from this one on are readable too, type: integer},
+                         has_all_variables: {description: Whether ingest adds the new variables of later files, type: boolean},
                          owner: *text, is_latest: *flag, shape: {type: object}, uncompressed_bytes: *count,
                          denial_reason: {description: Present if the caller may not discard or restore it, type: string}}
         default: *error
@@ -199,6 +204,33 @@ paths:
           content:
             application/json:
               schema: {type: object, properties: {name: *text, version: *count, restored_version: *count}}
+        default: *error
+  /v1/datasets/{dataset}/tags/{tag}:
+    parameters: [*dataset, {name: tag, in: path, required: true, schema: *text}]
+    put:
+      operationId: tagVersion
+      tags: [Datasets]
+      summary: Name a version, by default the latest, which then never expires
+      x-role: ingest
+      parameters: [*write_token]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {version: *count}}}}
+      responses:
+        "200":
+          description: The tagged version
+          content:
+            application/json:
+              schema: {type: object, properties: {name: *text, tag: *text, version: *count}}
+        default: *error
+    delete:
+      operationId: removeTag
+      tags: [Datasets]
+      summary: Remove a tag, so that its version can expire
+      x-role: ingest
+      parameters: [*write_token]
+      responses:
+        "204": {description: Success}
         default: *error
   /v1/datasets/{dataset}/owner:
     put:
@@ -645,7 +677,7 @@ components:
       required: [dataset]
       properties:
         dataset: *text
-        version: *count
+        version: *version_or_tag
         variables: {type: [array, string], items: *text, minItems: 1, maxItems: 256}
         box:
           description: Inclusive bounds on cell centres. A single value is both bounds.
@@ -807,7 +839,7 @@ components:
         name: *text
         version: *count
         uuid: *text
-        commit_time: *text
+        commit_time: *commit_time
         shape: *counts_by_name
         variable_names: *texts
         uncompressed_bytes: *count
@@ -841,7 +873,8 @@ components:
         segment_count: *count
         extents:
           type: array
-          items: {type: object, properties: {time_begin: *count, time_end: *count, generation: *text}}
+          items: {type: object, properties: {time_begin: *count, time_end: *count, generation: *text, stored_offset: {type: integer}}}
+        tags: {type: object, additionalProperties: *count}
         readable_versions: *counts
         owner: {description: Empty if none is recorded, type: string}
         allowed_users: *texts

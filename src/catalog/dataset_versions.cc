@@ -1,0 +1,122 @@
+#include "catalog/dataset_versions.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "catalog/dataset_changes.h"
+
+namespace nearcut {
+namespace {
+
+VersionRecord make_prefix_record(const VersionRecord& stored, std::int64_t version) {
+  std::int64_t step_count = stored.shape(0);
+  std::int64_t undone_count = stored.version() - version;
+  for (auto appends = stored.appends().rbegin(); undone_count > 0; ++appends) {
+    step_count -= std::min(undone_count, appends->version_count()) * appends->step_count();
+    undone_count -= appends->version_count();
+  }
+  VersionRecord prefix = stored;
+  prefix.set_version(version);
+  prefix.set_generation(fmt::format("{}-v{}", stored.generation(), version));
+  prefix.set_shape(0, step_count);
+  prefix.set_uncompressed_bytes(stored.uncompressed_bytes() / stored.shape(0) * step_count);
+  prefix.set_is_prefix(true);
+  prefix.clear_commit_time();
+  prefix.clear_appends();
+  prefix.clear_retained_versions();
+  prefix.clear_tags();
+  return prefix;
+}
+
+}  // namespace
+
+void record_append(const VersionRecord& base, VersionRecord& appended) {
+  *appended.mutable_retained_versions() = base.retained_versions();
+  // A prefix would have the new header, with its variables and attributes.
+  if (base.blob_ids(0) != appended.blob_ids(0)) {
+    appended.add_retained_versions(base.version());
+    return;
+  }
+  auto& appends = *appended.mutable_appends() = base.appends();
+  const std::int64_t step_count = appended.shape(0) - base.shape(0);
+  if (appends.empty() || appends.rbegin()->step_count() != step_count) {
+    appends.Add()->set_step_count(step_count);
+  }
+  appends.rbegin()->set_version_count(appends.rbegin()->version_count() + 1);
+}
+
+std::int64_t get_first_prefix_version(const VersionRecord& version) {
+  std::int64_t number = version.version();
+  for (const VersionRecord::Appends& appends : version.appends()) {
+    number -= appends.version_count();
+  }
+  return number;
+}
+
+std::set<std::int64_t> list_version_numbers(const DataSnapshot& snapshot, std::string_view name) {
+  std::set<std::int64_t> numbers;
+  for (const VersionRecord* record : list_readable_versions(snapshot, name)) {
+    for (auto number = get_first_prefix_version(*record); number <= record->version(); ++number) {
+      numbers.insert(number);
+    }
+  }
+  return numbers;
+}
+
+Result<ReadableVersion> find_readable_version(const DataSnapshot& snapshot, std::string_view name,
+                                              std::int64_t version) {
+  for (const VersionRecord* record : list_readable_versions(snapshot, name)) {
+    if (record->version() == version) {
+      return ReadableVersion{*record, record};
+    }
+    if (get_first_prefix_version(*record) <= version && version < record->version()) {
+      return ReadableVersion{make_prefix_record(*record, version), record};
+    }
+  }
+  const std::int64_t last_version = snapshot.get_dataset(name).last_version();
+  return make_error(ErrorCode::not_found,
+                    "version {} of dataset '{}' {}; its last version is {}; readable versions: {}",
+                    version, name,
+                    version < 1 || version > last_version ? "does not exist" : "has expired",
+                    last_version, format_version_numbers(list_version_numbers(snapshot, name)));
+}
+
+Result<std::int64_t> find_tagged_version(const DataSnapshot& snapshot, std::string_view name,
+                                         std::string_view tag) {
+  std::vector<std::string> tags;
+  std::vector<std::int64_t> versions;
+  for (const VersionRecord* record : list_readable_versions(snapshot, name)) {
+    tags.insert(tags.end(), record->tags().begin(), record->tags().end());
+    versions.resize(tags.size(), record->version());
+  }
+  if (const auto index = find_name(tags, tag)) {
+    return versions[*index];
+  }
+  return make_error(ErrorCode::not_found,
+                    "dataset '{}' has no version with the tag '{:.80}'; valid tags: {}", name, tag,
+                    tags.empty() ? "none" : join_names(tags));
+}
+
+bool is_version_retained(const DataSnapshot& snapshot, const VersionRecord& retired) {
+  return !retired.tags().empty() ||
+         std::ranges::any_of(snapshot.list_versions(), [&](const VersionRecord* later) {
+           return std::ranges::count(later->retained_versions(), retired.version()) > 0 &&
+                  later->name() == retired.name();
+         });
+}
+
+std::string format_version_numbers(const std::set<std::int64_t>& numbers) {
+  std::vector<std::string> texts;
+  for (auto first = numbers.begin(); first != numbers.end();) {
+    std::int64_t last = *first;
+    while (numbers.contains(last + 1)) {
+      ++last;
+    }
+    const bool is_range = last - *first >= 2;
+    texts.push_back(is_range ? fmt::format("{} to {}", *first, last) : std::to_string(*first));
+    first = numbers.upper_bound(is_range ? last : *first);
+  }
+  return texts.empty() ? "none" : join_names(texts);
+}
+
+}  // namespace nearcut

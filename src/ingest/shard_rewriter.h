@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "ingest/ingest_attempt.h"
+#include "replica/replica_reader.h"
+#include "storage/shard_writer.h"
+
+namespace nearcut {
+
+/// Builds the shards of the segments that an attempt compacts or corrects, from those of the base
+/// version and of the upload. It reads them as a query does, from any replica.
+class ShardRewriter {
+ public:
+  /// `attempt` must outlive this object. `base` has the segments that the attempt changes.
+  ShardRewriter(ReplicaSources replicas, const IngestAttempt& attempt, Dataset base);
+
+  [[nodiscard]] std::size_t get_memory_bytes(const ShardDescriptor& target) const;
+
+  /// Adds all cells of a shard of `extent` to `writer`. Returns ErrorCode::not_found if no node has
+  /// an uploaded shard.
+  [[nodiscard]] Status write_cells(const TimeExtent& extent, ShardWriter& writer) const;
+
+ private:
+  /// Consecutive steps of one dataset, or of none if the variable is absent.
+  struct SourceRange {
+    std::shared_ptr<const Dataset> dataset;
+    IndexRange time;
+  };
+
+  /// `time_index` and `time` refer to the new version.
+  [[nodiscard]] SourceRange find_source(std::size_t variable_index, std::int64_t time_index) const;
+  [[nodiscard]] std::vector<SourceRange> list_sources(std::size_t variable_index,
+                                                      IndexRange time) const;
+
+  const ReplicaSources replicas_;
+  const IngestAttempt& attempt_;
+  /// Both have the variables of the new version.
+  std::shared_ptr<const Dataset> base_;
+  std::shared_ptr<const Dataset> upload_;
+  /// Ranges of the new version, each with the upload's time index of its first step.
+  std::vector<std::pair<IndexRange, std::int64_t>> uploaded_ranges_;
+};
+
+}  // namespace nearcut
