@@ -124,6 +124,11 @@ Result<std::string> commit_write(EtcdClient& etcd, CatalogCache& cache, const st
     }
     Result<PlannedWrite> planned = plan_write();
     NEARCUT_ASSIGN_OR_RETURN(const KeyValue log, read_write_log(etcd, log_key));
+    if (attempt == 0 && log.mod_revision > token.revision.value_or(log.mod_revision)) {
+      // The plan may lack the logged write, such as an attempt that this request could join.
+      NEARCUT_RETURN_IF_ERROR(cache.refresh());
+      continue;
+    }
     NEARCUT_ASSIGN_OR_RETURN(PlannedWrite write, guard_write(log, token, std::move(planned)));
     TransactionResult result{.is_committed = true};
     if (!write.transaction.puts.empty()) {
