@@ -12,6 +12,8 @@ namespace nearcut {
 namespace {
 
 constexpr std::string_view kRewrittenSuffix = "-compacted";
+/// Bounds the files that a query opens for one variable of an incomplete segment.
+constexpr std::size_t kMaxTailCount = 64;
 
 bool have_same_types(const std::vector<DatasetVariable>& left,
                      const std::vector<DatasetVariable>& right) {
@@ -181,7 +183,8 @@ class Splicer {
     };
     const bool is_tail = kept_count > 0 && segment.base->time.end == base_count_ &&
                          std::ssize(segment.steps) < depth_ &&
-                         base_.extents.back().segment_depth == 0;
+                         base_.extents.back().segment_depth == 0 &&
+                         find_extents(base_, segment.base->time).size() < kMaxTailCount;
     const bool is_whole = kept_count == 0 && std::ssize(segment.steps) <= depth_;
     if (new_steps.empty() || (!is_tail && !is_whole) ||
         !std::ranges::all_of(new_steps, is_wholly_uploaded)) {

@@ -139,6 +139,16 @@ TEST(DatasetSpliceTest, ChangingOneDayOfThirtyYearsRewritesOneSegment) {
   EXPECT_EQ(find_run_time(model.dataset, 0).size(), 64 * model.dataset.layout.run_length + 1);
 }
 
+TEST(DatasetSpliceTest, EverySixtyFourthAppendCompactsALongSegment) {
+  SpliceModel model(1, 512);
+
+  for (int count = 1; count <= 130; ++count) {
+    ASSERT_EQ(model.apply_change(make_append(model.dataset, 1)), count % 64 == 0 ? 1 : 0);
+  }
+
+  model.check_contents();
+}
+
 TEST(DatasetSpliceTest, UsesTheUploadsOfWholeSegments) {
   SpliceModel model(16, 4);
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "catalog/dataset_versions.h"
 #include "grid/dataset.h"
 
 namespace nearcut {
@@ -78,6 +79,21 @@ Result<std::set<std::string>> list_version_paths(const VersionRecord& version,
     paths.insert(format_generation_path(version.uuid(), extent.generation));
   }
   return paths;
+}
+
+/// No record may end the files of a version that does not expire.
+Status erase_retained_paths(const DataSnapshot& snapshot, const std::string& uuid,
+                            const RemovalFilter& filter, const VersionLoader& load_version,
+                            std::set<std::string>& paths) {
+  for (const auto& [key, version] : snapshot.retired_versions) {
+    if (version.uuid() == uuid && !filter.is_expired(version) &&
+        is_version_retained(snapshot, version)) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto retained_paths,
+                               list_version_paths(version, load_version));
+      std::erase_if(paths, [&](const std::string& path) { return retained_paths.contains(path); });
+    }
+  }
+  return {};
 }
 
 Status validate_discarded_path(const std::string& path) {
@@ -157,6 +173,9 @@ Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot, cons
                                  : list_record_paths(*remaining_version));
     std::erase_if(paths, [&](const std::string& path) { return remaining_paths.contains(path); });
     transaction.conditions.push_back(snapshot.require_unchanged(remaining_key));
+  }
+  if (has_loaded_version) {
+    NEARCUT_RETURN_IF_ERROR(erase_retained_paths(snapshot, uuid, filter, load_version, paths));
   }
   transaction.puts.push_back(make_removal_put(std::move(reason), paths, now));
   return transaction;

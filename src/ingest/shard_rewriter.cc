@@ -18,14 +18,11 @@ std::size_t get_buffer_bytes(const ShardDescriptor& shard) {
   return shape.time * shape.lat * get_row_stride(shape.lon) * get_element_bytes(shard.type);
 }
 
-Status read_region(RegionReader& reader, const Region& region, std::byte* destination,
-                   std::size_t step_bytes) {
-  NEARCUT_RETURN_IF_ERROR(reader.open_region(region));
-  for (std::int64_t time_index = region.time.begin; time_index < region.time.end; ++time_index) {
-    NEARCUT_RETURN_IF_ERROR(reader.read_rows(time_index, region.lat, {&destination, 1}));
-    destination += step_bytes;
-  }
-  return {};
+/// Returns the cells of all time steps of `shard` at the position of one chunk.
+Region get_chunk_column(const ShardDescriptor& shard, const ChunkPosition& position) {
+  Region column = ChunkGrid(shard.region, shard.chunk_shape).get_chunk_region(position);
+  column.time = shard.region.time;
+  return intersect_regions(column, shard.region);
 }
 
 }  // namespace
@@ -48,11 +45,11 @@ ShardRewriter::ShardRewriter(ReplicaSources replicas, const IngestAttempt& attem
 
 std::size_t ShardRewriter::get_memory_bytes(const ShardDescriptor& target) const {
   const ChunkGrid chunks(target.region, target.chunk_shape);
-  const Region cells =
-      intersect_regions(chunks.get_chunk_region(chunks.get_position(0)), target.region);
+  const Region cells = get_chunk_column(target, chunks.get_position(0));
   return get_writer_memory_bytes(target) + get_block_capacity(get_buffer_bytes(target)) +
-         get_reader_memory_bytes({base_, {target.key.variable_index}}, cells) +
-         get_reader_memory_bytes({upload_, {target.key.variable_index}}, cells);
+         2 * target.region.time.size() * sizeof(SourceRange) +
+         std::max(get_reader_memory_bytes({base_, {target.key.variable_index}}, cells),
+                  get_reader_memory_bytes({upload_, {target.key.variable_index}}, cells));
 }
 
 ShardRewriter::SourceRange ShardRewriter::find_source(std::size_t variable_index,
@@ -87,40 +84,59 @@ std::vector<ShardRewriter::SourceRange> ShardRewriter::list_sources(std::size_t 
   return sources;
 }
 
+Status ShardRewriter::copy_steps(const SourceRange& source, const Region& cells, std::byte* buffer,
+                                 ShardWriter& writer) const {
+  const ShardDescriptor& target = writer.get_descriptor();
+  ReadContext context;
+  std::unique_ptr<RegionReader> reader;
+  if (source.dataset) {
+    reader =
+        create_replica_reader(replicas_, {source.dataset, {target.key.variable_index}}, context);
+    NEARCUT_RETURN_IF_ERROR(
+        reader->open_region({source.time, cells.level_index, cells.lat, cells.lon}));
+  }
+  const std::int64_t chunk_depth = target.chunk_shape.time;
+  const std::int64_t row_stride = get_row_stride(cells.lon.size());
+  const std::int64_t time_stride = cells.lat.size() * row_stride;
+  const std::size_t step_bytes = time_stride * get_element_bytes(target.type);
+  for (std::int64_t index = cells.time.begin; index < cells.time.end; ++index) {
+    Region chunk = cells;
+    chunk.time =
+        intersect_ranges(get_block_cells(index / chunk_depth, chunk_depth), target.region.time);
+    std::byte* const destination = buffer + (index - chunk.time.begin) * step_bytes;
+    if (reader) {
+      NEARCUT_RETURN_IF_ERROR(reader->read_rows(source.time.begin + index - cells.time.begin,
+                                                cells.lat, {&destination, 1}));
+    } else {
+      std::memset(destination, 0, step_bytes);
+    }
+    if (index + 1 == chunk.time.end) {
+      NEARCUT_RETURN_IF_ERROR(writer.add_cells(chunk, {buffer, row_stride, time_stride}));
+    }
+  }
+  return {};
+}
+
 Status ShardRewriter::write_cells(const TimeExtent& extent, ShardWriter& writer) const {
   const ShardDescriptor& target = writer.get_descriptor();
-  const std::size_t variable_index = target.key.variable_index;
-  ReadContext context;
-  std::map<std::shared_ptr<const Dataset>, std::unique_ptr<RegionReader>> readers;
-  for (const auto& dataset : {base_, upload_}) {
-    readers[dataset] = create_replica_reader(replicas_, {dataset, {variable_index}}, context);
-  }
+  const std::vector<SourceRange> sources = list_sources(
+      target.key.variable_index, shift_range(target.region.time, -extent.stored_offset));
   const Block buffer(get_buffer_bytes(target));
   const ChunkGrid chunks(target.region, target.chunk_shape);
-  for (std::int64_t index = 0; index < chunks.get_chunk_count(); ++index) {
-    const Region cells =
-        intersect_regions(chunks.get_chunk_region(chunks.get_position(index)), target.region);
-    const std::int64_t row_stride = get_row_stride(cells.lon.size());
-    const std::int64_t time_stride = cells.lat.size() * row_stride;
-    const std::size_t step_bytes = time_stride * get_element_bytes(target.type);
-    std::byte* destination = buffer.data();
-    for (const auto& [dataset, time] :
-         list_sources(variable_index, shift_range(cells.time, -extent.stored_offset))) {
-      if (dataset) {
-        Status status =
-            read_region(*readers[dataset], {time, cells.level_index, cells.lat, cells.lon},
-                        destination, step_bytes);
-        if (!status && dataset == upload_ &&
-            status.error().code == ErrorCode::unreadable_segments) {
-          status.error().code = ErrorCode::not_found;
-        }
-        NEARCUT_RETURN_IF_ERROR(status);
-      } else {
-        std::memset(destination, 0, time.size() * step_bytes);
+  const std::int64_t chunks_per_column =
+      find_blocks(target.region.time, target.chunk_shape.time).size();
+  for (std::int64_t index = 0; index < chunks.get_chunk_count(); index += chunks_per_column) {
+    Region cells = get_chunk_column(target, chunks.get_stored_position(index));
+    for (const SourceRange& source : sources) {
+      cells.time.end = cells.time.begin + source.time.size();
+      Status status = copy_steps(source, cells, buffer.data(), writer);
+      if (!status && source.dataset == upload_ &&
+          status.error().code == ErrorCode::unreadable_segments) {
+        status.error().code = ErrorCode::not_found;
       }
-      destination += time.size() * step_bytes;
+      NEARCUT_RETURN_IF_ERROR(status);
+      cells.time.begin = cells.time.end;
     }
-    NEARCUT_RETURN_IF_ERROR(writer.add_cells(cells, {buffer.data(), row_stride, time_stride}));
   }
   return {};
 }

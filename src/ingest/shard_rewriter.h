@@ -1,8 +1,6 @@
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "ingest/ingest_attempt.h"
@@ -35,6 +33,11 @@ class ShardRewriter {
   [[nodiscard]] SourceRange find_source(std::size_t variable_index, std::int64_t time_index) const;
   [[nodiscard]] std::vector<SourceRange> list_sources(std::size_t variable_index,
                                                       IndexRange time) const;
+
+  /// Copies `cells`, which lie in one column of chunks, from `source`. `buffer` holds the earlier
+  /// steps of the current chunk, which is added to `writer` after its last step.
+  [[nodiscard]] Status copy_steps(const SourceRange& source, const Region& cells, std::byte* buffer,
+                                  ShardWriter& writer) const;
 
   const ReplicaSources replicas_;
   const IngestAttempt& attempt_;
