@@ -15,6 +15,7 @@ namespace {
 
 /// A gateway may wait for etcd and for unreachable storage nodes before it answers.
 constexpr std::chrono::seconds kGatewayStallTimeout{60};
+constexpr std::chrono::seconds kMinHealthyJobDuration{15};
 
 HttpRequest make_binary_request(HttpRequest request) {
   request.content_type = kBinaryContentType;
@@ -152,9 +153,24 @@ class HttpIngestSession final : public IngestSession {
 
  private:
   Result<CommitProgress> await_job(const std::string& url, const JobProgressHandler& on_progress) {
+    Result<CommitProgress> progress;
+    do {
+      progress = retry_during_failover([&] { return poll_job(url, on_progress); });
+    } while (progress && progress->is_running());
+    return progress;
+  }
+
+  /// Polls until the job ends, fails or has run for kMinHealthyJobDuration. A job that restarts
+  /// after each failure is briefly running too, which must not reset the failover timeout.
+  Result<CommitProgress> poll_job(const std::string& url, const JobProgressHandler& on_progress) {
+    const auto end_time = std::chrono::steady_clock::now() + kMinHealthyJobDuration;
     while (true) {
-      auto progress = request_message<CommitProgress>(connection_, {.method = "PUT", .url = url});
-      if (!progress || !progress->is_running()) {
+      NEARCUT_ASSIGN_OR_RETURN(
+          const HttpResponse response,
+          connection_.send_to_gateway(make_binary_request({.method = "PUT", .url = url})));
+      NEARCUT_RETURN_IF_ERROR(check_retryable_response(response));
+      auto progress = parse_message<CommitProgress>(response);
+      if (!progress || !progress->is_running() || std::chrono::steady_clock::now() >= end_time) {
         return progress;
       }
       on_progress(progress->written_replica_count());

@@ -50,7 +50,9 @@ class QueryAttempt final : private ResultConsumer {
     }
     if (const Status status = check_response(*response); !status) {
       QueryFailure failure = parse_failure(response->body).value_or(QueryFailure{status.error()});
-      if (response->headers.contains("retry-after") && !failure.retry_after_seconds) {
+      // An unavailable gateway may stay so, and must count towards the reconnect timeout.
+      if (response->headers.contains("retry-after") && !failure.retry_after_seconds &&
+          failure.error.code != ErrorCode::unavailable) {
         failure.retry_after_seconds = 0;
       }
       return classify_server_failure(failure);
