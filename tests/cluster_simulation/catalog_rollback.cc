@@ -1,10 +1,13 @@
 #include "cluster_simulation/catalog_rollback.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "base/base64.h"
 #include "catalog/backup.h"
 #include "catalog/catalog_files.h"
+#include "cluster_simulation/os/network.h"
 #include "cluster_simulation/os/random.h"
 #include "cluster_simulation/report.h"
 
@@ -39,7 +42,16 @@ void CatalogRollback::roll_back_etcd() {
   identity_ = cluster_.etcd.store.get_value(std::string(kCatalogIdentityKey));
   cluster_.machines.front().stop_service();
   cluster_.etcd.store = snapshot;
+  rollback_revision_ = snapshot.get_revision();
   cluster_.machines.front().start_service();
+}
+
+void CatalogRollback::record_acknowledgement() {
+  const Json write_logs = {{"key", encode_base64("writes/")},
+                           {"range_end", encode_base64("writes0")}};
+  has_new_acknowledged_write_ |=
+      rollback_revision_ > 0 &&
+      cluster_.etcd.store.list_events(write_logs, rollback_revision_ + 1).contains("events");
 }
 
 void CatalogRollback::resolve_conflict() {
@@ -70,11 +82,8 @@ void CatalogRollback::resolve_conflict() {
       }
     }
   }
-  // An acknowledged write is on at least half of the witnesses, so it cannot be known to a smaller
-  // group alone.
-  const bool is_refused = 2 * std::ranges::count_if(cluster_.storage_nodes, is_live) <=
-                          std::ssize(cluster_.storage_nodes);
-  restore_latest_backup(accepting_paths.empty() || (is_refused && !refusing_paths.empty())
+  restore_latest_backup(accepting_paths.empty() ||
+                                (!has_new_acknowledged_write_ && !refusing_paths.empty())
                             ? refusing_paths
                             : accepting_paths);
 }
@@ -105,10 +114,15 @@ void CatalogRollback::stop_nodes() {
 }
 
 void CatalogRollback::restore_latest_backup(const std::vector<std::filesystem::path>& paths) {
-  require_success(select_latest_backup(paths).and_then([&](const std::filesystem::path& path) {
+  const auto restore = [&](const std::filesystem::path& path) {
     record_log_line("restoring " + path.string());
     return restore_catalog(etcd_, path, /*should_replace=*/true);
-  }));
+  };
+  // A delayed renewal can keep a lease alive for longer than a restore waits.
+  if (!select_latest_backup(paths).and_then(restore)) {
+    sleep_for(get_network_conditions().max_delay);
+    require_success(select_latest_backup(paths).and_then(restore));
+  }
   std::ranges::for_each(cluster_.machines | std::views::drop(1), &Machine::start_service);
   require_success(resume_garbage_collection(etcd_));
 }

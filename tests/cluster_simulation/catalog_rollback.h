@@ -14,7 +14,11 @@ class CatalogRollback {
   /// Restarts etcd with an empty state, or with that of some seconds earlier. Once per seed.
   void roll_back_etcd();
 
-  /// Restores the latest of the nodes' snapshots. Call it when a node refuses etcd's catalog.
+  /// Call this whenever a client's write has succeeded.
+  void record_acknowledgement();
+
+  /// Restores the latest snapshot of the nodes that refuse etcd's catalog, or of those that accept
+  /// it if a write has succeeded in it.
   void resolve_conflict();
 
   /// Saves the backup for restore_old_backup_temporarily(), unless etcd is unavailable.
@@ -34,6 +38,8 @@ class CatalogRollback {
   /// The catalog's identity before the rollback.
   std::string identity_;
   bool has_rolled_back_ = false;
+  std::int64_t rollback_revision_ = 0;
+  bool has_new_acknowledged_write_ = false;
   bool has_old_backup_ = false;
 };
 

@@ -42,6 +42,11 @@ class Scenario {
       workload_.require_readable_datasets("lost write");
     }
     workload_.require_successful_ingest();
+    if (draw_one_in(4)) {
+      // No read reveals this loss.
+      damage_.empty_disk();
+      wait_for_recovery();
+    }
     check_redundancy();
     report_success();
   }
@@ -108,7 +113,7 @@ class Scenario {
   Cluster cluster_;
   DiskDamage damage_{cluster_};
   CatalogRollback rollback_{cluster_};
-  Workload workload_{cluster_};
+  Workload workload_{cluster_, [this] { rollback_.record_acknowledgement(); }};
 };
 
 }  // namespace

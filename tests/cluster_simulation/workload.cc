@@ -72,6 +72,9 @@ void Workload::stop_clients() {
 void Workload::require_readable_datasets(std::string_view kind) {
   const Connection connection = cluster_.connect_client();
   for (DatasetModel& dataset : datasets_) {
+    if (dataset.latest.get_acknowledged_index() == 0) {
+      continue;
+    }
     require_success(kind, "required query", [&]() -> Status {
       const auto contents = read_dataset(connection, dataset);
       if (contents || contents.error().code == ErrorCode::not_found) {
@@ -105,8 +108,10 @@ void Workload::start_writer(Resource& resource,
                             std::span<const WriteOperation<Resource>> operations) {
   start_client(resource.name, [this, &resource, operations](const Connection& connection) {
     const WriteOperation<Resource>& operation = draw_weighted_element(operations);
-    std::ignore = run_operation(
-        operation.name, [&] { return operation.run(connection, resource, ++last_write_id_); });
+    if (run_operation(operation.name,
+                      [&] { return operation.run(connection, resource, ++last_write_id_); })) {
+      on_acknowledgement_();
+    }
   });
 }
 

@@ -12,14 +12,16 @@ namespace nearcut::cluster_simulation {
 /// Clients that write and read concurrently: one writer per resource, and several readers.
 class Workload {
  public:
-  explicit Workload(const Cluster& cluster) : cluster_(cluster) {}
+  Workload(const Cluster& cluster, std::function<void()> on_acknowledgement)
+      : cluster_(cluster), on_acknowledgement_(std::move(on_acknowledgement)) {}
 
   void start_clients();
 
   /// Waits until each client has ended its operation.
   void stop_clients();
 
-  /// Reads every dataset, and reports a violation of the kind `kind` if a read keeps failing.
+  /// Reads each written dataset, and reports a violation of the kind `kind` if a read keeps
+  /// failing.
   void require_readable_datasets(std::string_view kind);
   void require_successful_ingest();
 
@@ -35,6 +37,7 @@ class Workload {
   void run_queries(const Connection& connection);
 
   const Cluster& cluster_;
+  const std::function<void()> on_acknowledgement_;
   std::array<DatasetModel, 2> datasets_{{{"first"}, {"second"}}};
   UserModel user_{"analyst"};
   WriteId last_write_id_ = 0;

@@ -236,9 +236,10 @@ REPLACE_FUNCTION(int, sync_file_range, int, off_t, off_t, unsigned) { return 0; 
 REPLACE_FUNCTION(int, posix_fadvise, int, off_t, off_t, int) { return 0; }
 REPLACE_FUNCTION(int, flock, int, int) { return 0; }
 
+/// A local file system keeps the inode of an open file in memory.
 REPLACE_FUNCTION(int, fstat, int number, struct stat* status) {
-  return call_with_file(number, DiskAccess::lookup, [&](OpenFile& file) {
-    describe_inode(file.file_system, *file.inode, status);
+  return call_with_descriptor<OpenFile>(number, [&](OpenFile& file) {
+    return describe_inode(file.file_system, *file.inode, status);
   });
 }
 
