@@ -82,10 +82,9 @@ void CatalogRollback::resolve_conflict() {
       }
     }
   }
-  restore_latest_backup(accepting_paths.empty() ||
-                                (!has_new_acknowledged_write_ && !refusing_paths.empty())
-                            ? refusing_paths
-                            : accepting_paths);
+  const bool is_accepted = has_new_acknowledged_write_ || refusing_paths.empty() ||
+                           std::ranges::all_of(cluster_.storage_nodes, is_live);
+  restore_latest_backup(is_accepted && !accepting_paths.empty() ? accepting_paths : refusing_paths);
 }
 
 void CatalogRollback::save_old_backup() {

@@ -1,0 +1,49 @@
+# Simulating whole clusters
+
+## Problem
+
+The scheduler simulation covered only code without I/O. Most known defects of the first release were
+elsewhere: in ingest, repair, garbage collection and freshness, which are blocking, threaded code that was
+being rewritten at the same time.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Extract state machines and simulate those | Not built. It misses the wiring, where most of the bugs below were, and follows every refactoring. |
+| Replace Transport, HttpClient, EventLoop and File at link time | Not built. Four internal interfaces to follow, and their code is not tested. |
+| Replace the C library | Chosen. About 1,500 lines, no change to the product. Asio, libcurl and std::filesystem run unchanged. |
+
+Threads are fibers that switch at locks, waits and disk accesses. A thread that holds a lock is not
+preempted, so a killed node never holds the lock of a static variable. Files are in memory, not on tmpfs,
+because that gives unsynced writes, stale copies and a fixed directory order. Each seed is a forked process.
+
+A seed simulates about 50 s and costs 0.35 to 0.45 CPU seconds; the aim was 0.2. The profile is flat:
+allocation 18%, JSON 16%, libcurl 9%, the simulation's own functions 9%. Seed 0 had the same trace hash on two machines.
+
+## Bugs found
+
+| Bug | Fix |
+|---|---|
+| A late etcd put replaced a newer replica report, so the cluster stayed degraded | Conditional writes, also of node records |
+| A restored backup revived an ingest attempt that had committed later; its expiry deleted acknowledged shards | A restore drops open attempts |
+| After a restore with an older map, files on nodes that the map did not name were never found | Repair asks all live nodes last |
+| A commit whose metadata blob no holder had excluded nodes without end: 262 placement epochs in 100 s | The blob is searched, or else reported as `data_loss` |
+| Witnesses confirmed a write to a rolled-back etcd without storing it | See catalog-freshness.md |
+| A commit whose jobs kept failing, and a resumed query that got 503 with `Retry-After`, never timed out | Neither resets the client's timeout |
+
+## Wrong guesses
+
+- libstdc++ skips the notification of a `std::stop_callback` while `__libc_single_threaded` is set, which
+  deadlocked every shutdown.
+- The first in-memory etcd put events into a watch's first response, which etcd never does. The stale
+  caches that followed were first blamed on a race in the watch, which was fixed but never observed.
+- `fstat` of an open file blocked with its disk, and so under the shard cache's lock. A local file system does
+  not do that, and the product calls it there only on those.
+- The bug of an unnoticed emptied disk was found in 0 of 314 seeds, because reads and the short scrub interval
+  repaired the files. With a disk emptied after the clients have stopped, it is found in 3 of 60. The others
+  are found in 64 of 313 (late writes), about 36 of 147 (collection of unknown files) and 2 of 312 (one witness).
+- After a rollback, restoring the highest revision lost writes, and so did always restoring the refusing nodes'
+  copy, or that of the majority. The manual now has the rule that the simulation follows.
+- All draws come from one generator, so any change of the code changes what a seed does. A seed that passes
+  after a fix proves nothing; only the rate over many seeds does.

@@ -1,0 +1,69 @@
+"""Runs the deterministic simulation of whole clusters in tests/cluster_simulation."""
+
+import collections
+import json
+import subprocess
+
+import pytest
+
+from harness.cluster import NEARCUT_BINARY
+
+SIMULATION_BINARY = NEARCUT_BINARY.with_name("simulate_cluster")
+SEED_COUNT = 200
+MAX_MUTATION_SEED_COUNT = 2000
+
+pytestmark = pytest.mark.skipif(
+    NEARCUT_BINARY.parent.parent.name in ("asan", "tsan"),
+    reason="the simulation and the sanitizers replace the same library functions",
+)
+
+
+def run_seeds(*arguments):
+    process = subprocess.run(
+        [SIMULATION_BINARY, *map(str, arguments)], capture_output=True, check=False
+    )
+    assert process.returncode in (0, 1), process.stderr
+    return [json.loads(line) for line in process.stdout.splitlines()]
+
+
+@pytest.fixture(scope="module")
+def reports():
+    return run_seeds(0, SEED_COUNT)
+
+
+def test_seeds_have_no_violation(reports):
+    assert [report["seed"] for report in reports] == list(range(SEED_COUNT))
+    assert {report["seed"]: report["message"] for report in reports if "violation" in report} == {}
+
+
+def test_seeds_exercise_the_operations_and_faults(reports):
+    event_counts = collections.Counter()
+    for report in reports:
+        event_counts.update(report.get("event_counts", {}))
+    operations = ["replace", "append", "delete", "restore", "rotate token", "remove user", "query"]
+    faults = ["repeated request", "power loss", "disk blocked", "disk emptied", "etcd rollback"]
+
+    assert {f"{name}: ok" for name in operations} <= event_counts.keys()
+    assert {f"fault: {name}" for name in faults} <= event_counts.keys()
+    assert {"queued query", "resumed query", "catalog restore"} <= event_counts.keys()
+
+
+def test_seed_replays_exactly_in_another_process(reports):
+    assert run_seeds(5, 5, "--verbose") == reports[5:10]
+    assert len({report["trace_hash"] for report in reports[5:10]}) == 5
+
+
+@pytest.mark.parametrize(
+    ("mutation", "expected_violation"),
+    [
+        ("ignore_write_token", "stale read"),
+        ("collect_unknown_files", "lost write"),
+        ("ignore_emptied_disk", "falsely healthy"),
+        ("trust_one_witness", "stale read"),
+    ],
+)
+def test_simulation_finds_injected_bug(mutation, expected_violation):
+    assert any(
+        run_seeds(seed, mutation)[0].get("violation") == expected_violation
+        for seed in range(MAX_MUTATION_SEED_COUNT)
+    )
