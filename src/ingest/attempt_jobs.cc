@@ -57,6 +57,8 @@ Result<std::int64_t> AttemptJobs::run_job(const Runner& runner, Job& job) {
   job.has_read_records = true;
   NEARCUT_RETURN_IF_ERROR(attempt);
   if (attempt->snapshot->placement->epoch != request.placement_epoch()) {
+    // If etcd was rolled back, the gateway never learns of this node's map and must stop polling.
+    NEARCUT_RETURN_IF_ERROR(catalog_.read_snapshot());
     return make_error(ErrorCode::cancelled, "placement_epoch={} is outdated",
                       request.placement_epoch());
   }
