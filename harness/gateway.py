@@ -10,7 +10,14 @@ from urllib.parse import urlsplit
 from harness.cluster import Cluster, JsonObject
 
 FRAME_HEADER = struct.Struct("<4sIII")
-FRAME_TYPES = {1: "description", 2: "progress", 3: "buffer", 4: "manifest", 5: "failure"}
+FRAME_TYPES = {
+    1: "description",
+    2: "progress",
+    3: "buffer",
+    4: "manifest",
+    5: "failure",
+    6: "compressed_buffer",
+}
 
 
 class ResultStream:

@@ -18,6 +18,7 @@ from harness.cluster import Cluster, JsonObject
 from harness.gateway import FRAME_HEADER, FRAME_TYPES
 
 HEARTBEAT_SECONDS = 0.05
+FORWARDED_HEADERS = ("Authorization", "Nearcut-Result-Compression")
 # With an autotuned buffer, the gateway could finish a job whose stream the proxy holds.
 RECEIVE_BUFFER_BYTES = 128 * 1024
 
@@ -67,7 +68,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
             self.wfile.write(response.read())
 
     def forward_request(self, body: bytes | None) -> Any:
-        headers = {"Authorization": self.headers["Authorization"]}
+        headers = {name: self.headers[name] for name in FORWARDED_HEADERS if name in self.headers}
         request = urllib.request.Request(
             self.server.gateway_url + self.path, body, headers, method=self.command
         )
@@ -86,7 +87,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
         while header := response.read(FRAME_HEADER.size):
             _, frame_type, payload_bytes, _ = FRAME_HEADER.unpack(header)
             frame = header + response.read(payload_bytes)
-            buffer_count -= FRAME_TYPES[frame_type] == "buffer"
+            buffer_count -= FRAME_TYPES[frame_type] in ("buffer", "compressed_buffer")
             if buffer_count < 0:
                 self.server.fault_injected.set()
                 return self.replace_frame(frame, fault)

@@ -48,6 +48,17 @@ def is_loopback_host(host: str) -> bool:
         return host == "localhost"
 
 
+def make_compression_headers() -> dict[str, str]:
+    """Returns the request headers with which a gateway may compress a result stream."""
+    mode = os.environ.get("NEARCUT_RESULT_COMPRESSION", "").strip().lower() or "auto"
+    if mode not in ("auto", "always", "never"):
+        raise ConfigurationError(
+            f"NEARCUT_RESULT_COMPRESSION='{mode}' must be auto, always or never"
+        )
+    offer = "zstd; always" if mode == "always" else "zstd"
+    return {} if mode == "never" else {"Nearcut-Result-Compression": offer}
+
+
 def load_config(path: PathLike | None) -> ClientConfig:
     """Reads `path`, or else the file that NEARCUT_CONFIG names."""
     path = path or os.environ.get("NEARCUT_CONFIG")

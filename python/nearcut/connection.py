@@ -14,7 +14,7 @@ from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
 from typing import Any
 from urllib.parse import urlsplit
 
-from nearcut.config import ClientConfig
+from nearcut.config import ClientConfig, make_compression_headers
 from nearcut.errors import ConfigurationError, parse_server_error
 from nearcut.reconnect import REQUEST_ERRORS, Attempt, ReconnectPolicy
 
@@ -119,6 +119,7 @@ class Connection:
         headers = {
             "Authorization": f"Bearer {self.config.token}",
             "Content-Type": "application/json",
+            **make_compression_headers(),
         }
         payload = None if body is None else json.dumps(body, separators=(",", ":")).encode()
         is_reused = http_connection.sock is not None

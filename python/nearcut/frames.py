@@ -3,12 +3,18 @@
 import enum
 import io
 import math
+import os
 import struct
+from collections import deque
+from collections.abc import Generator
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import google_crc32c
 import numpy as np
 
+from nearcut.compressed_buffer import decompress_buffer
 from nearcut.cursor import Cursor
 from nearcut.description import ResultDescription
 from nearcut.errors import DataLossError
@@ -18,6 +24,8 @@ FRAME_HEADER = struct.Struct("<4sIII")
 BUFFER_HEADER = struct.Struct("<4q56s56s")
 REGION = struct.Struct("<7q")
 MAX_PAYLOAD_BYTES = 2**30
+MAX_DECOMPRESSION_THREAD_COUNT = 8
+MAX_PENDING_FRAME_COUNT = 24
 
 
 class FrameType(enum.IntEnum):
@@ -26,6 +34,15 @@ class FrameType(enum.IntEnum):
     BUFFER = 3
     MANIFEST = 4
     ERROR = 5
+    COMPRESSED_BUFFER = 6
+
+
+class Frame(NamedTuple):
+    type: int
+    payload: np.ndarray
+    checksum: int
+    # The size of the payload as it was sent.
+    transferred_bytes: int
 
 
 @dataclass(frozen=True, eq=False)
@@ -57,8 +74,7 @@ def read_exactly(source: io.BufferedIOBase, byte_count: int) -> np.ndarray:
     return payload
 
 
-def read_frame(source: io.BufferedIOBase) -> tuple[int, np.ndarray, int]:
-    """Returns the type, the payload and the checksum of the next frame."""
+def read_frame(source: io.BufferedIOBase) -> Frame:
     header = read_exactly(source, FRAME_HEADER.size).tobytes()
     magic, frame_type, payload_bytes, checksum = FRAME_HEADER.unpack(header)
     if magic != FRAME_MAGIC or not 0 < payload_bytes <= MAX_PAYLOAD_BYTES:
@@ -66,9 +82,41 @@ def read_frame(source: io.BufferedIOBase) -> tuple[int, np.ndarray, int]:
             f"the response is corrupt or not a result stream of version 1: {header=}"
         )
     payload = read_exactly(source, payload_bytes)
-    if (actual := google_crc32c.value(payload)) != checksum:
-        raise DataLossError(f"result frame has checksum={actual:08x}; expected {checksum:08x}")
-    return frame_type, payload, checksum
+    return verify_checksum(Frame(frame_type, payload, checksum, payload_bytes))
+
+
+def verify_checksum(frame: Frame) -> Frame:
+    if (actual := google_crc32c.value(frame.payload)) != frame.checksum:
+        raise DataLossError(
+            f"result frame has checksum={actual:08x}; expected {frame.checksum:08x}"
+        )
+    return frame
+
+
+def decompress_frame(frame: Frame) -> Frame:
+    payload, checksum = decompress_buffer(frame.payload)
+    return verify_checksum(Frame(FrameType.BUFFER, payload, checksum, frame.transferred_bytes))
+
+
+def read_frames(source: io.BufferedIOBase) -> Generator[Frame, None, None]:
+    """Yields the frames in order. Other threads turn compressed buffers into plain ones."""
+    pending: deque[Future[Frame]] = deque()
+    thread_count = min(MAX_DECOMPRESSION_THREAD_COUNT, os.cpu_count() or 1)
+    with ThreadPoolExecutor(thread_count, "nearcut-decompress") as executor:
+        while True:
+            try:
+                frame = read_frame(source)
+            except Exception:
+                yield from (future.result() for future in pending)
+                raise
+            is_compressed = frame.type == FrameType.COMPRESSED_BUFFER
+            if is_compressed:
+                pending.append(executor.submit(decompress_frame, frame))
+            max_pending_count = MAX_PENDING_FRAME_COUNT if is_compressed else 0
+            while pending and (len(pending) > max_pending_count or pending[0].done()):
+                yield pending.popleft().result()
+            if not is_compressed:
+                yield frame
 
 
 def parse_region(encoded_region: bytes) -> tuple[range, ...]:

@@ -7,7 +7,6 @@ import struct
 import time
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
-from http.client import HTTPResponse
 from typing import Self
 
 import numpy as np
@@ -16,7 +15,7 @@ from nearcut.connection import JSON_STALL_TIMEOUT_SECONDS, Connection
 from nearcut.cursor import Cursor
 from nearcut.description import ResultDescription
 from nearcut.errors import DataLossError, JsonObject, QueryCancelledError, parse_server_error
-from nearcut.frames import FrameType, ResultBuffer, decode_buffer, read_frame
+from nearcut.frames import Frame, FrameType, ResultBuffer, decode_buffer, read_frames
 from nearcut.reconnect import REQUEST_ERRORS, Attempt, ReconnectPolicy
 
 # The final statistics include the work of failed attempts for these counters.
@@ -50,6 +49,7 @@ class QueryRun:
         self.cursor = cursor
         # The last progress frame of each attempt.
         self._progress_frames: list[JsonObject] = []
+        self._transferred_bytes = 0
 
     def receive_frames(self) -> Generator[ResultBuffer | None, None, None]:
         """Yields once for each frame: its buffer, or None."""
@@ -93,17 +93,20 @@ class QueryRun:
         cursor = self.cursor.to_json() if self.cursor else None
         request = {"query": self._query, "job_id": self.job_id, "cursor": cursor}
         self._progress_frames.append({})
-        with self._connection.open_response(
-            gateway_index, "POST", "/v1/query", request, timeout_seconds
-        ) as response:
+        with (
+            self._connection.open_response(
+                gateway_index, "POST", "/v1/query", request, timeout_seconds
+            ) as response,
+            contextlib.closing(read_frames(response)) as frames,
+        ):
             while self.statistics is None:
-                buffer = self._receive_frame(response, attempt)
+                buffer = self._accept_frame(next(frames), attempt)
                 attempt.streaming_seconds = time.monotonic() - attempt.start_time
                 yield buffer
             response.read()
 
-    def _receive_frame(self, response: HTTPResponse, attempt: Attempt) -> ResultBuffer | None:
-        frame_type, payload, checksum = read_frame(response)
+    def _accept_frame(self, frame: Frame, attempt: Attempt) -> ResultBuffer | None:
+        frame_type, payload, checksum, transferred_bytes = frame
         if frame_type == FrameType.ERROR:
             raise parse_server_error(payload.tobytes())
         try:
@@ -117,6 +120,7 @@ class QueryRun:
             ) from error
         self.cursor = buffer.next_cursor
         attempt.buffer_count += 1
+        self._transferred_bytes += transferred_bytes
         return buffer
 
     def _accept_message(self, frame_type: int, payload: np.ndarray, attempt: Attempt) -> None:
@@ -149,6 +153,7 @@ class QueryRun:
             statistics[key] = sum(item.get(key, 0) for item in (statistics, *failed_attempts))
         return statistics | {
             "result_bytes": cursor.result_bytes,
+            "transferred_bytes": self._transferred_bytes,
             "reconnect_count": len(failed_attempts),
         }
 

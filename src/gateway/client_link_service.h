@@ -6,6 +6,8 @@
 #include <set>
 #include <string>
 
+#include "formats/result/compression_offer.h"
+#include "gateway/link_bottlenecks.h"
 #include "schedule/client_link_allocator.h"
 #include "service/context.h"
 
@@ -25,12 +27,18 @@ class ClientLinkService {
   /// limited them.
   [[nodiscard]] std::optional<double> find_measured_rate(const std::string& user_name) const;
 
+  /// Returns the compression that the user's results need at this moment.
+  [[nodiscard]] ResultCompression select_compression(const std::string& user_name,
+                                                     CompressionOffer offer,
+                                                     bool is_client_local) const;
+
  private:
   struct TrafficSample {
     TrafficByUser users;
     /// The users with a connection that was transferring for the whole interval. The rate of the
     /// others is that of their queries, however congested the link is during each burst.
     std::set<std::string> continuous_user_names;
+    std::set<std::string> link_limited_user_names;
   };
 
   void handle_tick();
@@ -47,6 +55,7 @@ class ClientLinkService {
 
   mutable std::mutex mutex_;
   std::map<std::string, double> measured_rates_by_user_;
+  LinkBottlenecks bottlenecks_;
   Timer timer_;
 };
 

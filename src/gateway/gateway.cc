@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "formats/result/compressed_buffer.h"
 #include "formats/result/output_attributes.h"
 #include "gateway/query_reports.h"
 #include "gateway/request_planner.h"
@@ -233,6 +234,11 @@ class QueryRun {
                                                       : std::optional<std::int64_t>(0);
       };
     }
+    if (const auto offer = sink_.find_compression_offer()) {
+      request.select_compression =
+          std::bind_front(&ClientLinkService::select_compression, &gateway_.client_links,
+                          user_.name, *offer, exchange_.is_client_local());
+    }
     coordinator_id_ = request.coordinator_id;
     placement_check_.emplace(gateway_.context.catalog);
     gateway_.scheduler.start_job(std::move(request), channel_);
@@ -248,7 +254,7 @@ class QueryRun {
       }
       Block& frame = std::get<Block>(event);
       NEARCUT_RETURN_IF_ERROR(sink_.accept_frame(frame.get_bytes()));
-      result_bytes_ += frame.size() - sizeof(ResultBufferHeader);
+      result_bytes_ += get_frame_value_bytes(frame.get_bytes());
       gateway_.delivered_bytes += frame.size();
       frame = {};
       gateway_.scheduler.release_result_frame(coordinator_id_);

@@ -31,6 +31,10 @@ class ResultSink {
   /// Receives all frames (stream/result_buffer.h) of each result segment that the cursor does not
   /// list as complete, in order within the segment.
   [[nodiscard]] virtual Status accept_frame(ByteSpan frame) = 0;
+  /// With an offer, any frame may be compressed (formats/result/compressed_buffer.h).
+  [[nodiscard]] virtual std::optional<CompressionOffer> find_compression_offer() const {
+    return std::nullopt;
+  }
 };
 
 /// The parts of a compute node that its queries share. Thread-safe.

@@ -35,6 +35,9 @@ class StreamSink final : public ResultSink {
     return encoder_.write_progress(progress);
   }
   Status accept_frame(ByteSpan frame) override { return encoder_.write_buffer(frame); }
+  [[nodiscard]] std::optional<CompressionOffer> find_compression_offer() const override {
+    return parse_compression_offer(exchange_.find_header(kResultCompressionHeader).value_or(""));
+  }
 
   [[nodiscard]] bool has_started() const { return has_started_; }
 

@@ -85,6 +85,9 @@ class HttpExchange {
   /// Returns false once the client has disconnected or the server is stopping. Never blocks.
   [[nodiscard]] virtual bool is_client_connected() const = 0;
 
+  /// Returns true if the client runs on the server's host.
+  [[nodiscard]] virtual bool is_client_local() const = 0;
+
   /// Returns the time since the kernel last received data on the connection.
   [[nodiscard]] virtual std::chrono::milliseconds get_idle_time() const = 0;
 

@@ -63,6 +63,7 @@ class HttpSession final : public HttpExchange {
                       std::optional<std::uint64_t> content_length) override;
   Status write_stream(std::initializer_list<ByteSpan> parts) override;
   bool is_client_connected() const override;
+  bool is_client_local() const override { return socket_.is_peer_local(); }
   std::chrono::milliseconds get_idle_time() const override;
 
  private:

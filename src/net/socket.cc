@@ -44,6 +44,19 @@ Result<Transfer> convert_system_result(ssize_t result, std::size_t requested_byt
   return Transfer{byte_count, byte_count < requested_bytes ? poll_event : 0};
 }
 
+/// `get_name` is getsockname() or getpeername().
+Address read_socket_address(int descriptor, int (*get_name)(int, sockaddr*, socklen_t*)) {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof(storage);
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  get_name(descriptor, address, &size);
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  ::getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
+                NI_NUMERICHOST | NI_NUMERICSERV);
+  return {host.data(), static_cast<std::uint16_t>(std::atoi(port.data()))};
+}
+
 }  // namespace
 
 void consume_bytes(std::span<ByteSpan>& parts, std::size_t byte_count) {
@@ -199,15 +212,12 @@ void Socket::set_option(int level, int name, int value) const {
 }
 
 Address Socket::get_local_address() const {
-  sockaddr_storage storage{};
-  socklen_t size = sizeof(storage);
-  auto* address = reinterpret_cast<sockaddr*>(&storage);
-  ::getsockname(descriptor_, address, &size);
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  ::getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
-                NI_NUMERICHOST | NI_NUMERICSERV);
-  return {host.data(), static_cast<std::uint16_t>(std::atoi(port.data()))};
+  return read_socket_address(descriptor_, ::getsockname);
+}
+
+bool Socket::is_peer_local() const {
+  const std::string host = read_socket_address(descriptor_, ::getpeername).host;
+  return is_loopback_host(host) || host == get_local_address().host;
 }
 
 }  // namespace nearcut

@@ -59,6 +59,8 @@ class Socket {
 
   void set_option(int level, int name, int value) const;
   [[nodiscard]] Address get_local_address() const;
+  /// Returns true if both ends of the connection are on this host.
+  [[nodiscard]] bool is_peer_local() const;
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
  private:

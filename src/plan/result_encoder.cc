@@ -8,6 +8,7 @@
 
 #include "filters/common/column_kernels.h"
 #include "plan/work_regions.h"
+#include "stream/result_compression.h"
 
 namespace nearcut {
 namespace {
@@ -104,12 +105,14 @@ ResultEncoder::ResultEncoder(const QueryPlan& plan, std::int64_t segment_id,
 
 std::size_t ResultEncoder::get_memory_bytes(const QueryPlan& plan, const Region& result_region) {
   std::size_t memory_bytes = 0;
+  std::int64_t max_cell_count = 0;
   for (const StreamVariable& variable : plan.result_schema.variables) {
     const FrameShape shape = get_frame_shape(plan.result_schema, variable, result_region);
-    memory_bytes += get_block_capacity(
-        get_frame_bytes(variable, shape.step_count * shape.row_count * result_region.lon.size()));
+    const std::int64_t cell_count = shape.step_count * shape.row_count * result_region.lon.size();
+    memory_bytes += get_block_capacity(get_frame_bytes(variable, cell_count));
+    max_cell_count = std::max(max_cell_count, cell_count);
   }
-  return memory_bytes;
+  return memory_bytes + get_compressor_memory_bytes(max_cell_count);
 }
 
 Status ResultEncoder::write_buffer(const Buffer& buffer) {

@@ -15,6 +15,7 @@ class ResultEncoder : public BufferSink {
  public:
   ResultEncoder(const QueryPlan& plan, std::int64_t segment_id, FrameWriter write_frame);
 
+  /// Includes the compressor that `write_frame` may use.
   [[nodiscard]] static std::size_t get_memory_bytes(const QueryPlan& plan,
                                                     const Region& result_region);
 

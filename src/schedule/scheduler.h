@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -15,6 +16,7 @@
 #include "schedule/job_description.h"
 #include "schedule/link_estimator.h"
 #include "stream/block_pool.h"
+#include "stream/result_compression.h"
 
 namespace nearcut {
 
@@ -88,6 +90,9 @@ struct JobRequest {
   /// The client's cursor: returns the first sequence number of a result segment that the client
   /// lacks, or nothing if it has the whole segment. If empty, the client has no frame.
   std::function<std::optional<std::int64_t>(std::int64_t segment_id)> find_first_missing_frame;
+  /// Returns the compression that the client's link needs at this moment. If empty, the client
+  /// accepts only uncompressed frames. Must not block.
+  std::function<ResultCompression()> select_compression;
 };
 
 struct WorkRequest {
@@ -99,6 +104,9 @@ struct WorkRequest {
   /// If true, only find the unreadable input of `work.task`: read all of it, continue after
   /// errors, write no frame, and succeed with WorkOutcome::unreadable_segment_ids.
   bool is_probe = false;
+  /// The compression of the next result frame, or null for none. A frame may be compressed only
+  /// with a permit to write it, which covers the compressor's second block.
+  std::shared_ptr<const std::atomic<ResultCompression>> compression;
 };
 
 struct WorkOutcome {
@@ -115,6 +123,8 @@ struct WorkOutcome {
   std::uint64_t cpu_nanoseconds = 0;
   /// Input segments of which no replica could be read.
   std::vector<std::int64_t> unreadable_segment_ids;
+  /// The part of WorkStatistics::output_bytes that compression removed.
+  std::uint64_t saved_output_bytes = 0;
 };
 
 struct MergeRequest {

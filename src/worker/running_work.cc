@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "filters/sandbox/process.h"
+#include "formats/result/compressed_buffer.h"
 #include "worker/exceptions.h"
 #include "worker/input_probe.h"
 #include "worker/unpinned_job.h"
@@ -13,6 +14,15 @@ namespace {
 
 /// The CPU time between two sleeps of a throttled thread, which cost CPU time themselves.
 constexpr std::chrono::microseconds kThrottleInterval{500};
+
+/// The arguments must outlive the result.
+std::function<Block(Block)> create_frame_compressor(
+    const Schema& schema, const std::atomic<ResultCompression>& compression) {
+  return [&, compressor = FrameCompressor()](Block frame) mutable {
+    const std::int64_t index = parse_result_buffer(frame.get_bytes())->header.variable_index;
+    return compressor.compress_frame(std::move(frame), schema.variables[index], compression);
+  };
+}
 
 }  // namespace
 
@@ -34,13 +44,18 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
     if (request.is_probe) {
       return probe_task_input(plan, request.work.task, *this);
     }
+    if (request.compression) {
+      compress_frame_ = create_frame_compressor(plan.result_schema, *request.compression);
+    }
     NEARCUT_ASSIGN_OR_RETURN(statistics, run_work(plan, request.work, *this));
     throttle_cpu(/*min_cpu_time=*/{});
     return {};
   });
+  compress_frame_ = nullptr;
   const auto cpu_time = get_cpu_time() + throttled_time_;
   WorkOutcome outcome{.statistics = status.map([&] { return std::move(statistics); }),
-                      .cpu_nanoseconds = static_cast<std::uint64_t>(cpu_time.count())};
+                      .cpu_nanoseconds = static_cast<std::uint64_t>(cpu_time.count()),
+                      .saved_output_bytes = saved_output_bytes_};
   for (std::int64_t index = 0; index < std::ssize(plan.sources); ++index) {
     const ReadContext& context = read_contexts_[&plan.sources[index].scan];
     outcome.read_bytes += context.statistics.read_bytes;
@@ -123,6 +138,11 @@ Status RunningWork::write_frame(Block frame) {
   {
     const std::scoped_lock lock(mutex_);
     --output_permit_count_;
+  }
+  if (compress_frame_) {
+    const std::size_t frame_bytes = frame.size();
+    frame = compress_frame_(std::move(frame));
+    saved_output_bytes_ += frame_bytes - frame.size();
   }
   resources_.scheduler.post_input(
       [work_id = work_id_, frame = std::move(frame)](Scheduler& scheduler) mutable {

@@ -62,6 +62,9 @@ class RunningWork final : private WorkEnvironment {
   CpuPermit* scan_permit_ = nullptr;
   std::atomic<bool> is_cancelled_ = false;
   std::map<const ScanRequest*, ReadContext> read_contexts_;
+  /// Is set while work runs whose result frames may be compressed.
+  std::function<Block(Block)> compress_frame_;
+  std::uint64_t saved_output_bytes_ = 0;
   std::chrono::nanoseconds start_cpu_time_{};
   std::chrono::nanoseconds throttled_time_{};
 

@@ -1,21 +1,53 @@
 #include "client/query/background_writer.h"
 
+#include <future>
+
+#include "base/processors.h"
+
 namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxPendingBufferCount = 24;
+constexpr std::size_t kMaxDecompressionThreadCount = 4;
 constexpr std::chrono::milliseconds kCheckpointInterval{250};
 
 }  // namespace
 
+BackgroundWriter::BackgroundWriter(std::unique_ptr<ResultWriter> writer)
+    : writer_(std::move(writer)),
+      decompression_threads_("decompress", std::min<std::size_t>(count_usable_processors(),
+                                                                 kMaxDecompressionThreadCount)) {}
+
 Status BackgroundWriter::write_buffer(const ResultBufferView& buffer, Block frame) {
-  std::unique_lock lock(mutex_);
-  operation_ended_.wait(lock, [&] { return pending_buffer_count_ < kMaxPendingBufferCount; });
-  ++pending_buffer_count_;
-  has_uncovered_buffers_ = true;
+  NEARCUT_RETURN_IF_ERROR(add_pending_buffer());
   write_thread_.post([this, buffer, frame = std::move(frame)] {
     run_operation([&] { return writer_->write_buffer(buffer); }, pending_buffer_count_);
   });
+  return {};
+}
+
+Status BackgroundWriter::write_compressed_buffer(const CompressedBufferView& buffer, Block frame) {
+  NEARCUT_RETURN_IF_ERROR(add_pending_buffer());
+  std::packaged_task decompress([buffer, offset = get_file_offset({buffer.header.buffer})] {
+    return decompress_buffer(buffer, offset);
+  });
+  write_thread_.post([this, future = decompress.get_future()]() mutable {
+    const Result<OwnedResultBuffer> output = future.get();
+    const auto write = [this](const auto& owned) { return writer_->write_buffer(owned.view); };
+    run_operation([&] { return output.and_then(write); }, pending_buffer_count_);
+  });
+  decompression_threads_.post(
+      [task = std::move(decompress), frame = std::move(frame)]() mutable { task(); });
+  return {};
+}
+
+Status BackgroundWriter::add_pending_buffer() {
+  std::unique_lock lock(mutex_);
+  operation_ended_.wait(lock, [&] { return pending_buffer_count_ < kMaxPendingBufferCount; });
+  if (status_) {
+    ++pending_buffer_count_;
+    has_uncovered_buffers_ = true;
+  }
   return status_;
 }
 

@@ -8,17 +8,19 @@
 
 #include "base/thread.h"
 #include "formats/output/result_writer.h"
+#include "formats/result/compressed_buffer.h"
 
 namespace nearcut {
 
-/// Runs a ResultWriter so that receiving, writing and syncing overlap. After an error it writes
-/// nothing more, and every method returns that error. For use by one thread.
+/// Runs a ResultWriter so that receiving, decompressing, writing and syncing overlap. After an
+/// error it writes nothing more, and every method returns that error. For use by one thread.
 class BackgroundWriter {
  public:
-  explicit BackgroundWriter(std::unique_ptr<ResultWriter> writer) : writer_(std::move(writer)) {}
+  explicit BackgroundWriter(std::unique_ptr<ResultWriter> writer);
 
   /// Queues `buffer`, which points into `frame`. Blocks while the queue is full.
   [[nodiscard]] Status write_buffer(const ResultBufferView& buffer, Block frame);
+  [[nodiscard]] Status write_compressed_buffer(const CompressedBufferView& buffer, Block frame);
 
   [[nodiscard]] std::uint64_t get_file_offset(const ResultBufferView& buffer) const {
     return writer_->get_file_offset(buffer);
@@ -39,6 +41,8 @@ class BackgroundWriter {
  private:
   using Clock = std::chrono::steady_clock;
 
+  /// Blocks while the queue is full, then counts one more buffer in it.
+  [[nodiscard]] Status add_pending_buffer();
   /// Runs `operation` unless there has been an error, then decrements `pending_count`.
   void run_operation(const std::function<Status()>& operation, std::size_t& pending_count);
 
@@ -52,6 +56,8 @@ class BackgroundWriter {
   std::size_t pending_checkpoint_count_ = 0;
   Clock::time_point checkpoint_time_ = Clock::now();
 
+  /// Outlives `write_thread_`, which waits for its results.
+  ThreadPool decompression_threads_;
   ThreadPool sync_thread_{"output-sync", 1};
   ThreadPool write_thread_{"output-write", 1};
 };

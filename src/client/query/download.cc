@@ -96,6 +96,12 @@ class Download final : private ResultConsumer {
     return {};
   }
 
+  Status accept_compressed_buffer(const CompressedBufferView& buffer, Block frame) override {
+    NEARCUT_RETURN_IF_ERROR(writer_->write_compressed_buffer(buffer, std::move(frame)));
+    finish_frame();
+    return {};
+  }
+
   void finish_frame() {
     progress_.received_bytes = request_.cursor ? request_.cursor->result_bytes : 0;
     options_.report_progress(progress_);

@@ -1,12 +1,15 @@
 #include "client/query/query_stream.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
 
 #include "base/hash.h"
+#include "base/text.h"
 #include "client/query/reconnect_policy.h"
+#include "formats/result/compression_offer.h"
 
 namespace nearcut {
 namespace {
@@ -67,6 +70,9 @@ class QueryAttempt final : private ResultConsumer {
   }
 
   [[nodiscard]] const QueryProgress& get_last_progress() const { return last_progress_; }
+  [[nodiscard]] std::uint64_t get_transferred_bytes() const {
+    return decoder_.get_transferred_bytes();
+  }
 
  private:
   Status accept_description(const ResultDescription& description) override {
@@ -88,6 +94,11 @@ class QueryAttempt final : private ResultConsumer {
   Status accept_buffer(const ResultBufferView& buffer, Block frame) override {
     outcome_.has_delivered_buffers = true;
     return record_consumer_status(consumer_.accept_buffer(buffer, std::move(frame)));
+  }
+
+  Status accept_compressed_buffer(const CompressedBufferView& buffer, Block frame) override {
+    outcome_.has_delivered_buffers = true;
+    return record_consumer_status(consumer_.accept_compressed_buffer(buffer, std::move(frame)));
   }
 
   [[nodiscard]] bool is_moving() const { return may_move_ && last_progress_.should_move; }
@@ -133,6 +144,20 @@ class QueryAttempt final : private ResultConsumer {
   bool is_retryable_ = false;
 };
 
+Result<HttpHeaders> make_compression_headers() {
+  const char* variable = std::getenv("NEARCUT_RESULT_COMPRESSION");
+  const std::string mode = to_lower_case(trim_whitespace(variable != nullptr ? variable : ""));
+  if (mode == "never") {
+    return HttpHeaders();
+  }
+  if (!mode.empty() && mode != "auto" && mode != "always") {
+    return make_error(ErrorCode::invalid_argument,
+                      "NEARCUT_RESULT_COMPRESSION='{}' must be auto, always or never", mode);
+  }
+  return HttpHeaders{
+      {std::string(kResultCompressionHeader), mode == "always" ? "zstd; always" : "zstd"}};
+}
+
 void add_to_counter(Json& statistics, const char* key, std::uint64_t amount) {
   Json& counter = statistics[key];
   counter = (counter.is_number_unsigned() ? counter.get<std::uint64_t>() : 0) + amount;
@@ -150,20 +175,25 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
   const std::uint64_t resumed_bytes = request.cursor ? request.cursor->result_bytes : 0;
   ReconnectPolicy policy(endpoints.size());
   QueryProgress failed_work;
+  std::uint64_t transferred_bytes = 0;
+  NEARCUT_ASSIGN_OR_RETURN(const HttpHeaders headers, make_compression_headers());
   for (std::size_t attempt_index = 0; !is_interrupted(); ++attempt_index) {
     QueryAttempt attempt(request, consumer,
                          /*may_move=*/endpoints.size() > 1 && attempt_index < kMaxMoveCount);
     const Result<ResultManifest> manifest = attempt.send_request(
         connection, {.url = endpoints[attempt_index % endpoints.size()] + "/v1/query",
+                     .headers = headers,
                      .connect_timeout = policy.get_stall_timeout(),
                      .stall_timeout = policy.get_stall_timeout(),
                      .is_cancelled = is_interrupted});
+    transferred_bytes += attempt.get_transferred_bytes();
     if (manifest) {
       NEARCUT_ASSIGN_OR_RETURN(Json statistics,
                                parse_json(manifest->statistics_text, "the statistics"));
       add_to_counter(statistics, "read_bytes", failed_work.read_bytes);
       add_to_counter(statistics, "network_bytes", failed_work.network_bytes);
       statistics["result_bytes"] = request.cursor->result_bytes;
+      statistics["transferred_bytes"] = transferred_bytes;
       statistics["resumed_bytes"] = resumed_bytes;
       statistics["reconnect_count"] = attempt_index;
       return statistics;

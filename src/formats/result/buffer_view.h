@@ -20,5 +20,8 @@ struct ResultBufferView {
 /// for each cell of its region.
 [[nodiscard]] Status check_result_buffer(const ResultBufferView& buffer,
                                          const ResultDescription& description);
+/// The same for a buffer whose `value_bytes` are still compressed.
+[[nodiscard]] Status check_result_header(const ResultBufferHeader& header, std::size_t value_bytes,
+                                         const ResultDescription& description);
 
 }  // namespace nearcut

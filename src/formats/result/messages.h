@@ -37,7 +37,14 @@ struct QueryRequest {
 [[nodiscard]] Result<QueryRequest> parse_query_request(std::string_view text);
 [[nodiscard]] Result<QueryRequest> convert_query_request(const Json& document);
 
-enum class ResultFrameType : std::uint32_t { description = 1, progress, buffer, manifest, failure };
+enum class ResultFrameType : std::uint32_t {
+  description = 1,
+  progress,
+  buffer,
+  manifest,
+  failure,
+  compressed_buffer
+};
 
 /// The last character is the version of the format.
 inline constexpr std::array<char, 4> kResultFrameMagic = {'N', 'C', 'R', '1'};

@@ -15,6 +15,12 @@ constexpr std::size_t kMaxPayloadBytes = 16 * kMebibyte;
 
 }  // namespace
 
+Status ResultConsumer::accept_compressed_buffer(const CompressedBufferView& buffer,
+                                                Block /*frame*/) {
+  NEARCUT_ASSIGN_OR_RETURN(OwnedResultBuffer output, decompress_buffer(buffer));
+  return accept_buffer(output.view, std::move(output.memory));
+}
+
 Status ResultStreamDecoder::decode_bytes(ByteSpan bytes) {
   while (!bytes.empty()) {
     if (manifest_ || failure_) {
@@ -93,6 +99,8 @@ Status ResultStreamDecoder::finish_frame() {
           [&](const QueryProgress& progress) { return consumer_.accept_progress(progress); });
     case ResultFrameType::buffer:
       return decode_buffer(std::move(memory));
+    case ResultFrameType::compressed_buffer:
+      return decode_compressed_buffer(std::move(memory));
     case ResultFrameType::manifest:
       return decode_manifest(text);
     case ResultFrameType::failure: {
@@ -118,15 +126,28 @@ Status ResultStreamDecoder::decode_description(ByteSpan payload) {
 }
 
 Status ResultStreamDecoder::decode_buffer(Block memory) {
+  NEARCUT_ASSIGN_OR_RETURN(const ResultBufferView buffer, parse_result_buffer(payload_));
+  NEARCUT_RETURN_IF_ERROR(record_buffer(buffer.header, header_.checksum, buffer.values.size()));
+  return consumer_.accept_buffer(buffer, std::move(memory));
+}
+
+Status ResultStreamDecoder::decode_compressed_buffer(Block memory) {
+  NEARCUT_ASSIGN_OR_RETURN(const CompressedBufferView buffer, parse_compressed_buffer(payload_));
+  const CompressedBufferHeader& header = buffer.header;
+  NEARCUT_RETURN_IF_ERROR(record_buffer(header.buffer, header.checksum, header.get_value_bytes()));
+  return consumer_.accept_compressed_buffer(buffer, std::move(memory));
+}
+
+Status ResultStreamDecoder::record_buffer(const ResultBufferHeader& header, std::uint32_t checksum,
+                                          std::size_t value_bytes) {
   if (!description_) {
     return make_error(ErrorCode::data_loss, "a result buffer precedes the description");
   }
-  NEARCUT_ASSIGN_OR_RETURN(const ResultBufferView buffer, parse_result_buffer(payload_));
-  NEARCUT_RETURN_IF_ERROR(check_result_buffer(buffer, *description_));
-  NEARCUT_RETURN_IF_ERROR(
-      cursor_->add_buffer(buffer.header, header_.checksum, buffer.values.size()));
+  NEARCUT_RETURN_IF_ERROR(check_result_header(header, value_bytes, *description_));
+  NEARCUT_RETURN_IF_ERROR(cursor_->add_buffer(header, checksum, value_bytes));
   ++buffer_count_;
-  return consumer_.accept_buffer(buffer, std::move(memory));
+  transferred_bytes_ += payload_.size();
+  return {};
 }
 
 Status ResultStreamDecoder::decode_manifest(std::string_view payload) {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "formats/result/buffer_view.h"
+#include "formats/result/compressed_buffer.h"
 #include "formats/result/cursor.h"
 #include "formats/result/description.h"
 #include "formats/result/messages.h"
@@ -26,6 +26,10 @@ class ResultConsumer {
   }
   /// `buffer` points into `frame`. The cursor already includes it.
   [[nodiscard]] virtual Status accept_buffer(const ResultBufferView& buffer, Block frame) = 0;
+  /// The same for a compressed buffer. By default, calls decompress_buffer() and accept_buffer().
+  /// After an error, the cursor must not be used.
+  [[nodiscard]] virtual Status accept_compressed_buffer(const CompressedBufferView& buffer,
+                                                        Block frame);
 };
 
 /// Parses and verifies one response, without I/O. Not thread-safe.
@@ -42,6 +46,8 @@ class ResultStreamDecoder {
   /// Is set once the manifest has confirmed that the cursor holds the whole result.
   [[nodiscard]] const std::optional<ResultManifest>& get_manifest() const { return manifest_; }
   [[nodiscard]] const std::optional<QueryFailure>& get_failure() const { return failure_; }
+  /// Returns the payload of the buffer frames so far, as it was sent.
+  [[nodiscard]] std::uint64_t get_transferred_bytes() const { return transferred_bytes_; }
 
  private:
   enum class Phase : std::uint8_t { frame_header, buffer_header, payload };
@@ -54,6 +60,10 @@ class ResultStreamDecoder {
   [[nodiscard]] Status finish_frame();
   [[nodiscard]] Status decode_description(ByteSpan payload);
   [[nodiscard]] Status decode_buffer(Block memory);
+  [[nodiscard]] Status decode_compressed_buffer(Block memory);
+  /// Checks a buffer and advances the cursor. `checksum` is that of the uncompressed frame.
+  [[nodiscard]] Status record_buffer(const ResultBufferHeader& header, std::uint32_t checksum,
+                                     std::size_t value_bytes);
   [[nodiscard]] Status decode_manifest(std::string_view payload);
 
   std::optional<Cursor>& cursor_;
@@ -66,6 +76,7 @@ class ResultStreamDecoder {
   /// The received part of the header or of the payload.
   std::size_t filled_bytes_ = 0;
   std::int64_t buffer_count_ = 0;
+  std::uint64_t transferred_bytes_ = 0;
   std::optional<ResultDescription> description_;
   std::optional<ResultManifest> manifest_;
   std::optional<QueryFailure> failure_;

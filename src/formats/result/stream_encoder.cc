@@ -1,7 +1,7 @@
 #include "formats/result/stream_encoder.h"
 
 #include "base/hash.h"
-#include "formats/result/buffer_view.h"
+#include "formats/result/compressed_buffer.h"
 
 namespace nearcut {
 
@@ -39,21 +39,35 @@ Status ResultStreamEncoder::write_progress(const QueryProgress& progress) {
 }
 
 Status ResultStreamEncoder::write_buffer(ByteSpan frame) {
+  const std::uint32_t checksum = compute_crc32c(frame);
+  if (is_compressed_frame(frame)) {
+    NEARCUT_ASSIGN_OR_RETURN(const CompressedBufferView buffer, parse_compressed_buffer(frame));
+    const CompressedBufferHeader& header = buffer.header;
+    NEARCUT_ASSIGN_OR_RETURN(
+        const bool is_new, record_buffer(header.buffer, header.checksum, header.get_value_bytes()));
+    return is_new ? write_frame(ResultFrameType::compressed_buffer, frame, checksum) : Status();
+  }
   NEARCUT_ASSIGN_OR_RETURN(const ResultBufferView buffer, parse_result_buffer(frame));
-  const ResultBufferHeader& header = buffer.header;
+  NEARCUT_ASSIGN_OR_RETURN(const bool is_new,
+                           record_buffer(buffer.header, checksum, buffer.values.size()));
+  return is_new ? write_frame(ResultFrameType::buffer, frame, checksum) : Status();
+}
+
+Result<bool> ResultStreamEncoder::record_buffer(const ResultBufferHeader& header,
+                                                std::uint32_t checksum, std::size_t value_bytes) {
   if (resumed_prefixes_.contains(header.segment_id)) {
-    return verify_resumed_buffer(header, frame);
+    NEARCUT_RETURN_IF_ERROR(verify_resumed_buffer(header, checksum));
+    return false;
   }
   const auto prefix = cursor_.partial_segments.find(header.segment_id);
   if (prefix == cursor_.partial_segments.end()
           ? cursor_.is_segment_complete(header.segment_id)
           : header.sequence_number < prefix->second.buffer_count) {
-    return {};
+    return false;
   }
-  const std::uint32_t checksum = compute_crc32c(frame);
-  NEARCUT_RETURN_IF_ERROR(cursor_.add_buffer(header, checksum, buffer.values.size()));
+  NEARCUT_RETURN_IF_ERROR(cursor_.add_buffer(header, checksum, value_bytes));
   ++sent_buffer_count_;
-  return write_frame(ResultFrameType::buffer, frame, checksum);
+  return true;
 }
 
 Status ResultStreamEncoder::write_manifest(const Json& statistics) {
@@ -83,7 +97,7 @@ Status ResultStreamEncoder::write_message(ResultFrameType type, std::string_view
 }
 
 Status ResultStreamEncoder::verify_resumed_buffer(const ResultBufferHeader& header,
-                                                  ByteSpan frame) {
+                                                  std::uint32_t checksum) {
   auto& [expected, recomputed] = resumed_prefixes_.at(header.segment_id);
   if (expected.buffer_count >= header.buffer_count) {
     return make_error(ErrorCode::invalid_argument,
@@ -99,7 +113,7 @@ Status ResultStreamEncoder::verify_resumed_buffer(const ResultBufferHeader& head
                       "result segment {} continues at sequence_number={}; expected {}",
                       header.segment_id, header.sequence_number, recomputed.buffer_count);
   }
-  recomputed.add_buffer(compute_crc32c(frame));
+  recomputed.add_buffer(checksum);
   if (recomputed == expected) {
     resumed_prefixes_.erase(header.segment_id);
   } else if (recomputed.buffer_count == expected.buffer_count) {

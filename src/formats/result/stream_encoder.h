@@ -32,7 +32,8 @@ class ResultStreamEncoder {
 
   [[nodiscard]] Status write_progress(const QueryProgress& progress);
 
-  /// Sends `frame` (stream/result_buffer.h) without copying it, unless the client has it.
+  /// Sends `frame` (stream/result_buffer.h) without copying it, unless the client has it. It may be
+  /// compressed if the client has offered that codec.
   ///
   /// Pass the frames of every result segment that the request's cursor does not list as complete,
   /// in order from sequence number 0. Frames that were passed before, as by a repeated task, are
@@ -54,7 +55,12 @@ class ResultStreamEncoder {
 
   [[nodiscard]] Status write_frame(ResultFrameType type, ByteSpan payload, std::uint32_t checksum);
   [[nodiscard]] Status write_message(ResultFrameType type, std::string_view payload);
-  [[nodiscard]] Status verify_resumed_buffer(const ResultBufferHeader& header, ByteSpan frame);
+  /// Advances the cursor, and returns whether the client lacks the buffer. `checksum` is that of
+  /// the uncompressed frame.
+  [[nodiscard]] Result<bool> record_buffer(const ResultBufferHeader& header, std::uint32_t checksum,
+                                           std::size_t value_bytes);
+  [[nodiscard]] Status verify_resumed_buffer(const ResultBufferHeader& header,
+                                             std::uint32_t checksum);
 
   ResultStreamSink sink_;
   Cursor cursor_;

@@ -21,6 +21,10 @@ paths:
       x-role: read
       parameters:
         - {name: format, in: query, schema: {enum: [netcdf, nc, csv, png]}}
+        - name: Nearcut-Result-Compression
+          in: header
+          description: The codecs of compressed buffers that the client of a result stream decodes
+          schema: {type: string, examples: [zstd, "zstd; always", deflate]}
       requestBody: {$ref: "#/components/requestBodies/Query"}
       responses:
         "200":

@@ -80,6 +80,7 @@ AttemptId AttemptTable::start_attempt(Attempt attempt, const PartialDestination&
     command.set_destination_node_id(context_.options.node_id);
     command.set_credit_bytes(results_.open_stream(attempt.attempt_id, *route.node));
     command.set_first_frame_index(first_frame_index);
+    command.set_allocated_compression(results_.select_compression().release());
   } else if (destination.combiner != nullptr) {
     command.set_destination_node_id(destination.combiner->node_id);
     command.set_segment_epoch(destination.segment_epoch);

@@ -16,7 +16,9 @@ struct JobContext {
         results(node, request, sessions, result_pool),
         link(link_queue, request),
         attempts(node, sessions, results, link),
-        model(description, request.stored_ratios, node.link.get_estimate()),
+        model(description, request.stored_ratios, node.link.get_estimate(),
+              request.select_compression &&
+                  request.select_compression().effort != CompressionEffort::none),
         router(node, request, sessions, model) {}
 
   /// Returns nothing if the client's cursor holds the whole result segment.

@@ -22,6 +22,8 @@ constexpr double kMinOverflowLinkBytes = 0.3;
 constexpr double kFixedTaskNanoseconds = 1e6;
 /// The part of a job's undeclared CPU time that cold caches or an interruption may explain.
 constexpr double kNoiseNanoseconds = 25e6;
+/// Until the first measurement. Typical of float32 temperatures (journal/result-compression.md).
+constexpr double kAssumedResultCompressionRatio = 3;
 
 }  // namespace
 
@@ -31,11 +33,12 @@ void PlacementModel::Estimate::add_sample(double value, double input_bytes, doub
 }
 
 PlacementModel::PlacementModel(const JobDescription& job, const StoredRatios& stored_ratios,
-                               const LinkEstimate& link)
+                               const LinkEstimate& link, bool is_result_compressed)
     : profile_(job.get_chain_profile()),
       stored_ratios_(stored_ratios),
       link_(link),
-      stages_(profile_.task_stage_count) {
+      stages_(profile_.task_stage_count),
+      is_result_compressed_(is_result_compressed) {
   const std::int64_t segment_id = job.get_segment_count() / 2;
   const double task_count = static_cast<double>(job.get_segment_count()) *
                             static_cast<double>(job.get_task_count(segment_id));
@@ -59,6 +62,11 @@ void PlacementModel::add_measurement(const wire::Measurement& measurement, bool 
   const auto input = static_cast<WorkInput>(measurement.input());
   const auto output = static_cast<WorkOutput>(measurement.output());
   const StageRange range = get_measured_stages(profile_, measurement);
+  if (output == WorkOutput::result) {
+    sent_fraction_.add_sample(
+        static_cast<double>(measurement.output_bytes() - measurement.saved_output_bytes()),
+        static_cast<double>(measurement.output_bytes()), kSizeDecay);
+  }
   if (range.begin >= range.end || input == WorkInput::root_partial) {
     return;
   }
@@ -134,7 +142,13 @@ double PlacementModel::get_task_link_bytes(TaskId task, std::size_t cut_index) c
 }
 
 double PlacementModel::get_result_bytes() const {
-  return result_bytes_.get_value_or(profile_.result_bytes / profile_.input_bytes);
+  return get_sent_fraction() *
+         result_bytes_.get_value_or(profile_.result_bytes / profile_.input_bytes);
+}
+
+double PlacementModel::get_sent_fraction() const {
+  return sent_fraction_.get_value_or(is_result_compressed_ ? 1 / kAssumedResultCompressionRatio
+                                                           : 1);
 }
 
 double PlacementModel::get_saved_nanoseconds(std::size_t preferred_cut,

@@ -32,7 +32,7 @@ class PlacementModel {
  public:
   /// The arguments must outlive the model, which follows the changes of `link`.
   PlacementModel(const JobDescription& job, const StoredRatios& stored_ratios,
-                 const LinkEstimate& link);
+                 const LinkEstimate& link, bool is_result_compressed = false);
 
   void add_measurement(const wire::Measurement& measurement, bool is_compute_node);
 
@@ -49,6 +49,8 @@ class PlacementModel {
   [[nodiscard]] double get_link_bytes(std::size_t cut_index) const;
   /// The same for one task, whose stored size may be known.
   [[nodiscard]] double get_task_link_bytes(TaskId task, std::size_t cut_index) const;
+  /// Returns the bytes that are sent for one byte of result frames.
+  [[nodiscard]] double get_sent_fraction() const;
 
  private:
   /// A ratio of sums in which recent samples weigh most.
@@ -89,6 +91,8 @@ class PlacementModel {
   double measured_input_bytes_ = 0;
   std::vector<StageEstimates> stages_;
   Estimate result_bytes_;
+  Estimate sent_fraction_;
+  bool is_result_compressed_;
   CutChoice cuts_;
 };
 

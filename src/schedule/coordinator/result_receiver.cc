@@ -105,7 +105,23 @@ void ResultReceiver::grant_credit() {
     wire::Credit& credit = *sessions_.add_command(*stream.sender).mutable_credit();
     credit.set_attempt_id(attempt_id);
     credit.set_total_bytes(total_bytes);
+    credit.set_allocated_compression(select_compression().release());
   }
+}
+
+std::unique_ptr<wire::Compression> ResultReceiver::select_compression() const {
+  if (!request_.select_compression) {
+    return nullptr;
+  }
+  auto [codec, effort] = request_.select_compression();
+  // The frames also cross the link between storage and compute nodes.
+  if (context_.link.get_estimate().is_saturated) {
+    effort = CompressionEffort::high;
+  }
+  auto message = std::make_unique<wire::Compression>();
+  message->set_codec(static_cast<unsigned>(codec));
+  message->set_effort(static_cast<unsigned>(effort));
+  return message;
 }
 
 bool ResultReceiver::can_grant(std::size_t byte_count) const {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <utility>
@@ -40,6 +41,10 @@ class ResultReceiver {
 
   /// Serves the requests of the oldest attempts first, within the job's share of the pool.
   void grant_credit();
+
+  /// Returns the compression that the links to the client need at this moment, or null if the
+  /// client accepts none.
+  [[nodiscard]] std::unique_ptr<wire::Compression> select_compression() const;
 
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
   /// Returns true if frames lack credit while the client has not taken earlier ones.

@@ -444,9 +444,10 @@ void SegmentTable::release_restorations(Segment& segment, const Subtree& subtree
 void SegmentTable::start_finalization(Segment& segment) {
   Session* combiner = segment.destination.combiner;
   const auto link_bytes = static_cast<std::int64_t>(
-      combiner->is_compute_node ? 0
-                                : job_.description.get_chain_profile().result_bytes /
-                                      static_cast<double>(job_.description.get_segment_count()));
+      combiner->is_compute_node
+          ? 0
+          : job_.model.get_sent_fraction() * job_.description.get_chain_profile().result_bytes /
+                static_cast<double>(job_.description.get_segment_count()));
   if (!job_.link.request_start(link_bytes)) {
     unfinalized_segment_ids_.insert(segment.id);
     return;

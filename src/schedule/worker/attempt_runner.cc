@@ -62,7 +62,7 @@ void AttemptRunner::detach_attempt(const WorkerJob& job, AttemptId attempt_id) {
 
 void AttemptRunner::add_credit(const WorkerJob& job, const wire::Credit& credit) {
   if (WorkerAttempt* attempt = find_attached(job, credit.attempt_id())) {
-    attempt->add_credit(credit.total_bytes());
+    attempt->add_credit(credit);
     advance_attempt(*attempt);
   }
 }

@@ -9,6 +9,11 @@ std::size_t get_output_bytes(const JobDescription& job, const Work& work) {
              : kStreamWindowBytes;
 }
 
+ResultCompression decode_compression(const wire::Compression& message) {
+  return {static_cast<ResultCodec>(message.codec()),
+          static_cast<CompressionEffort>(message.effort())};
+}
+
 }  // namespace
 
 std::size_t compute_required_bytes(const JobDescription& job, const Work& work) {
@@ -26,6 +31,10 @@ WorkerAttempt::WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> jo
   }
   if (is_probe() && job_->description->get_partial_memory_bytes(work_.task.segment_id) == 0) {
     work_.output = WorkOutput::result;
+  }
+  if (command.has_compression()) {
+    compression_ =
+        std::make_shared<std::atomic<ResultCompression>>(decode_compression(command.compression()));
   }
   work_.is_on_replica =
       work_.input == WorkInput::segments && command.cut_index() > 0 && !is_probe();
@@ -77,7 +86,7 @@ WorkRequest WorkerAttempt::start_work(WorkId scan_id, std::size_t member_count) 
   if (work_.input == WorkInput::cut_stream) {
     watch_peer();
   }
-  return {work_id_, job_->identity, job_->description, work_, is_probe()};
+  return {work_id_, job_->identity, job_->description, work_, is_probe(), compression_};
 }
 
 void WorkerAttempt::start_transfer(const Block& partial) {
@@ -116,6 +125,8 @@ bool WorkerAttempt::can_adopt(const wire::StartAttempt& command,
   return command.action() == command_.action() && command.input() == command_.input() &&
          command.output() == command_.output() &&
          command.first_frame_index() == command_.first_frame_index() &&
+         command.has_compression() == command_.has_compression() &&
+         command.compression().codec() == command_.compression().codec() &&
          (!needs_copy || outbox_bytes_ <= available_bytes);
 }
 
@@ -189,8 +200,11 @@ void WorkerAttempt::write_frame(Block frame) {
   request_credit(sent_bytes_ + outbox_bytes_);
 }
 
-void WorkerAttempt::add_credit(std::uint64_t total_bytes) {
-  command_.set_credit_bytes(std::max<std::uint64_t>(command_.credit_bytes(), total_bytes));
+void WorkerAttempt::add_credit(const wire::Credit& credit) {
+  command_.set_credit_bytes(std::max<std::uint64_t>(command_.credit_bytes(), credit.total_bytes()));
+  if (compression_) {
+    *compression_ = decode_compression(credit.compression());
+  }
 }
 
 void WorkerAttempt::finish_send(std::size_t memory_bytes) {
@@ -291,6 +305,7 @@ void WorkerAttempt::report_measurement(const WorkOutcome& outcome) {
   measurement.set_input_nanoseconds(outcome.statistics->input_nanoseconds);
   measurement.set_output_nanoseconds(outcome.statistics->output_nanoseconds);
   measurement.set_output_bytes(outcome.statistics->output_bytes);
+  measurement.set_saved_output_bytes(outcome.saved_output_bytes);
 }
 
 void WorkerAttempt::send_frame(Block frame) {

@@ -86,7 +86,7 @@ class WorkerAttempt {
   void receive_frame(std::int64_t frame_index, Block frame);
   void consume_frame();
   void write_frame(Block frame);
-  void add_credit(std::uint64_t total_bytes);
+  void add_credit(const wire::Credit& credit);
   void finish_send(std::size_t memory_bytes);
   /// Sends the frames that have credit, and resumes the work if its window has room.
   void send_frames();
@@ -131,6 +131,8 @@ class WorkerAttempt {
   std::uint64_t consumed_bytes_ = 0;
   std::uint64_t granted_bytes_ = kStreamWindowBytes;
 
+  /// Shared with the running work. Null unless the client accepts compressed frames.
+  std::shared_ptr<std::atomic<ResultCompression>> compression_;
   std::int64_t written_count_ = 0;
   std::deque<Block> outbox_;
   std::size_t outbox_bytes_ = 0;

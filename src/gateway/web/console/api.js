@@ -14,12 +14,13 @@ export function setToken(token, reason) {
 }
 
 /** Returns a successful response, or throws an error with the server's message. */
-export async function sendRequest(path, { method = "GET", body, signal, token = getToken() } = {}) {
+export async function sendRequest(path, options = {}) {
+  const { method = "GET", headers, body, signal, token = getToken() } = options;
   const response = await fetch(`v1/${path}`, {
     method,
     signal,
     body: body && JSON.stringify(body),
-    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...headers },
     credentials: "omit",
   }).catch((error) => {
     throw new Error(`cannot reach the gateway ${location.host}: ${error.message}`);

@@ -1,9 +1,11 @@
 // Runs a query and assembles its result stream (docs/result-stream.md) into arrays.
 
 import { sendRequest } from "./api.js";
+import { decompressBuffer } from "./compressed_buffer.js";
 
 const FRAME_MAGIC = 0x3152434e; // "NCR1"
 const FRAME_TYPES = [undefined, "description", "progress", "buffer", "manifest", "failure"];
+const COMPRESSED_BUFFER_TYPE = 6;
 const FRAME_HEADER_BYTES = 16;
 const BUFFER_HEADER_BYTES = 144;
 const ARRAY_TYPES = {
@@ -65,6 +67,13 @@ async function readFrame(readBytes) {
   if (!payload || computeCrc32c(payload) !== checksum) {
     throw new Error(`a result frame of type=${typeCode} is corrupt`);
   }
+  if (typeCode === COMPRESSED_BUFFER_TYPE) {
+    const buffer = await decompressBuffer(payload).catch(() => null);
+    if (!buffer || computeCrc32c(buffer.payload) !== buffer.checksum) {
+      throw new Error("a compressed result buffer is corrupt");
+    }
+    return { type: "buffer", payload: buffer.payload };
+  }
   return { type: FRAME_TYPES[typeCode], payload };
 }
 
@@ -107,7 +116,8 @@ function storeBuffer(result, payload) {
 
 /** Returns the complete result with its `statistics`, or throws. */
 export async function runQuery(request, signal, onProgress = () => {}) {
-  const response = await sendRequest("query", { method: "POST", body: request, signal });
+  const headers = { "Nearcut-Result-Compression": "deflate" };
+  const response = await sendRequest("query", { method: "POST", headers, body: request, signal });
   const readBytes = createByteReader(response.body);
   let result;
   while (true) {

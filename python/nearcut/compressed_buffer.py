@@ -1,0 +1,104 @@
+"""Decompresses result buffers (docs/result-stream.md). The long steps release the GIL."""
+
+import struct
+from typing import NamedTuple
+
+import numpy as np
+import zstandard
+
+from nearcut.errors import DataLossError
+
+HEADER = struct.Struct("<q144sQIIIHBB")
+# The fields lon begin and lon end of a buffer's header.
+COLUMN_RANGE = struct.Struct("<72x2q")
+SECTION_SIZE = struct.Struct("<I")
+MAX_VALUE_BYTES = 2**20
+ZSTD_CODEC = 0
+GRADIENT_PREDICTOR = 1
+
+
+class Header(NamedTuple):
+    marker: int
+    buffer_header: bytes
+    missing_value: int
+    checksum: int
+    value_count: int
+    valid_count: int
+    element_bytes: int
+    codec: int
+    predictor: int
+
+
+class SectionReader:
+    def __init__(self, sections: memoryview) -> None:
+        self._sections = sections
+        self._decompressor = zstandard.ZstdDecompressor()
+
+    def read_section(self, expected_bytes: int) -> np.ndarray:
+        (stored_bytes,) = SECTION_SIZE.unpack_from(self._sections)
+        end = SECTION_SIZE.size + stored_bytes
+        content, self._sections = self._sections[SECTION_SIZE.size : end], self._sections[end:]
+        if stored_bytes == expected_bytes:
+            return np.frombuffer(content, np.uint8, expected_bytes)
+        if (content_bytes := zstandard.frame_content_size(content)) != expected_bytes:
+            raise ValueError(f"a section has {content_bytes=}; expected {expected_bytes}")
+        return np.frombuffer(self._decompressor.decompress(content), np.uint8, expected_bytes)
+
+
+def decompress_buffer(payload: np.ndarray) -> tuple[np.ndarray, int]:
+    """Returns the payload of the equivalent buffer frame, and the checksum that it must have."""
+    try:
+        header = parse_header(payload)
+        values_offset = len(header.buffer_header)
+        output = np.empty(values_offset + header.value_count * header.element_bytes, np.uint8)
+        output.data[:values_offset] = header.buffer_header
+        values = output[values_offset:].view(f"<u{header.element_bytes}")
+        restore_values(header, SectionReader(payload.data[HEADER.size :]), values)
+    except (ValueError, OverflowError, struct.error, zstandard.ZstdError) as error:
+        raise DataLossError(f"compressed result buffer is corrupt: {error}") from error
+    return output, header.checksum
+
+
+def parse_header(payload: np.ndarray) -> Header:
+    header = Header(*HEADER.unpack_from(payload.data))
+    if not (
+        header.element_bytes in (1, 2, 4, 8)
+        and header.valid_count <= header.value_count <= MAX_VALUE_BYTES // header.element_bytes
+        and header.codec == ZSTD_CODEC
+        and header.predictor <= GRADIENT_PREDICTOR
+    ):
+        raise ValueError(f"invalid {header._replace(buffer_header=b'')}")
+    return header
+
+
+def read_valid_values(header: Header, sections: SectionReader, scratch: np.ndarray) -> np.ndarray:
+    """Joins the byte planes and sums the residuals, in `scratch`."""
+    planes = [sections.read_section(header.valid_count) for _ in range(header.element_bytes)]
+    scratch[:] = planes[0]
+    for index, plane in enumerate(planes[1:], start=1):
+        scratch.view(np.uint8)[index :: header.element_bytes] = plane
+    signs = np.negative(planes[0] & 1).view(np.int8)
+    scratch >>= 1
+    signed = scratch.view(f"<i{header.element_bytes}")
+    signed ^= signs
+    return np.cumsum(scratch, dtype=scratch.dtype)
+
+
+def restore_values(header: Header, sections: SectionReader, values: np.ndarray) -> None:
+    is_valid = None
+    if header.valid_count < header.value_count:
+        bitmap = sections.read_section((header.value_count + 7) // 8)
+        is_valid = np.unpackbits(bitmap, count=header.value_count, bitorder="little").view(bool)
+    valid_values = read_valid_values(header, sections, values[: header.valid_count])
+    is_gradient = header.predictor == GRADIENT_PREDICTOR
+    if is_valid is None:
+        values[:] = valid_values
+    else:
+        values[:] = 0 if is_gradient else header.missing_value
+        values[is_valid] = valid_values
+    if is_gradient:
+        begin, end = COLUMN_RANGE.unpack_from(header.buffer_header)
+        rows = values.reshape(-1, end - begin)
+        np.cumsum(rows, axis=0, dtype=rows.dtype, out=rows)
+        if is_valid is not None:
+            np.copyto(values, values.dtype.type(header.missing_value), where=~is_valid)
