@@ -48,16 +48,28 @@ def run_placements(cluster, query):
     return link_bytes
 
 
-def test_only_result_of_reducing_chain_crosses_link(cluster):
-    result_bytes = 360 * 720 * (8 + 4)
+def test_only_result_of_reducing_chain_crosses_link(cluster, monkeypatch):
+    monkeypatch.setenv("NEARCUT_RESULT_COMPRESSION", "always")
+    query = make_main_job(range(50))
+    statistics = run_query(nearcut.connect(cluster.config_path), query).statistics
 
-    automatic, _, on_compute = run_placements(cluster, make_main_job(range(50)))
+    automatic, _, on_compute = run_placements(cluster, query)
 
-    assert result_bytes < automatic < 1.25 * result_bytes
-    assert on_compute > 10 * result_bytes
+    assert statistics["result_bytes"] == 360 * 720 * (8 + 4)
+    assert statistics["transferred_bytes"] < automatic < 1.25 * statistics["transferred_bytes"]
+    assert on_compute > 10 * statistics["result_bytes"]
 
 
-def test_expanding_chain_runs_behind_link(cluster):
+def test_chain_whose_result_is_smaller_only_when_compressed_runs_on_storage(cluster):
+    query = remove_time_reduction(make_main_job(range(20), resolution=0.4))
+
+    automatic, on_storage, on_compute = run_placements(cluster, query)
+
+    assert automatic < 1.25 * on_storage < on_compute < 20 * 450 * 900 * 4
+
+
+def test_expanding_chain_runs_behind_link(cluster, monkeypatch):
+    monkeypatch.setenv("NEARCUT_RESULT_COMPRESSION", "never")
     query = remove_time_reduction(make_main_job(range(10), resolution=0.2))
 
     automatic, on_storage, on_compute = run_placements(cluster, query)
@@ -66,7 +78,8 @@ def test_expanding_chain_runs_behind_link(cluster):
     assert on_storage > 3 * automatic
 
 
-def test_placement_follows_ratio_that_changes_during_query(cluster):
+def test_placement_follows_ratio_that_changes_during_query(cluster, monkeypatch):
+    monkeypatch.setenv("NEARCUT_RESULT_COMPRESSION", "never")
     ingest_changing_dataset(cluster, seed=1)
     query = make_main_job(range(CHANGING_DAY_COUNT), resolution=1, dataset="changing")
 
@@ -137,7 +150,9 @@ def test_user_with_six_queries_gets_one_share_of_client_link(cluster):
     assert 0.4 < sum(received_bytes[1:]) / received_bytes[0] < 2.5
 
 
-def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluster):
+def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluster, monkeypatch):
+    # A busy machine cannot saturate this link with compressed results.
+    monkeypatch.setenv("NEARCUT_RESULT_COMPRESSION", "never")
     frequent_user, other_user = add_user(cluster, "frequent-user"), add_user(cluster, "other-user")
     # Queries of 8 days are small.
     downloads = [(other_user, 50)] + [(frequent_user, 8)] * 4 + [(frequent_user, 20)] * 2

@@ -103,6 +103,16 @@ void AttemptTable::mark_started(Attempt& attempt) {
   }
 }
 
+void AttemptTable::charge_result_frames(const wire::Measurement& measurement,
+                                        const Session& sender) {
+  const Attempt* attempt = find_attempt(measurement.attempt_id());
+  if (attempt != nullptr && attempt->route.node == &sender && !sender.is_compute_node) {
+    link_.correct_charge(
+        attempt->link_bytes,
+        static_cast<std::int64_t>(measurement.output_bytes() - measurement.saved_output_bytes()));
+  }
+}
+
 void AttemptTable::release_attempt(AttemptId attempt_id, Urgency urgency) {
   const Attempt* attempt = find_attempt(attempt_id);
   if (attempt == nullptr) {

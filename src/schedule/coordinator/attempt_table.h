@@ -73,6 +73,8 @@ class AttemptTable {
                           std::int64_t first_frame_index = 0);
   /// Records that the work on `attempt.route.node` runs, and starts the source.
   void mark_started(Attempt& attempt);
+  /// Charges the link for the result frames that a storage node has really produced.
+  void charge_result_frames(const wire::Measurement& measurement, const Session& sender);
   /// Cancels and frees the attempt on its nodes. Ignores an unknown `attempt_id`.
   void release_attempt(AttemptId attempt_id, Urgency urgency = Urgency::immediate);
   /// Ends a task's attempt. Returns the node on which it continues as an orphan, or nullptr.

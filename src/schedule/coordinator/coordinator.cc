@@ -192,6 +192,7 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
       add_to_statistics(job_.description.get_chain_profile(), event.measurement(), session.node_id,
                         session.is_compute_node, job_.statistics);
       job_.model.add_measurement(event.measurement(), session.is_compute_node);
+      job_.attempts.charge_result_frames(event.measurement(), session);
       break;
     case wire::Event::kSegmentOpened:
       segments_.handle_segment_opened(event.segment_opened());

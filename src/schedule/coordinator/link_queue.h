@@ -99,6 +99,10 @@ class LinkAccount {
   void add_attempt(std::int64_t link_bytes);
   /// Refunds the charge unless the attempt `was_started`.
   void remove_attempt(std::int64_t link_bytes, bool was_started);
+  /// Replaces the estimate in an attempt's charge by the bytes that it sends.
+  void correct_charge(std::int64_t link_bytes, std::int64_t sent_bytes) {
+    charge_bytes(sent_bytes - link_bytes);
+  }
 
   /// A job that waits for its client leaves the window and the queue to others.
   void set_client_limited(bool is_client_limited);

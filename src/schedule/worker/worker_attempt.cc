@@ -305,7 +305,10 @@ void WorkerAttempt::report_measurement(const WorkOutcome& outcome) {
   measurement.set_input_nanoseconds(outcome.statistics->input_nanoseconds);
   measurement.set_output_nanoseconds(outcome.statistics->output_nanoseconds);
   measurement.set_output_bytes(outcome.statistics->output_bytes);
-  measurement.set_saved_output_bytes(outcome.saved_output_bytes);
+  if (work_.output == WorkOutput::result) {
+    measurement.set_saved_output_bytes(outcome.saved_output_bytes);
+    measurement.set_attempt_id(get_attempt_id());
+  }
 }
 
 void WorkerAttempt::send_frame(Block frame) {
