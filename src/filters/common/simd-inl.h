@@ -48,6 +48,8 @@ HWY_INLINE DoubleVector load_as_doubles(const T* values) {
   } else if constexpr (std::is_same_v<T, std::int16_t>) {
     // Highway 1.0 cannot widen by four, which makes the conversion cheaper.
     return hn::ConvertTo(kDoubles, hn::Vec512<std::int64_t>{_mm512_cvtepi16_epi64(stored.raw)});
+  } else if constexpr (std::is_same_v<T, std::int8_t>) {
+    return hn::ConvertTo(kDoubles, hn::Vec512<std::int64_t>{_mm512_cvtepi8_epi64(stored.raw)});
 #endif
   } else {
     return hn::PromoteTo(kDoubles, hn::PromoteTo(hn::Rebind<std::int32_t, DoubleTag>(), stored));
@@ -102,17 +104,44 @@ HWY_INLINE std::uint64_t convert_mask_to_bits(Tag tag, hn::Mask<Tag> mask) {
   // (journal/sanitizers.md).
   asm("" : "+k"(mask.raw));
 #endif
-  std::uint64_t bits = 0;
+  std::conditional_t<hn::MaxLanes(Tag()) <= 8, std::uint8_t, std::uint64_t> bits = 0;
   hn::StoreMaskBits(tag, mask, reinterpret_cast<std::uint8_t*>(&bits));
   return bits;
 }
+
+#if HWY_TARGET <= HWY_AVX3
+/// Joins the masks of `kCellCount` cells in the mask registers.
+template <std::int64_t kLaneCount, std::int64_t kCellCount, typename Function>
+HWY_INLINE auto join_masks(std::int64_t first_cell, const Function& compute_mask) {
+  if constexpr (kCellCount == kLaneCount) {
+    auto mask = compute_mask(first_cell).raw;
+    asm("" : "+k"(mask));  // See convert_mask_to_bits().
+    return mask;
+  } else {
+    constexpr std::int64_t kHalf = kCellCount / 2;
+    const auto lower = join_masks<kLaneCount, kHalf>(first_cell, compute_mask);
+    const auto upper = join_masks<kLaneCount, kHalf>(first_cell + kHalf, compute_mask);
+    if constexpr (kCellCount == 16) {
+      return _mm512_kunpackb(upper, lower);
+    } else if constexpr (kCellCount == 32) {
+      return _mm512_kunpackw(upper, lower);
+    } else {
+      return _mm512_kunpackd(upper, lower);
+    }
+  }
+}
+#endif
 
 /// Returns one bitmap word from the masks `compute_mask(first_cell)` of its vectors.
 template <typename Tag, typename Function>
 HWY_INLINE std::uint64_t compute_bitmap_word(Tag tag, const Function& compute_mask) {
   constexpr std::int64_t kLaneCount = hn::MaxLanes(Tag());
   std::uint64_t word = 0;
-#if HWY_TARGET == HWY_AVX2
+#if HWY_TARGET <= HWY_AVX3
+  if constexpr (kLaneCount >= 8) {
+    return join_masks<kLaneCount, kCellsPerValidityWord>(0, compute_mask);
+  }
+#elif HWY_TARGET == HWY_AVX2
   if constexpr (sizeof(hn::TFromD<Tag>) == 2) {
     // AVX2 extracts only masks of bytes, and narrowing two masks costs no more than one.
 #pragma GCC unroll 2

@@ -34,6 +34,11 @@ struct Batch {
   /// Returns the bits of the masks `predicate(vector, index)`.
   template <typename Predicate>
   [[nodiscard]] HWY_INLINE std::uint64_t test_vectors(const Predicate& predicate) const {
+    if constexpr (kBatchCellCount == kCellsPerValidityWord) {
+      return compute_bitmap_word(kDoubles, [&](std::int64_t cell) HWY_ATTR {
+        return predicate(vectors[cell / kDoubleLaneCount], cell / kDoubleLaneCount);
+      });
+    }
     std::uint64_t bits = 0;
 #pragma GCC unroll 8
     for (std::int64_t index = 0; index < kVectorCount; ++index) {

@@ -97,30 +97,12 @@ struct BlockKernel {
 };
 
 #if HWY_TARGET <= HWY_AVX3
-/// Returns the lanes `indices` of the concatenation of `kCount` vectors.
-template <std::int64_t kCount>
-HWY_INLINE DoubleVector permute_vectors(const DoubleVector* vectors, __m512i indices) {
-  constexpr std::int64_t kLastPair = (kCount - 1) / 2 * 2;
-  const DoubleVector last{
-      kCount % 2 == 1
-          ? _mm512_maskz_permutexvar_pd(0xff, indices, vectors[kLastPair].raw)
-          : _mm512_permutex2var_pd(vectors[kLastPair].raw, indices, vectors[kCount - 1].raw)};
-  if constexpr (kLastPair == 0) {
-    return last;
-  } else {
-    const __mmask8 is_in_last_pair =
-        _mm512_cmpge_epi64_mask(indices, _mm512_set1_epi64(kLastPair * kDoubleLaneCount));
-    return {_mm512_mask_mov_pd(permute_vectors<kLastPair>(vectors, indices).raw, is_in_last_pair,
-                               last.raw)};
-  }
-}
-
 /// Sums one target group with a cell in each lane, in the order of BlockKernel.
 template <bool kIsFinite, std::size_t kShapeIndex>
 struct PermutationKernel {
   static constexpr std::int64_t kVectorCount = kPermutationShapes[kShapeIndex].vector_count;
   static constexpr std::int64_t kTapCount = kPermutationShapes[kShapeIndex].tap_count;
-  static_assert(kVectorCount * kDoubleLaneCount <= kRowSumPadding);
+  static_assert(kVectorCount <= 2 && kTapCount < kTapBlockSize);
 
   static HWY_INLINE Sums<DoubleVector> sum_cells(const RowSums& sums, const TargetColumns& columns,
                                                  std::size_t cell) {
@@ -132,38 +114,45 @@ struct PermutationKernel {
   template <bool kIsArrayFinite>
   static HWY_INLINE DoubleVector sum_array(const double* array, const TargetColumns& columns,
                                            std::size_t cell) {
-    DoubleVector vectors[kVectorCount];
-#pragma GCC unroll 8
-    for (std::int64_t index = 0; index < kVectorCount; ++index) {
-      vectors[index] = hn::LoadU(kDoubles, array + index * kDoubleLaneCount);
-    }
-    DoubleVector totals[kTapBlockSize] = {};
+    const DoubleVector first = hn::LoadU(kDoubles, array);
+    const DoubleVector last = hn::LoadU(kDoubles, array + (kVectorCount - 1) * kDoubleLaneCount);
+    DoubleVector total = hn::Zero(kDoubles);
 #pragma GCC unroll 8
     for (std::int64_t tap = 0; tap < kTapCount; ++tap) {
       const std::size_t element = cell * kTapCount + tap * kTargetGroupSize;
       const DoubleVector weights = hn::Load(kDoubles, &columns.tap_weights[element]);
-      DoubleVector terms = permute_vectors<kVectorCount>(
-          vectors, _mm512_maskz_cvtepu8_epi64(0xff, _mm_loadu_si64(&columns.tap_columns[element])));
+      const __m512i indices =
+          _mm512_maskz_cvtepu8_epi64(0xff, _mm_loadu_si64(&columns.tap_columns[element]));
+      DoubleVector terms{_mm512_permutex2var_pd(first.raw, indices, last.raw)};
       if constexpr (!kIsArrayFinite) {
         terms = hn::IfThenElseZero(hn::Gt(weights, hn::Zero(kDoubles)), terms);
       }
-      totals[tap % kTapBlockSize] = multiply_add(terms, weights, totals[tap % kTapBlockSize]);
+      const DoubleVector products = multiply_add(terms, weights, hn::Zero(kDoubles));
+      total = tap == 0 ? products : hn::Add(total, products);
     }
-    const DoubleVector first_pair = hn::Add(totals[0], totals[1]);
-    return kTapCount == 2
-               ? first_pair
-               : hn::Add(first_pair, kTapCount == 3 ? totals[2] : hn::Add(totals[2], totals[3]));
+    return total;
   }
 };
 #endif
 
+/// A mean within this many ulp of a stored integer is rounded to it.
+constexpr std::uint64_t kMaxRoundingUlps = 64;
+
+/// The constants of one row of means.
+struct MeanSettings {
+  double row_threshold_factor = 0;
+  /// The mantissa bits that are zero in every stored integer, less those of the rounding error.
+  std::uint64_t fraction_bits = 0;
+};
+
 /// Rounds a mean that is within rounding error of an integer, so that the mean of equal packed
 /// values decodes exactly as they do.
-HWY_INLINE DoubleVector round_near_integers(DoubleVector means) {
-  const DoubleVector rounding_addend = hn::Set(kDoubles, 0x1.8p52);
-  const DoubleVector rounded = hn::Sub(hn::Add(means, rounding_addend), rounding_addend);
-  const DoubleVector tolerance = hn::Mul(hn::Abs(means), hn::Set(kDoubles, 0x1p-47));
-  return hn::IfThenElse(hn::Lt(hn::Abs(hn::Sub(means, rounded)), tolerance), rounded, means);
+HWY_INLINE DoubleVector round_near_integers(DoubleVector means, std::uint64_t fraction_bits) {
+  constexpr VectorTag<std::uint64_t> kBits;
+  const auto biased = hn::Add(hn::BitCast(kBits, means), hn::Set(kBits, kMaxRoundingUlps));
+  const auto is_near = hn::Eq(hn::And(biased, hn::Set(kBits, fraction_bits)), hn::Zero(kBits));
+  const auto rounded = hn::And(biased, hn::Set(kBits, -2 * kMaxRoundingUlps));
+  return hn::BitCast(kDoubles, hn::IfThenElse(is_near, rounded, hn::BitCast(kBits, means)));
 }
 
 /// Returns a bit for each target group of `window` that may read an occupied source group.
@@ -186,8 +175,7 @@ HWY_INLINE std::uint64_t find_occupied_targets(const RowSums& sums, const WordWi
 /// Writes the means of one target group, and returns their validity.
 template <bool kIsInteger, typename Kernel>
 HWY_INLINE std::uint8_t write_group(const RowSums& sums, const TargetColumns& columns,
-                                    double row_threshold_factor, std::size_t group,
-                                    double* output) {
+                                    MeanSettings settings, std::size_t group, double* output) {
   std::uint64_t validity = 0;
 #pragma GCC unroll 2
   for (std::int64_t offset = 0; offset < kTargetGroupSize; offset += kDoubleLaneCount) {
@@ -195,9 +183,10 @@ HWY_INLINE std::uint8_t write_group(const RowSums& sums, const TargetColumns& co
     const Sums<DoubleVector> total = Kernel::sum_cells(sums, columns, cell);
     const DoubleVector means = hn::Div(total.values, total.weights);
     // The sign of a sum that underflows to zero would depend on the number of padding taps.
-    hn::Store(kIsInteger ? round_near_integers(means) : hn::Add(means, hn::Zero(kDoubles)),
+    hn::Store(kIsInteger ? round_near_integers(means, settings.fraction_bits)
+                         : hn::Add(means, hn::Zero(kDoubles)),
               kDoubles, output + cell);
-    const DoubleVector min_weights = hn::Mul(hn::Set(kDoubles, row_threshold_factor),
+    const DoubleVector min_weights = hn::Mul(hn::Set(kDoubles, settings.row_threshold_factor),
                                              hn::Load(kDoubles, &columns.threshold_factors[cell]));
     const DoubleMask is_covered = hn::Gt(total.weights, min_weights);
     validity |= convert_mask_to_bits(
@@ -209,7 +198,7 @@ HWY_INLINE std::uint8_t write_group(const RowSums& sums, const TargetColumns& co
 
 template <bool kIsInteger, typename Kernel>
 void write_means(const RowSums& row_sums, const TargetColumns& target_columns,
-                 double row_threshold_factor, MutableColumn output) {
+                 MeanSettings settings, MutableColumn output) {
   // Stores of validity bytes cannot alias these copies, so their members stay in registers.
   const RowSums sums{row_sums.values, row_sums.weights, row_sums.occupied_groups};
   const TargetColumns columns = target_columns;
@@ -223,7 +212,7 @@ void write_means(const RowSums& row_sums, const TargetColumns& target_columns,
     for (; groups != 0; groups &= groups - 1) {
       const std::size_t group = first_word * kTargetGroupsPerWord + std::countr_zero(groups);
       reinterpret_cast<std::uint8_t*>(output.validity)[group] = write_group<kIsInteger, Kernel>(
-          sums, columns, row_threshold_factor, group, static_cast<double*>(output.values));
+          sums, columns, settings, group, static_cast<double*>(output.values));
     }
   }
 }
@@ -254,7 +243,11 @@ void compute_row_means(const RowSums& sums, const TargetColumns& columns,
                        double row_threshold_factor, DataType source_type, MutableColumn output) {
   const auto writer = is_floating_point(source_type) ? select_mean_writer<false>(columns)
                                                      : select_mean_writer<true>(columns);
-  writer(sums, columns, row_threshold_factor, output);
+  const std::size_t integer_bit_count =
+      std::min<std::size_t>(8 * get_element_bytes(source_type), 32);
+  const std::uint64_t fraction_bits =
+      (std::uint64_t{1} << (53 - integer_bit_count)) - 2 * kMaxRoundingUlps;
+  writer(sums, columns, {row_threshold_factor, fraction_bits}, output);
 }
 
 }  // namespace nearcut::HWY_NAMESPACE

@@ -10,7 +10,7 @@ namespace nearcut {
 
 /// Source columns without a valid cell are skipped in groups of one validity byte.
 inline constexpr std::int64_t kSourceGroupSize = 8;
-inline constexpr std::int64_t kRowSumPadding = 40;
+inline constexpr std::int64_t kRowSumPadding = 16;
 
 /// For each source column of one target row, the weighted sum of the stored values of the valid
 /// cells, and the sum of their weights. Both arrays are aligned to 64 bytes, and have

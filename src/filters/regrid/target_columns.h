@@ -33,8 +33,8 @@ struct PermutationShape {
 };
 
 /// In order of cost.
-inline constexpr auto kPermutationShapes = std::to_array<PermutationShape>(
-    {{1, 2}, {2, 2}, {2, 3}, {3, 3}, {3, 4}, {4, 4}, {4, 5}, {5, 5}});
+inline constexpr auto kPermutationShapes =
+    std::to_array<PermutationShape>({{1, 2}, {2, 2}, {2, 3}});
 
 /// The longitude weights of a row of target cells. All arrays are padded with zeros to a multiple
 /// of kTargetGroupSize cells.

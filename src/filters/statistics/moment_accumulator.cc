@@ -155,7 +155,17 @@ void accumulate_typed_moments(const MomentAccumulator state, IndexRange rows, co
         update_moments(state, index, is_valid, values, properties, x, first_cell + x);
       }
     }
-    update_counts(group_bits, &state.counts[first_index + 8 * group]);
+    const std::size_t index = first_index + 8 * group;
+    update_counts(group_bits, &state.counts[index]);
+    // Skipped groups defeat the hardware's prefetching, and nearby rows have similar clouds.
+    const std::size_t later_index = std::min(index + 2 * state.row_stride, state.counts.size());
+    __builtin_prefetch(state.counts.data() + later_index);
+    if constexpr (kArrays == ArraySet::sums) {
+      __builtin_prefetch(state.sums.data() + later_index);
+    } else if constexpr (kArrays == ArraySet::deviations) {
+      __builtin_prefetch(state.running_means.data() + later_index);
+      __builtin_prefetch(state.squared_deviations.data() + later_index);
+    }
   };
   for (std::int64_t row = 0; row < rows.size(); ++row) {
     const std::uint64_t* const validity[] = {column.validity + row * word_count};
