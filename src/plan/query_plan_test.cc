@@ -8,6 +8,8 @@
 #include <deque>
 
 #include "plan/executor.h"
+#include "plan/sources.h"
+#include "plan/work_regions.h"
 #include "storage/synthetic_dataset.h"
 
 namespace nearcut {
@@ -171,6 +173,29 @@ TEST(PlannerTest, TasksOfAnAlignedChainReadEachSelectedByteOnce) {
   }
   EXPECT_EQ(input_bytes, 1000ULL * 1800 * 3600 * 3);
   EXPECT_EQ(input_bytes, plan->selected_bytes);
+}
+
+/// Returns the bytes of the chunks that the tasks touch, over those of the distinct chunks.
+double compute_read_amplification(const QueryPlan& plan) {
+  std::uint64_t chunk_bytes = 0;
+  for (std::int64_t segment_id = 0; segment_id < plan.result_tiling.get_tile_count();
+       ++segment_id) {
+    for (std::int64_t task_index = 0; task_index < plan.get_task_count(segment_id); ++task_index) {
+      get_task_pipeline(plan, {segment_id, task_index})
+          .visit_source_regions(
+              [&](const Region& region) { chunk_bytes += get_chunk_bytes(plan.sources, region); });
+    }
+  }
+  return static_cast<double>(chunk_bytes) / static_cast<double>(plan.chunk_bytes);
+}
+
+TEST(PlannerTest, CalendarDayAnomalyOfTwoYearsReadsEachChunkThreeTimes) {
+  constexpr std::string_view kAnomaly = R"({"name": "anomaly", "group_by": "calendar_day"})";
+  for (const auto& filters : {std::vector{kAnomaly}, {kAnomaly, kReduce}}) {
+    const auto plan = plan_query(make_query(filters), make_catalog(730, 0.25, {})).value();
+
+    EXPECT_LT(compute_read_amplification(*plan), 3.1) << plan->query_text;
+  }
 }
 
 TEST(PlannerTest, DropsTheMaskVariableAfterTheMaskAndPushesItsConstraintDown) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 #include <map>
 
@@ -164,13 +165,33 @@ double get_remote_fraction(const Source& source, std::span<const Region> regions
   return 1 - local_cells / total_cells;
 }
 
+/// Returns the cost of reading `region`, in bytes of whole chunks. A reader fetches every chunk
+/// that the region touches, but decodes only strips of its columns, and stops after its last row.
+double estimate_read_cost(const QueryPlan& plan, const Region& region) {
+  constexpr double kFetchShare = 0.35;
+  /// Stands for partly used strips and the fixed cost of a row.
+  constexpr std::int64_t kExtraColumnCount = 64;
+  const Source& source = plan.sources.front();
+  const BlockShape& shape = source.scan.dataset->layout.chunk_shape;
+  const Region chunks =
+      get_touched_blocks(*source.scan.dataset, shape, to_dataset_region(source, region));
+  const std::int64_t width = chunks.lon.size() * shape.lon;
+  const std::int64_t height = chunks.lat.size() * shape.lat;
+  const double decoded_share =
+      static_cast<double>(std::min(region.lon.size() + kExtraColumnCount, width) *
+                          (region.lat.size() + height)) /
+      static_cast<double>(2 * width * height);
+  return static_cast<double>(get_chunk_bytes(plan.sources, region)) *
+         std::lerp(decoded_share, 1.0, kFetchShare);
+}
+
 WorkSize measure_input(const QueryPlan& plan, TaskId task, double task_count) {
   std::vector<Region> regions;
   double chunk_bytes = 1;
   double cell_count = 0;
   get_task_pipeline(plan, task).visit_source_regions([&](const Region& region) {
     regions.push_back(region);
-    chunk_bytes += static_cast<double>(get_chunk_bytes(plan.sources, region));
+    chunk_bytes += estimate_read_cost(plan, region);
     cell_count += static_cast<double>(region.get_cell_count());
   });
   const double total_bytes = chunk_bytes * task_count;
@@ -214,8 +235,10 @@ WorkSize measure_largest_work(const QueryPlan& plan) {
   return size;
 }
 
-/// Cuts the tilings of `plan` where storage is divided, and returns their axes.
-std::vector<TiledAxis> start_tilings(QueryPlan& plan, Boundary task_boundary) {
+/// Cuts the tilings of `plan` where storage is divided, and after at most `max_step_count` time
+/// steps. Returns their axes.
+std::vector<TiledAxis> start_tilings(QueryPlan& plan, Boundary task_boundary,
+                                     std::int64_t max_step_count) {
   std::vector<TiledAxis> axes;
   const auto add_axes = [&](Tiling& tiling, const Schema& schema, MergeAxes selected) {
     tiling = {.levels = {0, schema.grid.level->size()}};
@@ -228,6 +251,10 @@ std::vector<TiledAxis> start_tilings(QueryPlan& plan, Boundary task_boundary) {
         *axis.edges = cut_at_boundaries(*axis.boundaries, task_boundary);
         axes.push_back(axis);
       }
+    }
+    if (selected.time) {
+      tiling.time_edges =
+          limit_extent({&tiling.time_edges, &schema.time_boundaries}, max_step_count);
     }
     if (selected.lon) {
       tiling.lon_edges = limit_extent(axes.back(), kMaxTileWidth);
@@ -272,7 +299,11 @@ bool bisect_best_axis(const QueryPlan& plan, const std::vector<TiledAxis>& axes,
     if (extent == 1) {
       continue;
     }
-    Edges edges = limit_extent(axis, extent * 3 / 4);
+    // Whole chunks stay undivided while another tile is clearly larger.
+    const std::int64_t chunk_extent =
+        get_largest_extent(cut_at_boundaries(*axis.boundaries, Boundary::chunk));
+    Edges edges = limit_extent(
+        axis, std::max(extent * 3 / 4, chunk_extent * 6 <= extent * 5 ? chunk_extent : 0));
     axis.edges->swap(edges);
     const WorkSize candidate = measure_largest_work(plan);
     axis.edges->swap(edges);
@@ -330,12 +361,13 @@ bool needs_task_per_run(const QueryPlan& plan, const WorkSize& size) {
          size.get_merge_cost() > size.total_chunk_bytes / 3;
 }
 
-Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index) {
+Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge_stage_index,
+                               std::int64_t max_step_count) {
   plan.merge_stage_index = merge_stage_index;
-  std::vector<TiledAxis> axes = start_tilings(plan, Boundary::segment);
+  std::vector<TiledAxis> axes = start_tilings(plan, Boundary::segment, max_step_count);
   WorkSize size = measure_largest_work(plan);
   if (merge_stage_index && needs_task_per_run(plan, size)) {
-    axes = start_tilings(plan, Boundary::run);
+    axes = start_tilings(plan, Boundary::run, max_step_count);
     size = measure_largest_work(plan);
   }
   while (exceeds_memory_target(plan, size) && bisect_best_axis(plan, axes, compare_memory, size)) {
@@ -351,6 +383,20 @@ Candidate tile_for_merge_stage(QueryPlan& plan, std::optional<std::size_t> merge
   const double merge_cost = merges_several_periods(plan) ? size.get_merge_cost() : 0;
   return {merge_stage_index, plan.result_tiling, plan.task_tiling, size,
           chunk_bytes + kRemoteByteCost * size.total_remote_bytes + merge_cost};
+}
+
+/// A filter whose state grows with its time steps, such as a calendar-day anomaly, can force tiles
+/// far below the size of a chunk. Repeating its work for short windows may then read less.
+Candidate choose_time_windows(QueryPlan& plan, std::optional<std::size_t> merge_stage_index) {
+  constexpr double kMinAmplification = 3;
+  constexpr double kMinSavingFactor = 1.25;
+  constexpr std::int64_t kShortWindowStepCount = 64;
+  Candidate whole = tile_for_merge_stage(plan, merge_stage_index, INT64_MAX);
+  if (whole.size.total_chunk_bytes < kMinAmplification * static_cast<double>(plan.chunk_bytes)) {
+    return whole;
+  }
+  Candidate divided = tile_for_merge_stage(plan, merge_stage_index, kShortWindowStepCount);
+  return std::move(divided.get_cost(kMinSavingFactor) < whole.get_cost(1) ? divided : whole);
 }
 
 /// Lowers plan.chunk_bytes if filters such as `points` or `polygon` read only part of the box.
@@ -376,8 +422,7 @@ void choose_tiling(QueryPlan& plan) {
     if (is_stage && !plan.stages[index].plan->get_merge_axes().any()) {
       continue;
     }
-    Candidate candidate =
-        tile_for_merge_stage(plan, is_stage ? std::optional(index) : std::nullopt);
+    Candidate candidate = choose_time_windows(plan, is_stage ? std::optional(index) : std::nullopt);
     if (!best || candidate.get_cost(kLaterMergePenalty) < best->get_cost(1)) {
       best = std::move(candidate);
     }
