@@ -49,4 +49,4 @@ request long after its client has given up, so the manual asks for the token whe
 
 A new kind of change (removing steps, tags) is a function in `catalog/dataset_changes.h` and a
 route that passes it to `write_dataset()`. One that writes files adds its rule to
-`IngestOpener::validate_successor()`.
+`IngestOpener::open_attempt()`.
