@@ -27,6 +27,9 @@ constexpr milliseconds kMaintenanceInterval{250};
 constexpr milliseconds kMaintenanceRetryDelay{5000};
 /// How long etcd confirms no reader after a witness has shown a write that etcd lacks.
 constexpr milliseconds kEtcdDistrustDuration{60'000};
+/// etcd may have been rolled back while it was unreachable. After it returns, the witnesses have
+/// this long to show that before it confirms a reader.
+constexpr milliseconds kWitnessReconnectTime{5000};
 constexpr milliseconds kFetchTimeout{2000};
 /// A change usually arrives through etcd's watch, which costs less than a copy of the catalog.
 constexpr milliseconds kWatchTimeout{50};
@@ -80,8 +83,13 @@ NodeCatalogLease::NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient&
 }
 
 void NodeCatalogLease::start() {
-  renewal_task_.start("catalog-lease", kRenewalInterval,
-                      [this](const std::stop_token&) { return protocol_.renew_in_background(); });
+  renewal_task_.start("catalog-lease", kRenewalInterval, [this](const std::stop_token&) {
+    if (!catalog_.is_synchronized()) {
+      etcd_distrust_end_time_ =
+          std::max(etcd_distrust_end_time_.load(), get_time() + kWitnessReconnectTime);
+    }
+    return protocol_.renew_in_background();
+  });
   maintenance_task_.start("witnesses", kMaintenanceInterval,
                           [this](const std::stop_token&) { return maintain_configuration(); });
 }
