@@ -153,7 +153,10 @@ Result<Transaction> build_restore_transaction(const DataSnapshot& snapshot, std:
     NEARCUT_RETURN_IF_ERROR(check_version_owner(snapshot, record.latest(), user, "replace"));
     if (std::ranges::equal(record.latest().blob_ids(), source->blob_ids()) &&
         std::ranges::equal(record.latest().shape(), source->shape())) {
-      return Transaction{};
+      // Like a new version, this ends the open attempts, so that no late commit undoes it.
+      NEARCUT_ASSIGN_OR_RETURN(const bool has_attempts,
+                               abort_attempts(snapshot, name, user, record));
+      return has_attempts ? build_dataset_transaction(snapshot, name, record, {}) : Transaction{};
     }
   }
   VersionRecord restored = *source;

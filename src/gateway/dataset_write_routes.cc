@@ -126,8 +126,9 @@ Status restore_version(const DatasetWriteRoutes& routes, HttpExchange& exchange)
         Transaction transaction,
         build_restore_transaction(snapshot, name, version, generate_record_id(),
                                   exchange.get_user(), get_record_time()));
+    // Restoring the latest version writes at most the dataset's record.
     const std::int64_t latest_version =
-        snapshot.get_dataset(name).last_version() + (transaction.puts.empty() ? 0 : 1);
+        snapshot.get_dataset(name).last_version() + (transaction.puts.size() <= 1 ? 0 : 1);
     return PlannedWrite{
         std::move(transaction),
         format_json({{"name", name}, {"version", latest_version}, {"restored_version", version}})};
