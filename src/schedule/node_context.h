@@ -18,6 +18,8 @@ using AttemptId = std::uint64_t;
 
 /// The most tasks of a job that are queued on one node, except for shared scans.
 inline constexpr std::size_t kMaxQueuedCount = 16;
+/// A lower StartAttempt::placement_rank is that of a task's first node.
+inline constexpr std::uint32_t kMinMovedRank = 2;
 /// The frames that each end of a stream buffers at most.
 inline constexpr std::size_t kStreamWindowBytes = 3 * kMaxFrameBytes;
 /// The least credit that a frame uses, which bounds the number of frames in a window.
@@ -51,6 +53,8 @@ struct NodeContext {
   Time now{};
   std::deque<LocalMessage> local_messages;
   WorkId last_work_id = 0;
+  /// The latest NodeLoad::scan_job_count of any storage node.
+  std::int64_t scan_job_count = 0;
 };
 
 void encode_subtree(const Subtree& subtree, wire::Subtree& message);

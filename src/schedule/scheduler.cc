@@ -146,7 +146,10 @@ class Scheduler::Implementation {
 
   void record_load(const std::string& node_id, const wire::NodeLoad& load) {
     context_.peers.record_load(node_id, load.has_free_slot(), load.is_cpu_saturated(),
-                               load.has_concurrent_scans());
+                               load.scan_job_count() > 1);
+    if (load.storage_thread_count() > 0) {
+      context_.scan_job_count = load.scan_job_count();
+    }
     if (load.storage_thread_count() > 0 && !coordinators_.empty()) {
       context_.link.record_load(
           node_id, {1e3 * load.link_kilobytes_per_second(), load.link_busy_percent() / 100.0},

@@ -86,6 +86,7 @@ Time PageCache::read_blocks(const std::vector<StoredBlock>& blocks, RateLimit& d
     if (is_miss) {
       if (std::exchange(last_read_id_, block.id) + 1 != block.id) {
         disk.free_time = std::max(disk.free_time, now) + request_time_;
+        seek_time_ += request_time_;
       }
       entry->second = disk.reserve_bytes(block.byte_count, now);
       blocks_.push_back(block);

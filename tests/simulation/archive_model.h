@@ -47,10 +47,13 @@ class PageCache {
 
   /// Returns the time at which all `blocks` are in memory. Adjacent misses are one request.
   [[nodiscard]] Time read_blocks(const std::vector<StoredBlock>& blocks, RateLimit& disk, Time now);
+  /// Returns the time that requests have cost beyond their transfers.
+  [[nodiscard]] Time get_seek_time() const { return seek_time_; }
 
  private:
   double limit_bytes_;
   Time request_time_;
+  Time seek_time_{};
   double used_bytes_ = 0;
   std::deque<StoredBlock> blocks_;
   std::unordered_map<std::uint64_t, Time> ready_times_;

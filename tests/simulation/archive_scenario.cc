@@ -116,9 +116,13 @@ double count_needed_bytes(const World& world) {
 Figures compute_figures(const World& world) {
   double disk_bytes = 0;
   double bytes_per_second = 0;
+  double busy_seconds = 0;
   for (std::size_t index = 0; index < world.shape.storage_node_count; ++index) {
-    disk_bytes += world.nodes[index]->disk.total_bytes;
-    bytes_per_second += world.nodes[index]->disk.bytes_per_second;
+    const Node& node = *world.nodes[index];
+    disk_bytes += node.disk.total_bytes;
+    bytes_per_second += node.disk.bytes_per_second;
+    busy_seconds += node.disk.total_bytes / node.disk.bytes_per_second +
+                    to_seconds(node.page_cache.get_seek_time());
   }
   std::vector<Time> latencies;
   std::int64_t hedged_task_count = 0;
@@ -131,6 +135,8 @@ Figures compute_figures(const World& world) {
   const double needed_bytes = count_needed_bytes(world);
   return {{"seconds", seconds},
           {"disk_efficiency", needed_bytes / bytes_per_second / seconds},
+          {"busy_fraction",
+           busy_seconds / seconds / static_cast<double>(world.shape.storage_node_count)},
           {"read_over_needed", disk_bytes / needed_bytes},
           {"median_over_total", to_seconds(latencies[latencies.size() / 2]) / seconds},
           {"hedged_task_count", static_cast<double>(hedged_task_count)}};

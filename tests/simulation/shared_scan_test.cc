@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "simulation/archive_scenario.h"
 #include "simulation/world.h"
 
 namespace nearcut::simulation {
@@ -21,6 +22,24 @@ TEST(SharedScanSchedulingTest, ShortQueryOvertakesTheQueuedScansOfItsUser) {
 
   // A slot with two members is occupied twice as long.
   EXPECT_LT(measure_seconds(true), 2 * measure_seconds(false));
+}
+
+TEST(SharedScanSchedulingTest, OverlappingQueriesReadEachChunkOnceAndKeepAllDisksBusy) {
+  for (const std::size_t node_count : {4, 40}) {
+    const Figures figures =
+        measure_archive_load({.seed = 101, .storage_node_count = node_count}).value();
+
+    EXPECT_LT(figures.at("read_over_needed"), 1.08) << node_count;
+    EXPECT_GT(figures.at("busy_fraction"), 0.9) << node_count;
+    EXPECT_LE(figures.at("hedged_task_count"), 2) << node_count;
+  }
+}
+
+TEST(SharedScanSchedulingTest, ScansLeaveASlowDiskWithAllTheirMembers) {
+  const Figures figures = measure_archive_load({.seed = 102, .disk_slowdown = 5}).value();
+
+  EXPECT_LT(figures.at("read_over_needed"), 1.12);
+  EXPECT_GT(figures.at("busy_fraction"), 0.9);
 }
 
 }  // namespace

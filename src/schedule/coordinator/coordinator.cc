@@ -211,7 +211,7 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
       if (const wire::ScanOffer& offer = event.scan_offer(); phase_ == Phase::running) {
         segments_.handle_scan_offer(
             {&session, decode_scan_key(offer.key(), job_.description.get_chain_profile()),
-             offer.placement_rank(), offer.min_job_bytes()});
+             offer.placement_rank(), job_.node.now});
       }
       break;
     case wire::Event::kWithdrawnScan:

@@ -23,7 +23,8 @@ constexpr double kShortQueueNanoseconds = 15e6;
 constexpr double kLongQueueNanoseconds = 1e9;
 /// The queue in which a node looks for tasks that can share a scan (journal/shared-scans.md).
 constexpr std::size_t kMaxSharedQueuedCount = 128;
-constexpr std::int64_t kUnofferedTasksPerNode = 16;
+constexpr std::int64_t kUnofferedTasksOfAllJobs = 64;
+constexpr std::int64_t kMinUnofferedTasksPerNode = 2;
 
 constexpr int kImmediateRetryCount = 2;
 constexpr Time kRetryDelayStep = std::chrono::milliseconds(100);
@@ -88,9 +89,13 @@ std::int64_t Dispatcher::get_free_capacity() const {
 }
 
 std::int64_t Dispatcher::get_unoffered_capacity() const {
-  const std::int64_t limit = kUnofferedTasksPerNode * std::ssize(job_.request.storage_node_ids);
-  return is_sharing_scans_ ? limit - waiting_count_ - job_.attempts.get_queued_count()
-                           : get_free_capacity();
+  if (!can_share_scans() || job_.node.scan_job_count < 2) {
+    return get_free_capacity();
+  }
+  const std::int64_t count_per_node =
+      std::max(kMinUnofferedTasksPerNode, kUnofferedTasksOfAllJobs / job_.node.scan_job_count);
+  return count_per_node * std::ssize(job_.request.storage_node_ids) - waiting_count_ -
+         job_.attempts.get_queued_count();
 }
 
 std::vector<TaskId> Dispatcher::list_tasks() const {
@@ -137,6 +142,12 @@ bool Dispatcher::join_scan(const ScanOffer& offer) {
     has_joined |= move_to_scan(tasks_.at(entry->second), offer);
   }
   return has_joined;
+}
+
+void Dispatcher::set_move_time(TaskId task_id, Time time) {
+  if (const auto entry = tasks_.find(task_id); entry != tasks_.end()) {
+    entry->second.move_time = time;
+  }
 }
 
 void Dispatcher::finish_task(TaskId task_id) {
@@ -403,10 +414,10 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
     }
     return false;
   };
-  is_sharing_scans_ = shares_scans_on(*task.replicas.front());
   const std::optional<Route> route =
-      is_sharing_scans_ ? find_shared_scan_route(task)
-                        : job_.router.find_route(task.id, task.replicas, std::cref(accepts));
+      shares_scans_on(*task.replicas.front())
+          ? find_shared_scan_route(task)
+          : job_.router.find_route(task.id, task.replicas, std::cref(accepts));
   if (!route || !owner_.request_link(task.id, *route, task.input_bytes)) {
     return false;
   }
@@ -461,16 +472,21 @@ void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
   if (attempt.route.node->peer->has_free_slot && age < job_.node.options.silence_timeout) {
     return;
   }
-  // A scan that has moved before is probably waiting for its turn, not for a stalled node.
+  // Beside other scans, a task waits for the turn of its tile, which is the same on both replicas.
+  const bool is_overdue = age > kOverdueFactor * job_.node.options.silence_timeout &&
+                          !shares_scans_on(*attempt.route.node);
   const std::uint32_t rank = attempt.route.placement_rank;
-  const bool is_overdue =
-      age > std::max(rank, 1U) * kOverdueFactor * job_.node.options.silence_timeout;
+  const bool is_lagging = job_.node.now > task.move_time && rank < kMinMovedRank &&
+                          shares_scans_on(*attempt.route.node);
   if (!task.is_movable() && !is_overdue) {
     return;
   }
-  const std::optional<Route> route = job_.router.find_route(
-      task.id, task.replicas,
-      [&](Session& node) { return is_overdue ? node.queued_count == 0 : is_idle(node); });
+  const std::optional<Route> route =
+      job_.router.find_route(task.id, task.replicas, [&](Session& node) {
+        return is_lagging   ? &node != attempt.route.node
+               : is_overdue ? node.queued_count == 0
+                            : is_idle(node);
+      });
   if (route) {
     release_attempts(task);
     start_attempt(task, *route, rank + 1);

@@ -48,6 +48,8 @@ class Dispatcher {
   /// Queues the tasks of the offered segment on the offering node, unless they have started or have
   /// a higher placement rank. Returns true if that node has or will get one of them.
   [[nodiscard]] bool join_scan(const ScanOffer& offer);
+  /// If the task is still queued for a shared scan at `time`, it moves to the other replica.
+  void set_move_time(TaskId task_id, Time time);
   /// Removes a task that succeeded or is no longer needed. Ignores an unknown one.
   void finish_task(TaskId task_id);
   /// Removes a task, if known, and returns the nodes on which it continues as an orphan.
@@ -77,6 +79,7 @@ class Dispatcher {
     bool is_waiting = false;
     bool is_adopted = false;
     Time hedge_time{};
+    Time move_time = Time::max();
     int failure_count = 0;
     const Session* failed_node = nullptr;
     Time first_failure_time{};
@@ -126,8 +129,6 @@ class Dispatcher {
   std::vector<Session*> dispatchable_nodes_;
   bool should_rebalance_ = false;
   bool has_all_tasks_ = false;
-  /// True if the last dispatched task went to a node with concurrent scans.
-  bool is_sharing_scans_ = false;
   /// The preferred cut when the queued attempts were routed.
   std::size_t routed_cut_index_;
   /// Session::nanoseconds_per_byte over all nodes.

@@ -19,9 +19,7 @@ bool ScanOffers::add_offer(const ScanOffer& offer, const SegmentPredicate& lacks
   if (segment_id == segment_ids.end()) {
     return false;
   }
-  SegmentOffers& segment = offers_by_segment_[*segment_id];
-  segment.offers.push_back(offer);
-  segment.min_job_bytes = std::min(segment.min_job_bytes, offer.min_job_bytes);
+  offers_by_segment_[*segment_id].push_back(offer);
   return true;
 }
 
@@ -31,33 +29,33 @@ void ScanOffers::remove_offer(const Session& node, const ScanKey& key) {
     if (entry == offers_by_segment_.end()) {
       continue;
     }
-    std::erase_if(entry->second.offers,
+    std::erase_if(entry->second,
                   [&](const ScanOffer& offer) { return offer.node == &node && offer.key == key; });
-    if (entry->second.offers.empty()) {
+    if (entry->second.empty()) {
       offers_by_segment_.erase(entry);
     }
   }
 }
 
 void ScanOffers::remove_node(const Session& node) {
-  for (auto& [segment_id, segment] : offers_by_segment_) {
-    std::erase_if(segment.offers, [&](const ScanOffer& offer) { return offer.node == &node; });
+  for (auto& [segment_id, offers] : offers_by_segment_) {
+    std::erase_if(offers, [&](const ScanOffer& offer) { return offer.node == &node; });
   }
-  std::erase_if(offers_by_segment_, [](const auto& entry) { return entry.second.offers.empty(); });
+  std::erase_if(offers_by_segment_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 std::vector<ScanOffer> ScanOffers::take_offers(std::int64_t segment_id) {
   const auto entry = offers_by_segment_.extract(segment_id);
-  return entry ? std::move(entry.mapped().offers) : std::vector<ScanOffer>();
+  return entry ? std::move(entry.mapped()) : std::vector<ScanOffer>();
 }
 
 std::optional<std::int64_t> ScanOffers::select_segment(const SegmentPredicate& is_eligible) const {
   std::optional<std::int64_t> selected_id;
-  std::uint64_t min_job_bytes = UINT64_MAX;
-  for (const auto& [segment_id, segment] : offers_by_segment_) {
-    if (segment.min_job_bytes < min_job_bytes && is_eligible(segment_id)) {
+  Time oldest_time = Time::max();
+  for (const auto& [segment_id, offers] : offers_by_segment_) {
+    if (offers.front().receive_time < oldest_time && is_eligible(segment_id)) {
       selected_id = segment_id;
-      min_job_bytes = segment.min_job_bytes;
+      oldest_time = offers.front().receive_time;
     }
   }
   return selected_id;

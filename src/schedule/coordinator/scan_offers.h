@@ -14,7 +14,7 @@ struct ScanOffer {
   Session* node = nullptr;
   ScanKey key;
   std::uint32_t placement_rank = 0;
-  std::uint64_t min_job_bytes = 0;
+  Time receive_time{};
 };
 
 /// The offers to one job whose tasks do not exist yet, by the result segment that they wait for.
@@ -31,17 +31,11 @@ class ScanOffers {
   void remove_node(const Session& node);
   [[nodiscard]] std::vector<ScanOffer> take_offers(std::int64_t segment_id);
 
-  /// Returns the segment that satisfies `is_eligible` and whose scans serve the shortest job. All
-  /// coordinators thus open the same part of a dataset first.
+  /// Returns the segment that satisfies `is_eligible` and has the oldest offer.
   [[nodiscard]] std::optional<std::int64_t> select_segment(
       const SegmentPredicate& is_eligible) const;
 
  private:
-  struct SegmentOffers {
-    std::vector<ScanOffer> offers;
-    std::uint64_t min_job_bytes = UINT64_MAX;
-  };
-
   /// Returns the result segments whose tasks read `key`. For a chain that rearranges cells, the
   /// answer can be wrong, which costs only sharing.
   [[nodiscard]] std::vector<std::int64_t> list_segments(const ScanKey& key);
@@ -50,7 +44,7 @@ class ScanOffers {
   const JobDescription& description_;
   /// For each axis, the input of the result segments along it. Built for the first offer.
   std::array<std::vector<ScanBox>, 4> axis_boxes_;
-  std::map<std::int64_t, SegmentOffers> offers_by_segment_;
+  std::map<std::int64_t, std::vector<ScanOffer>> offers_by_segment_;
 };
 
 }  // namespace nearcut::schedule

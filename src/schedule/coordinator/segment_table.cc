@@ -13,6 +13,7 @@ constexpr std::int64_t kOpenSegmentsPerWaitingTask = 4;
 constexpr std::int64_t kMinOpenSegmentLimit = 1024;
 /// Bounds the number of ranges in the client's cursor.
 constexpr std::size_t kMaxEarlySegmentCount = 2048;
+constexpr Time kMinMoveDelay = std::chrono::milliseconds(500);
 constexpr int kMaxFinalizationFailureCount = 8;
 /// A lost combiner costs the work of one checkpoint interval, which is this fraction of the job's
 /// age.
@@ -58,6 +59,7 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
     ++recent_task_count_;
     dispatcher_.finish_task({segment->id, task_index});
   }
+  set_move_times(*segment);
   job_.statistics.restored_partial_count += segment->restorations.contains(subtree) ? 1 : 0;
   release_restorations(*segment, subtree);
   if (subtree == segment->get_root()) {
@@ -351,6 +353,20 @@ void SegmentTable::open_segment(std::int64_t segment_id) {
     segment.unfinished_tasks.insert(segment.next_task_index++);
     activate_task(segment, 0);
     answer_offers(segment_id);
+  }
+}
+
+void SegmentTable::set_move_times(Segment& segment) {
+  const Time now = job_.node.now;
+  segment.first_partial_time = segment.first_partial_time.value_or(now);
+  if (segment.next_task_index < segment.task_count ||
+      2 * std::ssize(segment.unfinished_tasks) > segment.task_count ||
+      std::exchange(segment.has_move_times, true)) {
+    return;
+  }
+  const Time delay = std::max<Time>(now - *segment.first_partial_time, kMinMoveDelay);
+  for (const std::int64_t task_index : segment.unfinished_tasks) {
+    dispatcher_.set_move_time({segment.id, task_index}, now + delay);
   }
 }
 

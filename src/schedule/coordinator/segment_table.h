@@ -63,6 +63,8 @@ class SegmentTable : private TaskOwner {
     // The rest is reset when the combiner is lost.
     PartialDestination destination;
     Time open_time{};
+    std::optional<Time> first_partial_time;
+    bool has_move_times = false;
     /// 0 until the combiner has reserved memory.
     std::int64_t slot_count = 0;
     std::int64_t next_task_index = 0;
@@ -95,6 +97,10 @@ class SegmentTable : private TaskOwner {
   void open_segment(std::int64_t segment_id);
   /// Requires that all tasks of the segment have been created.
   void answer_offers(std::int64_t segment_id);
+  /// A node that lags would keep the segment's memory in use, and thus keep the job out of the
+  /// scans that the other nodes run next. Once half of the tasks have finished, the rest get a
+  /// deadline.
+  void set_move_times(Segment& segment);
   void request_slots(Segment& segment);
   void create_tasks();
   void create_segment_tasks(Segment& segment);

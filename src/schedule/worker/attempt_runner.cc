@@ -123,7 +123,7 @@ void AttemptRunner::handle_tick() {
 
 void AttemptRunner::start_queued_attempts() {
   memory_blocked_work_id_ = 0;
-  queue_.get_scans().send_offers();
+  queue_.get_scans().send_due_offers();
   while (WorkerAttempt* attempt = queue_.select_attempt()) {
     // A transfer is brief, so it may use the memory that is reserved for small queries.
     const std::vector<WorkerAttempt*> members = queue_.select_scan_members(

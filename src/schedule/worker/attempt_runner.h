@@ -51,7 +51,7 @@ class AttemptRunner {
 
   [[nodiscard]] bool has_free_slot() const;
   [[nodiscard]] ScanQueue& get_scans() { return queue_.get_scans(); }
-  [[nodiscard]] bool has_concurrent_scans() const { return slots_.has_concurrent_scans(); }
+  [[nodiscard]] std::size_t get_scan_job_count() const { return slots_.get_scan_job_count(); }
   void add_metrics(SchedulerMetrics& metrics) const;
 
  private:

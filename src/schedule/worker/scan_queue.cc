@@ -1,14 +1,47 @@
 #include "schedule/worker/scan_queue.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "base/mix_bits.h"
 
 namespace nearcut::schedule {
 namespace {
 
+// journal/cooperative-scans.md explains these values.
+
+constexpr std::int64_t kTileStepCount = 2048;
 /// Covers the round trips to a coordinator and from there to a combiner.
 constexpr int kAnswerTickCount = 2;
+constexpr std::size_t kOfferedScansPerSlot = 2;
+constexpr std::size_t kMaxDeferralsPerSlot = 4;
+/// Jobs that arrive together get the same weights on all nodes, whichever came first.
+constexpr std::chrono::duration<double> kInitialJobAge{1};
+constexpr double kMinPreemptingScoreRatio = 4;
+
+ScanKey get_tile_key(ScanKey key) {
+  key.indices[0] -= key.indices[0] % kTileStepCount;
+  return key;
+}
+
+std::size_t get_tile_bit(const ScanKey& tile_key) {
+  const auto [time, level, lat, lon] = tile_key.indices;
+  return mix_bits(mix_bits(mix_bits(mix_bits(0, time), level), lat), lon) %
+         WorkerJob::kTileBitCount;
+}
+
+/// Returns true if the tile overlaps the job's box, and the job has had no task in it yet.
+bool will_need_tile(const WorkerJob& job, const ScanKey& tile_key) {
+  ScanBox box = job.get_profile().scan_box;
+  box.first[0] -= box.first[0] % kTileStepCount;
+  return box.contains_key(tile_key) && !job.visited_tiles[get_tile_bit(tile_key)];
+}
 
 }  // namespace
+
+bool ScanQueue::Scan::close_offer(const WorkerJob& job) {
+  return std::erase_if(open_offers, [&](const Offer& offer) { return offer.job == &job; }) > 0;
+}
 
 void ScanQueue::add_attempt(WorkerAttempt& attempt) {
   const std::optional<ScanKey>& key = attempt.get_scan_key();
@@ -16,16 +49,24 @@ void ScanQueue::add_attempt(WorkerAttempt& attempt) {
     return;
   }
   WorkerJob& job = attempt.get_job();
-  if (!std::exchange(job.receives_offers, true)) {
-    new_jobs_.push_back(&job);
+  if (!job.first_scan_time) {
+    add_job(job);
   }
-  QueuedScan& scan = scans_[*key];
-  if (scan.members.empty() || attempt.get_placement_rank() > scan.placement_rank) {
-    scan.placement_rank = attempt.get_placement_rank();
-    unoffered_keys_.insert(*key);
+  Tile& tile = find_or_add_tile(get_tile_key(*key));
+  job.visited_tiles.set(get_tile_bit(get_tile_key(*key)));
+  if (std::ranges::count(tile.jobs, &job) == 0) {
+    tile.jobs.push_back(&job);
   }
+  Scan& scan = tile.scans_by_time[key->indices[0]];
+  scan.key = *key;
   scan.members.push_back(&attempt);
-  job.joins_scans_late &= !close_offer(*key, job);
+  job.joins_scans_late &= !scan.close_offer(job);
+  if (attempt.get_placement_rank() > scan.placement_rank) {
+    scan.placement_rank = attempt.get_placement_rank();
+    if (scan.placement_rank >= kMinMovedRank) {
+      moved_keys_.insert(*key);
+    }
+  }
 }
 
 void ScanQueue::remove_attempt(const WorkerAttempt& attempt) {
@@ -33,85 +74,180 @@ void ScanQueue::remove_attempt(const WorkerAttempt& attempt) {
   if (!key) {
     return;
   }
-  QueuedScan& scan = scans_.at(*key);
+  auto& scans = tiles_.at(get_tile_key(*key)).scans_by_time;
+  Scan& scan = scans.at(key->indices[0]);
   std::erase(scan.members, &attempt);
-  if (scan.members.empty()) {
-    for (const QueuedScan::Offer& offer : scan.open_offers) {
-      encode_scan_key(*key, *offer.job->add_event(Urgency::deferrable).mutable_withdrawn_scan());
-    }
-    unoffered_keys_.erase(*key);
-    scans_.erase(*key);
+  if (!scan.members.empty()) {
+    return;
+  }
+  for (const Offer& offer : scan.open_offers) {
+    encode_scan_key(*key, *offer.job->add_event(Urgency::deferrable).mutable_withdrawn_scan());
+  }
+  scans.erase(key->indices[0]);
+  if (scans.empty()) {
+    tiles_.erase(get_tile_key(*key));
   }
 }
 
-bool ScanQueue::close_offer(const ScanKey& key, const WorkerJob& job) {
-  const auto entry = scans_.find(key);
-  return entry != scans_.end() &&
-         std::erase_if(entry->second.open_offers,
-                       [&](const QueuedScan::Offer& offer) { return offer.job == &job; }) > 0;
+void ScanQueue::decline_offer(const ScanKey& key, const WorkerJob& job) {
+  if (Scan* scan = find_scan(key)) {
+    scan->close_offer(job);
+  }
 }
 
 void ScanQueue::remove_job(WorkerJob& job) {
-  if (!std::exchange(job.receives_offers, false)) {
+  if (!std::exchange(job.first_scan_time, std::nullopt)) {
     return;
   }
   std::erase(jobs_, &job);
   std::erase(new_jobs_, &job);
-  for (const auto& [key, scan] : scans_) {
-    if (!scan.open_offers.empty()) {
-      close_offer(key, job);
+  for (auto& [tile_key, tile] : tiles_) {
+    std::erase(tile.jobs, &job);
+    for (auto& [time_index, scan] : tile.scans_by_time) {
+      scan.close_offer(job);
     }
   }
 }
 
-void ScanQueue::send_offers() {
-  for (const ScanKey& key : std::exchange(unoffered_keys_, {})) {
-    QueuedScan& scan = scans_.at(key);
-    for (WorkerJob* job : jobs_) {
-      send_offer(key, scan, *job);
+void ScanQueue::send_due_offers() {
+  for (const ScanKey& key : std::exchange(moved_keys_, {})) {
+    if (Scan* scan = find_scan(key)) {
+      offer_scan(*scan, jobs_);
     }
   }
-  for (WorkerJob* job : std::exchange(new_jobs_, {})) {
-    jobs_.push_back(job);
-    for (auto& [key, scan] : scans_) {
-      send_offer(key, scan, *job);
+  if (new_jobs_.empty()) {
+    return;
+  }
+  for (auto& [tile_key, tile] : tiles_) {
+    for (auto& [time_index, scan] : tile.scans_by_time) {
+      if (scan.is_offered) {
+        offer_scan(scan, new_jobs_);
+      }
+    }
+  }
+  new_jobs_.clear();
+}
+
+WorkerAttempt* ScanQueue::select_scan() {
+  const std::size_t slot_count = context_.options.work_slot_count;
+  std::size_t offered_count = 0;
+  WorkerAttempt* ready = nullptr;
+  WorkerAttempt* deferred = nullptr;
+  for (Tile* tile : sort_tiles()) {
+    for (auto& [time_index, scan] : tile->scans_by_time) {
+      const bool may_offer = offered_count < kOfferedScansPerSlot * slot_count;
+      if (!may_offer && (ready != nullptr || !tile->is_offered())) {
+        break;
+      }
+      const auto member = std::ranges::find_if(
+          scan.members, [](const WorkerAttempt* entry) { return entry->get_job().may_start_scan; });
+      if (member == scan.members.end()) {
+        continue;
+      }
+      tile->first_offer_time = std::min(tile->first_offer_time, context_.now);
+      if (!scan.is_offered) {
+        offer_scan(scan, jobs_);
+      }
+      const Readiness readiness = check_readiness(scan);
+      offered_count += readiness != Readiness::awaits_member ? 1 : 0;
+      if (ready == nullptr && readiness == Readiness::ready) {
+        ready = *member;
+      } else if (ready == nullptr && deferred == nullptr && readiness == Readiness::awaits_member) {
+        deferred = *member;
+      }
+    }
+  }
+  if (ready != nullptr && deferred != nullptr &&
+      ++deferral_count_ <= kMaxDeferralsPerSlot * slot_count) {
+    return ready;
+  }
+  deferral_count_ = 0;
+  return deferred != nullptr ? deferred : ready;
+}
+
+const std::vector<WorkerAttempt*>& ScanQueue::get_members(const WorkerAttempt& attempt) const {
+  const ScanKey& key = *attempt.get_scan_key();
+  return tiles_.at(get_tile_key(key)).scans_by_time.at(key.indices[0]).members;
+}
+
+void ScanQueue::add_job(WorkerJob& job) {
+  job.first_scan_time = context_.now;
+  jobs_.push_back(&job);
+  new_jobs_.push_back(&job);
+  for (auto& [tile_key, tile] : tiles_) {
+    if (will_need_tile(job, tile_key)) {
+      tile.jobs.push_back(&job);
     }
   }
 }
 
-ScanReadiness ScanQueue::check_readiness(const QueuedScan& scan) const {
-  ScanReadiness readiness = ScanReadiness::ready;
+ScanQueue::Tile& ScanQueue::find_or_add_tile(const ScanKey& tile_key) {
+  const auto [entry, is_new] = tiles_.try_emplace(tile_key);
+  if (is_new) {
+    std::ranges::copy_if(jobs_, std::back_inserter(entry->second.jobs),
+                         [&](const WorkerJob* job) { return will_need_tile(*job, tile_key); });
+  }
+  return entry->second;
+}
+
+ScanQueue::Scan* ScanQueue::find_scan(const ScanKey& key) {
+  const auto tile = tiles_.find(get_tile_key(key));
+  if (tile == tiles_.end()) {
+    return nullptr;
+  }
+  const auto entry = tile->second.scans_by_time.find(key.indices[0]);
+  return entry == tile->second.scans_by_time.end() ? nullptr : &entry->second;
+}
+
+std::vector<ScanQueue::Tile*> ScanQueue::sort_tiles() {
+  std::vector<std::pair<std::pair<Time, double>, Tile*>> entries;
+  entries.reserve(tiles_.size());
+  double max_offered_score = 0;
+  for (auto& [tile_key, tile] : tiles_) {
+    // The sum of the jobs' response ratios: short jobs finish early, and none waits forever.
+    double score = 0;
+    for (const WorkerJob* job : tile.jobs) {
+      score += (kInitialJobAge + context_.now - *job->first_scan_time).count() /
+               job->get_profile().input_bytes;
+    }
+    entries.emplace_back(std::pair(tile.first_offer_time, -score), &tile);
+    max_offered_score = std::max(max_offered_score, tile.is_offered() ? score : 0);
+  }
+  for (auto& [order, tile] : entries) {
+    if (-order.second > kMinPreemptingScoreRatio * max_offered_score && max_offered_score > 0) {
+      order.first = tile->first_offer_time = Time::min();
+    }
+  }
+  std::ranges::stable_sort(entries, {}, [](const auto& entry) { return entry.first; });
+  const auto tiles = std::views::values(entries);
+  return {tiles.begin(), tiles.end()};
+}
+
+ScanQueue::Readiness ScanQueue::check_readiness(const Scan& scan) const {
   for (const auto& [job, send_time] : scan.open_offers) {
     job->joins_scans_late |=
         context_.now - send_time > kAnswerTickCount * context_.options.tick_interval;
     if (!job->joins_scans_late) {
-      return ScanReadiness::awaits_answer;
-    }
-    if (!job->queued_attempts.empty()) {
-      readiness = ScanReadiness::awaits_member;
+      return Readiness::awaits_answer;
     }
   }
-  return readiness;
+  return scan.open_offers.empty() ? Readiness::ready : Readiness::awaits_member;
 }
 
-void ScanQueue::send_offer(const ScanKey& key, QueuedScan& scan, WorkerJob& job) {
-  if (!job.get_profile().scan_box.contains_key(key)) {
-    return;
-  }
-  double min_job_bytes = scan.members.front()->get_job().get_profile().input_bytes;
-  for (const WorkerAttempt* member : scan.members) {
-    if (&member->get_job() == &job) {
-      return;
+void ScanQueue::offer_scan(Scan& scan, const std::vector<WorkerJob*>& jobs) const {
+  scan.is_offered = true;
+  for (WorkerJob* job : jobs) {
+    if (!job->get_profile().scan_box.contains_key(scan.key) ||
+        std::ranges::any_of(scan.members,
+                            [&](const auto* member) { return &member->get_job() == job; })) {
+      continue;
     }
-    min_job_bytes = std::min(min_job_bytes, member->get_job().get_profile().input_bytes);
+    scan.close_offer(*job);
+    scan.open_offers.push_back({job, context_.now});
+    wire::ScanOffer& offer = *job->add_event().mutable_scan_offer();
+    encode_scan_key(scan.key, *offer.mutable_key());
+    offer.set_placement_rank(scan.placement_rank);
   }
-  if (std::ranges::count(scan.open_offers, &job, &QueuedScan::Offer::job) == 0) {
-    scan.open_offers.push_back({&job, context_.now});
-  }
-  wire::ScanOffer& offer = *job.add_event().mutable_scan_offer();
-  encode_scan_key(key, *offer.mutable_key());
-  offer.set_placement_rank(scan.placement_rank);
-  offer.set_min_job_bytes(static_cast<std::uint64_t>(min_job_bytes));
 }
 
 }  // namespace nearcut::schedule

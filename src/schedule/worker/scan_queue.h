@@ -8,32 +8,12 @@
 
 namespace nearcut::schedule {
 
-/// The queued attempts of all jobs on one input segment.
-struct QueuedScan {
-  struct Offer {
-    WorkerJob* job;
-    Time send_time;
-  };
-
-  /// Oldest first.
-  std::vector<WorkerAttempt*> members;
-  /// The jobs that may need the segment, and have neither joined nor declined.
-  std::vector<Offer> open_offers;
-  /// The highest StartAttempt::placement_rank so far.
-  std::uint32_t placement_rank = 0;
-};
-
-/// In increasing order of preference.
-enum class ScanReadiness : std::uint8_t {
-  /// The answer to an offer is probably on its way.
-  awaits_answer,
-  /// A job is expected to join once its other work here has freed memory.
-  awaits_member,
-  ready,
-};
-
-/// Groups the queued attempts that have a scan key by that key, and offers each group to the other
-/// jobs whose box contains its segment. Their coordinators then add their own tasks to it.
+/// Groups the queued attempts that have a scan key into scans, and orders those.
+///
+/// Shortly before a scan starts, it is offered to the other jobs whose box contains its segment.
+/// Their coordinators then open the result segments that need it, which takes combiner memory until
+/// all their tasks have run. The queue therefore finishes a tile before it offers the next, and
+/// ranks tiles only by what all nodes know: the boxes, sizes and ages of the jobs.
 class ScanQueue {
  public:
   explicit ScanQueue(const NodeContext& context) : context_(context) {}
@@ -41,28 +21,73 @@ class ScanQueue {
   /// Both ignore an attempt without a scan key. A job gets offers from its first such attempt on.
   void add_attempt(WorkerAttempt& attempt);
   void remove_attempt(const WorkerAttempt& attempt);
-  /// Returns false if `job` had no open offer of `key`.
-  bool close_offer(const ScanKey& key, const WorkerJob& job);
+  void decline_offer(const ScanKey& key, const WorkerJob& job);
   /// Ends the offers to a job whose session closes.
   void remove_job(WorkerJob& job);
-  void send_offers();
+  /// Offers the scans that have moved here, and gives new jobs the offers that they have missed.
+  void send_due_offers();
 
-  /// `attempt` must be in the queue.
-  [[nodiscard]] const QueuedScan& get_scan(const WorkerAttempt& attempt) const {
-    return scans_.at(*attempt.get_scan_key());
-  }
-  /// Also sets WorkerJob::joins_scans_late.
-  [[nodiscard]] ScanReadiness check_readiness(const QueuedScan& scan) const;
+  /// Offers the next scans with a member whose job has WorkerJob::may_start_scan, and returns such
+  /// a member of the first that should start. Returns nullptr if all of them await answers.
+  [[nodiscard]] WorkerAttempt* select_scan();
+  /// Returns the attempts with the key of `attempt`, which must be in the queue, oldest first.
+  [[nodiscard]] const std::vector<WorkerAttempt*>& get_members(const WorkerAttempt& attempt) const;
 
  private:
-  void send_offer(const ScanKey& key, QueuedScan& scan, WorkerJob& job);
+  struct Offer {
+    WorkerJob* job;
+    Time send_time;
+  };
+
+  struct Scan {
+    ScanKey key;
+    std::vector<WorkerAttempt*> members;
+    bool is_offered = false;
+    /// The jobs that may need the segment, and have neither joined nor declined.
+    std::vector<Offer> open_offers;
+    /// The highest StartAttempt::placement_rank so far.
+    std::uint32_t placement_rank = 0;
+
+    /// Returns false if `job` had no open offer.
+    bool close_offer(const WorkerJob& job);
+  };
+
+  /// The scans of one spatial tile within a bounded range of time.
+  struct Tile {
+    std::map<std::int64_t, Scan> scans_by_time;
+    /// The jobs that have had a member here, or will probably join.
+    std::vector<const WorkerJob*> jobs;
+    Time first_offer_time = Time::max();
+
+    [[nodiscard]] bool is_offered() const { return first_offer_time != Time::max(); }
+  };
+
+  enum class Readiness : std::uint8_t {
+    /// The answer to an offer is probably on its way.
+    awaits_answer,
+    /// A job is expected to join once its other work has freed combiner memory.
+    awaits_member,
+    ready,
+  };
+
+  void add_job(WorkerJob& job);
+  [[nodiscard]] Tile& find_or_add_tile(const ScanKey& tile_key);
+  [[nodiscard]] Scan* find_scan(const ScanKey& key);
+  /// Returns the offered tiles, oldest first, and then the others by descending score. A tile
+  /// whose score far exceeds those of the offered ones becomes the oldest.
+  [[nodiscard]] std::vector<Tile*> sort_tiles();
+  /// Also sets WorkerJob::joins_scans_late.
+  [[nodiscard]] Readiness check_readiness(const Scan& scan) const;
+  void offer_scan(Scan& scan, const std::vector<WorkerJob*>& jobs) const;
 
   const NodeContext& context_;
-  std::map<ScanKey, QueuedScan> scans_;
+  std::map<ScanKey, Tile> tiles_;
   std::vector<WorkerJob*> jobs_;
-  /// The jobs that have had no offers yet, and the scans that are new or have a new rank.
+  /// The input of send_due_offers().
   std::vector<WorkerJob*> new_jobs_;
-  std::set<ScanKey> unoffered_keys_;
+  std::set<ScanKey> moved_keys_;
+  /// The consecutive selections that passed over a scan that awaits a member.
+  std::size_t deferral_count_ = 0;
 };
 
 }  // namespace nearcut::schedule

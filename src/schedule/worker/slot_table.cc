@@ -7,6 +7,7 @@ constexpr double kDiskWaitSampleWeight = 0.1;
 constexpr double kMinDiskBoundFraction = 0.25;
 /// Outlasts a phase in which scans with many members keep the CPUs busy.
 constexpr Time kColdReadDuration = std::chrono::seconds(2);
+constexpr Time kScanStallTimeout = std::chrono::seconds(5);
 /// Large work beyond what keeps the disks busy would only delay the other work, and could no longer
 /// gain members or move to another replica (journal/fault-cost.md).
 constexpr std::size_t kMaxWaitersPerDisk = 3;
@@ -30,7 +31,10 @@ void SlotTable::update_usage(const WorkerAttempt& attempt, const AttemptUsage& p
   WorkerJob& job = attempt.get_job();
   const int slot_change = int{current.has_slot} - int{previous.has_slot};
   add_count(used_slots_[job.is_small()], attempt.get_scan_id(), slot_change);
-  add_count(scan_slots_, attempt.get_scan_id(), attempt.get_scan_key() ? slot_change : 0);
+  if (attempt.get_scan_key() && slot_change != 0) {
+    add_count(scan_slots_, attempt.get_scan_id(), slot_change);
+    scan_progress_time_ = context_.now;
+  }
   if (const int change = int{current.is_running} - int{previous.is_running}; change != 0) {
     running_count_ += change;
     job.running_count += change;
@@ -53,12 +57,23 @@ void SlotTable::handle_tick() {
   }
 }
 
-bool SlotTable::has_free_slot(bool is_small) const {
+std::size_t SlotTable::get_large_slot_count() const {
   const SchedulerOptions& options = context_.options;
-  const std::size_t slot_count = used_slots_[is_small].size() + 1;
-  return slot_count <= options.work_slot_count &&
-         (is_small || disk_wait_fraction_ * static_cast<double>(slot_count) <=
-                          static_cast<double>(kMaxWaitersPerDisk * options.disk_count));
+  const auto max_waiter_count = static_cast<double>(kMaxWaitersPerDisk * options.disk_count);
+  return disk_wait_fraction_ * static_cast<double>(options.work_slot_count) <= max_waiter_count
+             ? options.work_slot_count
+             : static_cast<std::size_t>(max_waiter_count / disk_wait_fraction_);
+}
+
+bool SlotTable::has_free_slot(bool is_small) const {
+  return used_slots_[is_small].size() <
+         (is_small ? context_.options.work_slot_count : get_large_slot_count());
+}
+
+std::size_t SlotTable::get_scan_job_count() const {
+  const bool is_stalled =
+      !scan_slots_.empty() && context_.now - scan_progress_time_ > kScanStallTimeout;
+  return is_stalled ? 0 : scan_counts_by_job_.size();
 }
 
 bool SlotTable::has_enough_scans() const {

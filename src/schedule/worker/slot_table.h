@@ -19,6 +19,7 @@ class SlotTable {
                     const AttemptUsage& current);
   void handle_tick();
 
+  [[nodiscard]] std::size_t get_large_slot_count() const;
   [[nodiscard]] bool has_free_slot(bool is_small) const;
   /// A further scan would only wait for a CPU permit, and no task could join it meanwhile.
   [[nodiscard]] bool has_enough_scans() const;
@@ -26,6 +27,8 @@ class SlotTable {
   [[nodiscard]] bool can_delay_scan() const;
   /// Returns true if several jobs have work that can share scans.
   [[nodiscard]] bool has_concurrent_scans() const { return scan_counts_by_job_.size() > 1; }
+  /// Returns NodeLoad::scan_job_count.
+  [[nodiscard]] std::size_t get_scan_job_count() const;
   /// Returns true if work has recently waited for a disk, so that a repeated read is expensive.
   [[nodiscard]] bool has_cold_reads() const { return context_.now < cold_read_deadline_; }
   [[nodiscard]] bool is_disk_bound() const;
@@ -46,6 +49,8 @@ class SlotTable {
   /// The recent fraction of used slots that wait for a local disk.
   double disk_wait_fraction_ = 0;
   Time cold_read_deadline_{};
+  /// When a scan last started or ended.
+  Time scan_progress_time_{};
 };
 
 }  // namespace nearcut::schedule

@@ -1,7 +1,6 @@
 #include "schedule/worker/work_queue.h"
 
 #include <algorithm>
-#include <tuple>
 
 namespace nearcut::schedule {
 namespace {
@@ -13,31 +12,22 @@ constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxScanMemberCount = 64;
 constexpr double kMaxSimilarUsageRatio = 1.1;
 constexpr double kSimilarUsageAllowance = 0.02;
-/// A job is passed over during at most this many scans for each job with queued work.
-constexpr std::uint64_t kMaxDeferredScansPerJob = 2;
+/// With cold reads, a user or job may be ahead of its fair share by this much time of the node.
+constexpr std::chrono::duration<double> kMaxBurstDuration{2};
+/// A job is served at least once in this many scans for each job with queued work.
+constexpr std::uint64_t kMaxSkippedScansPerJob = 4;
 /// A job that needs this multiple of another job's chunks in a segment would dominate its scan.
 constexpr double kMaxChunkBytesRatio = 8;
 
-/// Bounds the average slot count of a user or job that a shared scan serves out of turn, when the
-/// one with `usage` is next.
-double get_max_similar_usage(const ResourceUsage& usage, Time now) {
-  return kMaxSimilarUsageRatio * usage.slots.get_average_count(now) + kSimilarUsageAllowance;
+/// Returns true if a user or job with `usage` has had little more than the one that is `next`.
+bool is_similar_usage(const SlotUsage& usage, const SlotUsage& next, Time now) {
+  return usage.get_average_count(now) <=
+         kMaxSimilarUsageRatio * next.get_average_count(now) + kSimilarUsageAllowance;
 }
 
 bool is_backlogged(const WorkerAttempt& attempt) {
   return attempt.get_job().backlog_bytes >= kMaxBacklogBytes &&
          attempt.get_work().output == WorkOutput::result;
-}
-
-/// Sums the members' waiting times relative to the sizes of their jobs. Short jobs thus finish
-/// early, and small or recent scans, which are the most likely to grow, stay queued longest.
-double compute_scan_score(const QueuedScan& scan, Time now) {
-  double score = 0;
-  for (const WorkerAttempt* member : scan.members) {
-    score += static_cast<double>((now - member->get_creation_time()).count() + 1) /
-             member->get_job().get_profile().input_bytes;
-  }
-  return score;
 }
 
 }  // namespace
@@ -74,37 +64,37 @@ void WorkQueue::remove_attempt(const WorkerAttempt& attempt) {
   }
 }
 
-WorkerAttempt* WorkQueue::select_attempt() const {
+WorkerAttempt* WorkQueue::select_attempt() {
   if (!transfers_.empty()) {
     return transfers_.front();
   }
-  std::vector<std::pair<std::tuple<bool, double, double>, const WorkerJob*>> candidates;
-  for (const WorkerJob* job : waiting_jobs_) {
-    if (can_start_work(*job)) {
-      candidates.emplace_back(
-          std::tuple(!job->is_small(), job->user_usage->slots.get_priority_value(context_.now),
-                     job->usage.slots.get_priority_value(context_.now)),
-          job);
-    }
-  }
-  std::ranges::stable_sort(candidates, {}, [](const auto& candidate) { return candidate.first; });
-  WorkerAttempt* deferred = nullptr;
-  for (const auto& [priority, job] : candidates) {
-    if (!job->queued_attempts.front()->get_scan_key() || !slots_.has_concurrent_scans()) {
-      return job->queued_attempts.front();
-    }
-    const ScanChoice choice = select_scan(*job);
-    if (choice.readiness == ScanReadiness::awaits_answer) {
+  std::vector<Candidate> scan_candidates;
+  std::optional<Candidate> next;
+  for (WorkerJob* job : waiting_jobs_) {
+    job->may_start_scan = false;
+    if (!can_start_work(*job)) {
       continue;
     }
-    if (choice.readiness == ScanReadiness::ready ||
-        started_scan_count_ - job->last_scan_index >=
-            kMaxDeferredScansPerJob * waiting_jobs_.size()) {
-      return choice.attempt;
+    const Candidate candidate{
+        job,
+        {!job->is_small(), job->user_usage->slots.get_priority_value(context_.now),
+         job->usage.slots.get_priority_value(context_.now)}};
+    if (job->queued_attempts.front()->get_scan_key() && slots_.has_concurrent_scans()) {
+      scan_candidates.push_back(candidate);
+    } else if (!next || candidate.priority < next->priority) {
+      next = candidate;
     }
-    deferred = deferred != nullptr ? deferred : choice.attempt;
   }
-  return deferred;
+  if (!scan_candidates.empty()) {
+    keep_eligible_candidates(scan_candidates);
+    // The first of them may be passed over for long, so it does not represent their share.
+    if (!next || scan_candidates[scan_candidates.size() / 2].priority < next->priority) {
+      if (WorkerAttempt* attempt = select_scan(scan_candidates)) {
+        return attempt;
+      }
+    }
+  }
+  return next ? next->job->queued_attempts.front() : nullptr;
 }
 
 std::vector<WorkerAttempt*> WorkQueue::select_scan_members(WorkerAttempt& first,
@@ -117,7 +107,7 @@ std::vector<WorkerAttempt*> WorkQueue::select_scan_members(WorkerAttempt& first,
     return members;
   }
   available_bytes -= first.get_required_bytes();
-  std::vector<WorkerAttempt*> candidates = scans_.get_scan(first).members;
+  std::vector<WorkerAttempt*> candidates = scans_.get_members(first);
   std::erase_if(candidates, [&](const WorkerAttempt* candidate) {
     return candidate == &first || !can_join_scan(*candidate, first);
   });
@@ -176,27 +166,36 @@ bool WorkQueue::is_coordinator_unreachable(const WorkerJob& job) const {
          context_.now - job.contact_time > 2 * context_.options.silence_timeout;
 }
 
-WorkQueue::ScanChoice WorkQueue::select_scan(const WorkerJob& next_job) const {
-  const double max_usage = get_max_similar_usage(next_job.usage, context_.now);
-  ScanChoice best;
-  for (const WorkerJob* job : waiting_jobs_) {
-    if (job->user_usage != next_job.user_usage || is_coordinator_unreachable(*job) ||
-        job->usage.slots.get_average_count(context_.now) > max_usage) {
-      continue;
-    }
-    for (WorkerAttempt* attempt : job->queued_attempts) {
-      if (!attempt->get_scan_key() || is_backlogged(*attempt)) {
-        continue;
-      }
-      const QueuedScan& scan = scans_.get_scan(*attempt);
-      const ScanChoice choice{attempt, scans_.check_readiness(scan),
-                              compute_scan_score(scan, context_.now)};
-      if (std::tie(choice.readiness, choice.score) > std::tie(best.readiness, best.score)) {
-        best = choice;
-      }
-    }
+bool WorkQueue::is_within_share(const SlotUsage& usage, const SlotUsage& next) const {
+  const double slot_seconds =
+      kMaxBurstDuration.count() * static_cast<double>(slots_.get_large_slot_count());
+  return slots_.has_cold_reads() ? usage.get_lead_seconds(next, context_.now) <= slot_seconds
+                                 : is_similar_usage(usage, next, context_.now);
+}
+
+void WorkQueue::keep_eligible_candidates(std::vector<Candidate>& candidates) const {
+  std::ranges::stable_sort(candidates, {}, &Candidate::priority);
+  const SlotUsage& next_user_usage = candidates.front().job->user_usage->slots;
+  std::map<const ResourceUsage*, const WorkerJob*> next_jobs_by_user;
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    const WorkerJob& job = *candidate.job;
+    const WorkerJob& next_job =
+        *next_jobs_by_user.try_emplace(job.user_usage.get(), &job).first->second;
+    return !is_within_share(job.user_usage->slots, next_user_usage) ||
+           !is_within_share(job.usage.slots, next_job.usage.slots);
+  });
+}
+
+WorkerAttempt* WorkQueue::select_scan(const std::vector<Candidate>& candidates) {
+  const auto is_starved = [&](const Candidate& candidate) {
+    return started_scan_count_ - candidate.job->last_scan_index >=
+           kMaxSkippedScansPerJob * waiting_jobs_.size();
+  };
+  const bool has_starved_job = std::ranges::any_of(candidates, is_starved);
+  for (const Candidate& candidate : candidates) {
+    candidate.job->may_start_scan = !has_starved_job || is_starved(candidate);
   }
-  return best;
+  return scans_.select_scan();
 }
 
 bool WorkQueue::can_join_scan(const WorkerAttempt& candidate, const WorkerAttempt& first) const {
@@ -207,8 +206,8 @@ bool WorkQueue::can_join_scan(const WorkerAttempt& candidate, const WorkerAttemp
       job.get_profile().segment_chunk_bytes <=
           kMaxChunkBytesRatio * first.get_job().get_profile().segment_chunk_bytes;
   return !is_backlogged(candidate) &&
-         (saves_disk_time || job.user_usage->slots.get_average_count(context_.now) <=
-                                 get_max_similar_usage(*first.get_job().user_usage, context_.now));
+         (saves_disk_time ||
+          is_similar_usage(job.user_usage->slots, first.get_job().user_usage->slots, context_.now));
 }
 
 }  // namespace nearcut::schedule

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <tuple>
 #include <vector>
 
 #include "schedule/worker/scan_queue.h"
@@ -18,9 +19,9 @@ class WorkQueue {
   void remove_attempt(const WorkerAttempt& attempt);
 
   /// Returns the next attempt for which there is a slot, or nullptr: transfers first, then small
-  /// queries, then the user with the least usage, then that user's job with the least usage. A job
-  /// whose scans all await further members is passed over for a bounded number of scans.
-  [[nodiscard]] WorkerAttempt* select_attempt() const;
+  /// queries, then the user with the least usage, then that user's job with the least usage. Among
+  /// the jobs that share scans and are within their share, the ScanQueue chooses.
+  [[nodiscard]] WorkerAttempt* select_attempt();
   /// Returns `first` and the attempts that are to share its scan, which together need at most
   /// `available_bytes`. Returns none if the scan should wait for more memory.
   [[nodiscard]] std::vector<WorkerAttempt*> select_scan_members(WorkerAttempt& first,
@@ -34,17 +35,20 @@ class WorkQueue {
   [[nodiscard]] bool has_startable_work() const;
 
  private:
-  struct ScanChoice {
-    WorkerAttempt* attempt = nullptr;
-    ScanReadiness readiness = ScanReadiness::awaits_answer;
-    double score = -1;
+  struct Candidate {
+    WorkerJob* job;
+    /// The lowest is served first.
+    std::tuple<bool, double, double> priority;
   };
 
   [[nodiscard]] bool can_start_work(const WorkerJob& job) const;
   /// Such a coordinator has given its queued work to other nodes.
   [[nodiscard]] bool is_coordinator_unreachable(const WorkerJob& job) const;
-  /// Returns the best scan of `next_job` and of its user's jobs with about the same usage.
-  [[nodiscard]] ScanChoice select_scan(const WorkerJob& next_job) const;
+  /// Returns true if a user or job with `usage` may start a scan before the one that is `next`.
+  [[nodiscard]] bool is_within_share(const SlotUsage& usage, const SlotUsage& next) const;
+  /// Sorts `candidates` by priority, and removes those whose user or job exceeds its share.
+  void keep_eligible_candidates(std::vector<Candidate>& candidates) const;
+  [[nodiscard]] WorkerAttempt* select_scan(const std::vector<Candidate>& candidates);
   /// Returns true if `candidate` may join the scan that `first` starts in its user's turn.
   [[nodiscard]] bool can_join_scan(const WorkerAttempt& candidate,
                                    const WorkerAttempt& first) const;

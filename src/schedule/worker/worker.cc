@@ -175,7 +175,7 @@ void Worker::flush() {
 
 wire::NodeLoad Worker::get_load() const {
   wire::NodeLoad load;
-  load.set_has_concurrent_scans(runner_.has_concurrent_scans());
+  load.set_scan_job_count(runner_.get_scan_job_count());
   load.set_has_free_slot(runner_.has_free_slot());
   load.set_is_cpu_saturated(saturated_fraction_ > kMinSaturatedFraction);
   if (link_load_) {
@@ -339,8 +339,8 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
       checkpoints_.discard_partial(*job, decode_subtree(command.discard_partial()));
       break;
     case wire::Command::kDeclinedScan:
-      runner_.get_scans().close_offer(decode_scan_key(command.declined_scan(), job->get_profile()),
-                                      *job);
+      runner_.get_scans().decline_offer(
+          decode_scan_key(command.declined_scan(), job->get_profile()), *job);
       break;
     case wire::Command::KIND_NOT_SET:
       break;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 #include <cmath>
 #include <deque>
 #include <map>
@@ -21,6 +22,7 @@ class SlotUsage {
  public:
   void add_slots(double slot_count, Time now) {
     average_count_ = get_average_count(now);
+    long_average_count_ = get_long_average_count(now);
     update_time_ = now;
     current_count_ += slot_count;
   }
@@ -33,8 +35,16 @@ class SlotUsage {
   }
 
   [[nodiscard]] double get_average_count(Time now) const {
-    const double decay = std::exp((update_time_ - now) / kAveragingTime);
-    return current_count_ + (average_count_ - current_count_) * decay;
+    return decay_average(average_count_, kAveragingTime, now);
+  }
+
+  /// Returns how many slot-seconds more than `other` this has had. The short average alone would
+  /// forget a lead so fast that it could be taken again and again.
+  [[nodiscard]] double get_lead_seconds(const SlotUsage& other, Time now) const {
+    return std::max(kAveragingTime * (get_average_count(now) - other.get_average_count(now)),
+                    kLongAveragingTime *
+                        (get_long_average_count(now) - other.get_long_average_count(now)))
+        .count();
   }
 
  private:
@@ -43,9 +53,20 @@ class SlotUsage {
   static constexpr double kFirstSlotWeight = 0.25;
   static constexpr double kFurtherSlotWeight = 4;
   static constexpr std::chrono::duration<double> kAveragingTime{10};
+  static constexpr std::chrono::duration<double> kLongAveragingTime{300};
+
+  [[nodiscard]] double get_long_average_count(Time now) const {
+    return decay_average(long_average_count_, kLongAveragingTime, now);
+  }
+  [[nodiscard]] double decay_average(double average, std::chrono::duration<double> averaging_time,
+                                     Time now) const {
+    return current_count_ +
+           (average - current_count_) * std::exp((update_time_ - now) / averaging_time);
+  }
 
   double current_count_ = 0;
   double average_count_ = 0;
+  double long_average_count_ = 0;
   Time update_time_{};
 };
 
@@ -111,7 +132,12 @@ struct WorkerJob {
   std::deque<WorkerAttempt*> queued_attempts;
   /// The number of scans that the node had started when the job was last served.
   std::uint64_t last_scan_index = 0;
-  bool receives_offers = false;
+  bool may_start_scan = false;
+  /// When the session's first attempt with a scan key arrived.
+  std::optional<Time> first_scan_time;
+  /// The hashes of the tiles in which the job has had such an attempt.
+  static constexpr std::size_t kTileBitCount = 8192;
+  std::bitset<kTileBitCount> visited_tiles;
   /// True if the job has left an offer unanswered since it last joined a scan.
   bool joins_scans_late = false;
 
