@@ -129,6 +129,23 @@ def test_a_node_whose_only_disk_fails_is_bypassed_and_returns(own_cluster, fault
     own_cluster.wait_until_healthy()
 
 
+def test_replicas_leave_a_disk_whose_fault_spares_the_probes(faults):
+    settings = SETTINGS | {"repair_delay_seconds": 5}
+    with start_cluster(3, 1, settings=settings, environment=faults.environment) as cluster:
+        cluster.run("generate", "sst", *GRID_OPTIONS)
+        wait_until_replicated(cluster)
+        node, *other_nodes = cluster.get_nodes("storage")
+        expected = cluster.query(QUERY)
+
+        with faults.inject_fault(Path(node["data_dir"], "shards"), "eio"):
+            assert_bit_identical(cluster.query(QUERY), expected)
+
+            wait_until(
+                lambda: set(count_replicas(other_nodes).values()) == {2},
+                "the other nodes hold both replicas",
+            )
+
+
 def test_replicas_of_a_failed_disk_are_restored_on_the_other_disk(own_cluster, faults):
     second_directory = add_data_directory(own_cluster, own_cluster.get_nodes("storage")[0])
     node, other_node, _ = own_cluster.get_nodes("storage")

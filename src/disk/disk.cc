@@ -191,6 +191,7 @@ void Disk::monitor_health() {
   // The callers of writes leave them behind too when reads fail.
   if (reads_.health.get_state() != DiskState::healthy) {
     writes_.health.record_failure(DiskState::unwritable, "it is recovering from a failure");
+    writes_.health.record_failed_probe();
   }
   collect_probe(reads_);
   collect_probe(writes_);
@@ -214,6 +215,7 @@ void Disk::collect_probe(Channel& channel) {
   const std::shared_ptr<DiskRequest> probe = std::exchange(channel.probe, nullptr);
   if (has_found_failure(*probe)) {
     record_failure(channel, probe->status.error());
+    channel.health.record_failed_probe();
   } else if (probe->status || &channel == &writes_) {
     // A full disk has not failed.
     channel.health.record_successful_probe(probe->running_time);

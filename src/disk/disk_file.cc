@@ -30,6 +30,25 @@ std::invoke_result_t<Convert, File> open_and_convert(Disk& disk, const std::stri
   });
 }
 
+ByteRanges list_uncached_ranges(const DiskFile& file, const ByteRanges& ranges) {
+  constexpr std::int64_t kBlockBytes = 128 * kKibibyte;
+  ByteRanges uncached_ranges;
+  for (IndexRange range : ranges) {
+    if (file.is_cached(range)) {
+      continue;
+    }
+    while (!range.empty()) {
+      const IndexRange block = get_leading_pages(range, kBlockBytes);
+      if (!file.is_cached(block)) {
+        uncached_ranges.push_back(block);
+      }
+      range.begin = block.end;
+    }
+  }
+  coalesce_ranges(uncached_ranges);
+  return uncached_ranges;
+}
+
 /// Lists a directory in several requests.
 class DirectoryListing {
  public:
@@ -157,7 +176,7 @@ ByteRanges DiskFile::plan_read_ahead(std::uint64_t offset, std::size_t byte_coun
 
 std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) const {
   coalesce_ranges(ranges);
-  std::erase_if(ranges, [this](IndexRange range) { return is_cached(range); });
+  ranges = list_uncached_ranges(*this, ranges);
   if (ranges.empty()) {
     return nullptr;
   }

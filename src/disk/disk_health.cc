@@ -2,9 +2,18 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
+#include <utility>
 
 namespace nearcut {
+namespace {
+
+constexpr int kBackoffFactor = 4;
+constexpr int kMaxRecoveryProbeCount = 131072;
+constexpr std::chrono::minutes kBackoffResetTime{30};
+
+}  // namespace
 
 std::string_view get_disk_state_name(DiskState state) {
   constexpr auto kNames = std::to_array<std::string_view>(
@@ -19,6 +28,10 @@ void AccessHealth::advance_time(Duration elapsed, const QueueSample& sample, boo
       successful_probe_count_ = 0;
     }
     return;
+  }
+  healthy_time_ += elapsed;
+  if (healthy_time_ >= kBackoffResetTime) {
+    required_probe_count_ = kRecoveryProbeCount;
   }
   completion_count_ += sample.completion_count;
   busy_time_ += sample.is_busy ? elapsed : Duration{};
@@ -44,10 +57,23 @@ void AccessHealth::record_failure(DiskState state, std::string reason) {
 
 void AccessHealth::record_successful_probe(Duration latency) {
   if (latency >= stall_timeout_ / kMinCompletionCount) {
-    successful_probe_count_ = 0;
-  } else if (state_ != DiskState::healthy && ++successful_probe_count_ >= kRecoveryProbeCount) {
+    record_failed_probe();
+  } else if (state_ != DiskState::healthy && ++successful_probe_count_ >= required_probe_count_) {
     state_ = DiskState::healthy;
     reason_.clear();
+    healthy_time_ = {};
+    if (!std::exchange(has_failed_probe_, false)) {
+      required_probe_count_ =
+          std::min(kBackoffFactor * required_probe_count_, kMaxRecoveryProbeCount);
+    }
+  }
+}
+
+void AccessHealth::record_failed_probe() {
+  if (state_ != DiskState::healthy) {
+    has_failed_probe_ = true;
+    successful_probe_count_ = 0;
+    required_probe_count_ = kRecoveryProbeCount;
   }
 }
 

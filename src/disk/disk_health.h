@@ -42,7 +42,9 @@ class AccessHealth {
 
   /// A disk must complete this many requests in each `stall_timeout` during which it is busy.
   static constexpr int kMinCompletionCount = 10;
-  /// It recovers after this many consecutive probes that meet the same rate.
+  /// It recovers after this many consecutive probes that meet the same rate. A failure that no
+  /// probe has noticed multiplies the number for the next one, until the disk has long been
+  /// healthy.
   static constexpr int kRecoveryProbeCount = 8;
 
   explicit AccessHealth(Duration stall_timeout) : stall_timeout_(stall_timeout) {}
@@ -51,6 +53,8 @@ class AccessHealth {
   void advance_time(Duration elapsed, const QueueSample& sample, bool is_disk_syncing);
   void record_failure(DiskState state, std::string reason);
   void record_successful_probe(Duration latency);
+  /// States that probes notice the current failure, and will therefore notice its end.
+  void record_failed_probe();
 
   /// Returns true if the disk has failed or is suspected, and should be probed at every tick.
   [[nodiscard]] bool needs_probes() const;
@@ -66,6 +70,9 @@ class AccessHealth {
   Duration busy_time_{};
   std::int64_t completion_count_ = 0;
   int successful_probe_count_ = 0;
+  int required_probe_count_ = kRecoveryProbeCount;
+  bool has_failed_probe_ = false;
+  Duration healthy_time_{};
 };
 
 }  // namespace nearcut

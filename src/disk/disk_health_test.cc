@@ -60,5 +60,24 @@ TEST_F(AccessHealthTest, RecoveryNeedsConsecutiveFastProbesAndNoAbandonedRequest
   EXPECT_EQ(record_probes(1, 0ms), DiskState::healthy);
 }
 
+TEST_F(AccessHealthTest, FailuresThatNoProbeNoticesLastLongerEachTime) {
+  const auto count_recovery_probes = [this] {
+    int probe_count = 1;
+    for (; record_probes(1, 0ms) != DiskState::healthy; ++probe_count) {
+    }
+    return probe_count;
+  };
+  for (const int expected_count : {8, 32, 128}) {
+    health.record_failure(DiskState::failing, "EIO");
+    EXPECT_EQ(count_recovery_probes(), expected_count);
+  }
+  run_seconds(3600, {});
+  health.record_failure(DiskState::failing, "EIO");
+  EXPECT_EQ(count_recovery_probes(), 8);
+  health.record_failure(DiskState::failing, "EIO");
+  health.record_failed_probe();
+  EXPECT_EQ(count_recovery_probes(), 8);
+}
+
 }  // namespace
 }  // namespace nearcut

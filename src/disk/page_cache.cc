@@ -90,6 +90,8 @@ bool is_range_cached(const File& file, IndexRange range) {
 
 void load_range(const File& file, IndexRange range) {
   const int descriptor = file.get_descriptor();
+  // Each run of pages between those that have survived an eviction would be a request of its own.
+  ::posix_fadvise(descriptor, range.begin, range.size(), POSIX_FADV_DONTNEED);
   ::posix_fadvise(descriptor, range.begin, range.size(), POSIX_FADV_WILLNEED);
   for (std::int64_t offset = range.begin + kMinAdviceBytes; offset < range.end;
        offset += kMinAdviceBytes) {

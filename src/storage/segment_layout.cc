@@ -1,11 +1,13 @@
 #include "storage/segment_layout.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <vector>
 
 #include "base/bytes.h"
+#include "storage/chunk_grid.h"
 #include "storage/shard_descriptor.h"
 
 // Shapes are chosen by the least cost. A cost of 0.1 weighs as much as missing a size by 10%.
@@ -15,6 +17,10 @@ namespace {
 
 constexpr double kTargetSegmentBytes = 64 * kMebibyte;
 constexpr std::int64_t kSegmentDepth = 64;
+/// An append loads the time metadata of its whole segment.
+constexpr std::int64_t kMaxSegmentDepth = 16384;
+/// Smaller chunks compress worse, and their records make the header large.
+constexpr std::int64_t kMinChunkCellCount = 4000;
 constexpr double kTargetChunkCellCount = 30000;
 /// Rows are the unit of copying, so wide chunks are cheaper than tall ones.
 constexpr double kTargetChunkAspect = 3;
@@ -74,7 +80,10 @@ BlockShape choose_segment_shape(const Grid& grid, std::span<const DatasetVariabl
   const double tile_cells = kTargetSegmentBytes / kSegmentDepth / std::max<double>(cell_bytes, 1);
   const std::int64_t lat =
       choose_tile_extent(*grid.lat, std::max(std::sqrt(tile_cells), tile_cells / grid.lon->size()));
-  return {kSegmentDepth, lat, choose_tile_extent(*grid.lon, tile_cells / lat)};
+  const std::int64_t lon = choose_tile_extent(*grid.lon, tile_cells / lat);
+  const auto depth_factor = static_cast<std::uint64_t>(std::max(tile_cells / lat / lon, 1.0));
+  return {std::min<std::int64_t>(kSegmentDepth * std::bit_floor(depth_factor), kMaxSegmentDepth),
+          lat, lon};
 }
 
 /// Returns the divisors of `value` up to `max_divisor`, in increasing order.
@@ -118,6 +127,28 @@ BlockShape choose_chunk_shape(const Grid& grid, const BlockShape& segment) {
   return best_chunk;
 }
 
+/// Zarr requires chunks to divide their shard, so sizes with few divisors are rounded up, by at
+/// most an eighth, until the chunks are large enough.
+BlockShape pad_segment_shape(const Grid& grid, const BlockShape& segment) {
+  constexpr std::int64_t kMaxUnit = 4096;
+  const std::int64_t min_cell_count = std::min(
+      kMinChunkCellCount, segment.time * std::min(kMinChunkCellCount, segment.lat * segment.lon));
+  for (std::int64_t unit = 1; unit <= kMaxUnit; unit *= 2) {
+    const auto pad_size = [unit](std::int64_t size) -> std::int64_t {
+      return round_up(size,
+                      std::clamp<std::int64_t>(std::bit_floor<std::uint64_t>(size / 8), 1, unit));
+    };
+    // The depth often has a meaning, such as a year, so it changes last.
+    for (const std::int64_t depth : {segment.time, pad_size(segment.time)}) {
+      const BlockShape padded{depth, pad_size(segment.lat), pad_size(segment.lon)};
+      if (get_cell_count(choose_chunk_shape(grid, padded)) >= min_cell_count) {
+        return padded;
+      }
+    }
+  }
+  return segment;
+}
+
 }  // namespace
 
 Result<SegmentLayout> choose_segment_layout(const Grid& grid,
@@ -135,6 +166,9 @@ Result<SegmentLayout> choose_segment_layout(const Grid& grid,
     segment.lat = std::min(segment.lat, grid.lat->size());
     segment.lon = std::min(segment.lon, grid.lon->size());
   }
+  if (segment.time <= kMaxSegmentExtent) {
+    segment = pad_segment_shape(grid, segment);
+  }
   const BlockShape chunk = choose_chunk_shape(grid, segment);
   const std::int64_t tile_chunk_count = (segment.lat / chunk.lat) * (segment.lon / chunk.lon);
   if (segment.time > kMaxSegmentExtent ||
@@ -142,7 +176,7 @@ Result<SegmentLayout> choose_segment_layout(const Grid& grid,
     return make_error(
         ErrorCode::invalid_argument,
         "segment shape {},{},{} exceeds {} time steps or {} chunks of shape {},{},{}; "
-        "choose smaller sizes, or sizes with more divisors",
+        "choose smaller sizes",
         requested.time, requested.lat, requested.lon, kMaxSegmentExtent, kMaxShardChunkCount,
         chunk.time, chunk.lat, chunk.lon);
   }

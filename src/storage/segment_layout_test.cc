@@ -45,12 +45,32 @@ TEST(SegmentLayoutTest, GivesAnyGridChunksOfAUsefulSize) {
 }
 
 TEST(SegmentLayoutTest, KeepsTheUsersShapeWithinTheGrid) {
-  for (const BlockShape shape :
-       {BlockShape{1, 1, 1}, {7, 13, 31}, {61, 599, 601}, {100003, 1, 1}}) {
+  for (const BlockShape shape : {BlockShape{1, 1, 1}, {7, 13, 31}, {61, 599, 600}, {365, 20, 40}}) {
     EXPECT_EQ(get_value(choose_layout(720, 1440, 0.25, shape)).segment_shape, shape);
   }
   EXPECT_EQ(get_value(choose_layout(720, 1440, 0.25, {{1000, 99999, INT64_MAX}})).segment_shape,
             (BlockShape{1000, 720, 1440}));
+}
+
+TEST(SegmentLayoutTest, DeepensTheSegmentsOfSmallGrids) {
+  EXPECT_EQ(get_value(choose_layout(180, 360, 1)).segment_shape, (BlockShape{256, 180, 360}));
+  EXPECT_EQ(get_value(choose_layout(20, 40, 1)).segment_shape, (BlockShape{16384, 20, 40}));
+}
+
+TEST(SegmentLayoutTest, RoundsUpAnyShapeThatWouldGiveTinyChunks) {
+  EXPECT_EQ(get_value(choose_layout(720, 1440, 0.25, {{61, 599, 601}})).segment_shape,
+            (BlockShape{61, 600, 602}));
+  std::mt19937_64 random(3);
+  for (int iteration = 0; iteration < 1000; ++iteration) {
+    BlockShape shape{1, draw_integer(random, 1, 1 << iteration % 11),
+                     draw_integer(random, 1, 1 << iteration % 12)};
+    shape.time = draw_integer(random, 1, 100 + 1000000 / shape.lat / shape.lon);
+    const SegmentLayout layout = get_value(choose_layout(1024, 2048, 0.1, shape));
+    SCOPED_TRACE(fmt::format("{},{},{}", shape.time, shape.lat, shape.lon));
+    EXPECT_GE(get_cell_count(layout.chunk_shape),
+              std::min<std::int64_t>(get_cell_count(shape), 4000));
+    EXPECT_LE(get_cell_count(layout.segment_shape), 1.5 * get_cell_count(shape));
+  }
 }
 
 TEST(SegmentLayoutTest, RefusesShapesBeyondTheLimits) {

@@ -6,6 +6,26 @@
 #include "storage/segment_store.h"
 
 namespace nearcut {
+namespace {
+
+void prefetch_headers(SegmentStore& store, const SegmentScan& scan, const Region& cells) {
+  for (const ShardDescriptor& shard : scan.shards) {
+    const Region& stored = shard.region;
+    const bool needs_first_column = cells.lat.begin - stored.lat.begin < shard.chunk_shape.lat &&
+                                    cells.lon.begin - stored.lon.begin < shard.chunk_shape.lon &&
+                                    2 * cells.time.size() > stored.time.size();
+    store.prefetch_shard_header(shard.key, needs_first_column);
+  }
+}
+
+void prefetch_chunks(SegmentStore& store, const SegmentScan& scan, const Region& cells) {
+  if (auto segment = LocalSegment::open(store, scan, [](const auto&, const auto&) {})) {
+    segment->set_prefetch_region(cells);
+    segment->prefetch_chunks();
+  }
+}
+
+}  // namespace
 
 void SegmentPrefetcher::start_region() {
   const IndexRange time = layout_.region.time;
@@ -26,19 +46,8 @@ void SegmentPrefetcher::prefetch_from(std::int64_t time_index) {
                                find_shard_end(chunk_time.end)};
   chunk_time_end_ = chunk_time.end;
   header_time_end_ = header_time.end;
-  visit_local_segments(header_time,
-                       [](SegmentStore& store, const SegmentScan& scan, const Region&) {
-                         for (const ShardDescriptor& shard : scan.shards) {
-                           store.prefetch_shard_header(shard.key);
-                         }
-                       });
-  visit_local_segments(
-      chunk_time, [](SegmentStore& store, const SegmentScan& scan, const Region& cells) {
-        if (auto segment = LocalSegment::open(store, scan, [](const auto&, const auto&) {})) {
-          segment->set_prefetch_region(cells);
-          segment->prefetch_chunks();
-        }
-      });
+  visit_local_segments(header_time, prefetch_headers);
+  visit_local_segments(chunk_time, prefetch_chunks);
 }
 
 std::int64_t SegmentPrefetcher::find_shard_end(std::int64_t time_index) const {

@@ -157,10 +157,12 @@ Result<std::shared_ptr<const ShardFile>> SegmentStore::open_shard(const ShardKey
   return tl::make_unexpected(*std::move(error));
 }
 
-void SegmentStore::prefetch_shard_header(const ShardKey& key) const {
+void SegmentStore::prefetch_shard_header(const ShardKey& key, bool includes_chunks) const {
   if (validate_identifiers(key.dataset_uuid, key.generation)) {
     Disk& disk = get_disk(key, /*probe_index=*/0);
-    prefetch_file_prefix(disk, get_shard_path(disk, key), kShardPrefixBytes);
+    prefetch_file_prefix(
+        disk, get_shard_path(disk, key),
+        includes_chunks ? disk.get_directory().get_max_load_bytes() : kShardPrefixBytes);
   }
 }
 

@@ -70,8 +70,9 @@ class SegmentStore {
   /// must outlive the result.
   [[nodiscard]] Result<std::shared_ptr<const ShardFile>> open_shard(const ShardKey& key);
 
-  /// Starts the disk requests of open_shard(). Never blocks.
-  void prefetch_shard_header(const ShardKey& key) const;
+  /// Starts the disk requests of open_shard(). With `includes_chunks`, the header's request also
+  /// reads the first chunks. Never blocks.
+  void prefetch_shard_header(const ShardKey& key, bool includes_chunks = false) const;
 
   /// Returns the file of open_shard() without reading or validating it. The caller accounts for its
   /// reads with throttle_read().

@@ -93,6 +93,23 @@ TEST_F(ShardTest, AcceptsChunksInAnyOrder) {
   }
   EXPECT_EQ(get_value(writer.finish()), shard.size());
   EXPECT_EQ(get_value(verify_bytes(output)), descriptor);
+
+  std::string reordered(output.size(), '\0');
+  get_value(copy_shard_in_stored_order(make_memory_input(as_byte_span(output)),
+                                       std::as_writable_bytes(std::span(reordered))));
+  EXPECT_NE(output, shard);
+  EXPECT_EQ(reordered, shard);
+}
+
+TEST_F(ShardTest, HeaderAloneLocatesChunksAndEachTimeSeriesIsContiguous) {
+  const std::string header = shard.substr(0, get_shard_header_bytes(descriptor));
+  const ShardMetadata metadata = get_value(
+      read_shard_metadata({shard.size(), make_memory_input(as_byte_span(header)).read_at}));
+  constexpr std::size_t kColumnCount = 4;
+  for (std::size_t index = kColumnCount; index < metadata.chunks.size(); ++index) {
+    const ChunkEntry& earlier = metadata.chunks[index - kColumnCount];
+    EXPECT_EQ(metadata.chunks[index].offset, earlier.offset + earlier.stored_bytes);
+  }
 }
 
 TEST_F(ShardTest, MergedTailsEqualAShardWrittenAtOnce) {
