@@ -91,7 +91,6 @@ void read_settings(SettingsReader& reader, NodeConfig& config) {
 
 void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_byte_size("disk_read_bytes_per_second", config.disk_read_bytes_per_second);
-  reader.read_count("disk_queue_depth", config.disk_queue_depth);
   reader.read_byte_size("repair_bytes_per_second", config.repair_bytes_per_second);
   reader.read_byte_size("scrub_bytes_per_second", config.scrub_bytes_per_second);
   reader.read_seconds("repair_delay_seconds", config.repair_delay);

@@ -56,8 +56,6 @@ struct NodeConfig {
 
   /// Rates per storage node. 0 is unlimited.
   std::uint64_t disk_read_bytes_per_second = 0;
-  /// Per data directory.
-  std::int64_t disk_queue_depth = 3;
   std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
   std::uint64_t scrub_bytes_per_second = 32 * kMebibyte;
   /// How long a storage node may be down before its replicas are restored on other nodes.

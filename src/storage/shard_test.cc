@@ -12,28 +12,8 @@ class ShardTest : public testing::Test {
   const Dataset dataset =
       make_dataset({1, 2, 7, 12}, 7, 30, {{12, 8, 40}, {3, 4, 20}}, {DataType::int16});
   const ShardDescriptor descriptor = describe_shard(dataset, 0, {}, dataset.extents[2]);
-  const ShardDescriptor merged = describe_shard(dataset, 0, {}, {{0, 12}, "merged"});
   const std::string shard = make_shard(dataset, descriptor);
   std::string output;
-
-  Status merge_shards(const std::vector<std::string>& tails) {
-    std::vector<ShardInput> inputs;
-    for (const std::string& tail : tails) {
-      inputs.push_back(make_memory_input(as_byte_span(tail)));
-    }
-    ShardWriter writer = get_value(ShardWriter::create(merged, make_memory_output(output)));
-    NEARCUT_RETURN_IF_ERROR(writer.add_shards(inputs));
-    NEARCUT_RETURN_IF_ERROR(writer.finish());
-    return {};
-  }
-
-  std::vector<std::string> make_tails() const {
-    std::vector<std::string> tails;
-    for (const ShardDescriptor& tail : list_shards(dataset)) {
-      tails.push_back(make_shard(dataset, tail));
-    }
-    return tails;
-  }
 };
 
 TEST_F(ShardTest, TailShardStatesItsIdentityAndHoldsOnlyItsChunks) {
@@ -110,21 +90,6 @@ TEST_F(ShardTest, HeaderAloneLocatesChunksAndEachTimeSeriesIsContiguous) {
     const ChunkEntry& earlier = metadata.chunks[index - kColumnCount];
     EXPECT_EQ(metadata.chunks[index].offset, earlier.offset + earlier.stored_bytes);
   }
-}
-
-TEST_F(ShardTest, MergedTailsEqualAShardWrittenAtOnce) {
-  get_value(merge_shards(make_tails()));
-  EXPECT_EQ(output, make_shard(dataset, merged));
-}
-
-TEST_F(ShardTest, MergeRejectsGapsAndCorruptInputs) {
-  std::vector<std::string> tails = make_tails();
-  EXPECT_THAT(merge_shards({tails[0], tails[2], tails[3]}),
-              FailsWith(ErrorCode::data_loss, "time=1:7"));
-  EXPECT_THAT(merge_shards({tails[0], tails[1]}),
-              FailsWith(ErrorCode::invalid_argument, "time_index=2"));
-  tails[2][get_shard_header_bytes(descriptor) + 20] ^= 1;
-  EXPECT_THAT(merge_shards(tails), FailsWith(ErrorCode::data_loss, "corrupt chunk"));
 }
 
 }  // namespace

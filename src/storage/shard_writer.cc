@@ -33,70 +33,6 @@ void copy_rows(const CellView& source, const Region& source_region, const Region
   }
 }
 
-/// One of the shards that ShardWriter::add_shards() merges.
-struct MergeInput {
-  const ShardInput* input;
-  ShardMetadata metadata;
-
-  [[nodiscard]] const ChunkEntry& get_chunk(const ChunkPosition& position) const {
-    const ChunkGrid grid(metadata.descriptor.region, metadata.descriptor.chunk_shape);
-    return metadata.chunks[grid.get_index(position)];
-  }
-
-  /// Returns the verified stored bytes of a chunk, which are at the start of `buffer`.
-  [[nodiscard]] Result<ByteSpan> read_chunk(const ChunkPosition& position,
-                                            const Block& buffer) const {
-    const ChunkEntry& chunk = get_chunk(position);
-    const MutableByteSpan stored = buffer.get_bytes().first(chunk.stored_bytes);
-    NEARCUT_RETURN_IF_ERROR(input->read_at(chunk.offset, stored));
-    NEARCUT_RETURN_IF_ERROR(verify_chunk(chunk, stored));
-    return stored;
-  }
-};
-
-Result<std::vector<MergeInput>> open_merge_inputs(std::span<const ShardInput> inputs,
-                                                  const ShardDescriptor& merged) {
-  std::vector<MergeInput> merge_inputs;
-  std::int64_t time_end = merged.region.time.begin;
-  for (const ShardInput& input : inputs) {
-    NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_shard_metadata(input));
-    ShardDescriptor expected = merged;
-    expected.key.generation = metadata.descriptor.key.generation;
-    expected.region.time = {time_end, metadata.descriptor.region.time.end};
-    NEARCUT_RETURN_IF_ERROR(check_shard_identity(metadata.descriptor, expected));
-    time_end = expected.region.time.end;
-    merge_inputs.push_back({&input, std::move(metadata)});
-  }
-  if (time_end != merged.region.time.end) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the inputs of shard [{}] end at time_index={}, expected {}",
-                      format_shard_key(merged.key), time_end, merged.region.time.end);
-  }
-  return merge_inputs;
-}
-
-/// Returns `cells`, dense and row-major, of the chunk that spans `chunk_region`.
-Result<Block> assemble_chunk(std::span<const MergeInput> inputs, const ChunkPosition& position,
-                             const Region& chunk_region, const Region& cells, const Block& buffer) {
-  const ShardDescriptor& descriptor = inputs.front().metadata.descriptor;
-  const std::size_t element_bytes = get_element_bytes(descriptor.type);
-  Block values(cells.get_cell_count() * element_bytes);
-  const Block storage = allocate_padded_block(descriptor.get_chunk_bytes());
-  for (const MergeInput& input : inputs) {
-    const Region part = intersect_regions(cells, input.metadata.descriptor.region);
-    if (part.empty()) {
-      break;
-    }
-    NEARCUT_ASSIGN_OR_RETURN(const ByteSpan stored, input.read_chunk(position, buffer));
-    NEARCUT_ASSIGN_OR_RETURN(const ChunkValues decoded,
-                             decode_chunk(stored.first(stored.size() - kChecksumBytes),
-                                          element_bytes, storage.get_bytes()));
-    copy_cells(decoded, chunk_region, part,
-               values.data() + get_first_cell_index(cells, part) * element_bytes, cells.lon.size());
-  }
-  return values;
-}
-
 }  // namespace
 
 Result<ShardWriter> ShardWriter::create(ShardDescriptor descriptor, ShardOutput output) {
@@ -136,32 +72,6 @@ Status ShardWriter::add_cells(const Region& region, const CellView& cells) {
     copy_rows(cells, region, chunk, element_bytes, chunk, values.data());
     NEARCUT_RETURN_IF_ERROR(compress_chunk(
         position, chunk, values.get_bytes().first(chunk.get_cell_count() * element_bytes)));
-  }
-  return {};
-}
-
-Status ShardWriter::add_shards(std::span<const ShardInput> inputs) {
-  const ShardDescriptor& descriptor = get_descriptor();
-  NEARCUT_ASSIGN_OR_RETURN(const auto merge_inputs, open_merge_inputs(inputs, descriptor));
-  const Block buffer = allocate_padded_block(get_max_stored_chunk_bytes(descriptor));
-  for (std::int64_t index = 0; index < grid_.get_chunk_count(); ++index) {
-    const ChunkPosition position = grid_.get_stored_position(index);
-    auto input = merge_inputs.begin();
-    const Region chunk_region = grid_.get_chunk_region(position);
-    const Region cells = intersect_regions(chunk_region, descriptor.region);
-    while (input->metadata.descriptor.region.time.end <= cells.time.begin) {
-      ++input;
-    }
-    if (contains_region(input->metadata.descriptor.region, cells)) {
-      NEARCUT_ASSIGN_OR_RETURN(const ByteSpan stored, input->read_chunk(position, buffer));
-      NEARCUT_RETURN_IF_ERROR(
-          append_chunk(position, stored, input->get_chunk(position).statistics));
-    } else {
-      NEARCUT_ASSIGN_OR_RETURN(
-          const Block values,
-          assemble_chunk({input, merge_inputs.end()}, position, chunk_region, cells, buffer));
-      NEARCUT_RETURN_IF_ERROR(compress_chunk(position, cells, values.get_bytes()));
-    }
   }
   return {};
 }
@@ -215,9 +125,8 @@ Status ShardWriter::append_chunk(const ChunkPosition& position, ByteSpan stored,
 }
 
 std::size_t get_writer_memory_bytes(const ShardDescriptor& descriptor) {
-  // A merge holds an input chunk and the dense, padded and compressed forms of its
-  // output, and the metadata of both sides.
-  constexpr std::size_t kChunkBufferCount = 4;
+  // The dense, padded and compressed forms of a chunk.
+  constexpr std::size_t kChunkBufferCount = 3;
   const bool is_buffered = get_max_shard_bytes(descriptor) > StagedShard::kBufferBytes;
   return (is_buffered ? StagedShard::kBufferBytes : 0) +
          kChunkBufferCount *

@@ -33,11 +33,6 @@ class ShardWriter {
   /// ChunkGrid::get_stored_position() is the fastest to read.
   [[nodiscard]] Status add_cells(const Region& region, const CellView& cells);
 
-  /// Adds all cells of `inputs`: shards of the same variable and segment, in order of time, whose
-  /// time steps together are those of this shard. Verifies what it reads, and copies a chunk
-  /// without decompressing it unless several inputs share it.
-  [[nodiscard]] Status add_shards(std::span<const ShardInput> inputs);
-
   /// Writes the header and the index, and returns the size of the shard. Returns
   /// ErrorCode::failed_precondition if a chunk has not been added.
   [[nodiscard]] Result<std::uint64_t> finish();
