@@ -31,6 +31,21 @@ allocation 18%, JSON 16%, libcurl 9%, the simulation's own functions 9%. Seed 0 
 | A commit whose metadata blob no holder had excluded nodes without end: 262 placement epochs in 100 s | The blob is searched, or else reported as `data_loss` |
 | Witnesses confirmed a write to a rolled-back etcd without storing it | See catalog-freshness.md |
 | A commit whose jobs kept failing, and a resumed query that got 503 with `Retry-After`, never timed out | Neither resets the client's timeout |
+| A gateway with a rolled-back map polled a commit without end | A node whose map differs checks etcd first |
+
+## The run of 100,000 seeds
+
+It took 19.5 minutes on 32 cores, 0.36 CPU seconds per seed, and preceded corrections and tags. There was no hang, crash or
+wrong cell, but 14 violations, 12 of them among the 13,836 seeds that roll etcd back. It was not repeated
+after the two fixes below.
+
+| Count | Cause | State |
+|---|---|---|
+| 3 | A gateway that had been isolated asked only the rolled-back etcd, and answered stale | etcd confirms only 5 s after it has returned. Without reachable witnesses the gap remains. |
+| 1 | A late commit undid the restore of the latest version | That restore ends open attempts |
+| 1 | A former holder deleted the last intact copy of a moved shard, because both replicas confirm only its size | Open. They should verify it. |
+| 2 | A rollback lost only a replica report, which its node never writes again, so the cluster stayed degraded | Open |
+| 7 | Six stale reads and one unreadable segment after a rollback | Not diagnosed |
 
 ## Wrong guesses
 
