@@ -23,7 +23,7 @@ class WindowWriter {
 
   /// Calls write_rows(destination, row_stride), which writes `row_count` whole rows of `strip`,
   /// and keeps their cells in the window. The rows lie either before or within those of the window.
-  template <typename Function>
+  template <typename Kernels, typename Function>
   void write_strip(std::size_t strip, std::int64_t first_row, std::size_t row_count,
                    const Function& write_rows) {
     const auto first_column = static_cast<std::int64_t>(strip * kStripWidth);
@@ -39,8 +39,8 @@ class WindowWriter {
     if (!is_whole && cells != nullptr) {
       const T* source = whole_rows_ + (columns.begin - first_column);
       for (std::size_t row = 0; row < row_count; ++row) {
-        PortableKernels::copy_partial_row(source + row * kStripWidth, columns.size(),
-                                          cells + row * row_stride);
+        Kernels::copy_partial_row(source + row * kStripWidth, columns.size(),
+                                  cells + row * row_stride);
       }
     }
   }
@@ -95,7 +95,7 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
   for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
     const std::size_t first_word = strip * header.get_row_count();
     residual_index +=
-        count_set_bits(presence + word_index, (first_word - word_index) * sizeof(Word));
+        Kernels::count_set_bits(presence + word_index, (first_word - word_index) * sizeof(Word));
     word_index = first_word;
     alignas(64) R predictions[kStripWidth];
     std::fill_n(predictions, kStripWidth, load_unaligned<T>(strip_bases + strip * sizeof(T)));
@@ -104,7 +104,8 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
       const std::size_t row_count = std::min<std::size_t>(
           WindowWriter<T>::kMaxRowCount,
           (row < window.rows.begin ? window.rows.begin : window.rows.end) - row);
-      const std::size_t count = count_set_bits(presence + word_index, row_count * sizeof(Word));
+      const std::size_t count =
+          Kernels::count_set_bits(presence + word_index, row_count * sizeof(Word));
       R* residuals = reader.read_residuals(residual_index, count);
       if (residuals == nullptr) {
         return false;
@@ -125,9 +126,10 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
                                    residuals,
                                    predictions,
                                    fill};
-      writer.write_strip(strip, row, row_count, [&](T* destination, std::size_t row_stride) {
-        Kernels::write_rows(rows, destination, row_stride);
-      });
+      writer.template write_strip<Kernels>(strip, row, row_count,
+                                           [&](T* destination, std::size_t row_stride) {
+                                             Kernels::write_rows(rows, destination, row_stride);
+                                           });
       row += static_cast<std::int64_t>(row_count);
       word_index += row_count;
       residual_index += count;
@@ -180,12 +182,49 @@ bool decode_levels(BinaryDecoder body, const FrameHeader header, const Window& w
     for (std::int64_t row = window.rows.begin; row < window.rows.end; row += kMaxRowCount) {
       const LevelRows rows = planes.get_rows(strip * header.get_row_count() + row,
                                              std::min(kMaxRowCount, window.rows.end - row));
-      writer.write_strip(strip, row, rows.row_count, [&](auto* destination, std::size_t stride) {
-        Kernels::write_levels(rows, destination, stride);
-      });
+      writer.template write_strip<Kernels>(strip, row, rows.row_count,
+                                           [&](auto* destination, std::size_t stride) {
+                                             Kernels::write_levels(rows, destination, stride);
+                                           });
     }
   }
   return true;
+}
+
+/// Writes word `row` of each of the strips, which are `strip_stride` apart, to row `row` of
+/// `destination`.
+inline void transpose_words(const Word* source, std::size_t strip_stride, std::size_t strip_count,
+                            std::size_t row_count, Word* destination) {
+  using Quad [[gnu::vector_size(16)]] = Word;
+  if (strip_count < 4 || row_count < 4) {
+    for (std::size_t strip = 0; strip < strip_count; ++strip) {
+      for (std::size_t row = 0; row < row_count; ++row) {
+        destination[row * strip_count + strip] = source[strip * strip_stride + row];
+      }
+    }
+    return;
+  }
+  // The last block of 4 x 4 words on each axis overlaps the one before it.
+  for (std::size_t next_strip = 0; next_strip < strip_count; next_strip += 4) {
+    const std::size_t strip = std::min(next_strip, strip_count - 4);
+    for (std::size_t next_row = 0; next_row < row_count; next_row += 4) {
+      const std::size_t row = std::min(next_row, row_count - 4);
+      Quad quads[4];
+      for (std::size_t index = 0; index < 4; ++index) {
+        std::memcpy(&quads[index], source + (strip + index) * strip_stride + row, sizeof(Quad));
+      }
+      for (int pass = 0; pass < 2; ++pass) {
+        const auto [first, second, third, fourth] = quads;
+        quads[0] = __builtin_shufflevector(first, third, 0, 4, 1, 5);
+        quads[1] = __builtin_shufflevector(first, third, 2, 6, 3, 7);
+        quads[2] = __builtin_shufflevector(second, fourth, 0, 4, 1, 5);
+        quads[3] = __builtin_shufflevector(second, fourth, 2, 6, 3, 7);
+      }
+      for (std::size_t index = 0; index < 4; ++index) {
+        std::memcpy(destination + (row + index) * strip_count + strip, &quads[index], sizeof(Quad));
+      }
+    }
+  }
 }
 
 template <typename Kernels>
@@ -218,14 +257,8 @@ bool select_level_words(BinaryDecoder body, const FrameHeader header, const Wind
     words[index] = choose_bits(words[index], is_fill_selected,
                                choose_bits(rows.gray_planes[2][index], lower_codes, upper_codes));
   }
-  for (std::size_t strip = 0; strip < strip_count; ++strip) {
-    const Word* source = words + strip * row_count + window.rows.begin;
-    const std::size_t selected_row_count = window.rows.size();
-#pragma GCC unroll 4
-    for (std::size_t row = 0; row < selected_row_count; ++row) {
-      destination[row * strip_count + strip] = source[row];
-    }
-  }
+  transpose_words(words + window.rows.begin, row_count, strip_count, window.rows.size(),
+                  destination);
   return true;
 }
 

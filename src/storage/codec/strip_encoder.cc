@@ -170,7 +170,7 @@ class RiceCode {
   }
 
   /// Returns the least parameter that leaves quotients with a mean of about 1.5, above which one
-  /// more bit per remainder pays. Their sum is then below 256, which the decoder requires of each.
+  /// more bit per remainder pays. Their sum is then below 255, which the decoder requires of each.
   HWY_INLINE static int choose_parameter(const Group& codes) {
     constexpr std::uint64_t kMaxScaledSum = 66;
     // The sum of 64-bit codes could overflow, so it omits their low bits where that matters.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <numeric>
 #include <type_traits>
 
 #include "storage/codec/strip_format.h"
@@ -66,6 +67,21 @@ inline constexpr auto kSetBitIndices = [] {
 }();
 
 struct PortableKernels {
+  [[nodiscard]] static std::size_t count_set_bits(const void* data, std::size_t byte_count) {
+    const auto* bytes = static_cast<const std::uint8_t*>(data);
+    std::size_t count = 0;
+#pragma GCC unroll 4
+    for (; byte_count >= 8; byte_count -= 8, bytes += 8) {
+      count += std::popcount(load_unaligned<std::uint64_t>(bytes));
+    }
+    const std::uint64_t mask = (std::uint64_t{1} << 8 * byte_count) - 1;
+    return count + std::popcount(load_unaligned<std::uint64_t>(bytes) & mask);
+  }
+
+  [[nodiscard]] static std::size_t sum_bytes(const std::uint8_t* bytes, std::size_t count) {
+    return std::accumulate(bytes, bytes + count, 0U);
+  }
+
   /// Writes 8 bytes for each of `flags`: the next of `source` for a set bit, and otherwise zero.
   static void expand_bytes(const std::uint8_t* flags, std::size_t flag_count,
                            const std::uint8_t* source, std::uint8_t* destination) {
@@ -92,23 +108,24 @@ struct PortableKernels {
     }
   }
 
-  /// Writes the indices of the set bits of `word`, plus `offset`, a multiple of 64.
-  static void list_set_bits(std::uint64_t word, std::uint8_t offset, std::uint8_t* indices) {
+  /// Writes the indices of the set bits among 256, and returns their end.
+  static std::uint8_t* list_set_bits(const std::uint8_t* bytes, std::uint8_t* indices) {
     constexpr std::uint64_t kEveryByte = 0x0101010101010101;
-    std::uint64_t offsets = offset * kEveryByte;
-#pragma GCC unroll 8
-    for (int index = 0; index < 8; ++index, word >>= 8, offsets += 8 * kEveryByte) {
-      const std::uint64_t entry = kSetBitIndices[word & 0xff] + offsets;
+#pragma GCC unroll 32
+    for (std::size_t index = 0; index < 32; ++index) {
+      const std::uint64_t byte = bytes[index];
+      const std::uint64_t entry = kSetBitIndices[byte] + 8 * index * kEveryByte;
       std::memcpy(indices, &entry, sizeof(entry));
-      indices += std::popcount(word & 0xff);
+      indices += std::popcount(byte);
     }
+    return indices;
   }
 
   /// Joins a group's quotients, which are the gaps between `stop_indices`, with its packed numbers
   /// of `bit_count` < 8 bits. With `kDecodesSign`, also undoes the zigzag encoding.
   template <bool kDecodesSign>
   static void join_group(const std::uint8_t* stop_indices, const std::uint8_t* packed,
-                         unsigned bit_count, std::uint16_t* codes) {
+                         std::size_t bit_count, std::uint16_t* codes) {
     for (std::size_t index = 0; index < kGroupSize; ++index) {
       const std::uint8_t quotient = stop_indices[index + 1] - stop_indices[index] - 1;
       const std::size_t bit = index * bit_count;

@@ -10,8 +10,10 @@
 // cannot expand a vector under a mask.
 
 #define NEARCUT_AVX2 gnu::target("avx2,bmi,bmi2,popcnt")
-#define NEARCUT_AVX512_VBMI2 \
-  gnu::target("avx2,bmi,bmi2,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vbmi2")
+#define NEARCUT_AVX512_VBMI2                                                            \
+  gnu::target(                                                                          \
+      "avx2,bmi,bmi2,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vbmi2," \
+      "avx512vpopcntdq")
 
 namespace nearcut::strips {
 
@@ -29,24 +31,25 @@ alignas(64) inline constexpr auto kExpansions = [] {
   return table;
 }();
 
-/// Moves each packed number of a group to the top of a 16-bit lane.
+/// Moves each packed number of a group to the top of a 16-bit lane. The index is the bit count.
 struct alignas(64) Unpacking {
-  std::array<std::uint8_t, 2 * kGroupSize> byte_indices;
-  std::array<std::uint16_t, kGroupSize> multipliers;
-  /// 2 to the power of the bit count.
-  std::array<std::uint16_t, kGroupSize> scales;
+  std::uint8_t byte_indices[8][2 * kGroupSize];
+  std::uint16_t multipliers[8][kGroupSize];
+  /// The bit count, and 2 to its power.
+  std::uint16_t shifts[8][kGroupSize];
+  std::uint16_t scales[8][kGroupSize];
 };
 
-/// Indexed by the bit count.
-inline constexpr auto kUnpackings = [] {
-  std::array<Unpacking, 8> table{};
-  for (std::size_t bit_count = 0; bit_count < table.size(); ++bit_count) {
+inline constexpr Unpacking kUnpacking = [] {
+  Unpacking table{};
+  for (std::size_t bit_count = 0; bit_count < 8; ++bit_count) {
     for (std::size_t index = 0; index < kGroupSize; ++index) {
       const std::size_t bit = index * bit_count;
-      table[bit_count].byte_indices[2 * index] = bit / 8;
-      table[bit_count].byte_indices[2 * index + 1] = bit / 8 + 1;
-      table[bit_count].multipliers[index] = 1U << (16 - bit % 8 - bit_count);
-      table[bit_count].scales[index] = 1U << bit_count;
+      table.byte_indices[bit_count][2 * index] = bit / 8;
+      table.byte_indices[bit_count][2 * index + 1] = bit / 8 + 1;
+      table.multipliers[bit_count][index] = 1U << (16 - bit % 8 - bit_count);
+      table.shifts[bit_count][index] = bit_count;
+      table.scales[bit_count][index] = 1U << bit_count;
     }
   }
   return table;
@@ -71,6 +74,23 @@ struct Avx2Kernels : PortableKernels {
   /// Moves the lower half to the upper half, and clears the lower half.
   [[NEARCUT_AVX2]] static __m256i shift_half_up(__m256i vector) {
     return _mm256_permute2x128_si256(vector, vector, 0x08);
+  }
+
+  [[NEARCUT_AVX2]] static std::size_t sum_lanes(__m256i sums) {
+    return sums[0] + sums[1] + sums[2] + sums[3];
+  }
+
+  [[NEARCUT_AVX2]] static __m256i load_quotients(const std::uint8_t* stop_indices) {
+    const __m256i gaps = _mm256_sub_epi8(load_256(stop_indices + 1), load_256(stop_indices));
+    return _mm256_subs_epu8(gaps, _mm256_set1_epi8(1));
+  }
+
+  [[NEARCUT_AVX2]] static std::size_t sum_bytes(const std::uint8_t* bytes, std::size_t count) {
+    __m256i sums = _mm256_setzero_si256();
+    for (; count >= 32; count -= 32, bytes += 32) {
+      sums += _mm256_sad_epu8(load_256(bytes), _mm256_setzero_si256());
+    }
+    return sum_lanes(sums) + PortableKernels::sum_bytes(bytes, count);
   }
 
   [[NEARCUT_AVX2]] static void expand_bytes(const std::uint8_t* flags, std::size_t flag_count,
@@ -126,15 +146,36 @@ struct Avx2Kernels : PortableKernels {
     }
   }
 
+  [[NEARCUT_AVX2]] static std::uint8_t* list_set_bits(const std::uint8_t* bytes,
+                                                      std::uint8_t* indices) {
+    alignas(16) static constexpr auto kOffsets = [] {
+      std::array<std::array<std::uint8_t, 16>, 32> offsets{};
+      for (std::size_t index = 0; index < offsets.size(); ++index) {
+        offsets[index].fill(8 * index);
+      }
+      return offsets;
+    }();
+    // Loading the offsets takes fewer instructions than the constants that GCC would build.
+    const auto* offsets = kOffsets.data();
+    asm("" : "+r"(offsets));
+#pragma GCC unroll 32
+    for (std::size_t index = 0; index < kOffsets.size(); ++index) {
+      const std::uint64_t byte = bytes[index];
+      _mm_storel_epi64(reinterpret_cast<__m128i_u*>(indices),
+                       _mm_add_epi8(load_64(&kSetBitIndices[byte]), load_128(offsets + index)));
+      indices += _mm_popcnt_u64(byte);
+    }
+    return indices;
+  }
+
   template <bool kDecodesSign>
   [[NEARCUT_AVX2]] static void join_group(const std::uint8_t* stop_indices,
-                                          const std::uint8_t* packed, unsigned bit_count,
+                                          const std::uint8_t* packed, std::size_t bit_count,
                                           std::uint16_t* codes) {
-    const Unpacking& unpacking = kUnpackings[bit_count];
-    const __m256i byte_indices = load_256(&unpacking.byte_indices);
-    const __m256i multipliers = load_256(&unpacking.multipliers);
-    const __m256i scales = load_256(&unpacking.scales);
-    const __m256i gaps = _mm256_add_epi8(load_256(stop_indices + 1), ~load_256(stop_indices));
+    const __m256i byte_indices = load_256(kUnpacking.byte_indices[bit_count]);
+    const __m256i multipliers = load_256(kUnpacking.multipliers[bit_count]);
+    const __m256i scales = load_256(kUnpacking.scales[bit_count]);
+    const __m256i gaps = load_quotients(stop_indices);
 #pragma GCC unroll 2
     for (std::size_t half = 0; half < 2; ++half) {
       const __m256i quotients = _mm256_cvtepu8_epi16(half == 0 ? _mm256_castsi256_si128(gaps)
@@ -151,16 +192,11 @@ struct Avx2Kernels : PortableKernels {
     }
   }
 
-  /// Returns 16 lanes with the next `residuals` at the set bits of two bytes of `masks`.
-  [[NEARCUT_AVX2]] static __m256i expand_residuals(const std::uint8_t* masks,
-                                                   const std::uint16_t*& residuals) {
-    const std::size_t lower_mask = masks[0];
-    const std::size_t upper_mask = masks[1];
-    const std::uint16_t* upper = residuals + _mm_popcnt_u64(lower_mask);
-    const __m256i values = _mm256_set_m128i(load_128(upper), load_128(residuals));
-    residuals = upper + _mm_popcnt_u64(upper_mask);
-    return _mm256_shuffle_epi8(values, _mm256_set_m128i(load_128(&kExpansions<2>[upper_mask]),
-                                                        load_128(&kExpansions<2>[lower_mask])));
+  /// Returns the shuffle that expands 16 lanes under two bytes of `masks`. Its bytes are negative
+  /// in the lanes of clear bits.
+  [[NEARCUT_AVX2]] static __m256i load_expansion(const std::uint8_t* masks) {
+    return _mm256_set_m128i(load_128(&kExpansions<2>[masks[1]]),
+                            load_128(&kExpansions<2>[masks[0]]));
   }
 
   /// Returns a byte for each bit of `word`, with all bits set if that bit is clear.
@@ -173,40 +209,47 @@ struct Avx2Kernels : PortableKernels {
     return _mm256_cmpeq_epi8(bytes & bits, _mm256_setzero_si256());
   }
 
+  template <bool kOmitsResiduals, typename T>
+  [[NEARCUT_AVX2]] static void expand_narrow_rows(const DifferenceRows<T> rows, T* destination,
+                                                  std::size_t row_stride) {
+    const std::uint16_t* residuals = rows.residuals;
+    const auto* presence = reinterpret_cast<const std::uint8_t*>(rows.presence);
+    const auto* validity = reinterpret_cast<const std::uint8_t*>(rows.validity);
+    __m256i values[] = {load_256(rows.predictions), load_256(rows.predictions + 16)};
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      __m256i cells[2];
+#pragma GCC unroll 2
+      for (std::size_t half = 0; half < 2; ++half) {
+        const std::size_t offset = 4 * row + 2 * half;
+        const std::uint16_t* upper = residuals + _mm_popcnt_u64(presence[offset]);
+        const __m256i next = _mm256_set_m128i(load_128(upper), load_128(residuals));
+        residuals = upper + _mm_popcnt_u64(presence[offset + 1]);
+        const __m256i expansion = load_expansion(presence + offset);
+        values[half] = _mm256_add_epi16(values[half], _mm256_shuffle_epi8(next, expansion));
+        cells[half] =
+            _mm256_blendv_epi8(values[half], _mm256_set1_epi16(rows.fill),
+                               kOmitsResiduals ? load_expansion(validity + offset) : expansion);
+      }
+      if constexpr (sizeof(T) == 1) {
+        store_256(_mm256_permute4x64_epi64(_mm256_packus_epi16(cells[0], cells[1]), 0xd8),
+                  destination);
+      } else {
+        store_256(cells[0], destination);
+        store_256(cells[1], destination + 16);
+      }
+    }
+    store_256(values[0], rows.predictions);
+    store_256(values[1], rows.predictions + 16);
+  }
+
   template <typename T>
   [[NEARCUT_AVX2]] static void write_narrow_rows(const DifferenceRows<T> rows, T* destination,
                                                  std::size_t row_stride) {
-    const std::uint16_t* residuals = rows.residuals;
-    __m256i lower = load_256(rows.predictions);
-    __m256i upper = load_256(rows.predictions + 16);
-    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
-      const auto* masks = reinterpret_cast<const std::uint8_t*>(rows.presence + row);
-      lower = _mm256_add_epi16(lower, expand_residuals(masks, residuals));
-      upper = _mm256_add_epi16(upper, expand_residuals(masks + 2, residuals));
-      if constexpr (sizeof(T) == 1) {
-        const __m256i low_byte = _mm256_set1_epi16(0xff);
-        const __m256i bytes =
-            _mm256_permute4x64_epi64(_mm256_packus_epi16(lower & low_byte, upper & low_byte), 0xd8);
-        store_256(_mm256_blendv_epi8(bytes, _mm256_set1_epi8(rows.fill),
-                                     find_clear_bits(rows.validity[row])),
-                  destination);
-      } else {
-        const __m256i bits = _mm256_setr_epi16(1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048,
-                                               4096, 8192, 16384, INT16_MIN);
-        const auto* validity = reinterpret_cast<const std::uint8_t*>(rows.validity + row);
-#pragma GCC unroll 2
-        for (std::size_t half = 0; half < 2; ++half) {
-          const __m256i is_fill = _mm256_cmpeq_epi16(
-              _mm256_set1_epi16(load_unaligned<std::int16_t>(validity + 2 * half)) & bits,
-              _mm256_setzero_si256());
-          store_256(
-              _mm256_blendv_epi8(half == 0 ? lower : upper, _mm256_set1_epi16(rows.fill), is_fill),
-              destination + 16 * half);
-        }
-      }
+    if (rows.presence == rows.validity) {
+      expand_narrow_rows<false>(rows, destination, row_stride);
+    } else {
+      expand_narrow_rows<true>(rows, destination, row_stride);
     }
-    store_256(lower, rows.predictions);
-    store_256(upper, rows.predictions + 16);
   }
 
   [[NEARCUT_AVX2]] static void write_rows(const DifferenceRows<std::uint8_t> rows,
@@ -262,7 +305,8 @@ struct Avx512Kernels : Avx2Kernels {
   using PortableKernels::write_rows;
 
   [[nodiscard]] static bool is_supported() {
-    return __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vbmi2");
+    return __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vbmi2") &&
+           __builtin_cpu_supports("avx512vpopcntdq");
   }
 
   [[NEARCUT_AVX512_VBMI2]] static __m512i load_512(const void* bytes) {
@@ -304,33 +348,60 @@ struct Avx512Kernels : Avx2Kernels {
     }
   }
 
-  [[NEARCUT_AVX512_VBMI2]] static void list_set_bits(std::uint64_t word, std::uint8_t offset,
-                                                     std::uint8_t* indices) {
+  [[NEARCUT_AVX512_VBMI2]] static std::size_t count_set_bits(const void* data,
+                                                             std::size_t byte_count) {
+    const auto* bytes = static_cast<const std::uint8_t*>(data);
+    __m512i counts = _mm512_popcnt_epi64(_mm512_maskz_loadu_epi8(
+        _bzhi_u64(UINT64_MAX, byte_count % 64), bytes + byte_count / 64 * 64));
+    for (std::size_t index = 0; index < byte_count / 64; ++index) {
+      counts += _mm512_popcnt_epi64(_mm512_loadu_si512(bytes + 64 * index));
+    }
+    return sum_lanes(_mm512_maskz_extracti64x4_epi64(0xf, counts, 0) +
+                     _mm512_maskz_extracti64x4_epi64(0xf, counts, 1));
+  }
+
+  template <typename T>
+  [[NEARCUT_AVX512_VBMI2]] static void copy_partial_row(const T* source, std::size_t count,
+                                                        T* destination) {
+    if constexpr (sizeof(T) <= 2) {
+      const __mmask64 mask = _bzhi_u64(UINT64_MAX, count * sizeof(T));
+      _mm512_mask_storeu_epi8(destination, mask, _mm512_maskz_loadu_epi8(mask, source));
+    } else {
+      PortableKernels::copy_partial_row(source, count, destination);
+    }
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static std::uint8_t* list_set_bits(const std::uint8_t* bits,
+                                                              std::uint8_t* indices) {
     alignas(64) static constexpr auto kBytes = [] {
       std::array<std::uint8_t, 256> bytes{};
       std::iota(bytes.begin(), bytes.end(), 0);
       return bytes;
     }();
-    const __m512i all_indices = _mm512_load_si512(&kBytes[offset]);
-    _mm512_storeu_si512(indices, _mm512_mask_compress_epi8(all_indices, word, all_indices));
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < 4; ++index) {
+      const auto word = load_unaligned<std::uint64_t>(bits + 8 * index);
+      const __m512i all_indices = _mm512_load_si512(&kBytes[64 * index]);
+      _mm512_storeu_si512(indices, _mm512_mask_compress_epi8(all_indices, word, all_indices));
+      indices += _mm_popcnt_u64(word);
+    }
+    return indices;
   }
 
   template <bool kDecodesSign>
   [[NEARCUT_AVX512_VBMI2]] static void join_group(const std::uint8_t* stop_indices,
-                                                  const std::uint8_t* packed, unsigned bit_count,
+                                                  const std::uint8_t* packed, std::size_t bit_count,
                                                   std::uint16_t* codes) {
-    const Unpacking& unpacking = kUnpackings[bit_count];
-    const __m512i scales = _mm512_load_si512(&unpacking.scales);
-    const __m512i quotients =
-        _mm512_cvtepu8_epi16(_mm256_add_epi8(load_256(stop_indices + 1), ~load_256(stop_indices)));
-    const __m512i bytes =
-        _mm512_maskz_permutexvar_epi8(UINT64_MAX, _mm512_load_si512(&unpacking.byte_indices),
-                                      _mm512_castsi256_si512(load_256(packed)));
-    const __m512i aligned = _mm512_mullo_epi16(bytes, _mm512_load_si512(&unpacking.multipliers));
-    __m512i joined = _mm512_mullo_epi16(quotients, scales) | _mm512_mulhi_epu16(aligned, scales);
+    const __m512i quotients = _mm512_cvtepu8_epi16(load_quotients(stop_indices));
+    const __m512i bytes = _mm512_maskz_permutexvar_epi8(
+        UINT64_MAX, _mm512_load_si512(kUnpacking.byte_indices[bit_count]),
+        _mm512_castsi256_si512(load_256(packed)));
+    const __m512i aligned =
+        _mm512_mullo_epi16(bytes, _mm512_load_si512(kUnpacking.multipliers[bit_count]));
+    __m512i joined =
+        _mm512_shldv_epi16(quotients, aligned, _mm512_load_si512(kUnpacking.shifts[bit_count]));
     if constexpr (kDecodesSign) {
-      joined = _mm512_srli_epi16(joined, 1) ^
-               _mm512_sub_epi16(_mm512_setzero_si512(), joined & _mm512_set1_epi16(1));
+      joined = _mm512_srli_epi16(joined, 1) ^ _mm512_srai_epi16(_mm512_slli_epi16(joined, 15), 15);
     }
     _mm512_storeu_si512(codes, joined);
   }

@@ -11,18 +11,6 @@
 
 namespace nearcut::strips {
 
-/// Returns the set bits of `byte_count` bytes, after which 8 more are readable.
-[[nodiscard]] inline std::size_t count_set_bits(const void* data, std::size_t byte_count) {
-  const auto* bytes = static_cast<const std::uint8_t*>(data);
-  std::size_t count = 0;
-#pragma GCC unroll 4
-  for (; byte_count >= 8; byte_count -= 8, bytes += 8) {
-    count += std::popcount(load_unaligned<std::uint64_t>(bytes));
-  }
-  const std::uint64_t mask = (std::uint64_t{1} << 8 * byte_count) - 1;
-  return count + std::popcount(load_unaligned<std::uint64_t>(bytes) & mask);
-}
-
 [[nodiscard]] inline const std::uint8_t* read_array(BinaryDecoder& body, std::size_t byte_count) {
   return reinterpret_cast<const std::uint8_t*>(body.read_bytes(byte_count).data());
 }
@@ -47,7 +35,7 @@ template <typename Kernels>
   const std::uint8_t* flags = read_array(body, get_level_bytes(level));
   const std::uint8_t* source = nullptr;
   for (; !body.is_truncated(); --level) {
-    source = read_array(body, count_set_bits(flags, get_level_bytes(level)));
+    source = read_array(body, Kernels::count_set_bits(flags, get_level_bytes(level)));
     if (level == 1 || body.is_truncated()) {
       break;
     }
@@ -65,7 +53,7 @@ template <typename Kernels>
        strip += step) {
     const std::size_t first_flag = strip * row_count / 2;
     const std::size_t end_flag = ((strip + step - 1) * row_count + window.rows.end + 1) / 2;
-    source += count_set_bits(flags + counted_flags, first_flag - counted_flags);
+    source += Kernels::count_set_bits(flags + counted_flags, first_flag - counted_flags);
     counted_flags = first_flag;
     Kernels::expand_bytes(flags + first_flag, end_flag - first_flag, source,
                           reinterpret_cast<std::uint8_t*>(bitmap.words + 2 * first_flag));
@@ -87,7 +75,7 @@ template <typename Kernels>
   return true;
 }
 
-/// Decodes any range of the residuals of type R. Ranges that are close together are cheapest.
+/// Decodes ascending, disjoint ranges of the residuals of type R.
 template <typename Kernels, typename R>
 class ResidualReader {
  public:
@@ -97,16 +85,18 @@ class ResidualReader {
   /// Consumes the rest of `body`.
   [[nodiscard]] bool open_streams(BinaryDecoder& body) {
     group_count_ = body.read_number<std::uint16_t>();
-    min_parameter_ = body.read_number<std::uint8_t>();
-    const std::size_t offset_bytes = (group_count_ + 1) / 2;
-    parameter_offsets_ = read_array(body, offset_bytes);
-    if (body.is_truncated()) {
+    const auto min_parameter = body.read_number<std::uint8_t>();
+    const std::uint8_t* offsets = read_array(body, (group_count_ + 1) / 2);
+    if (body.is_truncated() || group_count_ > kMaxGroupCount) {
       return false;
     }
-    std::uint32_t parameter_sum = group_count_ * min_parameter_;
+    const std::size_t offset_bytes = round_up(group_count_, 64) / 2;
+#pragma omp simd simdlen(32)
     for (std::size_t index = 0; index < offset_bytes; ++index) {
-      parameter_sum += (parameter_offsets_[index] & 15) + (parameter_offsets_[index] >> 4);
+      parameters_[2 * index] = min_parameter + (offsets[index] & 15);
+      parameters_[2 * index + 1] = min_parameter + (offsets[index] >> 4);
     }
+    const std::size_t parameter_sum = Kernels::sum_bytes(parameters_, group_count_);
     remainders_ = read_array(body, parameter_sum * kBytesPerBit);
     quotient_word_count_ = divide_rounding_up(body.get_remaining_bytes(), 8);
     quotients_ = read_array(body, body.get_remaining_bytes());
@@ -128,10 +118,9 @@ class ResidualReader {
     }
     const std::uint8_t* remainders = find_remainders(first_group);
     R* residuals = residuals_;
-    const std::uint8_t* const offsets = parameter_offsets_;
-    const std::size_t min_parameter = min_parameter_;
+#pragma GCC unroll 2
     for (std::size_t group = first_group; group < end_group; ++group) {
-      const std::size_t parameter = min_parameter + get_nibble(offsets, group);
+      const std::size_t parameter = parameters_[group];
       decode_group(stop_indices, remainders, parameter, residuals);
       stop_indices += kGroupSize;
       residuals += kGroupSize;
@@ -144,10 +133,7 @@ class ResidualReader {
 
  private:
   static constexpr std::size_t kBytesPerBit = kGroupSize / 8;
-
-  static std::size_t get_nibble(const std::uint8_t* bytes, std::size_t index) {
-    return bytes[index / 2] >> index % 2 * 4 & 15;
-  }
+  static constexpr std::size_t kMaxGroupCount = 2048;
 
   static void decode_group(const std::uint8_t* stop_indices, const std::uint8_t* remainders,
                            std::size_t parameter, R* residuals) {
@@ -177,20 +163,19 @@ class ResidualReader {
   }
 
   [[nodiscard]] const std::uint8_t* find_remainders(std::size_t group) const {
-    const std::uint8_t* remainders = remainders_;
-    for (std::size_t index = group_index_; index < group; ++index) {
-      remainders += (min_parameter_ + get_nibble(parameter_offsets_, index)) * kBytesPerBit;
+    // Consecutive ranges usually share a group.
+    if (group + 1 == group_index_) {
+      return remainders_ - parameters_[group] * kBytesPerBit;
     }
-    for (std::size_t index = group; index < group_index_; ++index) {
-      remainders -= (min_parameter_ + get_nibble(parameter_offsets_, index)) * kBytesPerBit;
-    }
-    return remainders;
+    return remainders_ +
+           Kernels::sum_bytes(parameters_ + group_index_, group - group_index_) * kBytesPerBit;
   }
 
   /// Returns the bit indices, modulo 256, of the set bits `first` to `last` of the quotients.
   const std::uint8_t* list_stop_bits(std::size_t first, std::size_t last) {
-    const auto get_word = [words = quotients_](std::size_t index) {
-      return load_unaligned<std::uint64_t>(words + 8 * index);
+    const std::uint8_t* const quotients = quotients_;
+    const auto get_word = [&](std::size_t index) {
+      return load_unaligned<std::uint64_t>(quotients + 8 * index);
     };
     const std::size_t word_count = quotient_word_count_;
     std::size_t index = word_index_;
@@ -198,23 +183,30 @@ class ResidualReader {
     while (stop_count > first) {
       stop_count -= std::popcount(get_word(--index));
     }
+    // Fewer bits cannot reach `first`.
+    while (first - stop_count >= 1024 && index < word_count) {
+      const std::size_t skipped_count = std::min((first - stop_count) / 64, word_count - index);
+      stop_count += Kernels::count_set_bits(quotients + 8 * index, 8 * skipped_count);
+      index += skipped_count;
+    }
     while (index < word_count && stop_count + std::popcount(get_word(index)) <= first) {
       stop_count += std::popcount(get_word(index++));
     }
-    const std::size_t first_listed = stop_count;
-    for (; stop_count <= last && index < word_count; ++index) {
-      const std::uint64_t word = get_word(index);
-      Kernels::list_set_bits(word, 64 * index, stop_indices_ + (stop_count - first_listed));
-      stop_count += std::popcount(word);
+    if (index >= word_count) {
+      return nullptr;
     }
+    const std::size_t first_listed = stop_count;
+    std::uint8_t* end = stop_indices_;
+    for (; end <= stop_indices_ + (last - first_listed) && index < word_count; index += 4) {
+      end = Kernels::list_set_bits(quotients + 8 * index, end);
+    }
+    stop_count += end - stop_indices_;
     word_index_ = index;
     stop_count_ = stop_count;
     return stop_count > last ? stop_indices_ + (first - first_listed) : nullptr;
   }
 
   std::size_t group_count_ = 0;
-  std::size_t min_parameter_ = 0;
-  const std::uint8_t* parameter_offsets_ = nullptr;
   /// The remainders of the group `group_index_`.
   const std::uint8_t* remainders_ = nullptr;
   std::size_t group_index_ = 0;
@@ -223,7 +215,9 @@ class ResidualReader {
   /// The words of the quotients before `word_index_` have `stop_count_` set bits.
   std::size_t word_index_ = 0;
   std::size_t stop_count_ = 0;
-  alignas(64) std::uint8_t stop_indices_[kMaxReadCount + 2 * kGroupSize + kKernelPaddingBytes];
+  alignas(64) std::uint8_t parameters_[kMaxGroupCount + kKernelPaddingBytes];
+  alignas(64) std::uint8_t
+      stop_indices_[kMaxReadCount + 2 * kGroupSize + 256 + kKernelPaddingBytes];
   alignas(64) R residuals_[kMaxReadCount + 2 * kGroupSize + kKernelPaddingBytes / sizeof(R)];
 };
 
