@@ -1,5 +1,6 @@
 """Stored shards are Zarr v3, whichever frame the codec chooses for a chunk."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import numpy as np
 import zarr
 
 import nearcut.zarr_codec  # noqa: F401
-from harness.cluster import wait_until
+from harness.cluster import REPOSITORY_DIRECTORY, wait_until
 from harness.source_files import write_source_file
 
 DATA_TYPES = ["int8", "uint8", "int16", "uint16", "int32", "uint32", "int64", "float32", "float64"]
@@ -67,3 +68,17 @@ def test_zarr_python_reads_every_data_type_with_edge_and_tail_shards(
             )
             compared_step_count += len(stored)
     assert compared_step_count == len(DATA_TYPES) * SHAPE[0]
+
+
+def test_zarr_codec_reads_format_1_like_the_standard_codecs(tmp_path):
+    """Repair writes the current zarr.json beside the shards of format 1 that it copies."""
+    shutil.unpack_archive(REPOSITORY_DIRECTORY / "tests/fixtures/cluster-v1.tar.xz", tmp_path)
+    paths = list(tmp_path.rglob("zarr.json"))
+    assert paths
+    for path in paths:
+        expected = zarr.open_array(path.parent, mode="r")[:]
+        codecs = [{"name": "nearcut.shard"}]
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"codecs": codecs}))
+        array = zarr.open_array(path.parent, mode="r")
+        for selection in (np.s_[:], np.s_[-1, 0, -1, -1], np.s_[:, :, ::2, [0, -1]]):
+            np.testing.assert_array_equal(array[selection], expected[selection])

@@ -186,7 +186,7 @@ def main() -> None:
         figures["loopback_small_p99_ms"] = figures["small_p99_ms"]
         for key in ("small_p99_ms", "peak_memory_over_budget"):
             figures[key] = max(figures[key], figures["networked"][key])
-    print_figures(figures | {"codec": "nearcut.chunk", "cache_state": "page cache"})
+    print_figures(figures | {"codec": "strips", "cache_state": "page cache"})
 
 
 if __name__ == "__main__":

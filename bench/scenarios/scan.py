@@ -45,7 +45,7 @@ def main() -> None:
             "selected_gigabytes": gigabytes,
             "read_gigabytes": query_statistics["read_bytes"] / 1e9,
             "segment_count": query_statistics["segment_count"],
-            "codec": "nearcut.chunk",
+            "codec": "strips",
             "cache_state": "page cache",
         }
     )

@@ -20,10 +20,10 @@ constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::size_t kPrefixBytes = 24;
 constexpr std::size_t kMaxDescriptorBytes = 512;
 
-/// An element of the Zarr index. The default marks an absent chunk.
+/// An element of the Zarr index, with which a shard of version 1 ends.
 struct IndexEntry {
-  std::uint64_t offset = std::numeric_limits<std::uint64_t>::max();
-  std::uint64_t length = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t offset;
+  std::uint64_t length;
 };
 
 struct Prefix {
@@ -53,8 +53,10 @@ ChunkGrid get_stored_grid(const ShardDescriptor& descriptor) {
   return {descriptor.region, descriptor.chunk_shape};
 }
 
-std::size_t get_index_bytes(const ShardDescriptor& descriptor) {
-  return get_index_grid(descriptor).get_chunk_count() * sizeof(IndexEntry) + kChecksumBytes;
+std::size_t get_index_bytes(const ShardDescriptor& descriptor, std::uint32_t version) {
+  return version > 1
+             ? 0
+             : get_index_grid(descriptor).get_chunk_count() * sizeof(IndexEntry) + kChecksumBytes;
 }
 
 std::uint32_t get_trailing_checksum(ByteSpan bytes) {
@@ -120,7 +122,7 @@ Result<ShardMetadata> read_header(const ShardInput& input, const Prefix& prefix)
   const std::size_t element_bytes = get_element_bytes(descriptor->type);
   if (decoder.get_remaining_bytes() !=
           chunk_count * get_chunk_record_bytes(element_bytes, prefix.version) ||
-      header_bytes + get_index_bytes(*descriptor) > input.size) {
+      header_bytes + get_index_bytes(*descriptor, prefix.version) > input.size) {
     return make_error(ErrorCode::data_loss,
                       "corrupt shard header: chunk_count={} with header_bytes={} and size={}",
                       chunk_count, header_bytes, input.size);
@@ -142,34 +144,31 @@ Result<ShardMetadata> read_header(const ShardInput& input, const Prefix& prefix)
   return metadata;
 }
 
-/// Sets the chunks' locations from the Zarr index. Returns whether that changed none of them.
-Result<bool> read_index(const ShardInput& input, ShardMetadata& metadata) {
+/// Sets the chunks' locations from the Zarr index.
+Status read_index(const ShardInput& input, ShardMetadata& metadata) {
   const ShardDescriptor& descriptor = metadata.descriptor;
-  const std::uint64_t index_offset = input.size - get_index_bytes(descriptor);
+  const std::size_t index_bytes = get_index_bytes(descriptor, /*version=*/1);
   NEARCUT_ASSIGN_OR_RETURN(const Block section,
-                           read_section(input, "index", index_offset, get_index_bytes(descriptor)));
+                           read_section(input, "index", input.size - index_bytes, index_bytes));
   const auto* index = reinterpret_cast<const IndexEntry*>(section.data());
   const ChunkGrid index_grid = get_index_grid(descriptor);
   const ChunkGrid stored_grid = get_stored_grid(descriptor);
-  bool is_unchanged = true;
   for (std::int64_t chunk_index = 0; chunk_index < std::ssize(metadata.chunks); ++chunk_index) {
     const auto [offset, length] =
         index[index_grid.get_index(stored_grid.get_position(chunk_index))];
     ChunkEntry& chunk = metadata.chunks[chunk_index];
-    is_unchanged &= chunk.offset == offset && chunk.stored_bytes == length;
     chunk.offset = offset;
     chunk.stored_bytes = std::min<std::uint64_t>(length, std::numeric_limits<std::uint32_t>::max());
   }
-  return is_unchanged;
+  return {};
 }
 
-Status validate_chunk_locations(const ShardMetadata& metadata, std::uint64_t shard_bytes) {
-  const std::uint64_t index_offset = shard_bytes - get_index_bytes(metadata.descriptor);
+Status validate_chunk_locations(const ShardMetadata& metadata, std::uint64_t end_offset) {
   const std::size_t max_length = get_max_stored_chunk_bytes(metadata.descriptor);
   for (const ChunkEntry& chunk : metadata.chunks) {
     if (chunk.stored_bytes <= kChecksumBytes || chunk.stored_bytes > max_length ||
-        chunk.offset < metadata.header_bytes || chunk.offset > index_offset ||
-        chunk.stored_bytes > index_offset - chunk.offset) {
+        chunk.offset < metadata.header_bytes || chunk.offset > end_offset ||
+        chunk.stored_bytes > end_offset - chunk.offset) {
       return make_error(ErrorCode::data_loss,
                         "corrupt shard index: chunk_index={} has offset={} and length={}",
                         &chunk - metadata.chunks.data(), chunk.offset, chunk.stored_bytes);
@@ -200,21 +199,17 @@ std::string encode_header(const ShardMetadata& metadata, std::uint64_t shard_byt
   return encoder.take_bytes();
 }
 
-Block encode_index(const ShardMetadata& metadata) {
-  const ChunkGrid index_grid = get_index_grid(metadata.descriptor);
-  const ChunkGrid stored_grid = get_stored_grid(metadata.descriptor);
-  Block section(get_index_bytes(metadata.descriptor));
-  const std::span index(reinterpret_cast<IndexEntry*>(section.data()),
-                        index_grid.get_chunk_count());
-  std::ranges::fill(index, IndexEntry{});
-  for (std::int64_t chunk_index = 0; chunk_index < std::ssize(metadata.chunks); ++chunk_index) {
-    const ChunkEntry& chunk = metadata.chunks[chunk_index];
-    index[index_grid.get_index(stored_grid.get_position(chunk_index))] = {chunk.offset,
-                                                                          chunk.stored_bytes};
+/// Returns the metadata, and the offset at which the chunks end.
+Result<std::pair<ShardMetadata, std::uint64_t>> read_metadata(const ShardInput& input) {
+  NEARCUT_ASSIGN_OR_RETURN(const Prefix prefix, read_prefix(input));
+  NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_header(input, prefix));
+  if (prefix.version == 1) {
+    NEARCUT_RETURN_IF_ERROR(read_index(input, metadata));
   }
-  const std::uint32_t checksum = compute_crc32c(std::as_bytes(index));
-  std::memcpy(section.data() + index.size_bytes(), &checksum, sizeof(checksum));
-  return section;
+  const std::uint64_t end_offset =
+      input.size - get_index_bytes(metadata.descriptor, prefix.version);
+  NEARCUT_RETURN_IF_ERROR(validate_chunk_locations(metadata, end_offset));
+  return std::pair(std::move(metadata), end_offset);
 }
 
 }  // namespace
@@ -232,21 +227,13 @@ ShardInput make_memory_input(ByteSpan bytes) {
 }
 
 Result<ShardMetadata> read_shard_metadata(const ShardInput& input) {
-  NEARCUT_ASSIGN_OR_RETURN(const Prefix prefix, read_prefix(input));
-  NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_header(input, prefix));
-  if (prefix.version == 1) {
-    NEARCUT_RETURN_IF_ERROR(read_index(input, metadata));
-  }
-  NEARCUT_RETURN_IF_ERROR(validate_chunk_locations(metadata, input.size));
-  return metadata;
+  NEARCUT_ASSIGN_OR_RETURN(auto metadata_and_end, read_metadata(input));
+  return std::move(metadata_and_end.first);
 }
 
 Result<ShardDescriptor> verify_shard(const ShardInput& input) {
-  NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_shard_metadata(input));
-  NEARCUT_ASSIGN_OR_RETURN(const bool is_index_consistent, read_index(input, metadata));
-  if (!is_index_consistent) {
-    return make_error(ErrorCode::data_loss, "corrupt shard index: it differs from the header");
-  }
+  NEARCUT_ASSIGN_OR_RETURN(auto metadata_and_end, read_metadata(input));
+  auto& [metadata, end_offset] = metadata_and_end;
   std::ranges::sort(metadata.chunks, {}, &ChunkEntry::offset);
   const Block buffer(get_max_stored_chunk_bytes(metadata.descriptor));
   std::uint64_t verified_bytes = metadata.header_bytes;
@@ -260,7 +247,7 @@ Result<ShardDescriptor> verify_shard(const ShardInput& input) {
     NEARCUT_RETURN_IF_ERROR(verify_chunk(chunk, stored));
     verified_bytes += stored.size();
   }
-  if (verified_bytes + get_index_bytes(metadata.descriptor) != input.size) {
+  if (verified_bytes != end_offset) {
     return make_error(ErrorCode::data_loss, "corrupt shard index: no chunk at offset={}",
                       verified_bytes);
   }
@@ -301,7 +288,7 @@ std::size_t get_shard_header_bytes(const ShardDescriptor& descriptor) {
 }
 
 std::uint64_t get_max_shard_bytes(const ShardDescriptor& descriptor) {
-  return get_shard_header_bytes(descriptor) + get_index_bytes(descriptor) +
+  return get_shard_header_bytes(descriptor) + get_index_bytes(descriptor, /*version=*/1) +
          get_stored_grid(descriptor).get_chunk_count() * get_max_stored_chunk_bytes(descriptor);
 }
 
@@ -328,9 +315,7 @@ Result<std::uint64_t> write_shard_metadata(const ShardMetadata& metadata,
                                            const ShardOutput& output) {
   const ChunkEntry& last_chunk =
       *std::ranges::max_element(metadata.chunks, {}, &ChunkEntry::offset);
-  const std::uint64_t index_offset = last_chunk.offset + last_chunk.stored_bytes;
-  const std::uint64_t shard_bytes = index_offset + get_index_bytes(metadata.descriptor);
-  NEARCUT_RETURN_IF_ERROR(output(index_offset, encode_index(metadata).get_bytes()));
+  const std::uint64_t shard_bytes = last_chunk.offset + last_chunk.stored_bytes;
   NEARCUT_RETURN_IF_ERROR(output(0, as_byte_span(encode_header(metadata, shard_bytes))));
   return shard_bytes;
 }

@@ -33,7 +33,7 @@ using ShardOutput = std::function<Status(std::uint64_t offset, ByteSpan bytes)>;
 
 struct ChunkEntry {
   std::uint64_t offset = 0;
-  /// The length of the Blosc frame and of the checksum that follows it.
+  /// The length of the frame and of the checksum that follows it.
   std::uint32_t stored_bytes = 0;
   std::uint32_t checksum = 0;
   ChunkStatistics statistics;
@@ -57,7 +57,7 @@ struct ShardMetadata {
 /// is checked. Holds one chunk at a time.
 [[nodiscard]] Result<ShardDescriptor> verify_shard(const ShardInput& input);
 
-/// Returns the Blosc frame within `stored`, the bytes that `entry` locates, or
+/// Returns the frame within `stored`, the bytes that `entry` locates, or
 /// ErrorCode::data_loss.
 [[nodiscard]] Result<ByteSpan> verify_chunk(const ChunkEntry& entry, ByteSpan stored);
 
@@ -72,7 +72,7 @@ struct ShardMetadata {
 /// Returns the offset of the first chunk of a new shard.
 [[nodiscard]] std::size_t get_shard_header_bytes(const ShardDescriptor& descriptor);
 
-/// Returns the size of the shard if none of its chunks is compressible.
+/// Returns an upper bound on the size of the shard in any format version.
 [[nodiscard]] std::uint64_t get_max_shard_bytes(const ShardDescriptor& descriptor);
 
 /// Copies a shard that ShardWriter wrote to `destination`, which has `input.size` bytes, with its
@@ -80,7 +80,7 @@ struct ShardMetadata {
 [[nodiscard]] Status copy_shard_in_stored_order(const ShardInput& input,
                                                 MutableByteSpan destination);
 
-/// Writes the header and the index around the chunks, and returns the size of the shard.
+/// Writes the header before the chunks, and returns the size of the shard.
 [[nodiscard]] Result<std::uint64_t> write_shard_metadata(const ShardMetadata& metadata,
                                                          const ShardOutput& output);
 

@@ -33,7 +33,7 @@ class ShardWriter {
   /// ChunkGrid::get_stored_position() is the fastest to read.
   [[nodiscard]] Status add_cells(const Region& region, const CellView& cells);
 
-  /// Writes the header and the index, and returns the size of the shard. Returns
+  /// Writes the header, and returns the size of the shard. Returns
   /// ErrorCode::failed_precondition if a chunk has not been added.
   [[nodiscard]] Result<std::uint64_t> finish();
 
@@ -43,7 +43,7 @@ class ShardWriter {
   /// `values` holds `cells`, which are those of one chunk within the shard, dense and row-major.
   [[nodiscard]] Status compress_chunk(const ChunkPosition& position, const Region& cells,
                                       ByteSpan values);
-  /// `stored` is a Blosc frame followed by its checksum.
+  /// `stored` is a frame followed by its checksum.
   [[nodiscard]] Status append_chunk(const ChunkPosition& position, ByteSpan stored,
                                     const ChunkStatistics& statistics);
 

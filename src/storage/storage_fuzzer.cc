@@ -32,7 +32,6 @@ void update_checksum(std::span<char> section) {
 }
 
 void fuzz_shard(ByteSpan edits) {
-  constexpr std::size_t kIndexBytes = 8 * 16 + kChecksumBytes;
   const std::vector<std::int16_t> cells = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
   std::string shard;
   ShardWriter writer = ShardWriter::create(kShard, make_memory_output(shard)).value();
@@ -41,7 +40,6 @@ void fuzz_shard(ByteSpan edits) {
   }
   shard = apply_edits(shard, edits);
   update_checksum(std::span(shard).first(get_shard_header_bytes(kShard)));
-  update_checksum(std::span(shard).last(kIndexBytes));
   std::ignore = verify_shard(make_memory_input(as_byte_span(shard)));
 }
 

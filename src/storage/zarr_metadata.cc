@@ -35,17 +35,6 @@ Json choose_fill_value(DataType type, const Packing& packing) {
   });
 }
 
-Json describe_sharding_codec(const BlockShape& chunk_shape) {
-  const Json bytes = describe_extension("bytes", {{"endian", "little"}});
-  const Json checksum = {{"name", "crc32c"}};
-  // The Python package registers this codec.
-  const Json frame = {{"name", "nearcut.chunk"}};
-  return describe_extension("sharding_indexed", {{"chunk_shape", describe_shape(chunk_shape)},
-                                                 {"codecs", {bytes, frame, checksum}},
-                                                 {"index_codecs", {bytes, checksum}},
-                                                 {"index_location", "end"}});
-}
-
 void add_packings(const DatasetVariable& variable, const TimeExtent& extent, Json& packings) {
   const IndexRange time = extent.time;
   for (const Packing& packing : find_packings(variable.packings, time)) {
@@ -79,7 +68,6 @@ std::string format_shard_array_metadata(const Dataset& dataset, std::size_t vari
                                         const TimeExtent& extent) {
   const DatasetVariable& variable = dataset.variables[variable_index];
   const Grid& grid = dataset.grid;
-  const SegmentLayout& layout = dataset.layout;
   // A correction divides a generation into several extents.
   IndexRange time = get_stored_time(extent);
   Json packings = Json::array();
@@ -107,7 +95,7 @@ std::string format_shard_array_metadata(const Dataset& dataset, std::size_t vari
        describe_extension("regular",
                           {{"chunk_shape", describe_shape(get_stored_shape(dataset, extent))}})},
       {"chunk_key_encoding", describe_extension("default", {{"separator", "."}})},
-      {"codecs", Json::array({describe_sharding_codec(layout.chunk_shape)})},
+      {"codecs", Json::array({describe_extension("nearcut.shard", Json::object())})},
       {"attributes", attributes}};
   return format_json(metadata, /*indent=*/2);
 }

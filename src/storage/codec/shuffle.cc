@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "base/simd_target.h"
-#include "storage/codec/chunk_values.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "storage/codec/shuffle.cc"
@@ -19,7 +18,6 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 using ByteTag = hn::CappedTag<std::uint8_t, 64>;
-constexpr bool kHasVectors = HWY_TARGET != HWY_SCALAR;
 constexpr int kBitsPerByte = 8;
 
 /// Exchanges bit j of byte i with bit i of byte j.

@@ -231,7 +231,9 @@ struct Avx2Kernels : PortableKernels {
                                kOmitsResiduals ? load_expansion(validity + offset) : expansion);
       }
       if constexpr (sizeof(T) == 1) {
-        store_256(_mm256_permute4x64_epi64(_mm256_packus_epi16(cells[0], cells[1]), 0xd8),
+        const __m256i low_byte = _mm256_set1_epi16(0xff);
+        store_256(_mm256_permute4x64_epi64(
+                      _mm256_packus_epi16(cells[0] & low_byte, cells[1] & low_byte), 0xd8),
                   destination);
       } else {
         store_256(cells[0], destination);
