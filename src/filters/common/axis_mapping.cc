@@ -9,6 +9,10 @@
 namespace nearcut {
 
 void AxisMapping::append_target(std::span<const Tap> taps) {
+  is_monotonic_ = is_monotonic_ && !taps.empty() &&
+                  (taps_.empty() || (get_taps(get_target_count() - 1).front().source_index <=
+                                         taps.front().source_index &&
+                                     taps_.back().source_index <= taps.back().source_index));
   taps_.insert(taps_.end(), taps.begin(), taps.end());
   tap_offsets_.push_back(static_cast<std::uint32_t>(taps_.size()));
 }
@@ -34,6 +38,11 @@ void AxisMapping::share_taps() {
 }
 
 IndexRange AxisMapping::get_source_range(IndexRange targets) const {
+  if (is_monotonic_ && !targets.empty() && targets.begin >= 0 &&
+      targets.end <= get_target_count()) {
+    return {get_taps(targets.begin).front().source_index,
+            get_taps(targets.end - 1).back().source_index + 1};
+  }
   using Limits = std::numeric_limits<std::int64_t>;
   IndexRange range{Limits::max(), Limits::min()};
   visit_targets(targets, [&](std::span<const Tap> taps, std::int64_t shift) {

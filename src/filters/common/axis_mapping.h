@@ -66,6 +66,8 @@ class AxisMapping {
  private:
   /// 0 for a source axis that is not periodic.
   std::int64_t source_period_;
+  /// Every target has taps, and neither their first nor their last source index ever decreases.
+  bool is_monotonic_ = true;
   std::vector<std::uint32_t> tap_offsets_ = {0};
   /// Empty after share_taps().
   std::vector<Tap> taps_;

@@ -9,18 +9,29 @@
 #define HWY_TARGET_INCLUDE "filters/expression/arithmetic_chain.cc"
 #include <hwy/foreach_target.h>
 
-#include "filters/common/simd-inl.h"
+#include "filters/common/occupied_groups-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearcut::HWY_NAMESPACE {
 namespace {
 
 constexpr std::int64_t kVectorCount = 8;
-constexpr std::int64_t kBatchCellCount = kVectorCount * kDoubleLaneCount;
+/// A group has the cells of one validity byte.
+constexpr std::int64_t kGroupSize = 8;
+constexpr std::int64_t kVectorsPerGroup = kGroupSize / kDoubleLaneCount;
+constexpr std::int64_t kGroupsPerBatch = kVectorCount / kVectorsPerGroup;
 
 /// The cells that one dispatch of a step processes.
 struct Batch {
   DoubleVector vectors[kVectorCount];
+  /// The indices of kGroupsPerBatch bytes of `cells`.
+  const std::uint32_t* groups;
+  std::uint8_t* cells;
+
+  [[nodiscard]] HWY_INLINE std::size_t get_first_cell(std::int64_t vector_index) const {
+    return groups[vector_index / kVectorsPerGroup] * kGroupSize +
+           vector_index % kVectorsPerGroup * kDoubleLaneCount;
+  }
 
   /// Replaces each vector by `function(vector, index)`.
   template <typename Function>
@@ -31,29 +42,28 @@ struct Batch {
     }
   }
 
-  /// Returns the bits of the masks `predicate(vector, index)`.
+  /// Clears the bits of `cells` outside the masks `predicate(vector, index)`.
   template <typename Predicate>
-  [[nodiscard]] HWY_INLINE std::uint64_t test_vectors(const Predicate& predicate) const {
-    if constexpr (kBatchCellCount == kCellsPerValidityWord) {
-      return compute_bitmap_word(kDoubles, [&](std::int64_t cell) HWY_ATTR {
-        return predicate(vectors[cell / kDoubleLaneCount], cell / kDoubleLaneCount);
-      });
-    }
-    std::uint64_t bits = 0;
+  HWY_INLINE void select_cells(const Predicate& predicate) const {
 #pragma GCC unroll 8
-    for (std::int64_t index = 0; index < kVectorCount; ++index) {
-      bits |= convert_mask_to_bits(kDoubles, predicate(vectors[index], index))
-              << index * kDoubleLaneCount;
+    for (std::int64_t group = 0; group < kGroupsPerBatch; ++group) {
+      std::uint64_t bits = 0;
+#pragma GCC unroll 8
+      for (std::int64_t offset = 0; offset < kVectorsPerGroup; ++offset) {
+        const std::int64_t index = group * kVectorsPerGroup + offset;
+        bits |= convert_mask_to_bits(kDoubles, predicate(vectors[index], index))
+                << offset * kDoubleLaneCount;
+      }
+      cells[groups[group]] &= bits;
     }
-    return bits;
   }
 };
 
 HWY_INLINE void load_batch(const Column& column, std::size_t first_cell, Batch& batch) {
   visit_data_type(column.type, [&]<typename T>(T) HWY_ATTR {
-    const T* values = static_cast<const T*>(column.values) + first_cell;
     batch.transform_vectors([&](DoubleVector, std::int64_t index) HWY_ATTR {
-      return load_as_doubles(values + index * kDoubleLaneCount);
+      return load_as_doubles(static_cast<const T*>(column.values) + first_cell +
+                             batch.get_first_cell(index));
     });
   });
   batch.transform_vectors([&](DoubleVector stored, std::int64_t) HWY_ATTR {
@@ -72,9 +82,9 @@ HWY_INLINE void apply_function(Opcode opcode, Batch& batch) {
   }
 }
 
-/// `y(i)` is vector i of the right operand. A comparison sets `bits`, and leaves `batch` unchanged.
+/// `y(i)` is vector i of the right operand.
 template <typename Operand>
-HWY_INLINE void apply_operator(Opcode opcode, const Operand& y, Batch& batch, std::uint64_t& bits) {
+HWY_INLINE void apply_operator(Opcode opcode, const Operand& y, Batch& batch) {
   switch (opcode) {
     case Opcode::add:
       return batch.transform_vectors([&](DoubleVector x, auto i) HWY_ATTR { return x + y(i); });
@@ -85,76 +95,69 @@ HWY_INLINE void apply_operator(Opcode opcode, const Operand& y, Batch& batch, st
     case Opcode::divide:
       return batch.transform_vectors([&](DoubleVector x, auto i) HWY_ATTR { return x / y(i); });
     case Opcode::less:
-      bits = batch.test_vectors([&](DoubleVector x, auto i) HWY_ATTR { return x < y(i); });
-      return;
+      return batch.select_cells([&](DoubleVector x, auto i) HWY_ATTR { return x < y(i); });
     case Opcode::less_equal:
-      bits = batch.test_vectors([&](DoubleVector x, auto i) HWY_ATTR { return x <= y(i); });
-      return;
+      return batch.select_cells([&](DoubleVector x, auto i) HWY_ATTR { return x <= y(i); });
     case Opcode::greater:
-      bits = batch.test_vectors([&](DoubleVector x, auto i) HWY_ATTR { return x > y(i); });
-      return;
+      return batch.select_cells([&](DoubleVector x, auto i) HWY_ATTR { return x > y(i); });
     case Opcode::greater_equal:
-      bits = batch.test_vectors([&](DoubleVector x, auto i) HWY_ATTR { return x >= y(i); });
-      return;
+      return batch.select_cells([&](DoubleVector x, auto i) HWY_ATTR { return x >= y(i); });
     case Opcode::equal:
     case Opcode::not_equal:
-      bits = batch.test_vectors([&](DoubleVector x, auto i) HWY_ATTR { return x == y(i); });
-      return;
+      return batch.select_cells([&](DoubleVector x, auto i) HWY_ATTR { return x == y(i); });
     default:
       return batch.transform_vectors([&](DoubleVector, auto i) HWY_ATTR { return y(i); });
   }
 }
 
-/// Returns the bits of a condition, or all bits.
-HWY_INLINE std::uint64_t evaluate_batch(std::span<const ArithmeticChain::Step> steps,
-                                        const Column* columns, std::size_t first_cell,
-                                        Batch& batch) {
-  std::uint64_t bits = UINT64_MAX;
+HWY_INLINE void evaluate_batch(std::span<const ArithmeticChain::Step> steps, const Column* columns,
+                               std::size_t first_cell, Batch& batch) {
   for (const ArithmeticChain::Step& step : steps) {
     if (step.operand == nullptr) {
       apply_function(step.opcode, batch);
     } else if (step.operand->opcode == Opcode::load_constant) {
       const auto constant = hn::Set(kDoubles, std::bit_cast<double>(step.operand->constant_bits));
-      apply_operator(step.opcode, [&](std::int64_t) HWY_ATTR { return constant; }, batch, bits);
+      apply_operator(step.opcode, [&](std::int64_t) HWY_ATTR { return constant; }, batch);
     } else {
-      Batch operand{};
+      Batch operand{.groups = batch.groups};
       load_batch(columns[step.operand->variable_index], first_cell, operand);
       apply_operator(
-          step.opcode, [&](std::int64_t index) HWY_ATTR { return operand.vectors[index]; }, batch,
-          bits);
+          step.opcode, [&](std::int64_t index) HWY_ATTR { return operand.vectors[index]; }, batch);
     }
   }
-  return bits;
 }
 
 }  // namespace
 
 HWY_FLATTEN void evaluate_chain(std::span<const ArithmeticChain::Step> steps, const Column* columns,
                                 std::size_t first_word, const ChainOutput output) {
-  Batch batch{};
-  for (std::size_t word = 0; word < output.cells.size(); ++word) {
-    if (output.cells[word] == 0) {
-      continue;
+  constexpr std::size_t kListWordCount = 128;
+  const std::uint64_t* const bitmaps[] = {output.cells.data()};
+  std::uint32_t groups[8 * kListWordCount + kGroupsPerBatch];
+  Batch batch{.cells = reinterpret_cast<std::uint8_t*>(output.cells.data())};
+  for (std::size_t word = 0; word < output.cells.size();) {
+    std::uint32_t* end = groups;
+    for (const std::size_t end_word = std::min(word + kListWordCount, output.cells.size());
+         word < end_word; word += 8) {
+      visit_set_bits(find_occupied_groups(bitmaps, word, end_word),
+                     [&](std::size_t bit) { *end++ = static_cast<std::uint32_t>(8 * word + bit); });
     }
-    std::uint64_t kept_cells = 0;
-    for (std::int64_t bit = 0; bit < kCellsPerValidityWord; bit += kBatchCellCount) {
-      const std::size_t cell = word * kCellsPerValidityWord + bit;
-      std::uint64_t bits =
-          evaluate_batch(steps, columns, first_word * kCellsPerValidityWord + cell, batch);
+    // Repeating the last group completes its batch, and changes no result.
+    std::fill_n(end, kGroupsPerBatch, end == groups ? 0 : end[-1]);
+    for (batch.groups = groups; batch.groups < end; batch.groups += kGroupsPerBatch) {
+      evaluate_batch(steps, columns, first_word * kCellsPerValidityWord, batch);
       if (output.values != nullptr) {
         batch.transform_vectors([&](DoubleVector values, std::int64_t index) HWY_ATTR {
-          hn::Store(values, kDoubles, output.values + cell + index * kDoubleLaneCount);
+          hn::Store(values, kDoubles, output.values + batch.get_first_cell(index));
           return values;
         });
       }
       if (output.requires_finite_values) {
-        bits = batch.test_vectors([&](DoubleVector values, std::int64_t) HWY_ATTR {
+        batch.select_cells([&](DoubleVector values, std::int64_t) HWY_ATTR {
           return hn::Lt(hn::Abs(values), hn::Set(kDoubles, kInfinity));
         });
       }
-      kept_cells |= bits << bit;
     }
-    output.cells[word] &= kept_cells;
   }
 }
 

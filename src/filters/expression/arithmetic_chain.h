@@ -30,7 +30,7 @@ struct ArithmeticChain {
     std::span<const Instruction> instructions);
 
 struct ChainOutput {
-  /// Words of `input` from `first_word` on. Zero words are skipped. A condition clears the bits of
+  /// Words of `input` from `first_word` on. Zero bytes are skipped. A condition clears the bits of
   /// the cells where it is false; not_equal is evaluated as equal.
   std::span<std::uint64_t> cells;
   /// Receives the result unless it is a condition. Aligned to 64 bytes.

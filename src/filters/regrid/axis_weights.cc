@@ -46,16 +46,23 @@ double SourceAxis::get_tolerance(std::int64_t index, double target_width) const 
                   get_coordinate_tolerance(axis_, std::min(cell.upper - cell.lower, target_width)));
 }
 
-std::vector<Tap> SourceAxis::compute_overlap_taps(double lower, double upper) const {
-  std::vector<Tap> taps;
-  for (std::int64_t index = find_cell_above(&Cell::upper, lower); index < indices_.end; ++index) {
+std::vector<Tap> SourceAxis::compute_overlap_taps(double lower, double upper,
+                                                  std::vector<Tap> previous_taps) const {
+  std::vector<Tap> taps = std::move(previous_taps);
+  std::int64_t index = taps.empty() ? indices_.begin : taps.back().source_index;
+  if (index == indices_.begin || index + 1 == indices_.end || get_cell(index - 1).upper > lower ||
+      get_cell(index + 1).upper < lower) {
+    index = find_cell_above(&Cell::upper, lower);
+  }
+  for (taps.clear(); index < indices_.end; ++index) {
     const Cell cell = get_cell(index);
     if (cell.lower >= upper) {
       break;
     }
     const double overlap_lower = std::max(cell.lower, lower);
     const double overlap_upper = std::min(cell.upper, upper);
-    if (overlap_upper - overlap_lower >= get_tolerance(index, upper - lower)) {
+    if (cell.upper > lower &&
+        overlap_upper - overlap_lower >= get_tolerance(index, upper - lower)) {
       taps.push_back({index, compute_interval_weight(axis_, overlap_lower, overlap_upper)});
     }
   }
@@ -128,11 +135,11 @@ AxisMapping compute_axis_weights(const Axis& source, const Axis& target, const B
   const double distance = source.values.front() - target.values.front();
   const double shift = is_modular ? kFullCircle * std::round(distance / kFullCircle) : 0;
   AxisMapping mapping(source);
+  std::vector<Tap> taps;
   for (std::int64_t index = 0; index < target.size(); ++index) {
-    std::vector<Tap> taps;
     if (method == RegridMethod::conservative) {
       taps = source_axis.compute_overlap_taps(target.lower_bounds[index] + shift,
-                                              target.upper_bounds[index] + shift);
+                                              target.upper_bounds[index] + shift, std::move(taps));
     } else if (method == RegridMethod::bilinear) {
       taps = source_axis.compute_linear_taps(target.values[index] + shift);
     } else {

@@ -22,8 +22,10 @@ class SourceAxis {
   /// index i.
   SourceAxis(const Axis& axis, double tolerance, bool is_repeated);
 
-  /// The weights are the compute_interval_weight() of each overlap.
-  [[nodiscard]] std::vector<Tap> compute_overlap_taps(double lower, double upper) const;
+  /// The weights are the compute_interval_weight() of each overlap. The `previous_taps` of an
+  /// adjacent target save a search and an allocation.
+  [[nodiscard]] std::vector<Tap> compute_overlap_taps(double lower, double upper,
+                                                      std::vector<Tap> previous_taps = {}) const;
   /// The weights add up to 1, unless `centre` is not between the centres of adjacent cells.
   [[nodiscard]] std::vector<Tap> compute_linear_taps(double centre) const;
   /// Returns no tap if no cell contains `centre`.
