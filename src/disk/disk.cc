@@ -197,7 +197,18 @@ void Disk::monitor_health() {
   collect_probe(writes_);
   publish_state();
   start_probes();
+  protect_reused_ranges(read_sample.loaded_bytes);
   ++tick_count_;
+}
+
+void Disk::protect_reused_ranges(std::int64_t loaded_bytes) {
+  loaded_bytes_since_touch_ += loaded_bytes;
+  if (loaded_bytes_since_touch_ >= 2 * ReuseTracker::kMaxReusedBytes &&
+      directory_->get_cache_access() == CacheAccess::nonblocking_calls) {
+    loaded_bytes_since_touch_ = 0;
+    post_request(DiskAccess::read,
+                 std::bind_front(touch_cached_ranges, reuse_tracker_.list_reused_ranges()));
+  }
 }
 
 void Disk::record_failure(Channel& channel, const Error& error) {

@@ -10,6 +10,7 @@
 #include "base/periodic_task.h"
 #include "disk/data_directory.h"
 #include "disk/request_queue.h"
+#include "disk/reuse_tracker.h"
 
 namespace nearcut {
 
@@ -90,6 +91,8 @@ class Disk {
   [[nodiscard]] const std::filesystem::path& get_path() const { return directory_->get_path(); }
   [[nodiscard]] const DataDirectory& get_directory() const { return *directory_; }
   [[nodiscard]] FileCloser get_file_closer() const;
+  /// The disk keeps the tracker's reused ranges in the page cache during scans.
+  [[nodiscard]] ReuseTracker& get_reuse_tracker() { return reuse_tracker_; }
 
   /// See DataDirectory. A file must be unwatched before it is deleted.
   void watch_file(const std::string& path) { directory_->watch_file(path); }
@@ -114,6 +117,7 @@ class Disk {
   void collect_probe(Channel& channel);
   void start_probes();
   void publish_state();
+  void protect_reused_ranges(std::int64_t loaded_bytes);
 
   const std::shared_ptr<DataDirectory> directory_;
   const DiskOptions options_;
@@ -123,6 +127,8 @@ class Disk {
   std::int64_t tick_count_ = 0;
   std::atomic<DiskState> state_ = DiskState::healthy;
   std::uint64_t transition_count_ = 0;
+  ReuseTracker reuse_tracker_;
+  std::int64_t loaded_bytes_since_touch_ = 0;
   PeriodicTask monitor_;
 };
 

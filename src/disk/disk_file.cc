@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t kMaxNamesPerRequest = 128;
 constexpr std::int64_t kReadAheadOperationCount = 4;
+constexpr std::uint64_t kMinBytesForPreallocation = 2 * kGibibyte;
 
 /// Returns `convert(file)`, from the calling thread if the kernel has cached `path`.
 template <typename Convert>
@@ -32,17 +33,22 @@ std::invoke_result_t<Convert, File> open_and_convert(Disk& disk, const std::stri
 
 ByteRanges list_uncached_ranges(const DiskFile& file, const ByteRanges& ranges) {
   constexpr std::int64_t kBlockBytes = 128 * kKibibyte;
+  constexpr std::int64_t kStepBytes = 16 * kKibibyte;
   ByteRanges uncached_ranges;
   for (IndexRange range : ranges) {
     if (file.is_cached(range)) {
       continue;
     }
     while (!range.empty()) {
-      const IndexRange block = get_leading_pages(range, kBlockBytes);
-      if (!file.is_cached(block)) {
-        uncached_ranges.push_back(block);
-      }
+      IndexRange block = get_leading_pages(range, kBlockBytes);
       range.begin = block.end;
+      if (file.is_cached(block)) {
+        continue;
+      }
+      while (block.size() > kStepBytes && file.is_cached({block.begin, block.begin + kStepBytes})) {
+        block.begin += kStepBytes;
+      }
+      uncached_ranges.push_back(block);
     }
   }
   coalesce_ranges(uncached_ranges);
@@ -85,25 +91,26 @@ Result<DiskFile> DiskFile::open(Disk& disk, const std::string& path) {
   // O_NONBLOCK has no effect on a regular file.
   return open_and_convert(
       disk, path, O_RDONLY | O_NONBLOCK,
-      [owner = &disk, closer = disk.get_file_closer()](File file) -> Result<DiskFile> {
+      [owner = &disk, closer = disk.get_file_closer(), path](File file) -> Result<DiskFile> {
         NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
         disable_implicit_io(file);
-        return DiskFile(owner, std::move(file), closer, size);
+        return DiskFile(owner, path, std::move(file), closer, size);
       });
 }
 
 Result<DiskFile> DiskFile::create(Disk& disk, const std::string& path) {
-  return disk.run_request(
-      DiskAccess::write, [owner = &disk, closer = disk.get_file_closer(), path] {
-        constexpr int kFlags = O_RDWR | O_CREAT | O_EXCL;
-        Result<File> file = File::open(path, kFlags);
-        if (!file && file.error().code == ErrorCode::not_found) {
-          ::mkdir(std::filesystem::path(path).parent_path().c_str(), S_IRWXU);
-          file = File::open(path, kFlags);
-        }
-        return std::move(file).map(
-            [&](File created) { return DiskFile(owner, std::move(created), closer, /*size=*/0); });
-      });
+  return disk.run_request(DiskAccess::write,
+                          [owner = &disk, closer = disk.get_file_closer(), path] {
+                            constexpr int kFlags = O_RDWR | O_CREAT | O_EXCL;
+                            Result<File> file = File::open(path, kFlags);
+                            if (!file && file.error().code == ErrorCode::not_found) {
+                              ::mkdir(std::filesystem::path(path).parent_path().c_str(), S_IRWXU);
+                              file = File::open(path, kFlags);
+                            }
+                            return std::move(file).map([&](File created) {
+                              return DiskFile(owner, path, std::move(created), closer, /*size=*/0);
+                            });
+                          });
 }
 
 Status DiskFile::read_at(std::uint64_t offset, MutableByteSpan destination) const {
@@ -146,6 +153,27 @@ Status DiskFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
   return {};
 }
 
+Status DiskFile::preallocate_blocks(std::uint64_t byte_count) const {
+  const DataDirectory& directory = disk_->get_directory();
+  if (directory.get_cache_access() == CacheAccess::memory_only ||
+      directory.get_usage().available_bytes < kMinBytesForPreallocation) {
+    return {};
+  }
+  return disk_->run_request(DiskAccess::write, [file = file_, byte_count] {
+    ::fallocate(file->get_descriptor(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(byte_count));
+    return Status{};
+  });
+}
+
+Status DiskFile::truncate_to(std::uint64_t byte_count) const {
+  return disk_->run_request(
+      DiskAccess::write, [file = file_, byte_count, path = disk_->get_path()] {
+        return ::ftruncate(file->get_descriptor(), static_cast<off_t>(byte_count)) == 0
+                   ? Status{}
+                   : make_errno_error("truncate a file in", path);
+      });
+}
+
 bool DiskFile::is_cached(IndexRange range) const {
   range.end = std::min(range.end, static_cast<std::int64_t>(size_));
   const CacheAccess cache_access = disk_->get_directory().get_cache_access();
@@ -154,6 +182,11 @@ bool DiskFile::is_cached(IndexRange range) const {
 }
 
 Status DiskFile::load_ranges(ByteRanges ranges) const {
+  if (get_thread_disk_client().io_class == IoClass::interactive) {
+    for (const IndexRange range : ranges) {
+      disk_->get_reuse_tracker().record_read(path_, range);
+    }
+  }
   const std::shared_ptr<DiskRequest> request = make_load_request(std::move(ranges));
   return request ? disk_->wait_for_request(request) : Status{};
 }

@@ -23,6 +23,11 @@ class DiskFile {
   [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination) const;
   [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes) const;
 
+  /// Asks for contiguous blocks for the first `byte_count` bytes, unless the disk is nearly full.
+  /// The size does not change, and truncate_to() frees the unused blocks.
+  [[nodiscard]] Status preallocate_blocks(std::uint64_t byte_count) const;
+  [[nodiscard]] Status truncate_to(std::uint64_t byte_count) const;
+
   /// Returns whether the part of `range` within the file is cached or being read. Never blocks.
   [[nodiscard]] bool is_cached(IndexRange range) const;
 
@@ -40,13 +45,17 @@ class DiskFile {
 
  private:
   friend class FileBatch;
-  DiskFile(Disk* disk, File file, FileCloser closer, std::uint64_t size)
-      : disk_(disk), file_(new File(std::move(file)), std::move(closer)), size_(size) {}
+  DiskFile(Disk* disk, std::string path, File file, FileCloser closer, std::uint64_t size)
+      : disk_(disk),
+        path_(std::move(path)),
+        file_(new File(std::move(file)), std::move(closer)),
+        size_(size) {}
 
   /// Returns null if `ranges` are cached.
   [[nodiscard]] std::shared_ptr<DiskRequest> make_load_request(ByteRanges ranges) const;
 
   Disk* disk_;
+  std::string path_;
   std::shared_ptr<const File> file_;
   std::uint64_t size_;
 };

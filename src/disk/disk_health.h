@@ -30,6 +30,8 @@ struct QueueSample {
   /// True if a request other than a probe has been running for a whole tick.
   bool has_old_request = false;
   bool has_overdue_request = false;
+  /// The bytes that loads have added to the page cache.
+  std::int64_t loaded_bytes = 0;
 };
 
 /// Decides whether the reads, or the writes, of one disk work. A state machine without I/O.

@@ -81,6 +81,36 @@ TEST_F(DiskTest, ReadsAFileOfSeveralPiecesThatIsNotCached) {
   EXPECT_TRUE(get_value(read_file(disk, directory / "0")) == contents);
 }
 
+TEST_F(DiskTest, LoadsRangesWithoutTheGapBetweenThem) {
+  constexpr std::int64_t kUnit = kMebibyte;
+  get_value(write_files(1, std::string(8 * kUnit, 'x')));
+  const File raw_file = get_value(File::open(directory / "0", O_RDONLY));
+  ::posix_fadvise(raw_file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  const DiskFile file = get_value(DiskFile::open(disk, directory / "0"));
+  if (disk.get_directory().get_cache_access() != CacheAccess::nonblocking_calls) {
+    GTEST_SKIP() << "the file system does not report its cached pages";
+  }
+  const ByteRanges ranges{{6 * kUnit + 5, 7 * kUnit}, {100, 3 * kUnit}};
+
+  get_value(file.load_ranges(ranges));
+
+  EXPECT_TRUE(file.is_cached(ranges[0]));
+  EXPECT_TRUE(file.is_cached(ranges[1]));
+  EXPECT_FALSE(file.is_cached({4 * kUnit, 4 * kUnit + 1}));
+}
+
+TEST_F(DiskTest, TruncationFreesPreallocatedBlocks) {
+  const StagedFile staged = get_value(StagedFile::create(disk));
+  get_value(staged.file.preallocate_blocks(16 * kMebibyte));
+  get_value(staged.file.write_at(0, as_byte_span("bytes")));
+  get_value(staged.file.truncate_to(5));
+
+  struct stat status = {};
+  ASSERT_EQ(::stat(staged.location.path.c_str(), &status), 0);
+  EXPECT_EQ(status.st_size, 5);
+  EXPECT_LT(status.st_blocks, 2048);
+}
+
 TEST_F(DiskTest, ListsAndDeletesADirectoryThatNeedsSeveralRequests) {
   get_value(write_files(300, ""));
   std::multiset<std::string> names;

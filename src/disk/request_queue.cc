@@ -85,7 +85,8 @@ void RequestQueue::withdraw_request(const std::shared_ptr<DiskRequest>& request)
 QueueSample RequestQueue::advance_time(std::chrono::milliseconds elapsed) {
   const std::lock_guard lock(mutex_);
   QueueSample sample{.completion_count = std::exchange(completion_count_, 0),
-                     .is_busy = !running_requests_.empty()};
+                     .is_busy = !running_requests_.empty(),
+                     .loaded_bytes = std::exchange(loaded_bytes_, 0)};
   for (DiskRequest* request : std::set(running_requests_.begin(), running_requests_.end())) {
     const bool is_sync = request->access == DiskAccess::sync;
     request->running_time += elapsed;
@@ -130,6 +131,7 @@ std::optional<DiskOperation> RequestQueue::wait_for_operation(std::unique_lock<s
 void RequestQueue::finish_operation(const DiskOperation& operation, std::int64_t loaded_bytes) {
   DiskRequest& request = *operation.request;
   running_requests_.erase(std::ranges::find(running_requests_, &request));
+  loaded_bytes_ += loaded_bytes;
   // A probe is no progress while stuck reads occupy every slot. Long syncs may do that.
   if (!request.is_probe || request.access != DiskAccess::read ||
       (scheduler_ && !scheduler_->is_saturated())) {

@@ -64,6 +64,7 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
   std::vector<DiskRequest*> running_requests_;
   std::size_t thread_count_ = 0;
   std::int64_t completion_count_ = 0;
+  std::int64_t loaded_bytes_ = 0;
 };
 
 }  // namespace nearcut

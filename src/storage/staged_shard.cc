@@ -7,11 +7,18 @@
 #include "stream/block_pool.h"
 
 namespace nearcut {
+namespace {
+
+/// Holds a typical shard. Each further extent costs every reader a request.
+constexpr std::uint64_t kPreallocationBytes = 16 * kMebibyte;
+
+}  // namespace
 
 struct StagedShard::State {
   ShardKey key;
   StagedFile staged;
   std::uint64_t size = 0;
+  std::uint64_t preallocated_bytes = 0;
   std::optional<ShardDescriptor> sealed_descriptor;
   Block buffer;
   std::uint64_t buffer_offset = 0;
@@ -23,6 +30,10 @@ struct StagedShard::State {
                         format_shard_key(key));
     }
     size = std::max(size, offset + bytes.size());
+    if (size > std::max<std::uint64_t>(preallocated_bytes, kBufferBytes)) {
+      preallocated_bytes = round_up(size, kPreallocationBytes);
+      NEARCUT_RETURN_IF_ERROR(staged.file.preallocate_blocks(preallocated_bytes));
+    }
     while (!bytes.empty()) {
       const ByteSpan piece =
           bytes.first(std::min(bytes.size(), kBufferBytes - offset % kBufferBytes));
@@ -78,6 +89,9 @@ Result<ShardDescriptor> StagedShard::seal() {
   if (!state_->sealed_descriptor) {
     NEARCUT_RETURN_IF_ERROR(state_->flush_buffer());
     state_->buffer = Block();
+    if (state_->preallocated_bytes > 0) {
+      NEARCUT_RETURN_IF_ERROR(state_->staged.file.truncate_to(state_->size));
+    }
     const auto read_at = [this](std::uint64_t offset, MutableByteSpan destination) {
       return state_->staged.file.read_at(offset, destination);
     };

@@ -233,6 +233,7 @@ REPLACE_FUNCTION(int, syncfs, int number) {
 }
 
 REPLACE_FUNCTION(int, sync_file_range, int, off_t, off_t, unsigned) { return 0; }
+REPLACE_FUNCTION(int, fallocate, int, int, off_t, off_t) { return 0; }
 REPLACE_FUNCTION(int, posix_fadvise, int, off_t, off_t, int) { return 0; }
 REPLACE_FUNCTION(int, flock, int, int) { return 0; }
 
