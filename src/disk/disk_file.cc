@@ -236,10 +236,13 @@ void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte
     }
   }
   const auto request = std::make_shared<DiskRequest>();
-  request->function = [path, get_prefix]() -> Status {
+  request->deduplication_key = fmt::format("{} {}", byte_count, path);
+  request->function = [path, get_prefix, cache_access]() -> Status {
     NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(path, kFlags));
     disable_implicit_io(file);
-    load_range(file, get_prefix(file));
+    if (cache_access == CacheAccess::none || !is_range_cached(file, get_prefix(file))) {
+      load_range(file, get_prefix(file));
+    }
     return {};
   };
   disk.post_prefetch(request);

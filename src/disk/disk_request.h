@@ -32,6 +32,8 @@ struct DiskRequest {
   /// Owns everything that it uses, because it can outlive its caller and the disk.
   std::function<Status()> function;
   CacheLoad load;
+  /// Unless empty, the request is dropped while one with an equal key waits or runs.
+  std::string deduplication_key;
   /// A probe does not wait for other requests. A queue runs one at a time.
   bool is_probe = false;
 

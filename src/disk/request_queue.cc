@@ -44,7 +44,8 @@ std::shared_ptr<RequestQueue> RequestQueue::create(std::string thread_name,
 std::shared_ptr<DiskRequest> RequestQueue::submit_request(
     const std::shared_ptr<DiskRequest>& request) {
   std::unique_lock lock(mutex_);
-  if (!scheduler_) {
+  const std::string& key = request->deduplication_key;
+  if (!scheduler_ || (!key.empty() && !deduplication_keys_.insert(key).second)) {
     return request;
   }
   std::shared_ptr<DiskRequest> queued_request = scheduler_->add_request(request, Clock::now());
@@ -132,6 +133,7 @@ void RequestQueue::finish_operation(const DiskOperation& operation, std::int64_t
   DiskRequest& request = *operation.request;
   running_requests_.erase(std::ranges::find(running_requests_, &request));
   loaded_bytes_ += loaded_bytes;
+  deduplication_keys_.erase(request.deduplication_key);
   // A probe is no progress while stuck reads occupy every slot. Long syncs may do that.
   if (!request.is_probe || request.access != DiskAccess::read ||
       (scheduler_ && !scheduler_->is_saturated())) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,7 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
   std::unique_ptr<IoScheduler> scheduler_;
   /// Has a request once per running operation.
   std::vector<DiskRequest*> running_requests_;
+  std::set<std::string> deduplication_keys_;
   std::size_t thread_count_ = 0;
   std::int64_t completion_count_ = 0;
   std::int64_t loaded_bytes_ = 0;
