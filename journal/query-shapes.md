@@ -26,11 +26,13 @@ Figures are milliseconds for the same work, before and after. Unchanged function
 | Find occupied groups with masked vector loads | Row sums, 1.25 | 78, 52 | 73, 67 | yes |
 | Round near integers by their mantissa bits: 3 instructions after the division instead of 7 | Longitude sum, 1.25 | 127, 105 | 224, 196 | yes |
 | Blocks again instead of permutations of 3 to 5 vectors (commit dbf3746 has those), with the previous row | 2.5; 5 | 60, 64; 28, 25 | | yes |
+| Cells with two taps load pairs instead of blocks | Longitude sum, 1.25; 0.6 | | 206, 142; 199, 130 | yes |
+| A barrier that saves GCC's address arithmetic | Row sums, 5 | | 37, 36 | no |
 | Accumulate only occupied groups of 8 cells | Mean, 1.25 | 120, 75 | 119, 109 | yes |
 | Prefetch the accumulators two rows ahead | Mean, 1.25 | 75, 61 | 109, 78 | yes |
 | Both, a loop of its own, and the running mean instead of a sum (20 instead of 28 bytes per cell, in partials too) | Deviation, 1.25 | 130, 66 | 104, 58 | yes |
 
-Both longitude kernels add in one order, so the choice between them changes no bit.
+All longitude kernels add in one order, so the choice between them changes no bit.
 
 The row sums at a ratio of 5 did not change: 24 vector instructions per 40 cells. Integer dot products with weights in three
 parts, table lookups for the weight sums, and interleaved sums and weights were counted, not built. Each saves at most a quarter of

@@ -96,6 +96,15 @@ struct BlockKernel {
   }
 };
 
+/// Returns the products of one tap of a vector of target cells.
+template <bool kIsFinite>
+HWY_INLINE DoubleVector multiply_taps(DoubleVector terms, const double* tap_weights) {
+  const DoubleVector weights = hn::Load(kDoubles, tap_weights);
+  const DoubleVector zeros = hn::Zero(kDoubles);
+  return multiply_add(kIsFinite ? terms : hn::IfThenElseZero(hn::Gt(weights, zeros), terms),
+                      weights, zeros);
+}
+
 #if HWY_TARGET <= HWY_AVX3
 /// Sums one target group with a cell in each lane, in the order of BlockKernel.
 template <bool kIsFinite, std::size_t kShapeIndex>
@@ -120,17 +129,40 @@ struct PermutationKernel {
 #pragma GCC unroll 8
     for (std::int64_t tap = 0; tap < kTapCount; ++tap) {
       const std::size_t element = cell * kTapCount + tap * kTargetGroupSize;
-      const DoubleVector weights = hn::Load(kDoubles, &columns.tap_weights[element]);
       const __m512i indices =
           _mm512_maskz_cvtepu8_epi64(0xff, _mm_loadu_si64(&columns.tap_columns[element]));
-      DoubleVector terms{_mm512_permutex2var_pd(first.raw, indices, last.raw)};
-      if constexpr (!kIsArrayFinite) {
-        terms = hn::IfThenElseZero(hn::Gt(weights, hn::Zero(kDoubles)), terms);
-      }
-      const DoubleVector products = multiply_add(terms, weights, hn::Zero(kDoubles));
+      const DoubleVector products = multiply_taps<kIsArrayFinite>(
+          {_mm512_permutex2var_pd(first.raw, indices, last.raw)}, &columns.tap_weights[element]);
       total = tap == 0 ? products : hn::Add(total, products);
     }
     return total;
+  }
+};
+#elif HWY_TARGET == HWY_AVX2
+/// Sums one vector of target cells that have two taps, in the order of BlockKernel.
+template <bool kIsFinite>
+struct PairKernel {
+  static HWY_INLINE Sums<DoubleVector> sum_cells(const RowSums& sums, const TargetColumns& columns,
+                                                 std::size_t cell) {
+    return {sum_array<kIsFinite>(sums.values, columns, cell),
+            sum_array<true>(sums.weights, columns, cell)};
+  }
+
+  template <bool kIsArrayFinite>
+  static HWY_INLINE DoubleVector sum_array(const double* array, const TargetColumns& columns,
+                                           std::size_t cell) {
+    constexpr hn::Half<DoubleTag> kPair;
+    const std::int32_t* const offsets = &columns.block_offsets[cell];
+    const DoubleVector even_cells = hn::Combine(kDoubles, hn::LoadU(kPair, array + offsets[2]),
+                                                hn::LoadU(kPair, array + offsets[0]));
+    const DoubleVector odd_cells = hn::Combine(kDoubles, hn::LoadU(kPair, array + offsets[3]),
+                                               hn::LoadU(kPair, array + offsets[1]));
+    const double* const weights = &columns.tap_weights[2 * cell - cell % kTargetGroupSize];
+    return hn::Add(
+        multiply_taps<kIsArrayFinite>(hn::InterleaveLower(kDoubles, even_cells, odd_cells),
+                                      weights),
+        multiply_taps<kIsArrayFinite>(hn::InterleaveUpper(kDoubles, even_cells, odd_cells),
+                                      weights + kTargetGroupSize));
   }
 };
 #endif
@@ -229,6 +261,10 @@ auto select_mean_writer(const TargetColumns& columns) {
   if (columns.shape_index) {
     return get_mean_writer<kIsInteger, PermutationKernel>(
         *columns.shape_index, std::make_index_sequence<kPermutationShapes.size()>());
+  }
+#elif HWY_TARGET == HWY_AVX2
+  if (columns.shape_index && kPermutationShapes[*columns.shape_index].tap_count == 2) {
+    return write_means<kIsInteger, PairKernel<kIsInteger>>;
   }
 #endif
   constexpr std::int64_t kMaxUnrolledBlockCount = kDoubleLaneCount > 1 ? 3 : 0;
