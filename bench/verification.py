@@ -108,7 +108,9 @@ class MainJobReference:
                 self.quality[days[0] :][buffer.index] = buffer.data
 
     def compute_answer(self, query: JsonObject) -> dict[str, np.ndarray]:
-        """`query` is one of bench.common.make_main_job, with any placement."""
+        """`query` is one of bench.common.make_main_job with any placement, or ends at its mask."""
+        if query["filters"][-1]["name"] == "mask":
+            return self._compute_masked_subset(query)
         box, (_, mask, regrid, _) = query["box"], query["filters"]
         west, east = box["lon"]
         overlaps = []
@@ -123,6 +125,16 @@ class MainJobReference:
             self.codes[days], self.quality[days], self.kelvin_by_code, min_quality, *overlaps
         )
         return {"sst_mean": mean, "sst_count": count}
+
+    def _compute_masked_subset(self, query: JsonObject) -> dict[str, np.ndarray]:
+        rows, columns = (
+            select_cells(first_edge, 180 / self.codes.shape[1], query["box"][axis])[0]
+            for first_edge, axis in ((-90, "lat"), (-180, "lon"))
+        )
+        index = (get_day_slice(query), rows[:, np.newaxis], columns)
+        min_quality = int(query["filters"][-1]["keep"].split()[-1])
+        is_valid = (self.quality[index] >= min_quality) & (self.codes[index] != MISSING_CODE)
+        return {"sst": np.where(is_valid, self.kelvin_by_code[self.codes[index]], np.nan)}
 
     def verify_digests(self, answers: Iterable[tuple[JsonObject, int]]) -> None:
         """Raises AssertionError unless each (query, digest) pair is a correct answer."""

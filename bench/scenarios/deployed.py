@@ -5,22 +5,34 @@ the faults; every answer is compared with the reference afterwards.
 """
 
 import argparse
+import contextlib
 import itertools
+import json
 import os
+import socket
+import threading
 import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from urllib.parse import urlsplit
+
+import numpy as np
 
 import nearcut
 from bench.chains import place_filters
 from bench.common import log_progress, make_main_job, print_figures
+from bench.interactive_load import PROCESS_COUNT, InteractiveLoad
 from bench.load import Outcome, get_answers, run_closed_loops
 from bench.mixed_workload import MixedWorkload
 from bench.sampled_verification import verify_sampled_cells
 from bench.scenarios.many_nodes import DISTINCT_QUERY_COUNT
 from bench.scenarios.mixed import run_mixed_load
+from bench.users import start_client_processes
 from bench.verification import MainJobReference
 from harness.cluster import Cluster, JsonObject
+from nearcut.config import load_config
 
+ROUND_TRIP_INTERVAL_SECONDS = 0.02
 SUMMED_STATISTICS = (
     "segment_count",
     "read_bytes",
@@ -57,7 +69,60 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cut-index", type=int, help="number of filters on storage nodes")
     parser.add_argument("--sampled", action="store_true", help="verify one cell per 45 degrees")
     parser.add_argument("--mixed", action="store_true", help="run the mixed load on dataset sst")
+    parser.add_argument(
+        "--small-queries",
+        type=int,
+        metavar="COUNT",
+        help="run the load of tail-latency on dataset sst, with 50 small queries per second",
+    )
+    parser.add_argument(
+        "--save-answers", type=Path, help="append the checksums to this file instead of verifying"
+    )
+    parser.add_argument(
+        "--verify-answers", type=Path, help="only verify such a file, on an equal dataset"
+    )
     return parser.parse_args()
+
+
+@contextlib.contextmanager
+def sample_round_trips(endpoints: Sequence[str], figures: JsonObject) -> Iterator[None]:
+    """Times TCP handshakes with the gateways, which their kernels answer."""
+    log_progress(f"The measurement starts at Unix time {time.time():.1f}")
+    milliseconds = []
+    is_ended = threading.Event()
+
+    def run_handshakes() -> None:
+        urls = [urlsplit(endpoint) for endpoint in endpoints]
+        while urls and not is_ended.wait(ROUND_TRIP_INTERVAL_SECONDS):
+            url = urls.pop(0)
+            start_time = time.monotonic()
+            # An unreachable gateway is not tried again.
+            with contextlib.suppress(OSError):
+                with socket.create_connection((url.hostname, url.port or 443), timeout=2):
+                    milliseconds.append(1000 * (time.monotonic() - start_time))
+                urls.append(url)
+        figures["unreachable_gateway_count"] = len(endpoints) - len(urls)
+
+    thread = threading.Thread(target=run_handshakes)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_ended.set()
+        thread.join()
+    for percent in (50, 99):
+        figures[f"network_round_trip_p{percent}_ms"] = np.percentile(milliseconds, percent)
+
+
+def run_small_queries(day_count: int, query_count: int) -> list[tuple[JsonObject, int]]:
+    config_path = Path(os.environ["NEARCUT_CONFIG"])
+    load = InteractiveLoad(seed=1, day_count=day_count, small_count=query_count)
+    network_figures: JsonObject = {}
+    sampling = sample_round_trips(load_config(config_path).endpoints, network_figures)
+    with start_client_processes(PROCESS_COUNT) as pool:
+        outcomes, figures = load.run_with_fault(config_path, pool, sampling)
+    print_figures(figures | network_figures)
+    return get_answers(outcomes)
 
 
 def run_mixed(day_count: int) -> list[tuple[JsonObject, int]]:
@@ -98,7 +163,16 @@ def main() -> None:
     arguments = parse_arguments()
     client = nearcut.connect()
     day_count = client.dataset(arguments.dataset).describe()["axes"]["time"]["size"]
-    answers = run_mixed(day_count) if arguments.mixed else run_rounds(arguments, day_count)
+    if arguments.verify_answers:
+        answers = list(map(json.loads, arguments.verify_answers.read_text().splitlines()))
+    elif arguments.small_queries:
+        answers = run_small_queries(day_count, arguments.small_queries)
+    else:
+        answers = run_mixed(day_count) if arguments.mixed else run_rounds(arguments, day_count)
+    if arguments.save_answers:
+        with arguments.save_answers.open("a") as file:
+            file.writelines(json.dumps(answer) + "\n" for answer in answers)
+        return
     if arguments.sampled:
         verify_sampled_cells(client, answers)
     else:
