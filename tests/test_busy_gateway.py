@@ -1,8 +1,6 @@
 """An accepted query survives a gateway that has no free memory or briefly reaches no storage."""
 
-import itertools
 import json
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -10,7 +8,6 @@ import pytest
 import nearcut
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import list_gateway_clients
-from nearcut.reconnect import RECONNECT_TIMEOUT_SECONDS, Attempt, ReconnectPolicy
 
 DAY_COUNT = 16
 QUERY = {"dataset": "sst", "variables": ["sst"]}
@@ -74,19 +71,6 @@ def test_moved_query_waits_for_memory(cluster, make_query):
             stalled_stream.close()
 
         assert first_buffer.data.size + remaining_cell_count.result() == expected_cell_count
-
-
-def test_refusals_of_accepted_query_have_no_time_limit(monkeypatch):
-    clock = itertools.count(step=RECONNECT_TIMEOUT_SECONDS / 4)
-    refusal = nearcut.ResourceExhaustedError("busy", {"retry_after_seconds": 1})
-    with monkeypatch.context() as patch:
-        patch.setattr(time, "monotonic", lambda: next(clock))
-        policy = ReconnectPolicy(gateway_count=100)
-
-        for _ in range(20):
-            policy.wait_for_retry(refusal, Attempt(), was_accepted=True)
-
-    assert policy.failure_count == 20
 
 
 def test_query_without_job_id_survives_brief_silence_of_all_storage_nodes(cluster):

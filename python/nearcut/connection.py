@@ -7,6 +7,7 @@ import os
 import random
 import ssl
 import threading
+import time
 import weakref
 from collections.abc import Iterator
 from http import HTTPStatus
@@ -15,11 +16,20 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from nearcut.config import ClientConfig, make_compression_headers
-from nearcut.errors import ConfigurationError, parse_server_error
-from nearcut.reconnect import REQUEST_ERRORS, Attempt, ReconnectPolicy
+from nearcut.errors import ConfigurationError, UnavailableError, parse_server_error
+from nearcut.gateway_monitor import (
+    MonitoredResponse,
+    SilenceDetector,
+    has_failed_recently,
+    record_gateway_failure,
+    run_in_background,
+)
+from nearcut.reconnect import REQUEST_ERRORS, Attempt, Cause, ReconnectPolicy, classify_error
 
 # Unlike a result stream, these responses have no heartbeat.
 JSON_STALL_TIMEOUT_SECONDS = 2.0
+# Each stall doubles the timeout, so a request leaves at most two gateways before their timeout.
+MAX_MONITORED_TIMEOUT_SECONDS = 2.0
 
 # The key is the process id, because a forked child must not share a socket, and the gateway index.
 IdleConnections = dict[tuple[int, int], list[HTTPConnection]]
@@ -39,6 +49,7 @@ class Connection:
         # In a fixed order, all clients of a failed gateway would move to the same one.
         self._gateway_order = list(range(len(config.endpoints)))
         random.SystemRandom().shuffle(self._gateway_order)
+        self._gateway_order.sort(key=lambda index: has_failed_recently(config.endpoints[index]))
         self.gateway_index = self._gateway_order[0]
         self._lock = threading.Lock()
         self._idle_connections: IdleConnections = {}
@@ -51,8 +62,30 @@ class Connection:
         with self._lock:
             close_connections(self._idle_connections)
 
-    def leave_gateway(self, gateway_index: int) -> int:
-        """Returns the gateway after a failed one, where later requests start as well."""
+    def leave_gateway(
+        self,
+        gateway_index: int,
+        error: Exception,
+        policy: ReconnectPolicy,
+        attempt: Attempt,
+        was_accepted: bool = False,
+    ) -> int:
+        """Returns the gateway after a failed one, where later requests start as well.
+
+        Waits as long as `policy` demands. Raises if `error` is final or the policy gives up.
+        """
+        if (cause := classify_error(error, was_accepted)) is None:
+            raise error
+        if cause in (Cause.STALLED, Cause.UNAVAILABLE):
+            record_gateway_failure(self.config.endpoints[gateway_index])
+        delay_seconds = policy.record_failure(cause, attempt, time.monotonic() - attempt.start_time)
+        if delay_seconds is None and cause == Cause.CORRUPT:
+            raise error
+        if delay_seconds is None:
+            raise UnavailableError(
+                f"no gateway completed the request in {policy.attempt_count} attempts: {error}"
+            ) from error
+        time.sleep(delay_seconds)
         order = self._gateway_order
         self.gateway_index = next_index = order[(order.index(gateway_index) + 1) % len(order)]
         return next_index
@@ -62,14 +95,14 @@ class Connection:
         policy = ReconnectPolicy(len(self.config.endpoints), JSON_STALL_TIMEOUT_SECONDS)
         gateway_index = self.gateway_index
         while True:
+            attempt = Attempt()
             try:
                 with self.open_response(
                     gateway_index, method, path, body, policy.stall_timeout_seconds
                 ) as response:
                     return json.loads(response.read() or "null")
             except REQUEST_ERRORS as error:
-                policy.wait_for_retry(error, Attempt(), was_accepted=False)
-                gateway_index = self.leave_gateway(gateway_index)
+                gateway_index = self.leave_gateway(gateway_index, error, policy, attempt)
 
     @contextlib.contextmanager
     def open_response(
@@ -80,8 +113,10 @@ class Connection:
         target = urlsplit(self.config.endpoints[gateway_index]).path.rstrip("/") + path
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(http_connection.close)
+            detector = self._create_detector(gateway_index, timeout_seconds)
+            http_connection.response_class = functools.partial(MonitoredResponse, detector)  # type: ignore[assignment]
             response = cleanup.enter_context(
-                self._send_request(http_connection, method, target, body)
+                self._send_request(http_connection, detector, method, target, body)
             )
             check_response(response)
             yield response
@@ -108,13 +143,37 @@ class Connection:
                 if http_connection.sock:
                     http_connection.sock.settimeout(timeout_seconds)
                 return http_connection
-        url = urlsplit(self.config.endpoints[gateway_index])
+        return self._create_connection(self.config.endpoints[gateway_index], timeout_seconds)
+
+    def _create_detector(self, gateway_index: int, timeout_seconds: float) -> SilenceDetector:
+        endpoints, order = self.config.endpoints, self._gateway_order
+        position = order.index(gateway_index)
+        other_endpoints = [endpoints[index] for index in order[position + 1 :] + order[:position]]
+        if timeout_seconds > MAX_MONITORED_TIMEOUT_SECONDS:
+            other_endpoints.clear()
+        return SilenceDetector(
+            endpoints[gateway_index], other_endpoints, self._send_probe, timeout_seconds
+        )
+
+    def _send_probe(self, endpoint: str) -> None:
+        http_connection = self._create_connection(endpoint, MAX_MONITORED_TIMEOUT_SECONDS)
+        with contextlib.closing(http_connection):
+            http_connection.request("GET", urlsplit(endpoint).path.rstrip("/") + "/health")
+            http_connection.getresponse().read()
+
+    def _create_connection(self, endpoint: str, timeout_seconds: float) -> HTTPConnection:
+        url = urlsplit(endpoint)
         if url.scheme == "https":
             return HTTPSConnection(url.netloc, timeout=timeout_seconds, context=self._tls_context)
         return HTTPConnection(url.netloc, timeout=timeout_seconds)
 
     def _send_request(
-        self, http_connection: HTTPConnection, method: str, target: str, body: Any
+        self,
+        http_connection: HTTPConnection,
+        detector: SilenceDetector,
+        method: str,
+        target: str,
+        body: Any,
     ) -> HTTPResponse:
         headers = {
             "Authorization": f"Bearer {self.config.token}",
@@ -124,6 +183,8 @@ class Connection:
         payload = None if body is None else json.dumps(body, separators=(",", ":")).encode()
         is_reused = http_connection.sock is not None
         try:
+            if not is_reused:
+                connect_in_background(http_connection, detector)
             # A server that refuses an oversized body answers before it has read it.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 http_connection.request(method, target, payload, headers)
@@ -135,12 +196,23 @@ class Connection:
                 raise
         # The server closed the idle connection.
         http_connection.close()
-        return self._send_request(http_connection, method, target, body)
+        return self._send_request(http_connection, detector, method, target, body)
+
+
+def connect_in_background(http_connection: HTTPConnection, detector: SilenceDetector) -> None:
+    future = run_in_background(http_connection.connect)
+    try:
+        detector.wait_for_future(future)
+    except BaseException:
+        future.add_done_callback(lambda _: http_connection.close())
+        raise
 
 
 def check_response(response: HTTPResponse) -> None:
     if response.status >= HTTPStatus.MULTIPLE_CHOICES:
         error = parse_server_error(response.read())
-        if (retry_after := response.getheader("Retry-After", "")).isdecimal():
+        retry_after = response.getheader("Retry-After", "")
+        # An unavailable gateway may stay so, and must count towards the reconnect timeout.
+        if retry_after.isdecimal() and not isinstance(error, UnavailableError):
             error.details.setdefault("retry_after_seconds", float(retry_after))
         raise error

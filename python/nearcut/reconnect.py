@@ -1,5 +1,6 @@
 """Decides whether and when to try another gateway, as docs/result-stream.md specifies."""
 
+import enum
 import time
 from dataclasses import dataclass, field
 from http.client import HTTPException
@@ -10,11 +11,24 @@ MIN_STALL_TIMEOUT_SECONDS = 1.0
 MAX_STALL_TIMEOUT_SECONDS = 16.0
 RECONNECT_TIMEOUT_SECONDS = 60.0
 FIRST_CONNECTION_TIMEOUT_SECONDS = 2.0
+REFUSAL_TIMEOUT_SECONDS = 1800.0
 MIN_HEALTHY_SECONDS = 10.0
 ROUND_DELAY_SECONDS = 0.2
 MAX_CORRUPTION_COUNT = 3
 
 REQUEST_ERRORS = (OSError, HTTPException, NearcutError)
+
+
+class Cause(enum.Enum):
+    # The connection was refused, reset or closed.
+    DISCONNECTED = "disconnected"
+    # The gateway was silent.
+    STALLED = "stalled"
+    # The gateway answered that it cannot serve now.
+    UNAVAILABLE = "unavailable"
+    # The gateway is busy with other queries, and this one was accepted before.
+    REFUSED = "refused"
+    CORRUPT = "corrupt"
 
 
 @dataclass
@@ -26,59 +40,70 @@ class Attempt:
     buffer_count: int = 0
 
 
+def classify_error(error: Exception, was_accepted: bool) -> Cause | None:
+    """Returns None for a final error. A query that `was_accepted` once retries refusals."""
+    if not isinstance(error, NearcutError):
+        return Cause.STALLED if isinstance(error, TimeoutError) else Cause.DISCONNECTED
+    if was_accepted and getattr(error, "retry_after_seconds", None) is not None:
+        return Cause.REFUSED
+    if isinstance(error, UnavailableError):
+        return Cause.UNAVAILABLE
+    # With details, the server detected the corruption, and not the client.
+    return Cause.CORRUPT if isinstance(error, DataLossError) and not error.details else None
+
+
 class ReconnectPolicy:
+    """Has no I/O and no clock. tests/fixtures/reconnect_vectors.json also tests the C++ policy."""
+
     def __init__(
         self, gateway_count: int, stall_timeout_seconds: float = MIN_STALL_TIMEOUT_SECONDS
     ) -> None:
         self.stall_timeout_seconds = stall_timeout_seconds
-        self.failure_count = 0
+        self.attempt_count = 0
         self._gateway_count = gateway_count
-        self._progress_time = time.monotonic()
         self._timeout_seconds = FIRST_CONNECTION_TIMEOUT_SECONDS
-        self._corruption_count = 0
+        self._record_progress()
 
-    def wait_for_retry(self, error: Exception, attempt: Attempt, was_accepted: bool) -> None:
-        """Raises if `error` is final or the reconnect timeout has expired.
-
-        A query that `was_accepted` once also waits for a temporary refusal to end.
-        """
-        if was_accepted and getattr(error, "retry_after_seconds", None) is not None:
-            self._progress_time = time.monotonic()
-        elif isinstance(error, NearcutError) and not (
-            isinstance(error, UnavailableError) or is_corruption(error)
-        ):
-            raise error
-        self._record_failure(error, attempt)
-        if self._corruption_count > MAX_CORRUPTION_COUNT:
-            raise error
-        if (
-            self.failure_count > 1
-            and time.monotonic() - self._progress_time >= self._timeout_seconds
-        ):
-            raise UnavailableError(
-                f"no gateway completed the request in {self.failure_count} attempts: {error}"
-            ) from error
-        if self.failure_count % self._gateway_count == 0 and attempt.buffer_count == 0:
-            time.sleep(ROUND_DELAY_SECONDS)
-
-    def _record_failure(self, error: Exception, attempt: Attempt) -> None:
+    def record_failure(
+        self, cause: Cause, attempt: Attempt, duration_seconds: float
+    ) -> float | None:
+        """Returns the seconds until the next gateway is tried, or None if the request fails."""
+        self.attempt_count += 1
         was_healthy = attempt.streaming_seconds >= MIN_HEALTHY_SECONDS
-        factor = (0.75 if was_healthy else 1) * (2 if isinstance(error, TimeoutError) else 1)
         self.stall_timeout_seconds = min(
-            max(self.stall_timeout_seconds * factor, MIN_STALL_TIMEOUT_SECONDS),
+            max(
+                self.stall_timeout_seconds * (0.75 if was_healthy else 1), MIN_STALL_TIMEOUT_SECONDS
+            )
+            * (2 if cause == Cause.STALLED else 1),
             MAX_STALL_TIMEOUT_SECONDS,
         )
         # One gateway that stops after a long wait in its queue must not end the query.
-        self._progress_time += max(0, attempt.streaming_seconds - RECONNECT_TIMEOUT_SECONDS / 2)
-        if attempt.buffer_count > 0 or (was_healthy and not isinstance(error, NearcutError)):
-            self._progress_time = time.monotonic()
-            self._corruption_count = 0
-        if attempt.streaming_seconds > 0 or isinstance(error, TimeoutError | NearcutError):
+        self._add_elapsed_time(min(duration_seconds, RECONNECT_TIMEOUT_SECONDS / 2))
+        if attempt.buffer_count > 0 or (
+            was_healthy and cause not in (Cause.UNAVAILABLE, Cause.REFUSED)
+        ):
+            self._record_progress()
+        if cause == Cause.REFUSED:
+            self._failing_seconds = 0.0
+        if attempt.streaming_seconds > 0 or cause != Cause.DISCONNECTED:
             self._timeout_seconds = RECONNECT_TIMEOUT_SECONDS
-        self._corruption_count += is_corruption(error)
-        self.failure_count += 1
+        self._corruption_count += cause == Cause.CORRUPT
+        if (
+            self._corruption_count > MAX_CORRUPTION_COUNT
+            or self._failing_seconds >= self._timeout_seconds
+            or self._seconds_without_progress >= REFUSAL_TIMEOUT_SECONDS
+        ):
+            return None
+        self._failure_count += 1
+        is_round_end = self._failure_count % self._gateway_count == 0
+        delay_seconds = ROUND_DELAY_SECONDS if is_round_end and attempt.buffer_count == 0 else 0
+        self._add_elapsed_time(delay_seconds)
+        return delay_seconds
 
+    def _record_progress(self) -> None:
+        self._seconds_without_progress = self._failing_seconds = 0.0
+        self._failure_count = self._corruption_count = 0
 
-def is_corruption(error: Exception) -> bool:
-    """Returns whether the client, not the server, detected corrupt bytes."""
-    return isinstance(error, DataLossError) and not error.details
+    def _add_elapsed_time(self, seconds: float) -> None:
+        self._failing_seconds = round(self._failing_seconds + seconds, 6)
+        self._seconds_without_progress = round(self._seconds_without_progress + seconds, 6)

@@ -61,8 +61,9 @@ class QueryRun:
             try:
                 yield from self._run_attempt(attempt, gateway_index, policy.stall_timeout_seconds)
             except REQUEST_ERRORS as error:
-                policy.wait_for_retry(error, attempt, was_accepted)
-                gateway_index = self._connection.leave_gateway(gateway_index)
+                gateway_index = self._connection.leave_gateway(
+                    gateway_index, error, policy, attempt, was_accepted
+                )
 
     def get_progress(self) -> Progress:
         frame = self._progress_frames[-1]

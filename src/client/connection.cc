@@ -3,19 +3,17 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <numeric>
-#include <random>
 
 #include "base/file.h"
 #include "base/text.h"
+#include "client/silence_detector.h"
 #include "net/address.h"
 
 namespace nearcut {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-/// A gateway that has been silent this long gets as long again to answer a health check.
-constexpr std::chrono::milliseconds kHealthCheckInterval{750};
+/// Longer than that of a query, because repeating a write costs more.
+constexpr std::chrono::milliseconds kProbeDelay{500};
 
 std::string normalize_endpoint(std::string_view text) {
   text = trim_whitespace(text);
@@ -51,24 +49,20 @@ struct GatewayAttempt {
   bool is_abandoned = false;
 };
 
-GatewayAttempt attempt_gateway(const Connection& connection, const std::string& endpoint,
-                               const HttpRequest& original, bool may_abandon) {
+GatewayAttempt attempt_gateway(const Connection& connection, std::span<const std::string> endpoints,
+                               std::size_t index, const HttpRequest& original, bool may_abandon) {
   GatewayAttempt attempt;
   HttpRequest request = original;
-  request.url = endpoint + original.url;
+  request.url = endpoints[index] + original.url;
   if (original.on_body) {
     request.on_body = [&](ByteSpan bytes) {
       attempt.has_delivered_body = true;
       return original.on_body(bytes);
     };
   }
-  Clock::time_point check_time = Clock::now() + kHealthCheckInterval;
+  SilenceDetector detector(connection, endpoints, index, kProbeDelay);
   request.is_cancelled = [&] {
-    if (may_abandon && !attempt.has_delivered_body && Clock::now() >= check_time) {
-      attempt.is_abandoned = !connection.send_to_node(
-          {.url = endpoint + "/health", .stall_timeout = kHealthCheckInterval});
-      check_time = Clock::now() + kHealthCheckInterval;
-    }
+    attempt.is_abandoned = may_abandon && !attempt.has_delivered_body && detector.poll_silence();
     return attempt.is_abandoned || (original.is_cancelled && original.is_cancelled());
   };
   attempt.response = connection.send_to_node(std::move(request));
@@ -113,13 +107,15 @@ Result<Connection> Connection::open_from_environment() {
                       "up`, or to the file from your operator");
   }
   NEARCUT_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(path));
-  return Connection(std::move(config));
+  return Connection(std::move(config), FailedGateways::open_from_environment());
 }
 
-Connection::Connection(ClientConfig config)
+Connection::Connection(ClientConfig config, FailedGateways failed_gateways)
     : config_(std::move(config)),
+      failed_gateways_(std::move(failed_gateways)),
+      endpoints_(failed_gateways_.order_endpoints(config_.endpoints)),
       http_client_(TlsFiles{.ca_file = config_.ca_file}),
-      gateway_index_(std::make_shared<std::atomic<std::size_t>>(std::random_device()())) {}
+      gateway_index_(std::make_shared<std::atomic<std::size_t>>(0)) {}
 
 Result<HttpResponse> Connection::send_to_gateway(HttpRequest request) const {
   const std::size_t gateway_count = config_.endpoints.size();
@@ -129,7 +125,7 @@ Result<HttpResponse> Connection::send_to_gateway(HttpRequest request) const {
   for (std::size_t position = 0; position < indices.size(); ++position) {
     const std::size_t index = indices[position];
     GatewayAttempt attempt =
-        attempt_gateway(*this, config_.endpoints[index % gateway_count], request,
+        attempt_gateway(*this, endpoints_, index % gateway_count, request,
                         /*may_abandon=*/position < gateway_count && position + 1 < indices.size());
     const Status status = attempt.response.and_then(check_response);
     if (!attempt.is_abandoned && (status || status.error().code != ErrorCode::unavailable)) {
@@ -142,6 +138,7 @@ Result<HttpResponse> Connection::send_to_gateway(HttpRequest request) const {
     if (attempt.is_abandoned) {
       // It may only be overloaded, so it gets the full timeout if all others fail.
       indices.push_back(index);
+      failed_gateways_.record_failure(endpoints_[index % gateway_count]);
     } else if (attempt.response) {
       last_error = status.error();
     } else if (last_error.message.empty()) {

@@ -11,6 +11,7 @@
 
 #include "base/json.h"
 #include "base/result.h"
+#include "client/failed_gateways.h"
 #include "net/http_client.h"
 
 namespace nearcut {
@@ -36,7 +37,7 @@ class Connection {
   [[nodiscard]] static Result<Connection> open_from_environment();
 
   /// Starts at a random gateway, which spreads clients evenly.
-  explicit Connection(ClientConfig config);
+  explicit Connection(ClientConfig config, FailedGateways failed_gateways = {});
 
   /// Sends `request`, whose `url` is a path such as "/v1/datasets", with the token. It moves on to
   /// the next gateway, trying each once, while one is unreachable, paused or answers 503, so the
@@ -53,9 +54,13 @@ class Connection {
                                           const Json& body) const;
 
   [[nodiscard]] const ClientConfig& get_config() const { return config_; }
+  [[nodiscard]] const FailedGateways& get_failed_gateways() const { return failed_gateways_; }
 
  private:
   ClientConfig config_;
+  FailedGateways failed_gateways_;
+  /// In the order in which they are tried.
+  std::vector<std::string> endpoints_;
   HttpClient http_client_;
   std::shared_ptr<std::atomic<std::size_t>> gateway_index_;
 };

@@ -13,7 +13,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr int kPollMilliseconds = 50;
 constexpr long kTransferBufferBytes = 256 * kKibibyte;
 constexpr long kMaxConnectionsPerHandle = 16;
 constexpr std::size_t kMaxIdleHandleCount = 32;
@@ -74,7 +73,8 @@ class HttpTransfer {
     for (int running_count = 0;
          curl_multi_perform(multi_, &running_count) == CURLM_OK && running_count > 0;) {
       NEARCUT_RETURN_IF_ERROR(check_progress());
-      curl_multi_poll(multi_, nullptr, 0, kPollMilliseconds, nullptr);
+      curl_multi_poll(multi_, nullptr, 0, static_cast<int>(request_.poll_interval.count()),
+                      nullptr);
     }
     NEARCUT_RETURN_IF_ERROR(body_status_);
     int message_count = 0;

@@ -28,8 +28,9 @@ struct HttpRequest {
   /// If set, receives the body of a 2xx response piece by piece, in place of HttpResponse::body.
   /// Its error ends the request and is returned.
   std::function<Status(ByteSpan)> on_body;
-  /// If set, is polled at least every 50 ms; true ends the request with ErrorCode::cancelled.
+  /// If set, is polled every `poll_interval`; true ends the request with ErrorCode::cancelled.
   std::function<bool()> is_cancelled;
+  std::chrono::milliseconds poll_interval{50};
 };
 
 struct HttpResponse {

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
-#include <random>
 #include <thread>
 
 #include "base/hash.h"
 #include "base/text.h"
 #include "client/query/reconnect_policy.h"
+#include "client/silence_detector.h"
 #include "formats/result/compression_offer.h"
 
 namespace nearcut {
@@ -19,6 +19,9 @@ using Cause = FailedAttempt::Cause;
 
 /// From this attempt on, a queued query stays at its gateway.
 constexpr std::size_t kMaxMoveCount = 4;
+constexpr std::chrono::milliseconds kProbeDelay{60};
+/// Each stall doubles the timeout, so a query leaves at most two gateways before their timeout.
+constexpr auto kMaxMonitoredTimeout = 2 * ReconnectPolicy::kMinStallTimeout;
 
 /// One request to one gateway.
 class QueryAttempt final : private ResultConsumer {
@@ -30,13 +33,22 @@ class QueryAttempt final : private ResultConsumer {
         consumer_(consumer),
         decoder_(request.cursor, *this) {}
 
-  Result<ResultManifest> send_request(const Connection& connection, HttpRequest http_request) {
+  Result<ResultManifest> send_request(const Connection& connection, HttpRequest http_request,
+                                      SilenceDetector& detector) {
     http_request.method = "POST";
     http_request.body = as_byte_span(body_);
-    http_request.on_body = [this](ByteSpan bytes) {
+    if (http_request.stall_timeout <= kMaxMonitoredTimeout) {
+      http_request.poll_interval = SilenceDetector::kPollInterval;
+      http_request.is_cancelled = [&, is_interrupted = http_request.is_cancelled] {
+        is_silent_ = detector.poll_silence();
+        return is_silent_ || is_interrupted();
+      };
+    }
+    http_request.on_body = [&](ByteSpan bytes) {
       outcome_.has_reached_gateway = true;
       Status status = decoder_.decode_bytes(bytes);
       outcome_.streaming_duration = get_elapsed_time();
+      detector.record_response();
       is_corrupt_ = !status && !has_consumer_failed_ && !is_moving();
       return status;
     };
@@ -47,6 +59,10 @@ class QueryAttempt final : private ResultConsumer {
     }
     if (decoder_.get_failure()) {
       return classify_server_failure(*decoder_.get_failure());
+    }
+    if (is_silent_) {
+      return classify_transfer_error(
+          {ErrorCode::unavailable, "no response from " + http_request.url}, /*stall_timeout=*/{});
     }
     if (!response) {
       return classify_transfer_error(response.error(), http_request.stall_timeout);
@@ -141,6 +157,7 @@ class QueryAttempt final : private ResultConsumer {
   FailedAttempt outcome_;
   bool has_consumer_failed_ = false;
   bool is_corrupt_ = false;
+  bool is_silent_ = false;
   bool is_retryable_ = false;
 };
 
@@ -169,9 +186,9 @@ std::string generate_job_id() { return generate_random_hex(/*byte_count=*/8); }
 
 Result<Json> stream_query(const Connection& connection, QueryRequest& request,
                           ResultConsumer& consumer, const std::function<bool()>& is_interrupted) {
-  std::vector<std::string> endpoints = connection.get_config().endpoints;
-  // In a fixed order, all clients of a failed gateway would move to the same other one.
-  std::ranges::shuffle(endpoints, std::mt19937(std::random_device()()));
+  const FailedGateways& failed_gateways = connection.get_failed_gateways();
+  const std::vector<std::string> endpoints =
+      failed_gateways.order_endpoints(connection.get_config().endpoints);
   const std::uint64_t resumed_bytes = request.cursor ? request.cursor->result_bytes : 0;
   ReconnectPolicy policy(endpoints.size());
   QueryProgress failed_work;
@@ -180,12 +197,16 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
   for (std::size_t attempt_index = 0; !is_interrupted(); ++attempt_index) {
     QueryAttempt attempt(request, consumer,
                          /*may_move=*/endpoints.size() > 1 && attempt_index < kMaxMoveCount);
-    const Result<ResultManifest> manifest = attempt.send_request(
-        connection, {.url = endpoints[attempt_index % endpoints.size()] + "/v1/query",
-                     .headers = headers,
-                     .connect_timeout = policy.get_stall_timeout(),
-                     .stall_timeout = policy.get_stall_timeout(),
-                     .is_cancelled = is_interrupted});
+    const std::size_t gateway_index = attempt_index % endpoints.size();
+    SilenceDetector detector(connection, endpoints, gateway_index, kProbeDelay);
+    const Result<ResultManifest> manifest =
+        attempt.send_request(connection,
+                             {.url = endpoints[gateway_index] + "/v1/query",
+                              .headers = headers,
+                              .connect_timeout = policy.get_stall_timeout(),
+                              .stall_timeout = policy.get_stall_timeout(),
+                              .is_cancelled = is_interrupted},
+                             detector);
     transferred_bytes += attempt.get_transferred_bytes();
     if (manifest) {
       NEARCUT_ASSIGN_OR_RETURN(Json statistics,
@@ -201,6 +222,9 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
     const std::optional<FailedAttempt> failure = attempt.get_retryable_failure();
     if (!failure) {
       return tl::unexpected<Error>(manifest.error());
+    }
+    if (failure->cause == Cause::stalled || failure->cause == Cause::unavailable) {
+      failed_gateways.record_failure(endpoints[gateway_index]);
     }
     const std::optional<std::chrono::milliseconds> delay = policy.record_failure(*failure);
     if (!delay) {

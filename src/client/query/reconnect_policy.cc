@@ -25,8 +25,10 @@ std::optional<milliseconds> ReconnectPolicy::record_failure(const FailedAttempt&
   }
 
   // One gateway that stops after a long wait in its queue must not end the query.
-  failing_duration_ += std::min<milliseconds>(attempt.duration, kReconnectTimeout / 2);
-  if (attempt.has_delivered_buffers || (was_healthy && attempt.cause != unavailable)) {
+  add_elapsed_time(std::min<milliseconds>(attempt.duration, kReconnectTimeout / 2));
+  if (attempt.has_delivered_buffers ||
+      (was_healthy && attempt.cause != unavailable && attempt.cause != refused)) {
+    duration_without_progress_ = {};
     failing_duration_ = {};
     failure_count_ = 0;
     corruption_count_ = 0;
@@ -36,13 +38,20 @@ std::optional<milliseconds> ReconnectPolicy::record_failure(const FailedAttempt&
   }
   has_connected_ = has_connected_ || attempt.has_reached_gateway || attempt.cause != disconnected;
   corruption_count_ += attempt.cause == corrupt ? 1 : 0;
-  if (corruption_count_ > kMaxCorruptionCount ||
+  if (corruption_count_ > kMaxCorruptionCount || duration_without_progress_ >= kRefusalTimeout ||
       failing_duration_ >= (has_connected_ ? kReconnectTimeout : kFirstConnectionTimeout)) {
     return std::nullopt;
   }
-  const milliseconds delay = ++failure_count_ % gateway_count_ == 0 ? kRoundDelay : milliseconds(0);
-  failing_duration_ += delay;
+  const bool is_round_end = ++failure_count_ % gateway_count_ == 0;
+  const milliseconds delay =
+      is_round_end && !attempt.has_delivered_buffers ? kRoundDelay : milliseconds(0);
+  add_elapsed_time(delay);
   return delay;
+}
+
+void ReconnectPolicy::add_elapsed_time(milliseconds duration) {
+  duration_without_progress_ += duration;
+  failing_duration_ += duration;
 }
 
 }  // namespace nearcut

@@ -12,7 +12,7 @@ struct FailedAttempt {
   enum class Cause : std::uint8_t {
     /// The connection was refused, reset or closed.
     disconnected,
-    /// No byte arrived within the stall timeout.
+    /// The gateway was silent.
     stalled,
     /// The gateway answered that it cannot serve now.
     unavailable,
@@ -39,6 +39,8 @@ class ReconnectPolicy {
   static constexpr std::chrono::milliseconds kReconnectTimeout{60'000};
   /// Replaces kReconnectTimeout while every connection has been refused.
   static constexpr std::chrono::milliseconds kFirstConnectionTimeout{2000};
+  /// Refusals restart kReconnectTimeout, but not this one.
+  static constexpr std::chrono::minutes kRefusalTimeout{30};
 
   explicit ReconnectPolicy(std::size_t gateway_count) : gateway_count_(gateway_count) {}
 
@@ -50,10 +52,13 @@ class ReconnectPolicy {
       const FailedAttempt& attempt);
 
  private:
+  void add_elapsed_time(std::chrono::milliseconds duration);
+
   std::size_t gateway_count_;
   std::chrono::milliseconds stall_timeout_ = kMinStallTimeout;
   bool has_connected_ = false;
   /// These count from the last attempt that made progress.
+  std::chrono::milliseconds duration_without_progress_{};
   std::chrono::milliseconds failing_duration_{};
   std::size_t failure_count_ = 0;
   std::size_t corruption_count_ = 0;

@@ -2,55 +2,49 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+
 namespace nearcut {
 namespace {
 
-using namespace std::chrono_literals;
-using enum FailedAttempt::Cause;
+using std::chrono::milliseconds;
 
-/// Returns the time until the policy stops retrying if every attempt fails alike, or one hour.
-std::chrono::milliseconds simulate_failures(const FailedAttempt& attempt) {
-  ReconnectPolicy policy(/*gateway_count=*/3);
-  for (auto elapsed = attempt.duration; elapsed < 1h;) {
-    const auto delay = policy.record_failure(attempt);
-    if (!delay) {
-      return elapsed;
+FailedAttempt parse_attempt(const nlohmann::json& failure) {
+  using enum FailedAttempt::Cause;
+  const std::map<std::string, FailedAttempt::Cause> causes = {{"disconnected", disconnected},
+                                                              {"stalled", stalled},
+                                                              {"unavailable", unavailable},
+                                                              {"refused", refused},
+                                                              {"corrupt", corrupt}};
+  return {.cause = causes.at(failure.at("cause")),
+          .duration = milliseconds(failure.value("duration_ms", 0)),
+          .streaming_duration = milliseconds(failure.value("streaming_ms", 0)),
+          .has_delivered_buffers = failure.contains("buffer_count"),
+          .has_reached_gateway = failure.contains("streaming_ms")};
+}
+
+/// A failure repeats `count` times. The expected values follow the last repetition, and a null
+/// delay ends the query.
+TEST(ReconnectPolicyTest, MatchesTheVectorsOfBothClients) {
+  const auto vectors =
+      nlohmann::json::parse(read_file("tests/fixtures/reconnect_vectors.json").value());
+  for (const nlohmann::json& vector : vectors) {
+    ReconnectPolicy policy(vector.at("gateway_count").get<std::size_t>());
+    for (const nlohmann::json& failure : vector.at("failures")) {
+      SCOPED_TRACE(vector.at("name").dump() + failure.dump());
+      for (int index = 1; index < failure.value("count", 1); ++index) {
+        ASSERT_TRUE(policy.record_failure(parse_attempt(failure)));
+      }
+
+      const std::optional<milliseconds> delay = policy.record_failure(parse_attempt(failure));
+
+      EXPECT_EQ(delay ? nlohmann::json(delay->count()) : nlohmann::json(), failure.at("delay_ms"));
+      EXPECT_EQ(policy.get_stall_timeout().count(), failure.value("stall_timeout_ms", 1000));
     }
-    elapsed += *delay + attempt.duration;
   }
-  return 1h;
-}
-
-TEST(ReconnectPolicyTest, LeavesStalledGatewayAtOnceAndWaitsLongerForTheNext) {
-  ReconnectPolicy policy(/*gateway_count=*/3);
-  EXPECT_EQ(policy.get_stall_timeout(), 1s);
-  EXPECT_EQ(policy.record_failure({.cause = stalled, .duration = 1s}), 0ms);
-  EXPECT_EQ(policy.get_stall_timeout(), 2s);
-}
-
-TEST(ReconnectPolicyTest, StopsRetryingEarlyOnlyIfNoGatewayWasEverReached) {
-  EXPECT_EQ(simulate_failures({}), ReconnectPolicy::kFirstConnectionTimeout);
-  EXPECT_EQ(simulate_failures({.has_reached_gateway = true}), ReconnectPolicy::kReconnectTimeout);
-}
-
-TEST(ReconnectPolicyTest, ContinuesWhileAttemptsMakeProgress) {
-  EXPECT_EQ(simulate_failures({.duration = 1s, .has_delivered_buffers = true}), 1h);
-  EXPECT_EQ(simulate_failures({.duration = 20s, .streaming_duration = 20s}), 1h);
-}
-
-TEST(ReconnectPolicyTest, ContinuesWhileGatewaysAreBusy) {
-  EXPECT_EQ(simulate_failures({.cause = refused, .duration = 500ms}), 1h);
-}
-
-TEST(ReconnectPolicyTest, ContinuesWhenGatewayStopsAfterLongWait) {
-  EXPECT_TRUE(ReconnectPolicy(2).record_failure(
-      {.cause = unavailable, .duration = 1h, .streaming_duration = 1h}));
-}
-
-TEST(ReconnectPolicyTest, StopsRetryingOnRepeatedCorruptionOrServerFailure) {
-  EXPECT_LT(simulate_failures({.cause = corrupt}), 1s);
-  EXPECT_LT(simulate_failures({.cause = unavailable, .duration = 20s, .streaming_duration = 20s}),
-            2min);
 }
 
 }  // namespace
