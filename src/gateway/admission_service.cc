@@ -26,12 +26,12 @@ QueryCounts decode_counts(const query_wire::QueryCounts& message) {
 }  // namespace
 
 AdmissionService::Registration::Registration(AdmissionService& service, const User& user,
-                                             bool is_reconnect,
+                                             bool is_reconnect, QueryCost cost,
                                              std::function<void(AdmissionState)> on_change)
     : service_(service) {
   const std::scoped_lock lock(service.mutex_);
   query_id_ =
-      service.controller_.add_query({user.name, service.get_user_limits(user), is_reconnect});
+      service.controller_.add_query({user.name, service.get_user_limits(user), is_reconnect, cost});
   service.observers_[query_id_] = {std::move(on_change)};
   service.advance_controller();
 }
@@ -116,11 +116,12 @@ Result<RpcResponse> AdmissionService::serve_quota_request(const IncomingMessage&
   const QuotaGrant grant = quota_table_.grant_quota(
       message.sender,
       {request.user_name(), decode_counts(request.limits()), decode_counts(request.current()),
-       decode_counts(request.requested())},
+       decode_counts(request.requested()), QueryCost(request.max_running_cost_seconds())},
       Clock::now());
   query_wire::QuotaGrant response;
   encode_counts(grant.quota, *response.mutable_quota());
   response.set_remote_running_count(grant.remote_running_count);
+  response.set_max_remote_cost_seconds(grant.max_remote_cost.count());
   return RpcResponse{response.SerializeAsString()};
 }
 
@@ -196,12 +197,14 @@ void AdmissionService::send_quota_request(const NodeId& node_id, const QuotaRequ
   encode_counts(request.limits, *message.mutable_limits());
   encode_counts(request.current, *message.mutable_current());
   encode_counts(request.requested, *message.mutable_requested());
+  message.set_max_running_cost_seconds(request.max_running_cost.count());
   const auto on_response = [this, request](const Result<IncomingMessage>& response) {
     const auto grant = response.and_then(parse_header<query_wire::QuotaGrant>);
     const std::scoped_lock lock(mutex_);
     if (grant) {
       controller_.apply_grant(request.user_name,
-                              {decode_counts(grant->quota()), grant->remote_running_count()},
+                              {decode_counts(grant->quota()), grant->remote_running_count(),
+                               QueryCost(grant->max_remote_cost_seconds())},
                               Clock::now());
     } else {
       grant_locally(request);

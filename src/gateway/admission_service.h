@@ -24,7 +24,7 @@ class AdmissionService {
   class Registration {
    public:
     /// `on_change` is called from any thread with each new state, and must not use the service.
-    Registration(AdmissionService& service, const User& user, bool is_reconnect,
+    Registration(AdmissionService& service, const User& user, bool is_reconnect, QueryCost cost,
                  std::function<void(AdmissionState)> on_change);
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;

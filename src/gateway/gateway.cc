@@ -136,6 +136,7 @@ class QueryRun {
     const bool is_small = is_small_query(job_->get_plan());
     admission_.emplace(is_small ? gateway_.small_admission : gateway_.large_admission, user_,
                        /*is_reconnect=*/request_.cursor.has_value(),
+                       estimate_query_cost(job_->get_plan()),
                        [this](AdmissionState state) { channel_->push_event(state); });
     NEARCUT_ASSIGN_OR_RETURN(const JobEvent decision, wait_for_event());
     const AdmissionState state = std::get<AdmissionState>(decision);

@@ -11,8 +11,7 @@ namespace {
 
 /// Bounds the memory of the requests and the files that they open.
 constexpr std::size_t kMaxShardCount = 512;
-constexpr std::chrono::milliseconds kSmallQueryTimeout{20};
-constexpr std::chrono::milliseconds kLargeQueryTimeout{200};
+constexpr std::chrono::milliseconds kResponseTimeout{200};
 
 /// The request to one storage node, which has a shard for each variable of each task.
 struct SizeRequest {
@@ -59,6 +58,10 @@ void add_stored_ratios(const QueryPlan& plan, const SizeRequest& request,
 
 StoredRatios fetch_stored_ratios(Rpc& rpc, const PlannedJob& job) {
   const QueryPlan& plan = job.get_plan();
+  // The round trip would cost a small query more time than a better cut can save.
+  if (is_small_query(plan)) {
+    return {};
+  }
   const auto tasks = list_tasks_to_measure(job, static_cast<double>(plan.chunk_bytes));
   const std::size_t shard_count = tasks.size() * plan.sources.front().scan.variable_indices.size();
   if (shard_count == 0 || shard_count > kMaxShardCount) {
@@ -74,8 +77,7 @@ StoredRatios fetch_stored_ratios(Rpc& rpc, const PlannedJob& job) {
     const auto promise = std::make_shared<std::promise<Result<ShardResponse>>>();
     request.response = promise->get_future();
     request.message.set_is_size_only(true);
-    rpc.call(node_id, {kFetchShards, request.message.SerializeAsString()},
-             is_small_query(plan) ? kSmallQueryTimeout : kLargeQueryTimeout,
+    rpc.call(node_id, {kFetchShards, request.message.SerializeAsString()}, kResponseTimeout,
              [promise](const Result<IncomingMessage>& response) {
                promise->set_value(response.and_then(parse_header<ShardResponse>));
              });

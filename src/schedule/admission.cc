@@ -13,6 +13,9 @@ using std::chrono::seconds;
 constexpr std::chrono::milliseconds kQuotaRetryInterval{200};
 constexpr seconds kMaxRetryAfter{60};
 constexpr double kRunTimeSmoothing = 0.125;
+/// A backfilled query costs less than this fraction of a running one, and of each of its user's
+/// earlier backfilled ones. Together they thus add at most a seventh of one query's work.
+constexpr double kMaxBackfillCostRatio = 1.0 / 8;
 
 }  // namespace
 
@@ -49,7 +52,8 @@ AdmissionController::QueryId AdmissionController::add_query(const AdmissionReque
 
 void AdmissionController::remove_query(QueryId query_id, Time now) {
   const Query query = std::move(queries_.extract(query_id).mapped());
-  if (query.status.state == AdmissionState::refused) {
+  if (query.status.state == AdmissionState::refused ||
+      std::erase(backfilled_query_ids_, query_id) > 0) {
     return;
   }
   UserState& user = users_.at(query.request.user_name);
@@ -66,6 +70,8 @@ void AdmissionController::remove_query(QueryId query_id, Time now) {
 }
 
 std::vector<QuotaRequest> AdmissionController::take_quota_requests(Time now) {
+  update_running_costs();
+  backfill_queries(now);
   std::map<std::string, std::int64_t> claimed_slot_counts;
   std::int64_t free_slot_count = capacity_.slot_count - running_count_;
   std::int64_t queue_position = 0;
@@ -93,7 +99,7 @@ std::vector<QuotaRequest> AdmissionController::take_quota_requests(Time now) {
       user.requested = requested;
       user.first_later_query_id = next_sequence_number_;
       user.refresh_time = now + kQuotaRefreshInterval;
-      requests.push_back({name, user.limits, user.counts, requested});
+      requests.push_back({name, user.limits, user.counts, requested, user.max_running_cost});
     }
   }
   return requests;
@@ -120,6 +126,52 @@ std::int64_t AdmissionController::get_waiting_count() const {
     waiting_count += std::ssize(user.waiting);
   }
   return waiting_count;
+}
+
+void AdmissionController::update_running_costs() {
+  max_running_cost_ = {};
+  for (auto& [name, user] : users_) {
+    user.max_running_cost = {};
+  }
+  for (const auto& [query_id, query] : queries_) {
+    if (query.status.state == AdmissionState::running &&
+        std::ranges::count(backfilled_query_ids_, query_id) == 0) {
+      QueryCost& user_cost = users_.at(query.request.user_name).max_running_cost;
+      user_cost = std::max(user_cost, query.request.cost);
+      max_running_cost_ = std::max(max_running_cost_, user_cost);
+    }
+  }
+}
+
+void AdmissionController::backfill_queries(Time now) {
+  for (auto& [query_id, query] : queries_) {
+    if (query.status.state != AdmissionState::queued) {
+      continue;
+    }
+    const AdmissionRequest& request = query.request;
+    query.queue_time = query.queue_time.value_or(now);
+    if (std::ssize(backfilled_query_ids_) < capacity_.backfill_slot_count &&
+        request.limits.running > 0 && now - *query.queue_time >= request.cost &&
+        request.cost < kMaxBackfillCostRatio * get_blocking_cost(request.user_name)) {
+      UserState& user = users_.at(request.user_name);
+      std::erase(user.waiting, query_id);
+      --user.counts.accepted;
+      query.status = {.state = AdmissionState::running};
+      backfilled_query_ids_.push_back(query_id);
+    }
+  }
+}
+
+QueryCost AdmissionController::get_blocking_cost(const std::string& user_name) const {
+  const UserState& user = users_.at(user_name);
+  QueryCost cost =
+      std::max(running_count_ >= capacity_.slot_count ? max_running_cost_ : user.max_running_cost,
+               user.last_grant.max_remote_cost);
+  for (const QueryId query_id : backfilled_query_ids_) {
+    const AdmissionRequest& request = queries_.at(query_id).request;
+    cost = request.user_name == user_name ? std::min(cost, request.cost) : cost;
+  }
+  return cost;
 }
 
 std::vector<AdmissionController::QueryId> AdmissionController::sort_waiting_queries() const {

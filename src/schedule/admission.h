@@ -17,6 +17,8 @@ struct AdmissionCapacity {
   std::int64_t slot_count = 1;
   /// Reconnecting queries may exceed this by all the queries that a failed gateway had.
   std::int64_t queue_length = 0;
+  /// Further slots, for queries that cost much less than those for which they would wait.
+  std::int64_t backfill_slot_count = 0;
 };
 
 struct AdmissionRequest {
@@ -24,6 +26,7 @@ struct AdmissionRequest {
   QueryCounts limits = kUnlimitedQueries;
   /// True if a gateway has accepted the query before.
   bool is_reconnect = false;
+  QueryCost cost{};
 };
 
 enum class AdmissionState : std::uint8_t { undecided, queued, running, refused };
@@ -37,8 +40,9 @@ struct AdmissionStatus {
 };
 
 /// Decides which of a gateway's queries run, wait or are refused. A free slot goes to the user with
-/// the fewest running queries in the cluster, and between equal users in turn. Performs no I/O; not
-/// thread-safe.
+/// the fewest running queries in the cluster, and between equal users in turn. Behind much more
+/// costly queries, a query waits only for as long as its own cost, and then takes a backfill slot.
+/// Performs no I/O; not thread-safe.
 class AdmissionController {
  public:
   using QueryId = std::uint64_t;
@@ -69,6 +73,7 @@ class AdmissionController {
     AdmissionRequest request;
     AdmissionStatus status;
     Time start_time;
+    std::optional<Time> queue_time;
   };
 
   struct UserState {
@@ -76,6 +81,7 @@ class AdmissionController {
     /// The queued and undecided queries, in the order in which they start.
     std::deque<QueryId> waiting;
     QueryCounts counts;
+    QueryCost max_running_cost{};
     QuotaGrant last_grant;
     /// Orders users with equally many running queries.
     std::uint64_t turn = 0;
@@ -88,6 +94,10 @@ class AdmissionController {
     Time retry_time;
   };
 
+  void update_running_costs();
+  void backfill_queries(Time now);
+  /// Returns the cost of the queries for which a query of the user waits.
+  [[nodiscard]] QueryCost get_blocking_cost(const std::string& user_name) const;
   [[nodiscard]] std::vector<QueryId> sort_waiting_queries() const;
   void decide_queries(UserState& user, std::int64_t accepted_quota);
   void accept_query(Query& query, UserState& user);
@@ -97,6 +107,9 @@ class AdmissionController {
   AdmissionCapacity capacity_;
   std::map<QueryId, Query> queries_;
   std::map<std::string, UserState> users_;
+  /// These queries run, but count neither in `running_count_` nor for their users.
+  std::vector<QueryId> backfilled_query_ids_;
+  QueryCost max_running_cost_{};
   /// The source of query ids and turns.
   std::uint64_t next_sequence_number_ = 1;
   std::int64_t running_count_ = 0;

@@ -11,9 +11,11 @@ QuotaGrant QuotaTable::grant_quota(const std::string& gateway_id, const QuotaReq
     return entry.first == gateway_id || entry.second.expiry_time <= now;
   });
   QueryCounts remote;
+  QueryCost max_remote_cost{};
   for (const auto& [id, lease] : leases) {
     remote.running += lease.quota.running;
     remote.accepted += lease.quota.accepted;
+    max_remote_cost = std::max(max_remote_cost, lease.max_running_cost);
   }
   const auto compute_quota = [&](std::int64_t QueryCounts::* count) {
     return std::max(request.current.*count,
@@ -22,11 +24,11 @@ QuotaGrant QuotaTable::grant_quota(const std::string& gateway_id, const QuotaReq
   QueryCounts quota{.accepted = compute_quota(&QueryCounts::accepted)};
   quota.running = std::min(quota.accepted, compute_quota(&QueryCounts::running));
   if (quota.accepted > 0) {
-    leases[gateway_id] = {quota, now + kQuotaLifetime};
+    leases[gateway_id] = {quota, now + kQuotaLifetime, request.max_running_cost};
   } else if (leases.empty()) {
     leases_.erase(request.user_name);
   }
-  return {quota, remote.running};
+  return {quota, remote.running, max_remote_cost};
 }
 
 }  // namespace nearcut

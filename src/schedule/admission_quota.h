@@ -23,6 +23,9 @@ inline constexpr QueryCounts kUnlimitedQueries{std::numeric_limits<std::int32_t>
 inline constexpr std::chrono::seconds kQuotaRefreshInterval{1};
 inline constexpr std::chrono::seconds kQuotaLifetime{3};
 
+/// The time in which one core or disk would finish a query, estimated from its plan.
+using QueryCost = std::chrono::duration<double>;
+
 struct QuotaRequest {
   std::string user_name;
   /// For the whole cluster.
@@ -30,6 +33,8 @@ struct QuotaRequest {
   /// What the gateway has, and what it would have if the request were granted in full.
   QueryCounts current;
   QueryCounts requested;
+  /// Of the user's running queries on the gateway.
+  QueryCost max_running_cost{};
 };
 
 struct QuotaGrant {
@@ -37,6 +42,7 @@ struct QuotaGrant {
   QueryCounts quota;
   /// The user's running queries on the other gateways.
   std::int64_t remote_running_count = 0;
+  QueryCost max_remote_cost{};
 };
 
 /// Divides users' limits between gateways. The state is soft: requests rebuild it within
@@ -51,6 +57,7 @@ class QuotaTable {
   struct Lease {
     QueryCounts quota;
     std::chrono::steady_clock::time_point expiry_time;
+    QueryCost max_running_cost{};
   };
 
   /// By user name, then gateway id.

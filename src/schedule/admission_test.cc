@@ -73,6 +73,48 @@ TEST_F(AdmissionTest, ReconnectDuringAQuotaRequestDoesNotRefuseTheNewQuery) {
   EXPECT_EQ(get_status(reconnect).state, running);
 }
 
+TEST_F(AdmissionTest, WaitBehindTheUsersScanGrowsWithTheCost) {
+  set_capacity({.slot_count = 4, .queue_length = 4, .backfill_slot_count = 1});
+  const QueryCounts limits{.running = 1, .accepted = 4};
+  add_query(0, {.user_name = "ada", .limits = limits, .cost = 1h});
+  for (const auto cost : {50ms, 100ms, 400ms, 1600ms}) {
+    now_ += kQuotaRefreshInterval;
+    exchange_quotas(0);
+    const Handle query = add_query(1, {.user_name = "ada", .limits = limits, .cost = cost});
+
+    now_ += cost - 1ms;
+    exchange_quotas(1);
+    EXPECT_EQ(get_status(query).state, queued);
+    now_ += 2ms;
+    exchange_quotas(1);
+    EXPECT_EQ(get_status(query).state, running);
+
+    remove_query(query);
+  }
+}
+
+TEST_F(AdmissionTest, BackfillsOnlyMuchCheaperQueriesWithinItsSlots) {
+  set_capacity({.slot_count = 1, .queue_length = 8, .backfill_slot_count = 2});
+  add_query(0, {.user_name = "ada", .cost = 100s});
+  const Handle similar = add_query(0, {.user_name = "bob", .cost = 20s});
+  const Handle first = add_query(0, {.user_name = "bob", .cost = 10s});
+  const Handle like_first = add_query(0, {.user_name = "bob", .cost = 9s});
+  const Handle second = add_query(0, {.user_name = "bob", .cost = 1s});
+  const Handle third = add_query(0, {.user_name = "eve", .cost = 1s});
+
+  now_ += 1min;
+  exchange_quotas(0);
+
+  for (const Handle handle : {first, second}) {
+    EXPECT_EQ(get_status(handle).state, running);
+  }
+  for (const Handle handle : {similar, like_first, third}) {
+    EXPECT_EQ(get_status(handle).state, queued);
+  }
+  remove_query(second);
+  EXPECT_EQ(get_status(third).state, running);
+}
+
 TEST_F(AdmissionTest, RunsThenQueuesThenRefuses) {
   set_capacity({.slot_count = 1, .queue_length = 1});
   const Handle first = add_query(0, {"ada"});

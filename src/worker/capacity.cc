@@ -14,12 +14,17 @@
 namespace nearcut {
 namespace {
 
-constexpr std::uint64_t kMaxSmallQueryChunkBytes = 32'000'000;
-/// Decoding expands up to 8 times. A chain that expands further, as by upsampling, is not small.
-constexpr std::uint64_t kMaxSmallQueryStreamBytes = 8 * kMaxSmallQueryChunkBytes;
+constexpr double kAssumedInputBytesPerSecond = 1e9;
+constexpr QueryCost kMaxSmallQueryCost{32e6 / kAssumedInputBytesPerSecond};
+/// The cells of a chunk that lie outside the box are read compressed, and most are never decoded.
+constexpr double kUnselectedByteWeight = 1.0 / 32;
+/// Decoding expands up to 8 times. A chain that expands further, as by upsampling, costs more.
+constexpr double kStreamByteWeight = 1.0 / 8;
 
 constexpr std::uint64_t kNodeBytesPerSlot = 256 * kMebibyte / 20;
 constexpr std::int64_t kQueueLengthPerSlot = 5;
+constexpr std::int64_t kSlotsPerBackfillSlot = 5;
+constexpr std::int64_t kMaxBackfillSlotCount = 8;
 /// Clients choose gateways at random, so an exact share of a large cluster's slots would often
 /// queue a query while most gateways are idle.
 constexpr std::int64_t kMinGatewayShare = 4;
@@ -303,9 +308,17 @@ std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {
   return byte_count;
 }
 
+QueryCost estimate_query_cost(const QueryPlan& plan) {
+  const auto used_bytes = static_cast<double>(std::min(plan.selected_bytes, plan.chunk_bytes));
+  const double input_bytes =
+      used_bytes + kUnselectedByteWeight * (static_cast<double>(plan.chunk_bytes) - used_bytes);
+  const double stream_bytes =
+      kStreamByteWeight * static_cast<double>(std::ranges::max(plan.stream_bytes));
+  return QueryCost(std::max(input_bytes, stream_bytes) / kAssumedInputBytesPerSecond);
+}
+
 bool is_small_query(const QueryPlan& plan) {
-  return plan.chunk_bytes <= kMaxSmallQueryChunkBytes &&
-         std::ranges::max(plan.stream_bytes) <= kMaxSmallQueryStreamBytes;
+  return estimate_query_cost(plan) <= kMaxSmallQueryCost;
 }
 
 AdmissionCapacity compute_small_query_capacity(const NodeConfig& config) {
@@ -321,8 +334,10 @@ AdmissionCapacity compute_large_query_capacity(const NodeConfig& config,
     return std::max(divide_rounding_up(total, surviving_count), std::min(total, kMinGatewayShare));
   };
   const std::int64_t max_slot_count = get_max_slot_count(config);
-  return {std::min(compute_share(config.query_slots), max_slot_count),
-          std::min(compute_share(config.query_queue_length), max_slot_count * kQueueLengthPerSlot)};
+  return {
+      std::min(compute_share(config.query_slots), max_slot_count),
+      std::min(compute_share(config.query_queue_length), max_slot_count * kQueueLengthPerSlot),
+      std::clamp<std::int64_t>(max_slot_count / kSlotsPerBackfillSlot, 1, kMaxBackfillSlotCount)};
 }
 
 std::vector<NodeId> list_node_ids(const Membership& membership, NodeRole role) {

@@ -61,6 +61,7 @@ struct MemoryDemand {
 [[nodiscard]] std::size_t estimate_document_memory_bytes(const Dataset& dataset,
                                                          bool has_coordinates);
 
+[[nodiscard]] QueryCost estimate_query_cost(const QueryPlan& plan);
 [[nodiscard]] bool is_small_query(const QueryPlan& plan);
 
 [[nodiscard]] AdmissionCapacity compute_small_query_capacity(const NodeConfig& config);

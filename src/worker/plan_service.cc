@@ -11,7 +11,11 @@
 namespace nearcut {
 namespace {
 
-constexpr std::size_t kPlanningThreadCount = 4;
+/// A query's size is unknown until it is planned. With a thread for nearly every request, a small
+/// query does not queue behind long derivations or loads of metadata. Threads start on demand.
+constexpr std::size_t kNodeBytesPerPlanningThread = 16 * kMebibyte;
+constexpr std::size_t kMinPlanningThreadCount = 4;
+constexpr std::size_t kMaxPlanningThreadCount = 64;
 constexpr std::size_t kRebuildingThreadCount = 4;
 constexpr std::size_t kServingThreadCount = 2;
 constexpr std::size_t kMaxInlineQueryBytes = 4 * kKibibyte;
@@ -46,7 +50,9 @@ PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver
       resolve_filter_(std::move(resolve_filter)),
       cache_(compute_query_pools(context.self).plan_bytes),
       planning_memory_(context.self),
-      planning_threads_("plan", kPlanningThreadCount),
+      planning_threads_(
+          "plan", std::clamp<std::size_t>(context.config.memory_bytes / kNodeBytesPerPlanningThread,
+                                          kMinPlanningThreadCount, kMaxPlanningThreadCount)),
       small_rebuilding_threads_("small-plan", kRebuildingThreadCount),
       large_rebuilding_threads_("large-plan", kRebuildingThreadCount, ThreadPriority::background),
       serving_threads_("plan-serve", kServingThreadCount) {
