@@ -6,6 +6,7 @@
 #include "ingest/ingest_routes.h"
 #include "ingest/segment_synthesis.h"
 #include "node/storage_service.h"
+#include "replica/data_messages.h"
 #include "replica/replica_reader.h"
 #include "service/write_requests.h"
 
@@ -20,6 +21,9 @@ class NodeDataService final : public DataService {
     add_write_routes(node);
     add_dataset_routes(node.http_server, catalog_, node.catalog_lease, resolver_);
     add_replication_routes(node.http_server, replication_);
+    node.rpc.set_handler(kProbeReplica, [](const IncomingMessage&, const Rpc::Responder& respond) {
+      respond(RpcResponse{});
+    });
     node.metrics.add_counter("nearcut_hedged_reads_total",
                              "Remote reads repeated on another replica because of a late reply",
                              [this] { return caller_.get_hedge_count(); });
@@ -88,6 +92,8 @@ class NodeDataService final : public DataService {
         scan, context);
   }
 
+  PeerStatusTable& get_peer_statuses() override { return peer_statuses_; }
+
   Result<std::string> store_blob(std::string_view bytes) override {
     return blobs_.store_blob(bytes);
   }
@@ -116,7 +122,8 @@ class NodeDataService final : public DataService {
 
   NodeContext& node_;
   DataCatalog catalog_{node_.etcd, node_.catalog};
-  HedgedCaller caller_{node_.rpc};
+  PeerStatusTable peer_statuses_;
+  HedgedCaller caller_{node_.rpc, peer_statuses_};
   BlobService blobs_{node_.rpc, node_.membership, node_.disks, catalog_, caller_};
   VersionResolver resolver_{catalog_, node_.catalog_lease, blobs_, node_.config.memory_bytes};
   const ReplicationDependencies replication_{node_.etcd,       node_.catalog,       catalog_,

@@ -17,6 +17,7 @@ namespace nearcut {
 
 inline constexpr std::size_t kMaxBlobBytes = 16 * kMebibyte;
 
+class PeerStatusTable;
 class ScanMember;
 
 /// Connects region readers to their owner. It may serve several readers on one thread.
@@ -57,6 +58,9 @@ class DataService : public Service {
   /// returns ErrorCode::unreadable_segments without retrying.
   [[nodiscard]] virtual Result<std::unique_ptr<RegionReader>> create_reader(
       const ScanRequest& scan, ReadContext& context) = 0;
+
+  /// The node's scheduler must connect the result to its failure detector.
+  [[nodiscard]] virtual PeerStatusTable& get_peer_statuses() = 0;
 
   /// Stores at most kMaxBlobBytes permanently and returns their id, the SHA-256 digest. After
   /// success the blob is durable on two storage nodes and is repaired like a segment. Needs etcd.

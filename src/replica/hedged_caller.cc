@@ -3,28 +3,29 @@
 #include <algorithm>
 #include <condition_variable>
 #include <optional>
-#include <set>
-
-#include "replica/data_messages.h"
 
 namespace nearcut {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kPollInterval{25};
-constexpr milliseconds kProbeInterval{100};
-constexpr milliseconds kProbeResponseLimit{150};
-constexpr milliseconds kProbeTimeout{2000};
-/// A peer that answers probes is hedged after this multiple of the mean response time of all peers,
-/// within these limits, and then avoided for a while.
-constexpr int kSlowResponseFactor = 3;
-constexpr milliseconds kMinSlowResponseLimit{2000};
-constexpr milliseconds kMaxSlowResponseLimit{20000};
-constexpr int kResponseTimeSampleCount = 8;
-constexpr milliseconds kSlowPeerAvoidance{10000};
-/// With no replica left, these bound the silence of a peer, and the wait for a responsive one.
-constexpr milliseconds kSilenceTimeout{3000};
+// journal/tail-latency.md explains these values.
+
+/// A read is hedged after this multiple of the 90th percentile of recent reads, if the budget
+/// permits. The minimum is also the polling interval.
+constexpr int kHedgeDelayFactor = 3;
+constexpr milliseconds kMinHedgeDelay{15};
+constexpr double kHedgesPerRead = 0.02;
+constexpr double kHedgeBurstCount = 32;
+/// After this time the failure detector examines the peer, however long other reads take.
+constexpr milliseconds kMaxUnreportedDelay{100};
+/// Without budget, a responsive peer is hedged after the hedge delay clamped to these limits.
+constexpr milliseconds kMinOverdueDelay{2000};
+constexpr milliseconds kMaxOverdueDelay{20000};
+/// With no replica left, a read fails once its peers have been suspected for kSuspicionTimeout,
+/// but not before kMinFailureDelay, in which a peer that has just recovered can answer.
+constexpr milliseconds kSuspicionTimeout{2750};
+constexpr milliseconds kMinFailureDelay{250};
 constexpr milliseconds kRequestTimeout{30000};
 
 }  // namespace
@@ -39,7 +40,7 @@ struct HedgedCaller::Call {
   /// Waits for a change, and returns the response or else the peers that may still send one.
   tl::expected<IncomingMessage, std::set<NodeId>> poll_response() {
     std::unique_lock lock(mutex);
-    changed.wait_for(lock, kPollInterval, [this] { return response || pending_peers.empty(); });
+    changed.wait_for(lock, kMinHedgeDelay, [this] { return response || pending_peers.empty(); });
     if (response) {
       return *std::move(response);
     }
@@ -59,42 +60,54 @@ struct HedgedCaller::Call {
   }
 };
 
-HedgedCaller::HedgedCaller(Rpc& rpc) : rpc_(rpc) {
-  rpc.set_handler(kProbeReplica, [](const IncomingMessage&, const Rpc::Responder& respond) {
-    respond(RpcResponse{});
-  });
-}
+HedgedCaller::HedgedCaller(Rpc& rpc, PeerStatusTable& statuses)
+    : rpc_(rpc), statuses_(statuses), budget_(kHedgesPerRead, kHedgeBurstCount) {}
 
 Result<IncomingMessage> HedgedCaller::call_any(std::vector<NodeId> peers, MessageType type,
                                                const std::string& header,
                                                const std::atomic<bool>* is_cancelled) {
-  std::ranges::stable_partition(peers, [this](const NodeId& peer) { return is_preferred(peer); });
+  order_peers(peers);
   const auto call = std::make_shared<Call>();
   auto next_peer = peers.begin();
-  Clock::time_point send_time;
+  const Clock::time_point start_time = Clock::now();
+  Clock::time_point send_time = start_time;
+  std::set<NodeId> pending;
   while (is_cancelled == nullptr || !*is_cancelled) {
     auto response = call->poll_response();
     if (response) {
+      if (response->sender != peers.front() && pending.contains(peers.front())) {
+        record_latency(peers.front(), 2 * (Clock::now() - start_time), /*has_response=*/false);
+      }
       return *std::move(response);
     }
-    const std::set<NodeId>& pending = response.error();
+    pending = std::move(response.error());
     const Clock::duration elapsed = Clock::now() - send_time;
-    const auto is_slow = [&](const NodeId& peer) { return detect_slow_peer(peer, elapsed); };
-    const auto is_lost = [&](const NodeId& peer) {
-      return elapsed > kProbeInterval + kProbeResponseLimit && is_silent(peer);
-    };
-    if (std::ranges::count_if(pending, is_slow) < std::ssize(pending)) {
-      continue;
+    for (const NodeId& peer : pending) {
+      const bool is_overdue = elapsed >= kMaxUnreportedDelay || elapsed >= get_hedge_delay();
+      statuses_.add_observation(peer, {.has_overdue_request = is_overdue});
     }
-    if (next_peer != peers.end()) {
-      hedge_count_ += pending.empty() ? 0 : 1;
+    if (next_peer == peers.end()) {
+      if (pending.empty() ||
+          (elapsed > kMinFailureDelay && are_suspected(pending, kSuspicionTimeout))) {
+        return call->describe_failure();
+      }
+    } else if (pending.empty() || reserve_hedge(pending, elapsed)) {
       send_request(call, *next_peer++, {.type = type, .header = header});
       send_time = Clock::now();
-    } else if (std::ranges::all_of(pending, is_lost)) {
-      return call->describe_failure();
     }
   }
   return make_error(ErrorCode::cancelled, "the read was cancelled");
+}
+
+void HedgedCaller::order_peers(std::vector<NodeId>& peers) {
+  // PeerStatus::is_worse_than() is no strict weak order, so it cannot be used for sorting.
+  for (auto first = peers.begin(); first != peers.end(); ++first) {
+    for (auto other = std::next(first); other != peers.end(); ++other) {
+      if (statuses_.get_status(*first).is_worse_than(statuses_.get_status(*other))) {
+        std::iter_swap(first, other);
+      }
+    }
+  }
 }
 
 void HedgedCaller::send_request(const std::shared_ptr<Call>& call, const NodeId& peer,
@@ -105,91 +118,58 @@ void HedgedCaller::send_request(const std::shared_ptr<Call>& call, const NodeId&
   }
   rpc_.call(peer, std::move(request), kRequestTimeout,
             [this, call, peer, send_time = Clock::now()](Result<IncomingMessage> reply) {
-              if (reply) {
-                record_response(peer, Clock::now() - send_time);
-              }
               const std::lock_guard lock(call->mutex);
               call->pending_peers.erase(peer);
               if (!reply) {
                 call->add_error(peer, reply.error().message);
               } else if (!call->response) {
+                record_latency(peer, Clock::now() - send_time, /*has_response=*/true);
                 call->response = *std::move(reply);
               }
               call->changed.notify_one();
             });
 }
 
-void HedgedCaller::record_response(const NodeId& peer, Clock::duration response_time) {
-  const std::lock_guard lock(mutex_);
-  peers_[peer].silent_since.reset();
-  // One response of a node that was paused must not delay the hedging of others.
-  mean_response_time_ +=
-      (std::min(response_time, get_slow_response_limit()) - mean_response_time_) /
-      kResponseTimeSampleCount;
-}
-
-HedgedCaller::Clock::duration HedgedCaller::get_slow_response_limit() const {
-  return std::clamp<Clock::duration>(kSlowResponseFactor * mean_response_time_,
-                                     kMinSlowResponseLimit, kMaxSlowResponseLimit);
-}
-
-void HedgedCaller::send_probe(const NodeId& peer) {
+void HedgedCaller::record_latency(const NodeId& peer, Clock::duration latency, bool has_response) {
+  PeerObservation observation{.latency = latency, .has_response = has_response};
   {
     const std::lock_guard lock(mutex_);
-    PeerState& state = peers_[peer];
-    if (state.is_probing || Clock::now() - state.probe_time < kProbeInterval) {
-      return;
+    observation.expected_latency = latencies_.find_percentile(50).value_or(latency);
+    if (has_response) {
+      latencies_.add_sample(latency);
+      budget_.record_request();
     }
-    // A gap between probes is no evidence of silence.
-    if (!state.silent_since || Clock::now() - state.probe_time > kProbeTimeout + kSilenceTimeout) {
-      state.silent_since = Clock::now();
-    }
-    state.is_probing = true;
-    state.probe_time = Clock::now();
   }
-  rpc_.call(peer, {.type = kProbeReplica}, kProbeTimeout,
-            [this, peer](const Result<IncomingMessage>& reply) {
-              const std::lock_guard lock(mutex_);
-              peers_[peer].is_probing = false;
-              peers_[peer].has_failed_probe = !reply;
-              if (reply) {
-                peers_[peer].silent_since.reset();
-              }
-            });
+  statuses_.add_observation(peer, observation);
 }
 
-bool HedgedCaller::is_unresponsive(const NodeId& peer) {
+HedgedCaller::Clock::duration HedgedCaller::get_hedge_delay() {
   const std::lock_guard lock(mutex_);
-  const PeerState& state = peers_[peer];
-  return state.has_failed_probe ||
-         (state.is_probing && Clock::now() - state.probe_time >= kProbeResponseLimit);
+  const auto latency = latencies_.find_percentile(90);
+  return latency ? std::clamp<Clock::duration>(kHedgeDelayFactor * *latency, kMinHedgeDelay,
+                                               kMaxOverdueDelay)
+                 : kMinOverdueDelay;
 }
 
-bool HedgedCaller::is_silent(const NodeId& peer) {
+bool HedgedCaller::reserve_hedge(const std::set<NodeId>& peers, Clock::duration elapsed) {
+  const bool is_slow = elapsed >= get_hedge_delay();
+  const bool needs_budget = !are_suspected(peers, {}) && !(is_slow && elapsed >= kMinOverdueDelay);
+  const bool are_late = std::ranges::all_of(
+      peers, [this](const NodeId& peer) { return statuses_.get_status(peer).is_late; });
   const std::lock_guard lock(mutex_);
-  const Clock::time_point now = Clock::now();
-  return now - peers_[peer].silent_since.value_or(now) > kSilenceTimeout;
-}
-
-bool HedgedCaller::is_preferred(const NodeId& peer) {
-  if (is_unresponsive(peer)) {
-    send_probe(peer);
+  if (needs_budget && !((is_slow || are_late) && budget_.has_token())) {
     return false;
   }
-  const std::lock_guard lock(mutex_);
-  return Clock::now() >= peers_[peer].slow_until;
+  budget_.record_hedge();
+  ++hedge_count_;
+  return true;
 }
 
-bool HedgedCaller::detect_slow_peer(const NodeId& peer, Clock::duration elapsed) {
-  if (elapsed < kProbeInterval) {
-    return false;
-  }
-  send_probe(peer);
-  if (const std::lock_guard lock(mutex_); elapsed >= get_slow_response_limit()) {
-    peers_[peer].slow_until = Clock::now() + kSlowPeerAvoidance;
-    return true;
-  }
-  return is_unresponsive(peer);
+bool HedgedCaller::are_suspected(const std::set<NodeId>& peers, Clock::duration min_duration) {
+  return std::ranges::all_of(peers, [&](const NodeId& peer) {
+    const auto since = statuses_.get_status(peer).suspected_since;
+    return since && Clock::now().time_since_epoch() - *since >= min_duration;
+  });
 }
 
 }  // namespace nearcut

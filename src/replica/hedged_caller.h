@@ -2,25 +2,26 @@
 
 #include <atomic>
 #include <chrono>
-#include <map>
 #include <mutex>
-#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "base/hedge_budget.h"
+#include "base/latency_window.h"
 #include "net/rpc.h"
+#include "replica/peer_status_table.h"
 
 namespace nearcut {
 
 /// Sends a read to one of several replicas, and to the next when the first fails or is slow.
 ///
-/// A late response triggers a probe, which tells a paused or unreachable peer from a busy disk. The
-/// former is hedged after about 250 ms and then avoided until it answers again. The latter is
-/// hedged much later, because duplicate reads would add to the load. Thread-safe.
+/// A read is hedged when it takes much longer than recent ones, within a budget, so that busy disks
+/// and links get little further load. The node's failure detector decides which replica is asked
+/// first, and whether a peer is unreachable. Thread-safe.
 class HedgedCaller {
  public:
-  /// Also answers the probes of other nodes.
-  explicit HedgedCaller(Rpc& rpc);
+  HedgedCaller(Rpc& rpc, PeerStatusTable& statuses);
 
   /// Returns the first successful response, or ErrorCode::unavailable with each peer's error.
   /// `is_cancelled` may be null.
@@ -34,30 +35,21 @@ class HedgedCaller {
   using Clock = std::chrono::steady_clock;
   struct Call;
 
-  struct PeerState {
-    Clock::time_point probe_time;
-    /// The time of the first probe after which the peer has answered nothing.
-    std::optional<Clock::time_point> silent_since;
-    Clock::time_point slow_until;
-    bool is_probing = false;
-    bool has_failed_probe = false;
-  };
-
+  void order_peers(std::vector<NodeId>& peers);
   void send_request(const std::shared_ptr<Call>& call, const NodeId& peer, OutgoingMessage request);
-  void record_response(const NodeId& peer, Clock::duration response_time);
-  /// Requires `mutex_`.
-  [[nodiscard]] Clock::duration get_slow_response_limit() const;
-  void send_probe(const NodeId& peer);
-  [[nodiscard]] bool is_unresponsive(const NodeId& peer);
-  [[nodiscard]] bool is_silent(const NodeId& peer);
-  [[nodiscard]] bool is_preferred(const NodeId& peer);
-  /// Returns whether a request that `peer` has not answered for `elapsed` should be hedged.
-  [[nodiscard]] bool detect_slow_peer(const NodeId& peer, Clock::duration elapsed);
+  /// Without `has_response`, `latency` is an estimate for a request that lost to its hedge.
+  void record_latency(const NodeId& peer, Clock::duration latency, bool has_response);
+  [[nodiscard]] Clock::duration get_hedge_delay();
+  /// Returns true if a request that `peers` have not answered for `elapsed` is to be hedged now.
+  [[nodiscard]] bool reserve_hedge(const std::set<NodeId>& peers, Clock::duration elapsed);
+  /// Returns true if all `peers` have been suspected for at least `min_duration`.
+  [[nodiscard]] bool are_suspected(const std::set<NodeId>& peers, Clock::duration min_duration);
 
   Rpc& rpc_;
+  PeerStatusTable& statuses_;
   std::mutex mutex_;
-  std::map<NodeId, PeerState> peers_;
-  Clock::duration mean_response_time_{};
+  LatencyWindow latencies_;
+  HedgeBudget budget_;
   std::atomic<std::uint64_t> hedge_count_ = 0;
 };
 

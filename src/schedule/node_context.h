@@ -4,9 +4,10 @@
 #include <deque>
 #include <string>
 
+#include "base/hedge_budget.h"
+#include "schedule/failure_detector.h"
 #include "schedule/message_batch.h"
 #include "schedule/messages.pb.h"
-#include "schedule/peer_monitor.h"
 #include "schedule/scheduler.h"
 #include "schedule/subtree.h"
 #include "stream/result_buffer.h"
@@ -47,7 +48,13 @@ struct NodeContext {
 
   const SchedulerOptions options;
   SchedulerHost& host;
-  PeerMonitor peers;
+  FailureDetector peers;
+  /// From the dispatch to the end of the tasks of small jobs, less their declared CPU time.
+  LatencyWindow small_task_latencies;
+  HedgeBudget small_hedge_budget{options.tuning.small_hedge_fraction,
+                                 options.tuning.gateway_hedge_burst_count};
+  HedgeBudget large_hedge_budget{options.tuning.large_hedge_fraction,
+                                 options.tuning.gateway_hedge_burst_count};
   LinkEstimator link;
   /// The time of the current input.
   Time now{};

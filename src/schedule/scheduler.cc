@@ -30,6 +30,10 @@ class Scheduler::Implementation {
 
   schedule::Worker& get_worker() { return worker_; }
 
+  PeerStatus observe_peer(const std::string& node_id, const PeerObservation& observation) {
+    return context_.peers.observe_peer(node_id, observation, context_.now);
+  }
+
   Coordinator* find_coordinator(CoordinatorId coordinator_id) {
     const auto entry = coordinators_.find(coordinator_id);
     return entry == coordinators_.end() ? nullptr : &entry->second;
@@ -77,11 +81,8 @@ class Scheduler::Implementation {
       worker_.handle_frame(node_id, coordinator_id, envelope.worker_frame(), std::move(payload));
     } else if (envelope.has_credit()) {
       worker_.handle_credit(coordinator_id, envelope.credit());
-    } else if (envelope.has_report() && coordinator != nullptr) {
-      if (envelope.report().has_load()) {
-        record_load(node_id, envelope.report().load());
-      }
-      coordinator->handle_report(node_id, envelope.report());
+    } else if (envelope.has_report()) {
+      handle_report(node_id, envelope.report(), coordinator);
     } else if (envelope.has_result_frame() && coordinator != nullptr) {
       coordinator->handle_result_frame(node_id, envelope.result_frame(), std::move(payload));
     }
@@ -133,6 +134,18 @@ class Scheduler::Implementation {
   }
 
  private:
+  void handle_report(const std::string& node_id, const wire::Report& report,
+                     Coordinator* coordinator) {
+    context_.peers.record_response(node_id, context_.now);
+    if (coordinator == nullptr) {
+      return;
+    }
+    if (report.has_load()) {
+      record_load(node_id, report.load());
+    }
+    coordinator->handle_report(node_id, report);
+  }
+
   void handle_relayed_ping(wire::Envelope envelope) {
     auto& route = *envelope.mutable_relayed_ping()->mutable_route_node_ids();
     if (route.empty()) {
@@ -246,6 +259,10 @@ void Scheduler::handle_payload_sent(SendToken token) {
 }
 
 void Scheduler::handle_tick() { implementation_->begin_input().handle_tick(); }
+
+PeerStatus Scheduler::observe_peer(const std::string& node_id, const PeerObservation& observation) {
+  return implementation_->begin_input().observe_peer(node_id, observation);
+}
 
 void Scheduler::handle_job_prepared(const std::string& job_id,
                                     Result<std::shared_ptr<const JobDescription>> description) {

@@ -12,9 +12,11 @@
 #include <string_view>
 #include <vector>
 
+#include "base/peer_status.h"
 #include "base/result.h"
 #include "schedule/job_description.h"
 #include "schedule/link_estimator.h"
+#include "schedule/tuning.h"
 #include "stream/block_pool.h"
 #include "stream/result_compression.h"
 
@@ -53,12 +55,11 @@ struct SchedulerOptions {
 
   /// The period of Scheduler::handle_tick().
   std::chrono::milliseconds tick_interval{25};
-  /// A peer that answers nothing for this long loses its tasks. Slow round trips extend it.
-  std::chrono::milliseconds silence_timeout{250};
   /// How long a task is retried before its job fails with ErrorCode::unreadable_segments.
   std::chrono::milliseconds unreadable_timeout{30'000};
   /// How long the partials of a job without a coordinator are kept for its next one.
   std::chrono::milliseconds orphan_timeout{30'000};
+  SchedulerTuning tuning;
 };
 
 /// A job as every participating node sees it.
@@ -294,6 +295,10 @@ class Scheduler {
   void handle_disconnect(const std::string& node_id);
   void handle_payload_sent(SendToken token);
   void handle_tick();
+  /// Shares the failure detector with the node's other users of peers. A peer with an overdue
+  /// request is pinged until it answers.
+  [[nodiscard]] PeerStatus observe_peer(const std::string& node_id,
+                                        const PeerObservation& observation);
 
   void handle_job_prepared(const std::string& job_id,
                            Result<std::shared_ptr<const JobDescription>> description);

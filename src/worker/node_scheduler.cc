@@ -1,6 +1,7 @@
 #include "worker/node_scheduler.h"
 
 #include "base/log.h"
+#include "replica/peer_status_table.h"
 #include "stream/block_statistics.h"
 #include "worker/capacity.h"
 #include "worker/message_types.h"
@@ -33,6 +34,7 @@ SchedulerOptions make_scheduler_options(const NodeContext& context) {
 NodeScheduler::NodeScheduler(NodeContext& context, DataService& data, PlanService& plans)
     : context_(context),
       plans_(plans),
+      peer_statuses_(data.get_peer_statuses()),
       scheduler_(context.loop, make_scheduler_options(context), *this),
       executor_(context.config, scheduler_, data),
       tick_timer_(context.loop) {
@@ -113,7 +115,10 @@ SchedulerMetrics NodeScheduler::get_metrics() const {
 
 void NodeScheduler::handle_tick() {
   executor_.get_cpu_scheduler().end_time_slice();
-  scheduler_.apply_input([](Scheduler& scheduler) { scheduler.handle_tick(); });
+  scheduler_.apply_input([this](Scheduler& scheduler) {
+    scheduler.handle_tick();
+    peer_statuses_.exchange_with_detector(std::bind_front(&Scheduler::observe_peer, &scheduler));
+  });
   const std::scoped_lock lock(metrics_mutex_);
   metrics_ = scheduler_.get_scheduler().get_metrics();
   const std::size_t block_bytes = take_peak_block_bytes();

@@ -64,6 +64,7 @@ class NodeScheduler final : private SchedulerHost {
 
   NodeContext& context_;
   PlanService& plans_;
+  PeerStatusTable& peer_statuses_;
   SchedulerLoop scheduler_;
   WorkExecutor executor_;
   std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;

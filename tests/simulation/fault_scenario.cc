@@ -1,5 +1,7 @@
 #include "simulation/fault_scenario.h"
 
+#include "simulation/tuning.h"
+
 namespace nearcut::simulation {
 namespace {
 
@@ -23,7 +25,8 @@ ClusterShape draw_cluster(RandomSource& random, Defect defect) {
                       .result_pool_bytes = random.draw_choice({4, 8, 64}) * kMebibyte,
                       .min_batching_node_count = random.draw_choice<std::size_t>({0, 32}),
                       .unreadable_timeout = 20s,
-                      .orphan_timeout = 3s},
+                      .orphan_timeout = 3s,
+                      .tuning = random.draw_boolean(50) ? draw_tuning(random) : SchedulerTuning()},
           .defect = defect};
 }
 

@@ -6,6 +6,8 @@
 #include "catalog/placement_balancer.h"
 #include "simulation/archive_scenario.h"
 #include "simulation/fault_scenario.h"
+#include "simulation/tail_scenarios.h"
+#include "simulation/tuning.h"
 #include "storage/synthetic_dataset.h"
 
 namespace nearcut::simulation {
@@ -29,7 +31,7 @@ ClusterShape make_cluster(const ScenarioSize& size) {
   cluster.packet_time = kPacketTime;
   cluster.message_byte_time = kMessageByteTime;
   cluster.options.tick_interval *= size.timer_factor;
-  cluster.options.silence_timeout *= size.timer_factor;
+  cluster.options.tuning = scale_timeouts(size.timer_factor);
   return cluster;
 }
 
@@ -262,7 +264,7 @@ Result<Figures> run_single_query(const ScenarioSize& size) {
 
 /// Returns the seconds in which a job scans 64 days per storage node of the
 /// 0.1-degree dataset, with a task per segment and the real placement map.
-Result<double> measure_dataset_scan(const ClusterShape& cluster) {
+Result<double> measure_dataset_scan(const ClusterShape& cluster, bool has_uneven_cpus) {
   NEARCUT_ASSIGN_OR_RETURN(const Dataset dataset,
                            describe_synthetic_dataset(64 * cluster.storage_node_count, 0.1, kSeed));
   std::vector<StorageNode> nodes;
@@ -274,6 +276,9 @@ Result<double> measure_dataset_scan(const ClusterShape& cluster) {
   const std::int64_t tile_count = get_tile_count(dataset);
   const std::int64_t time_count = get_segment_count(dataset) / tile_count;
   World world(cluster, kSeed);
+  for (std::size_t index = 0; has_uneven_cpus && index < cluster.storage_node_count; ++index) {
+    world.nodes[index]->cpu_slowdown = 1 + static_cast<double>(index % 4) / 3;
+  }
   const auto locate_replicas = [&](TaskId task) {
     const std::vector<std::string> node_ids = map.get_segment_holders(
         dataset, get_segment_position(dataset, task.task_index * tile_count + task.segment_id));
@@ -291,12 +296,15 @@ Result<Figures> run_scale_out(const ScenarioSize& size) {
   ClusterShape cluster = make_cluster(size);
   cluster.storage_thread_count = 1;
   Figures figures;
-  for (const auto& [name, disk_bytes_per_second] : {std::pair("disk", 5e7), {"cpu", 1e12}}) {
+  for (const auto& [name, disk_bytes_per_second] :
+       {std::pair("disk", 5e7), {"cpu", 1e12}, {"uneven_cpu", 1e12}}) {
     cluster.disk_bytes_per_second = disk_bytes_per_second;
+    const bool has_uneven_cpus = std::string_view(name) == "uneven_cpu";
     ClusterShape base_cluster = cluster;
     base_cluster.storage_node_count = kBaseStorageNodeCount;
-    NEARCUT_ASSIGN_OR_RETURN(const double base_seconds, measure_dataset_scan(base_cluster));
-    NEARCUT_ASSIGN_OR_RETURN(const double seconds, measure_dataset_scan(cluster));
+    NEARCUT_ASSIGN_OR_RETURN(const double base_seconds,
+                             measure_dataset_scan(base_cluster, has_uneven_cpus));
+    NEARCUT_ASSIGN_OR_RETURN(const double seconds, measure_dataset_scan(cluster, has_uneven_cpus));
     figures[fmt::format("{}_bound_seconds", name)] = seconds;
     figures[fmt::format("{}_bound_efficiency", name)] = base_seconds / seconds;
   }
@@ -363,10 +371,17 @@ Result<Figures> run_placement(const ScenarioSize& size) {
 
 const std::map<std::string, PerformanceScenario>& get_performance_scenarios() {
   static const std::map<std::string, PerformanceScenario> scenarios = {
-      {"archive", run_archive},     {"faults", run_faults},
-      {"full-load", run_full_load}, {"long-scan", run_long_scan},
-      {"placement", run_placement}, {"reducing-link", run_reducing_link},
-      {"scale-out", run_scale_out}, {"single-query", run_single_query},
+      {"archive", run_archive},
+      {"faults", run_faults},
+      {"full-load", run_full_load},
+      {"long-scan", run_long_scan},
+      {"placement", run_placement},
+      {"reducing-link", run_reducing_link},
+      {"scale-out", run_scale_out},
+      {"single-query", run_single_query},
+      {"slow-node", [](const ScenarioSize& size) { return run_slow_node(make_cluster(size)); }},
+      {"small-queries",
+       [](const ScenarioSize& size) { return run_small_queries(make_cluster(size)); }},
       {"straggler", run_straggler}};
   return scenarios;
 }

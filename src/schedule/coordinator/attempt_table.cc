@@ -52,7 +52,7 @@ AttemptId AttemptTable::start_attempt(Attempt attempt, const PartialDestination&
                                       std::int64_t first_frame_index) {
   const Route& route = attempt.route;
   attempt.attempt_id = ++last_attempt_id_;
-  attempt.start_time = context_.now;
+  attempt.dispatch_time = attempt.start_time = context_.now;
   attempt.writes_result = attempt.kind == AttemptKind::finalization ||
                           (attempt.kind == AttemptKind::task && destination.combiner == nullptr);
 

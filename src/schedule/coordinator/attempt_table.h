@@ -49,6 +49,7 @@ struct Attempt {
   /// The estimated payload between storage and compute nodes.
   std::int64_t link_bytes = 0;
   bool writes_result = false;
+  Time dispatch_time{};
   /// The time of dispatch, then of the start.
   Time start_time{};
   bool is_started = false;

@@ -8,7 +8,7 @@
 namespace nearcut::schedule {
 namespace {
 
-constexpr int kMaxExclusionDoublings = 8;
+constexpr int kMaxExclusionDoublings = 7;
 constexpr int kMaxRelayedPingCount = 8;
 
 bool is_retriable(ErrorCode code) {
@@ -38,6 +38,8 @@ Coordinator::Coordinator(NodeContext& context, JobRequest request, ResultPool& r
         }
       }
     }
+  } else if (job_.model.get_preferred_cut() > 0) {
+    job_.sessions.prepare_storage_nodes();
   }
 }
 
@@ -112,6 +114,7 @@ void Coordinator::handle_tick() {
                            job_.node.options.node_id)});
   } else if (phase_ == Phase::running) {
     segments_.handle_tick();
+    replace_lagging_combiner();
     probe_suspected_nodes();
   }
 }
@@ -191,6 +194,7 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
     case wire::Event::kMeasurement:
       add_to_statistics(job_.description.get_chain_profile(), event.measurement(), session.node_id,
                         session.is_compute_node, job_.statistics);
+      speeds_.add_measurement(session, event.measurement());
       job_.model.add_measurement(event.measurement(), session.is_compute_node);
       job_.attempts.charge_result_frames(event.measurement(), session);
       break;
@@ -287,8 +291,8 @@ void Coordinator::handle_link_failure(Session& reporter, Session& unreachable) {
   }
   excluded_session_ = &suspect;
   suspect.excluded_until =
-      job_.node.now + job_.node.options.silence_timeout *
-                          (8 << std::min(suspect.link_failure_count, kMaxExclusionDoublings));
+      job_.node.now + job_.node.options.tuning.link_exclusion_time *
+                          (1 << std::min(suspect.link_failure_count - 1, kMaxExclusionDoublings));
   drop_session(suspect);
 }
 
@@ -308,12 +312,20 @@ void Coordinator::drop_session(Session& session) {
   }
 }
 
+void Coordinator::replace_lagging_combiner() {
+  if (Session* combiner = segments_.select_lagging_combiner()) {
+    // The node lists its partials in the new session, and other combiners restore them.
+    drop_session(*combiner);
+    job_.sessions.open_session(*combiner);
+  }
+}
+
 bool Coordinator::check_isolation() {
   const Time now = job_.node.now;
   const SchedulerOptions& options = job_.node.options;
   // Packet loss can silence several nodes briefly. That must not end a job that cannot move.
-  const Time timeout = job_.request.can_reconnect ? options.silence_timeout
-                                                  : std::max<Time>(options.silence_timeout,
+  const Time timeout = job_.request.can_reconnect ? options.tuning.heartbeat_timeout
+                                                  : std::max<Time>(options.tuning.heartbeat_timeout,
                                                                    options.unreadable_timeout / 2);
   // Indexed by Session::is_compute_node.
   std::array<std::size_t, 2> reachable_counts{};
@@ -345,7 +357,7 @@ bool Coordinator::check_isolation() {
 
 void Coordinator::probe_suspected_nodes() {
   const Time now = job_.node.now;
-  const Time interval = job_.node.options.silence_timeout;
+  const Time interval = job_.node.options.tuning.heartbeat_timeout;
   if (job_.request.identity.is_small || !job_.request.can_reconnect ||
       now - probe_time_ < interval) {
     return;

@@ -5,6 +5,7 @@
 
 #include "schedule/coordinator/input_survey.h"
 #include "schedule/coordinator/segment_table.h"
+#include "schedule/coordinator/speed_comparison.h"
 
 namespace nearcut::schedule {
 
@@ -50,6 +51,7 @@ class Coordinator {
   /// Excludes one end of a broken link between two nodes that both answer the coordinator.
   void handle_link_failure(Session& reporter, Session& unreachable);
   void drop_session(Session& session);
+  void replace_lagging_combiner();
   /// Returns true if so many nodes are unreachable that the fault is probably this node's.
   [[nodiscard]] bool check_isolation();
   /// Moves the job to another gateway if one reaches a storage node that this one has lost.
@@ -60,6 +62,7 @@ class Coordinator {
 
   JobContext job_;
   SegmentTable segments_;
+  SpeedComparison speeds_{job_.node};
   std::optional<InputSurvey> survey_;
   Phase phase_ = Phase::running;
   bool has_input_ = true;

@@ -32,16 +32,6 @@ constexpr int kMaxRetryDelaySteps = 10;
 /// Two unrelated faults, far apart, do not fail a job.
 constexpr int kMinFatalFailureCount = 4;
 
-/// An idle node duplicates a task that has run this multiple of the time that it would need.
-constexpr double kHedgeDurationFactor = 2.5;
-/// The budget of such duplicates: a few, and one for so many finished tasks.
-constexpr std::int64_t kMinHedgeBudget = 2;
-constexpr std::int64_t kFinishedTasksPerHedge = 50;
-/// A task is overdue, and is hedged whatever the budget and load, after this multiple of both its
-/// expected duration and SchedulerOptions::silence_timeout.
-constexpr int kOverdueFactor = 10;
-constexpr double kDefaultNanosecondsPerByte = 100;
-constexpr double kDurationSampleWeight = 1.0 / 16;
 /// Beyond this many tasks, they are examined only at ticks.
 constexpr std::size_t kMaxEagerRebalanceCount = 256;
 
@@ -60,7 +50,7 @@ bool has_demand(const Session& node, bool is_batched) {
          (node.queued_count < target_count || is_short_queue);
 }
 
-bool is_idle(const Session& node) { return node.queued_count == 0 && node.peer->has_free_slot; }
+bool is_idle(const Session& node) { return node.is_idle(); }
 
 /// Removes and returns enough of `sources` to fill a queue. Every storage node can be waiting for
 /// the gateway, and examining all of them for each task would saturate the coordinator.
@@ -156,10 +146,10 @@ void Dispatcher::finish_task(TaskId task_id) {
     return;
   }
   Task& task = entry->second;
-  if (task.attempt_ids.size() == 1 && !task.is_adopted) {
-    record_duration(*job_.attempts.find_attempt(task.attempt_ids.front()));
+  if (!task.attempt_ids.empty() && !task.is_adopted) {
+    hedge_policy_.record_finished_task(*job_.attempts.find_attempt(task.attempt_ids.front()),
+                                       /*is_hedged=*/task.attempt_ids.size() > 1);
   }
-  ++finished_count_;
   // Of two attempts, one still runs.
   release_attempts(task, task.attempt_ids.size() > 1 ? Urgency::immediate : Urgency::deferrable);
   erase_task(task);
@@ -365,8 +355,13 @@ bool Dispatcher::shares_scans_on(const Session& node) const {
   return can_share_scans() && node.peer->has_concurrent_scans && job_.sessions.is_usable(node);
 }
 
+bool Dispatcher::avoids_first_replica(const Task& task) const {
+  return task.replicas.size() > 1 && task.replicas[0]->peer->is_slow &&
+         job_.sessions.is_usable(*task.replicas[1]) && !task.replicas[1]->peer->should_avoid();
+}
+
 std::optional<Route> Dispatcher::find_shared_scan_route(const Task& task) const {
-  Session& node = *task.replicas.front();
+  Session& node = *(avoids_first_replica(task) ? task.replicas[1] : task.replicas.front());
   if (node.queued_count < kMaxSharedQueuedCount) {
     return job_.router.get_local_route(node);
   }
@@ -421,28 +416,11 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
   if (!route || !owner_.request_link(task.id, *route, task.input_bytes)) {
     return false;
   }
-  start_attempt(task, *route);
+  // Other jobs follow the higher rank to the second replica.
+  start_attempt(
+      task, *route,
+      /*min_rank=*/shares_scans_on(*task.replicas.front()) && avoids_first_replica(task) ? 2 : 0);
   return true;
-}
-
-void Dispatcher::record_duration(const Attempt& attempt) {
-  if (!attempt.is_started || attempt.input_bytes == 0) {
-    return;
-  }
-  const double sample = static_cast<double>((job_.node.now - attempt.start_time).count()) /
-                        static_cast<double>(attempt.input_bytes);
-  for (double* average : {&attempt.route.node->nanoseconds_per_byte, &nanoseconds_per_byte_}) {
-    // The first tasks to finish are the cheapest, so the average rises faster than it falls.
-    *average += (sample - *average) * (*average == 0       ? 1
-                                       : sample > *average ? 0.5
-                                                           : kDurationSampleWeight);
-  }
-}
-
-Time Dispatcher::get_expected_duration(const Task& task, const Session& node) const {
-  double rate = node.nanoseconds_per_byte > 0 ? node.nanoseconds_per_byte : nanoseconds_per_byte_;
-  rate = rate > 0 ? rate : kDefaultNanosecondsPerByte;
-  return Time(static_cast<Time::rep>(rate * static_cast<double>(task.input_bytes)));
 }
 
 void Dispatcher::recall_queued_tasks(std::int64_t min_link_bytes) {
@@ -462,19 +440,21 @@ void Dispatcher::rebalance_tasks() {
   for (auto& [task_id, task] : tasks_) {
     if (task.attempt_ids.size() == 1) {
       const Attempt& attempt = *job_.attempts.find_attempt(task.attempt_ids.front());
-      attempt.is_started ? hedge_running_task(task, attempt) : move_queued_task(task, attempt);
+      if (!hedge_task(task, attempt) && !attempt.is_started) {
+        move_queued_task(task, attempt);
+      }
     }
   }
 }
 
 void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
   const Time age = job_.node.now - attempt.start_time;
-  if (attempt.route.node->peer->has_free_slot && age < job_.node.options.silence_timeout) {
+  if (attempt.route.node->peer->has_free_slot && age < job_.node.options.tuning.task_move_delay) {
     return;
   }
   // Beside other scans, a task waits for the turn of its tile, which is the same on both replicas.
-  const bool is_overdue = age > kOverdueFactor * job_.node.options.silence_timeout &&
-                          !shares_scans_on(*attempt.route.node);
+  const bool is_overdue =
+      age > job_.node.options.tuning.task_overdue_timeout && !shares_scans_on(*attempt.route.node);
   const std::uint32_t rank = attempt.route.placement_rank;
   const bool is_lagging = job_.node.now > task.move_time && rank < kMinMovedRank &&
                           shares_scans_on(*attempt.route.node);
@@ -493,38 +473,24 @@ void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
   }
 }
 
-void Dispatcher::hedge_running_task(Task& task, const Attempt& attempt) {
-  const Time silence_timeout = job_.node.options.silence_timeout;
-  const Time age = job_.node.now - std::max(attempt.start_time, task.hedge_time);
-  // A node that is known to be slow need not be waited for. Only the last tasks are worth that.
-  const bool is_predictable = waiting_count_ == 0 && attempt.route.node->nanoseconds_per_byte > 0;
-  const Time duration =
-      is_predictable ? std::max(age, get_expected_duration(task, *attempt.route.node) - age) : age;
-  if (duration < silence_timeout || (attempt.writes_result && job_.results.has_requests())) {
-    return;
+bool Dispatcher::hedge_task(Task& task, const Attempt& attempt) {
+  const HedgeCandidate candidate{
+      .attempt = attempt,
+      .replicas = task.replicas,
+      .hedge_time = task.hedge_time,
+      .is_in_tail = waiting_count_ == 0,
+      .depends_on_other_jobs =
+          (shares_scans_on(*attempt.route.node) && !attempt.route.node->peer->is_slow) ||
+          (attempt.link_bytes > 0 && job_.link.is_contended())};
+  const std::optional<Route> route = hedge_policy_.find_hedge_route(
+      candidate, [this](Session& node) { return has_demand(node, job_.sessions.is_batched()); });
+  if (!route || !owner_.reserve_hedge(task.id)) {
+    return false;
   }
-  const bool depends_on_other_jobs =
-      shares_scans_on(*attempt.route.node) || (attempt.link_bytes > 0 && job_.link.is_contended());
-  const bool has_budget = !attempt.has_output && !depends_on_other_jobs &&
-                          job_.statistics.hedged_task_count <
-                              kMinHedgeBudget + finished_count_ / kFinishedTasksPerHedge;
-  if (!has_budget && age < kOverdueFactor * silence_timeout) {
-    return;
-  }
-  const auto accepts = [&](Session& node) {
-    const Time expected = get_expected_duration(task, node);
-    return &node != attempt.route.node &&
-           ((has_budget && is_idle(node) && duration > kHedgeDurationFactor * expected) ||
-            (has_demand(node, job_.sessions.is_batched()) &&
-             age > kOverdueFactor * std::max(expected, silence_timeout)));
-  };
-  const auto route =
-      job_.router.find_route(task.id, task.replicas, std::cref(accepts), attempt.route.source);
-  if (route && owner_.reserve_hedge(task.id)) {
-    ++job_.statistics.hedged_task_count;
-    task.hedge_time = job_.node.now;
-    start_attempt(task, *route);
-  }
+  hedge_policy_.record_hedge();
+  task.hedge_time = job_.node.now;
+  start_attempt(task, *route);
+  return true;
 }
 
 }  // namespace nearcut::schedule

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "schedule/coordinator/hedge_policy.h"
 #include "schedule/coordinator/job_context.h"
 #include "schedule/coordinator/scan_offers.h"
 
@@ -102,21 +103,22 @@ class Dispatcher {
   [[nodiscard]] bool can_share_scans() const;
   /// Returns true if the job queues many tasks on `node`, where they can meet those of other jobs.
   [[nodiscard]] bool shares_scans_on(const Session& node) const;
-  /// Returns the first replica, or else an idle one.
+  [[nodiscard]] bool avoids_first_replica(const Task& task) const;
+  /// Returns the first replica that is not slow, or else an idle one.
   [[nodiscard]] std::optional<Route> find_shared_scan_route(const Task& task) const;
   void mark_dispatchable(Session& node);
   /// Returns the oldest task or, among the job's last tasks, the one whose other replica has the
   /// most backlog, so that all nodes finish together.
   [[nodiscard]] TaskId select_waiting_task(const Session& storage_node) const;
   [[nodiscard]] bool dispatch_first_task(Session& storage_node);
-  void record_duration(const Attempt& attempt);
-  [[nodiscard]] Time get_expected_duration(const Task& task, const Session& node) const;
   void rebalance_tasks();
   void move_queued_task(Task& task, const Attempt& attempt);
-  void hedge_running_task(Task& task, const Attempt& attempt);
+  /// Returns true if it started a second attempt.
+  [[nodiscard]] bool hedge_task(Task& task, const Attempt& attempt);
 
   JobContext& job_;
   TaskOwner& owner_;
+  HedgePolicy hedge_policy_{job_};
   /// Bounds the waiting and the failing tasks.
   std::int64_t capacity_;
   std::map<TaskId, Task> tasks_;
@@ -124,15 +126,12 @@ class Dispatcher {
   std::set<std::pair<ScanKey, TaskId>> tasks_by_scan_key_;
   std::int64_t waiting_count_ = 0;
   std::int64_t failing_count_ = 0;
-  std::int64_t finished_count_ = 0;
   std::set<std::pair<Time, TaskId>> retry_schedule_;
   std::vector<Session*> dispatchable_nodes_;
   bool should_rebalance_ = false;
   bool has_all_tasks_ = false;
   /// The preferred cut when the queued attempts were routed.
   std::size_t routed_cut_index_;
-  /// Session::nanoseconds_per_byte over all nodes.
-  double nanoseconds_per_byte_ = 0;
 };
 
 }  // namespace nearcut::schedule

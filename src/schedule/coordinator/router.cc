@@ -21,6 +21,12 @@ std::size_t find_index(const std::vector<std::string>& node_ids, const std::stri
 
 /// The partials of faster nodes would accumulate on a slow combiner.
 bool is_better_combiner(const Session& node, const Session& other) {
+  const auto get_defects = [](const Session& session) {
+    return std::pair(session.has_stalled_merge, session.peer->should_avoid());
+  };
+  if (get_defects(node) != get_defects(other)) {
+    return get_defects(node) < get_defects(other);
+  }
   const auto [min_duration, max_duration] =
       std::minmax(node.nanoseconds_per_byte, other.nanoseconds_per_byte);
   if (node.is_compute_node && min_duration > 0 && max_duration > kSlowNodeFactor * min_duration) {
@@ -28,6 +34,20 @@ bool is_better_combiner(const Session& node, const Session& other) {
            static_cast<double>(other.combined_segment_count + 1) * other.nanoseconds_per_byte;
   }
   return node.combined_segment_count < other.combined_segment_count;
+}
+
+bool should_combine_on_gateway(const JobRequest& request, std::size_t max_partial_bytes) {
+  const JobDescription& job = *request.description;
+  if (!request.identity.is_small ||
+      job.get_chain_profile().combiner_placement == Placement::storage) {
+    return false;
+  }
+  std::size_t partial_bytes = 0;
+  for (std::int64_t id = 0; id < job.get_segment_count() && partial_bytes <= max_partial_bytes;
+       ++id) {
+    partial_bytes += job.get_task_count(id) * get_slot_bytes(job, id);
+  }
+  return partial_bytes <= max_partial_bytes;
 }
 
 }  // namespace
@@ -39,12 +59,15 @@ Router::Router(const NodeContext& context, const JobRequest& request, SessionTab
       sessions_(sessions),
       model_(model),
       gateway_(&sessions.get_session(context.options.node_id)),
+      combines_on_gateway_(
+          should_combine_on_gateway(request, context.options.tuning.max_gateway_partial_bytes)),
       job_hash_(compute_crc32c(as_byte_span(request.identity.job_id))) {}
 
 std::optional<Route> Router::find_route(TaskId task, Replicas replicas,
                                         const NodePredicate& accepts,
                                         const Session* avoided_source) {
   const CutChoice cuts = model_.choose_task_cuts(task);
+  replicas = request_.identity.is_small ? select_responsive_replicas(replicas) : replicas;
   const std::optional<Route> preferred =
       find_cut_route(cuts.preferred_cut, replicas, accepts, avoided_source);
   const std::optional<std::size_t> overflow_cut = cuts.compute_overflow_cut;
@@ -60,6 +83,24 @@ std::optional<Route> Router::find_route(TaskId task, Replicas replicas,
     return find_storage_route(replicas, accepts);
   }
   return preferred;
+}
+
+std::optional<Route> Router::find_hedge_route(const Attempt& attempt, Replicas replicas,
+                                              const NodePredicate& accepts, bool may_keep_host) {
+  const Route& current = attempt.route;
+  std::vector<Session*> other_replicas;
+  std::ranges::copy_if(replicas, std::back_inserter(other_replicas), [&](const Session* node) {
+    return node != current.node && node != current.source && sessions_.is_usable(*node);
+  });
+  const auto is_other_host = [&](Session& node) { return &node != current.node && accepts(node); };
+  const bool needs_other_replica = request_.identity.is_small && !other_replicas.empty();
+  const std::optional<Route> route =
+      find_route(attempt.subtree.get_first_task(), needs_other_replica ? other_replicas : replicas,
+                 std::cref(is_other_host), current.source);
+  if (route || !may_keep_host || current.source == nullptr || other_replicas.empty()) {
+    return route;
+  }
+  return Route{current.node, other_replicas.front(), current.cut_index};
 }
 
 std::optional<Route> Router::find_retry_route(Replicas replicas, const Session* avoided) {
@@ -90,7 +131,7 @@ Route Router::get_local_route(Session& node) const {
 }
 
 Session* Router::select_combiner(std::int64_t segment_id) {
-  const bool is_compute = model_.combines_on_compute();
+  const bool is_compute = combines_on_gateway_ || model_.combines_on_compute();
   const std::vector<std::string>& node_ids = get_node_ids(is_compute);
   std::size_t first_index = is_compute ? find_index(node_ids, gateway_->node_id) : job_hash_;
   std::size_t count =
@@ -110,7 +151,9 @@ Session* Router::select_combiner(std::int64_t segment_id) {
   }
   Session* selected = nullptr;
   for (std::size_t offset = 0; offset < std::min(count, node_ids.size()); ++offset) {
-    Session* node = sessions_.find_usable(node_ids, first_index + offset);
+    // The gateway and explicit copy hosts take part in the job in any case.
+    Session* node = is_compute ? sessions_.find_usable(node_ids, first_index + offset)
+                               : sessions_.find_responsive(node_ids, first_index + offset);
     if (selected == nullptr || is_better_combiner(*node, *selected)) {
       selected = node;
     }
@@ -122,7 +165,7 @@ Session* Router::select_combiner(std::int64_t segment_id) {
 Session* Router::select_checkpoint_node(const Session& combiner, std::int64_t segment_id) {
   constexpr std::size_t kCandidateCount = 3;
   const std::vector<std::string>& node_ids = get_node_ids(combiner.is_compute_node);
-  Session* node = sessions_.find_usable(
+  Session* node = sessions_.find_responsive(
       node_ids, find_index(node_ids, combiner.node_id) + 1 + segment_id % kCandidateCount,
       &combiner);
   return node != nullptr
@@ -130,12 +173,25 @@ Session* Router::select_checkpoint_node(const Session& combiner, std::int64_t se
              : sessions_.find_usable(get_node_ids(!combiner.is_compute_node), job_hash_);
 }
 
+Router::Replicas Router::select_responsive_replicas(Replicas replicas) const {
+  for (Session* const& best : replicas) {
+    if (sessions_.is_usable(*best) && std::ranges::all_of(replicas, [&](const Session* node) {
+          return node == best || node->peer->is_worse_than(*best->peer) ||
+                 (node->peer->is_slow && !best->peer->should_avoid() &&
+                  !best->peer->is_worse_than(*node->peer));
+        })) {
+      return {&best, 1};
+    }
+  }
+  return replicas;
+}
+
 Session* Router::select_remote_reader(bool prefers_compute) {
   // The gateway is the last choice, since it is known not to reach the replicas.
   ++fallback_index_;
   for (const bool is_compute : {prefers_compute, !prefers_compute}) {
     if (Session* node =
-            sessions_.find_usable(get_node_ids(is_compute), fallback_index_, gateway_)) {
+            sessions_.find_responsive(get_node_ids(is_compute), fallback_index_, gateway_)) {
       return node;
     }
   }
@@ -144,7 +200,8 @@ Session* Router::select_remote_reader(bool prefers_compute) {
 
 Session* Router::select_least_loaded(Replicas nodes, const NodePredicate& accepts) const {
   const auto get_backlog = [](const Session* node) {
-    return std::tuple(node->queued_count, !node->peer->has_free_slot, node->attempt_count);
+    return std::tuple(node->peer->is_late, node->queued_count, !node->peer->has_free_slot,
+                      node->attempt_count);
   };
   Session* selected = nullptr;
   for (Session* node : nodes) {
@@ -168,7 +225,7 @@ std::optional<Route> Router::find_cut_route(std::size_t cut_index, Replicas repl
   std::vector<Session*> sources(replicas.begin(), replicas.end());
   std::erase_if(sources, [&](const Session* node) { return !sessions_.is_usable(*node); });
   std::ranges::stable_sort(sources, {}, [&](const Session* node) {
-    return std::pair(node == avoided_source, node->attempt_count);
+    return std::tuple(node == avoided_source, node->peer->is_late, node->attempt_count);
   });
   for (Session* source : sources) {
     const Replicas hosts = uses_gateway_only ? Replicas(&gateway_, 1) : get_copy_hosts(*source);

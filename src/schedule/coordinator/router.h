@@ -21,10 +21,16 @@ class Router {
          const PlacementModel& model);
 
   /// Returns a route of the preferred cut, or of an overflow cut if CPUs are saturated. Among the
-  /// accepted nodes it takes those with the least backlog. `avoided_source` is the last choice.
+  /// accepted nodes it takes those with the least backlog. `avoided_source` is the last choice. A
+  /// small job does not use a replica that responds much worse than another.
   [[nodiscard]] std::optional<Route> find_route(TaskId task, Replicas replicas,
                                                 const NodePredicate& accepts,
                                                 const Session* avoided_source = nullptr);
+  /// Returns a route on another accepted node than that of `attempt`. Otherwise, with
+  /// `may_keep_host`, returns one from another source to the same copy host.
+  [[nodiscard]] std::optional<Route> find_hedge_route(const Attempt& attempt, Replicas replicas,
+                                                      const NodePredicate& accepts,
+                                                      bool may_keep_host);
   /// Returns a route whatever the load, if possible without `avoided`. If no replica is usable,
   /// another node reads the input remotely.
   [[nodiscard]] std::optional<Route> find_retry_route(Replicas replicas, const Session* avoided);
@@ -39,6 +45,7 @@ class Router {
   [[nodiscard]] Session* select_checkpoint_node(const Session& combiner, std::int64_t segment_id);
 
  private:
+  [[nodiscard]] Replicas select_responsive_replicas(Replicas replicas) const;
   /// Returns a node for a task of which no replica is usable.
   [[nodiscard]] Session* select_remote_reader(bool prefers_compute);
   [[nodiscard]] Session* select_least_loaded(Replicas nodes, const NodePredicate& accepts) const;
@@ -55,6 +62,8 @@ class Router {
   SessionTable& sessions_;
   const PlacementModel& model_;
   Session* gateway_;
+  /// Saves a small job the round trips for the combiner's slots and for its root.
+  bool combines_on_gateway_;
   /// Spreads the combiners of different jobs.
   std::size_t job_hash_;
   std::size_t fallback_index_ = 0;

@@ -52,10 +52,11 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
       find_covering_entry(segment->held_partials, subtree) != segment->held_partials.end()) {
     return;
   }
-  replace_descendants(segment->held_partials, subtree);
+  replace_descendants(segment->held_partials, subtree) = job_.node.now;
   for (const std::int64_t task_index : list_tasks_inside(segment->unfinished_tasks, subtree)) {
     segment->unfinished_tasks.erase(task_index);
     segment->hedged_tasks.erase(task_index);
+    segment->send_times_by_task.erase(task_index);
     ++recent_task_count_;
     dispatcher_.finish_task({segment->id, task_index});
   }
@@ -147,6 +148,9 @@ void SegmentTable::handle_attempt_progress(const Attempt& attempt) {
     segment.is_delivered = true;
     ++job_.statistics.completed_segment_count;
     delivered_segments_.emplace_back(job_.results.get_delivered_count(), segment.id);
+  } else if (attempt.kind == AttemptKind::task &&
+             segment.unfinished_tasks.contains(attempt.subtree.begin)) {
+    segment.send_times_by_task.try_emplace(attempt.subtree.begin, job_.node.now);
   }
 }
 
@@ -206,6 +210,36 @@ void SegmentTable::handle_tick() {
       start_checkpoints(segment, min_task_count);
     }
   }
+}
+
+Session* SegmentTable::select_lagging_combiner() {
+  const bool examines_all = replacement_.begin_check();
+  for (const auto& [segment_id, segment] : segments_) {
+    Session* combiner = segment.destination.combiner;
+    if (combiner == nullptr || segment.is_delivered ||
+        !(examines_all || combiner->peer->should_avoid()) ||
+        !replacement_.check_lag(*combiner, measure_combiner_lag(segment))) {
+      continue;
+    }
+    const Session* successor = job_.router.select_combiner(segment_id);
+    return replacement_.reserve_replacement(successor) ? combiner : nullptr;
+  }
+  return nullptr;
+}
+
+CombinerLag SegmentTable::measure_combiner_lag(const Segment& segment) const {
+  const Time now = job_.node.now;
+  CombinerLag lag{.merge = measure_merge_lag(segment.held_partials, segment.task_count, now)};
+  if (segment.slot_count == 0) {
+    lag.other = now - segment.open_time;
+  } else if (const Attempt* root = job_.attempts.find_attempt(segment.finalization_id);
+             root != nullptr && !root->has_output && !job_.results.has_requests()) {
+    lag.other = now - root->dispatch_time;
+  }
+  for (const auto& [task_index, send_time] : segment.send_times_by_task) {
+    lag.other = std::max(lag.other, now - send_time);
+  }
+  return lag;
 }
 
 void SegmentTable::advance_segments() {

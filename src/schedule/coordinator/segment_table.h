@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 #include <utility>
-#include <variant>
 #include <vector>
 
+#include "schedule/coordinator/combiner_lag.h"
 #include "schedule/coordinator/dispatcher.h"
 #include "schedule/coordinator/partial_directory.h"
 
@@ -41,6 +41,8 @@ class SegmentTable : private TaskOwner {
   /// Restarts the segments that `node` combined. Requires that its session is closed.
   void handle_node_lost(const Session& node);
   void handle_tick();
+  /// Returns a combiner that delays the job and that a better node can replace, or nullptr.
+  [[nodiscard]] Session* select_lagging_combiner();
   /// Closes, opens and dispatches as far as memory and demand permit.
   void advance_segments();
   /// Releases everything, and returns the open segments that were not delivered.
@@ -62,6 +64,7 @@ class SegmentTable : private TaskOwner {
 
     // The rest is reset when the combiner is lost.
     PartialDestination destination;
+    /// The time of the request for slots, then of the grant.
     Time open_time{};
     std::optional<Time> first_partial_time;
     bool has_move_times = false;
@@ -72,7 +75,9 @@ class SegmentTable : private TaskOwner {
     /// element of these two sets and of `held_partials` takes a slot.
     std::set<std::int64_t> unfinished_tasks;
     std::set<std::int64_t> hedged_tasks;
-    std::map<Subtree, std::monostate> held_partials;
+    HeldPartials held_partials;
+    /// When workers finished those of `unfinished_tasks` whose partials are on their way.
+    std::map<std::int64_t, Time> send_times_by_task;
     std::map<Subtree, AttemptId> restorations;
     std::map<Subtree, AttemptId> checkpoints;
     AttemptId finalization_id = 0;
@@ -91,6 +96,7 @@ class SegmentTable : private TaskOwner {
   [[nodiscard]] Segment* find_segment(std::int64_t segment_id, std::uint64_t segment_epoch);
   [[nodiscard]] std::int64_t estimate_link_bytes(TaskId task, const Route& route,
                                                  std::uint64_t input_bytes) const;
+  [[nodiscard]] CombinerLag measure_combiner_lag(const Segment& segment) const;
   [[nodiscard]] bool can_open_segment() const;
   [[nodiscard]] bool is_unopened(std::int64_t segment_id) const;
   [[nodiscard]] std::optional<std::int64_t> select_next_segment() const;
@@ -139,6 +145,7 @@ class SegmentTable : private TaskOwner {
   /// segment's partials are freed.
   std::deque<std::pair<std::uint64_t, std::int64_t>> delivered_segments_;
   Time start_time_;
+  CombinerReplacement replacement_{job_.node, job_.request.identity.is_small};
   Time checkpoint_time_{};
   /// The tasks whose partials have reached a combiner since `checkpoint_time_`.
   std::int64_t recent_task_count_ = 0;

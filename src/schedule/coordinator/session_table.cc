@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace nearcut::schedule {
-namespace {
-
-/// The keep-alive interval as a multiple of SchedulerOptions::silence_timeout.
-constexpr int kKeepAliveFactor = 6;
-
-}  // namespace
 
 Session& SessionTable::get_session(const std::string& node_id) {
   const auto [entry, is_new] = sessions_.try_emplace(node_id);
@@ -37,12 +31,24 @@ Session* SessionTable::find_usable(const std::vector<std::string>& node_ids,
   return nullptr;
 }
 
+Session* SessionTable::find_responsive(const std::vector<std::string>& node_ids,
+                                       std::size_t first_index, const Session* avoided) {
+  for (std::size_t offset = 0; offset < node_ids.size(); ++offset) {
+    Session* session = find_usable(node_ids, first_index + offset, avoided);
+    if (session == nullptr || !session->peer->should_avoid()) {
+      return session;
+    }
+  }
+  return find_usable(node_ids, first_index, avoided);
+}
+
 void SessionTable::open_session(Session& session) {
   if (session.session_id != 0) {
     return;
   }
   session.session_id = ++last_session_id_;
   session.was_opened = true;
+  context_.peers.record_request(session.node_id, context_.now);
   request_flush(session);
   wire::OpenSession& message = *session.commands.open_message().mutable_open_session();
   message.set_job_id(request_.identity.job_id);
@@ -51,6 +57,21 @@ void SessionTable::open_session(Session& session) {
   message.set_specification(request_.identity.specification);
   message.set_is_resumed(request_.is_resumed);
   message.set_is_batched(is_batched());
+}
+
+void SessionTable::prepare_storage_nodes() {
+  constexpr std::int64_t kMinTasksPerNode = 4;
+  const JobDescription& job = *request_.description;
+  if (request_.identity.is_small || job.get_segment_count() * job.get_task_count(/*segment_id=*/0) <
+                                        kMinTasksPerNode * std::ssize(request_.storage_node_ids)) {
+    return;
+  }
+  for (const std::string& node_id : request_.storage_node_ids) {
+    if (Session& session = get_session(node_id); is_usable(session)) {
+      open_session(session);
+      session.commands.open_message().mutable_open_session()->set_should_prepare(true);
+    }
+  }
 }
 
 wire::Command& SessionTable::add_command(Session& session, Urgency urgency) {
@@ -81,7 +102,7 @@ void SessionTable::handle_tick() {
         open_session(session);
       }
     } else if (context_.now - session.send_time >
-               kKeepAliveFactor * context_.options.silence_timeout) {
+               context_.options.tuning.session_keep_alive_interval) {
       request_flush(session);
     } else if (session.commands.count_tick()) {
       unflushed_sessions_.push_back(&session);

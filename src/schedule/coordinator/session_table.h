@@ -48,6 +48,10 @@ struct Session {
   // The state of the Router.
   std::vector<Session*> copy_hosts;
   std::size_t combined_segment_count = 0;
+  /// A merge has exceeded SchedulerTuning::merge_timeout on this node.
+  bool has_stalled_merge = false;
+
+  [[nodiscard]] bool is_idle() const { return queued_count == 0 && peer->has_free_slot; }
 };
 
 /// The sessions of one coordinator. A session opens with its first command.
@@ -70,8 +74,13 @@ class SessionTable {
   /// `avoided`; or nullptr.
   [[nodiscard]] Session* find_usable(const std::vector<std::string>& node_ids,
                                      std::size_t first_index, const Session* avoided = nullptr);
+  /// Like find_usable(), but returns a slow or late node only if there is no other.
+  [[nodiscard]] Session* find_responsive(const std::vector<std::string>& node_ids,
+                                         std::size_t first_index, const Session* avoided = nullptr);
 
   void open_session(Session& session);
+  /// If the job has tasks for every storage node, lets them derive the plan while the combiners do.
+  void prepare_storage_nodes();
   [[nodiscard]] wire::Command& add_command(Session& session, Urgency urgency = Urgency::immediate);
   /// Makes the next flush() send the deferred commands.
   void request_flush(Session& session);

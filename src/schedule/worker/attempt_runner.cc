@@ -79,6 +79,16 @@ void AttemptRunner::discard_orphans(const WorkerJob& job, const Subtree& leaf) {
   }
 }
 
+void AttemptRunner::discard_stalled_orphans(const WorkerJob& job) {
+  for (auto entry = job.orphan_work_ids.begin(); entry != job.orphan_work_ids.end();) {
+    WorkerAttempt& attempt = attempts_.at((entry++)->second);
+    if (attempt.get_phase() == Phase::running &&
+        attempt.get_stall_time() > context_.options.tuning.orphan_stall_timeout) {
+      abandon_attempt(attempt);
+    }
+  }
+}
+
 void AttemptRunner::handle_output_frame(WorkId work_id, Block frame) {
   WorkerAttempt& attempt = attempts_.at(work_id);
   attempt.write_frame(std::move(frame));
@@ -111,7 +121,7 @@ void AttemptRunner::handle_tick() {
   slots_.handle_tick();
   if (context_.peers.get_suspected_count() > 0) {
     // The coordinator detects a failed node sooner. What remains is a failed link.
-    const Time deadline = context_.now - context_.options.silence_timeout;
+    const Time deadline = context_.now - context_.options.tuning.heartbeat_timeout;
     fail_unreachable_attempts([&](const WorkerAttempt& attempt) {
       return attempt.get_peer()->suspected_since.value_or(context_.now) < deadline;
     });

@@ -37,6 +37,8 @@ class AttemptRunner {
   void add_credit(const WorkerJob& job, const wire::Credit& credit);
   void receive_frame(const WorkerJob& job, const wire::Frame& header, Block frame);
   void discard_orphans(const WorkerJob& job, const Subtree& leaf);
+  /// Ends the orphans that run and wait for credit.
+  void discard_stalled_orphans(const WorkerJob& job);
 
   void handle_output_frame(WorkId work_id, Block frame);
   void handle_input_consumed(WorkId work_id);

@@ -10,18 +10,19 @@ using Owner = WorkerAttempt::Owner;
 /// Returns how long `attempt` may hold unsent output while another attempt lacks memory.
 /// `is_oldest` is true for its job's oldest stalled attempt.
 std::optional<Time> get_stall_limit(const WorkerAttempt& attempt, bool is_oldest,
-                                    Time silence_timeout) {
+                                    const SchedulerTuning& tuning) {
   constexpr int kStallTimePerBusyTime = 8;
   if (attempt.get_owner() == Owner::orphan) {
-    return 6 * silence_timeout;
+    return tuning.orphan_stall_timeout;
   }
   switch (attempt.get_work().output) {
     case WorkOutput::result:
-      return std::clamp(kStallTimePerBusyTime * attempt.get_busy_time(), silence_timeout / 2,
-                        (is_oldest ? 8 : 2) * silence_timeout);
+      return std::clamp<Time>(
+          kStallTimePerBusyTime * attempt.get_busy_time(), tuning.min_result_stall_timeout,
+          is_oldest ? tuning.oldest_result_stall_timeout : tuning.max_result_stall_timeout);
     case WorkOutput::cut_stream:
       // A cut stream restarts from its first frame, so one of them must always continue.
-      return is_oldest ? std::nullopt : std::optional(20 * silence_timeout);
+      return is_oldest ? std::nullopt : std::optional<Time>(tuning.cut_stream_stall_timeout);
     case WorkOutput::partial:
       break;
   }
@@ -41,7 +42,7 @@ WorkerAttempt* select_stalled_attempt(std::map<WorkId, WorkerAttempt>& attempts,
       continue;
     }
     const bool is_oldest = is_attached && stalled_jobs.insert(&attempt.get_job()).second;
-    const auto limit = get_stall_limit(attempt, is_oldest, options.silence_timeout);
+    const auto limit = get_stall_limit(attempt, is_oldest, options.tuning);
     if (limit && attempt.get_stall_time() > *limit) {
       youngest = &attempt;
     }

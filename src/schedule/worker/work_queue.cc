@@ -163,7 +163,7 @@ bool WorkQueue::can_start_work(const WorkerJob& job) const {
 bool WorkQueue::is_coordinator_unreachable(const WorkerJob& job) const {
   return !job.is_small() && job.coordinator_node_id != context_.options.node_id &&
          context_.now > *job.ping_deadline &&
-         context_.now - job.contact_time > 2 * context_.options.silence_timeout;
+         context_.now - job.contact_time > context_.options.tuning.coordinator_timeout;
 }
 
 bool WorkQueue::is_within_share(const SlotUsage& usage, const SlotUsage& next) const {

@@ -3,8 +3,6 @@
 namespace nearcut::schedule {
 namespace {
 
-/// A session without commands ends after this multiple of SchedulerOptions::silence_timeout.
-constexpr int kSessionTimeoutFactor = 20;
 constexpr double kSaturationSampleWeight = 0.3;
 constexpr double kMinSaturatedFraction = 0.6;
 constexpr double kNegligibleUsage = 1e-3;
@@ -119,7 +117,7 @@ void Worker::handle_disconnect(const std::string& node_id) {
 
 void Worker::handle_ping(const std::string& node_id, Time ping_interval) {
   ping_deadlines_by_node_[node_id] =
-      context_.now + 2 * std::max<Time>(ping_interval, context_.options.silence_timeout);
+      context_.now + 2 * std::max<Time>(ping_interval, context_.options.tuning.heartbeat_timeout);
 }
 
 void Worker::handle_tick() {
@@ -132,7 +130,7 @@ void Worker::handle_tick() {
       reporting_coordinator_ids_.push_back(job->coordinator_id);
     }
   }
-  if (context_.now - expiry_check_time_ < context_.options.silence_timeout) {
+  if (context_.now - expiry_check_time_ < context_.options.tuning.heartbeat_timeout) {
     return;
   }
   expiry_check_time_ = context_.now;
@@ -140,12 +138,18 @@ void Worker::handle_tick() {
     const JobPointer job = (entry++)->second;
     const Time silence = context_.now - job->contact_time;
     if (job->is_session_open) {
-      if (silence > kSessionTimeoutFactor * context_.options.silence_timeout) {
+      if (silence > context_.options.tuning.session_timeout) {
         abort_session(*job);
       }
     } else if (silence > context_.options.orphan_timeout ||
                (job->orphan_work_ids.empty() && !checkpoints_.has_partials(*job))) {
       erase_job(job);
+    } else if (silence > context_.options.tuning.plan_retention_time) {
+      // Queued queries may wait for the plan's memory. The next session prepares the job again.
+      runner_.discard_stalled_orphans(*job);
+      if (job->running_count == 0) {
+        job->description.reset();
+      }
     }
   }
   std::erase_if(usage_by_user_, [&](const auto& entry) {
@@ -250,6 +254,9 @@ void Worker::open_session(const std::string& node_id, CoordinatorId coordinator_
   if (local_description) {
     job->description = std::move(local_description);
     job->is_preparing = false;
+  } else if (request.should_prepare() && !job->description &&
+             !std::exchange(job->is_preparing, true)) {
+    context_.host.prepare_job(job->identity, node_id);
   }
 }
 

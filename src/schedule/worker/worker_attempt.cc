@@ -337,7 +337,7 @@ void WorkerAttempt::send_frame(Block frame) {
 void WorkerAttempt::watch_peer() {
   if (!peer_) {
     // A batched release arrives so late that every task would otherwise cause pings.
-    const Time delay = job_->is_batched ? 2 * context_.options.silence_timeout : Time{};
+    const Time delay = job_->is_batched ? 2 * context_.options.tuning.heartbeat_timeout : Time{};
     peer_ = context_.peers.watch_peer(get_peer_node_id(), context_.now + delay);
   }
 }

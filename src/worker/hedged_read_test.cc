@@ -5,6 +5,7 @@
 #include <future>
 
 #include "replica/data_messages.h"
+#include "schedule/failure_detector.h"
 
 namespace nearcut {
 namespace {
@@ -20,9 +21,30 @@ struct ReplicaNode {
         respond(make_error(ErrorCode::data_loss, "corrupt shard"));
       }
     });
+    rpc.set_handler(kProbeReplica, [](const IncomingMessage&, const Rpc::Responder& respond) {
+      respond(RpcResponse{});
+    });
+    timer.run_every(options.tick_interval, [this] { handle_tick(); });
+  }
+
+  /// Drives the failure detector as a node's scheduler does.
+  void handle_tick() {
+    const auto get_time = [] { return std::chrono::steady_clock::now().time_since_epoch(); };
+    for (const NodeId& peer : detector.handle_tick(get_time())) {
+      rpc.call(peer, {kProbeReplica}, std::chrono::minutes(1),
+               [=, this](const Result<IncomingMessage>& response) {
+                 if (response) {
+                   detector.record_pong(peer, get_time());
+                 }
+               });
+    }
+    statuses.exchange_with_detector([&](const NodeId& peer, const PeerObservation& observation) {
+      return detector.observe_peer(peer, observation, get_time());
+    });
   }
 
   ~ReplicaNode() {
+    timer.cancel();
     rpc.stop();
     transport->stop();
     loop.stop();
@@ -38,7 +60,11 @@ struct ReplicaNode {
   EventLoop loop{"test"};
   std::unique_ptr<Transport> transport;
   Rpc rpc{loop, *transport};
-  HedgedCaller caller{rpc};
+  SchedulerOptions options;
+  schedule::FailureDetector detector{options};
+  PeerStatusTable statuses;
+  HedgedCaller caller{rpc, statuses};
+  Timer timer{loop};
 };
 
 class HedgedCallerTest : public ::testing::Test {

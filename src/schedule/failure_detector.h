@@ -7,6 +7,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/latency_window.h"
+#include "schedule/duration_ratio.h"
 #include "schedule/scheduler.h"
 
 namespace nearcut::schedule {
@@ -14,26 +16,44 @@ namespace nearcut::schedule {
 /// A reading of SchedulerHost::get_time(), or a difference of two.
 using Time = std::chrono::nanoseconds;
 
-struct Peer {
-  /// Set while the peer is considered unreachable.
-  std::optional<Time> suspected_since;
+/// Returns the time after which a request like those in `latencies` is late, if enough are known.
+[[nodiscard]] std::optional<Time> find_late_threshold(const LatencyWindow& latencies,
+                                                      const SchedulerTuning& tuning);
+
+struct Peer : PeerStatus {
+  /// The peer computes much more slowly than the other nodes of this node's jobs.
+  bool is_slow = false;
   /// When the peer first answered a relayed ping during the current suspicion.
   std::optional<Time> relayed_answer_time;
   /// The peer's last reported load.
   bool has_free_slot = true;
   bool has_concurrent_scans = false;
   bool is_cpu_saturated = false;
+
+  /// Returns true if the peer should get no role that other nodes wait for.
+  [[nodiscard]] bool should_avoid() const { return is_slow || is_silent(); }
 };
 
-/// The failure detector of one node. It pings only the peers that a job or a stream depends on, and
-/// requires a round trip, so that it also detects one-way partitions.
-class PeerMonitor {
+/// Finds the silent and the slow peers of one node. It pings only the peers that a job, a stream or
+/// a read depends on, and requires a round trip, so that it also detects one-way partitions.
+class FailureDetector {
  public:
-  explicit PeerMonitor(const SchedulerOptions& options) : options_(options) {}
+  explicit FailureDetector(const SchedulerOptions& options) : options_(options) {}
 
   /// The peer is monitored while a copy of the result exists. Its first ping is due one ping
   /// interval after `start_time`.
   [[nodiscard]] std::shared_ptr<const Peer> watch_peer(const std::string& node_id, Time start_time);
+
+  /// See Scheduler::observe_peer().
+  [[nodiscard]] PeerStatus observe_peer(const std::string& node_id,
+                                        const PeerObservation& observation, Time now);
+
+  /// Notes a message that a watched peer answers at once. It saves waiting for the next ping.
+  void record_request(const std::string& node_id, Time now);
+  void record_response(const std::string& node_id, Time now);
+  /// These update PeerStatus::latency_ratio and Peer::is_slow.
+  void record_latency(const std::string& node_id, Time latency, Time expected_latency, Time now);
+  void record_work(const std::string& node_id, Time duration, Time expected_duration, Time now);
 
   void record_pong(const std::string& node_id, Time now);
   void record_relayed_answer(const std::string& node_id, Time now);
@@ -55,7 +75,13 @@ class PeerMonitor {
     bool is_monitored = false;
     Time watch_time{};
     Time ping_time{};
+    Time pong_time{};
+    bool is_ping_requested = false;
+    /// The times of the oldest unanswered ping, and of the oldest unanswered ping or request.
     std::optional<Time> silent_since;
+    std::optional<Time> request_time;
+    DurationRatio latencies;
+    DurationRatio work_durations;
     /// Doubles with each false suspicion, and decays to 1.
     double timeout_factor = 1;
     bool is_disconnected = false;
@@ -64,16 +90,20 @@ class PeerMonitor {
 
   [[nodiscard]] MonitoredPeer* find_peer(const std::string& node_id);
   [[nodiscard]] Time get_timeout(const MonitoredPeer& peer) const;
+  static void clear_suspicion(MonitoredPeer& peer);
+  void update_latency(MonitoredPeer& peer, Time latency, Time expected_latency, Time now) const;
+  void update_speed(MonitoredPeer& peer, Time duration, Time expected_duration, Time now) const;
   /// Returns true if a ping is due.
   [[nodiscard]] bool check_peer(MonitoredPeer& peer, Time now, Time own_stall);
 
   const SchedulerOptions& options_;
   PeerTable peers_;
-  /// The watched and the suspected peers. A tick visits no others.
+  /// The watched peers, and those that owe a response. A tick visits no others.
   std::vector<PeerTable::value_type*> monitored_peers_;
   std::optional<Time> tick_time_;
   /// The decaying maximum over all peers.
   Time round_trip_time_{};
+  LatencyWindow response_times_;
   std::size_t suspected_count_ = 0;
 };
 
