@@ -27,6 +27,12 @@ def remove_time_reduction(query: JsonObject) -> JsonObject:
     return query | {"filters": query["filters"][:-1], "dtype": "float32"}
 
 
+def keep_only_mean(query: JsonObject, **options: str) -> JsonObject:
+    """`options` are further parameters of `reduce_time`."""
+    reduction = {"name": "reduce_time", "statistics": ["mean"], **options}
+    return query | {"filters": [*query["filters"][:-1], reduction], "dtype": "float32"}
+
+
 def place_filters(query: JsonObject, cut_index: int | None, **options: int) -> JsonObject:
     """Puts the first `cut_index` filters on storage nodes; the others get `options` as well.
 
@@ -52,7 +58,9 @@ class ChainReference(MainJobReference):
             self.kelvin_by_code = kelvin_by_code
             return answer
         if filters[-1]["name"] == "reduce_time":
-            return super().compute_answer(query)
+            answer = super().compute_answer(query)
+            names = (f"sst_{name}" for name in filters[-1].get("statistics", ["mean"]))
+            return {name: answer[name] for name in names}
         first, last = map(datetime.date.fromisoformat, query["box"]["time"])
         daily_means = []
         for day in range((last - first).days + 1):

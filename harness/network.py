@@ -79,5 +79,9 @@ class Host(Namespace):
 
     def read_link_bytes(self) -> int:
         """Returns the sum of the interface's counters of received and sent bytes."""
+        return sum(self.read_byte_counters())
+
+    def read_byte_counters(self) -> tuple[int, int]:
+        """Returns the bytes that the interface has received and sent."""
         counters = Path(f"/proc/{self.pid}/net/dev").read_text().split("eth0:")[1].split()
-        return int(counters[0]) + int(counters[8])
+        return int(counters[0]), int(counters[8])

@@ -8,6 +8,7 @@ import xarray as xr
 from xarray_main_job import compute_main_job
 
 from harness.reference import assert_matches_reference, compute_reference
+from harness.samples import RECTILINEAR_SAMPLES
 from harness.source_files import write_random_series
 
 SST = "sea_surface_temperature"
@@ -51,26 +52,6 @@ def test_main_job_matches_reference(
 
     assert result[f"{variable}_count"].sum() > 0
     assert_matches_reference(result, compute_reference(paths, query))
-
-
-# The main variable and the target resolution.
-RECTILINEAR_SAMPLES = {
-    "a1b_360_day.nc": ("air_temperature", 5),
-    "atlantic_profiles.nc": ("salinity", 4),
-    "ghrsst_l3s_daily": (SST, 0.25),
-    "ghrsst_l3s_full_day.nc": (SST, 0.5),
-    "glorys_sea_ice.zarr": ("siconc", 1),
-    "gridmet_unsigned.nc": ("air_temperature", 0.5),
-    "ncep_air_temperature_6hourly.nc": ("air", 4),
-    "oisst_2deg_zlev.nc": ("sst", 5),
-    "oisst_l4_20050101.nc": ("analysed_sst", 0.5),
-    "ostia_monthly.nc": ("surface_temperature", 2),
-    "sea_level_daily": ("GSLA", 0.5),
-    "seawifs_l3m_chlorophyll.nc": ("chlor_a", 0.5),
-    "sst_cci_l3c_19910916.nc": ("wind_speed", 0.5),
-    "tas_noleap_gaussian.nc": ("tas", 5),
-    "trmm_3b42_lon_lat.nc": ("precipitation", 0.5),
-}
 
 
 def test_every_rectilinear_sample_is_listed(samples_directory):

@@ -15,6 +15,7 @@ SECTION_SIZE = struct.Struct("<I")
 MAX_VALUE_BYTES = 2**20
 ZSTD_CODEC = 0
 GRADIENT_PREDICTOR = 1
+ROW_GROUP_SIZE = 8
 
 
 class Header(NamedTuple):
@@ -84,6 +85,15 @@ def read_valid_values(header: Header, sections: SectionReader, scratch: np.ndarr
     return np.cumsum(scratch, dtype=scratch.dtype)
 
 
+def accumulate_columns(rows: np.ndarray) -> None:
+    """Like np.cumsum along axis 0, which is not vectorized and so gets one row of each group."""
+    for index in range(1, ROW_GROUP_SIZE):
+        rows[index::ROW_GROUP_SIZE] += rows[index - 1 : -1 : ROW_GROUP_SIZE]
+    totals = np.cumsum(rows[ROW_GROUP_SIZE - 1 :: ROW_GROUP_SIZE], axis=0, dtype=rows.dtype)
+    later_rows = rows[ROW_GROUP_SIZE:]
+    later_rows += np.repeat(totals, ROW_GROUP_SIZE, axis=0)[: len(later_rows)]
+
+
 def restore_values(header: Header, sections: SectionReader, values: np.ndarray) -> None:
     is_valid = None
     if header.valid_count < header.value_count:
@@ -98,7 +108,6 @@ def restore_values(header: Header, sections: SectionReader, values: np.ndarray) 
         values[is_valid] = valid_values
     if is_gradient:
         begin, end = COLUMN_RANGE.unpack_from(header.buffer_header)
-        rows = values.reshape(-1, end - begin)
-        np.cumsum(rows, axis=0, dtype=rows.dtype, out=rows)
+        accumulate_columns(values.reshape(-1, end - begin))
         if is_valid is not None:
             np.copyto(values, values.dtype.type(header.missing_value), where=~is_valid)

@@ -1,0 +1,45 @@
+"""Streams the (time, lat, lon) result of the query in the first argument, and keeps no values.
+
+Prints three lines: the job's id, a notice when the fraction in the second argument has arrived,
+and the statistics.
+"""
+
+import json
+import sys
+import time
+import zlib
+from pathlib import Path
+
+import numpy as np
+
+import nearcut
+
+
+def compute_row_checksums(values: np.ndarray) -> np.ndarray:
+    """These add up over the parts of a row, so a lost or repeated buffer changes them."""
+    return values.view(np.uint32).sum(axis=-1, dtype=np.uint32)
+
+
+def main() -> None:
+    start_time = time.perf_counter()
+    stream = nearcut.connect().query(json.loads(sys.argv[1])).stream()
+    description = stream.read_description()
+    print(stream.job_id, flush=True)
+    checksums = np.zeros(description.shape[:-1], np.uint32)
+    bytes_until_notice = float(sys.argv[2]) * description.result_bytes
+    for buffer in stream:
+        checksums[buffer.index[:-1]] += compute_row_checksums(buffer.data)
+        if 0 < bytes_until_notice <= buffer.data.nbytes:
+            print("notice", flush=True)
+        bytes_until_notice -= buffer.data.nbytes
+    peak_kibibytes = int(Path("/proc/self/status").read_text().split("VmHWM:")[1].split()[0])
+    measurements = {
+        "elapsed_seconds": time.perf_counter() - start_time,
+        "digest": zlib.crc32(checksums.data),
+        "peak_mebibytes": peak_kibibytes / 1024,
+    }
+    print(json.dumps((stream.statistics or {}) | measurements))
+
+
+if __name__ == "__main__":
+    main()
