@@ -1,6 +1,6 @@
 """One client receives a large main-job result over TLS and a 10 Gb/s link.
 
-The result holds the daily means of a 0.1-degree dataset on a 0.08-degree grid. The command line
+The result holds the daily means of a 0.1-degree dataset on a similar grid. The command line
 writes it to a NetCDF file. Python then streams it twice, the second time with its gateway killed at
 70%. The checksums of all rows must agree between the three runs, and every 13th day of the file
 must match a NumPy reference.
@@ -35,15 +35,13 @@ from harness.deployment import CLIENT_ADDRESS, start_networked_cluster
 from harness.reference import assert_values_match, compute_overlaps
 
 SOURCE_RESOLUTION = 0.1
-TARGET_RESOLUTION = 0.08
-DAY_BYTES = 2250 * 4500 * 4
 REFERENCE_DAY_STRIDE = 13
 LINK_BITS_PER_SECOND = 10e9
 KILL_FRACTION = 0.7
 MEMORY_MEBIBYTES = 1024
 
 
-def compute_daily_mean(client: nearcut.Client, day: int) -> np.ndarray:
+def compute_daily_mean(client: nearcut.Client, day: int, resolution: float) -> np.ndarray:
     subset = {"dataset": "sst", "box": make_main_job(range(day, day + 1))["box"]}
     cells = client.query(subset).astype("float64").to_xarray(progress=False)
     kelvin = cells["sst"].values[0]
@@ -51,7 +49,7 @@ def compute_daily_mean(client: nearcut.Client, day: int) -> np.ndarray:
     lat_weights, lon_weights = (
         compute_overlaps(
             select_cells(-limit, SOURCE_RESOLUTION, [-limit, limit])[1],
-            TARGET_RESOLUTION,
+            resolution,
             is_longitude=limit == 180,
         )[0]
         for limit in (90, 180)
@@ -63,7 +61,9 @@ def compute_daily_mean(client: nearcut.Client, day: int) -> np.ndarray:
         return total / area
 
 
-def verify_days(config_path: Path, output_path: Path, days: np.ndarray) -> np.ndarray:
+def verify_days(
+    config_path: Path, output_path: Path, resolution: float, days: np.ndarray
+) -> np.ndarray:
     """Returns the checksums of the days' rows."""
     client = nearcut.connect(config_path)
     checksums = []
@@ -73,7 +73,9 @@ def verify_days(config_path: Path, output_path: Path, days: np.ndarray) -> np.nd
             values = file["sst_mean"][day]
             checksums.append(compute_row_checksums(values))
             if day % REFERENCE_DAY_STRIDE == 0:
-                assert_values_match(values, compute_daily_mean(client, day), 0, f"{day=}")
+                assert_values_match(
+                    values, compute_daily_mean(client, day, resolution), 0, f"{day=}"
+                )
     return np.stack(checksums)
 
 
@@ -115,9 +117,11 @@ def stream_with_python(
 def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--gigabytes", type=float, default=5, help="result size; 50 on 32 cores")
+    parser.add_argument("--resolution", type=float, default=0.125, help="of the target grid")
     options = parser.parse_args()
-    day_count = math.ceil(options.gigabytes * 1e9 / DAY_BYTES)
-    main_job = make_main_job(range(day_count), resolution=TARGET_RESOLUTION)
+    day_bytes = 180 * 360 / options.resolution**2 * np.dtype(np.float32).itemsize
+    day_count = math.ceil(options.gigabytes * 1e9 / day_bytes)
+    main_job = make_main_job(range(day_count), resolution=options.resolution)
     query = keep_only_mean(main_job, resample="day")
     settings = {"memory": f"{MEMORY_MEBIBYTES}MiB", "worker_threads": max(2, CORE_COUNT // 4)}
     with start_networked_cluster([settings] * 4, [settings] * 3) as cluster:
@@ -127,7 +131,9 @@ def main() -> None:
         cli = write_with_command_line(cluster, query, output_path)
         log_progress(f"The command line took {cli['elapsed_seconds']:.1f} s; verifying its file")
         with start_client_processes(process_count := min(CORE_COUNT, day_count)) as pool:
-            verify = functools.partial(verify_days, cluster.config_path, output_path)
+            verify = functools.partial(
+                verify_days, cluster.config_path, output_path, options.resolution
+            )
             day_groups = np.array_split(np.arange(day_count), process_count)
             checksums = np.concatenate(list(pool.map(verify, day_groups)))
         output_path.unlink()

@@ -203,21 +203,34 @@ Result<Figures> run_faults(const ScenarioSize& size) {
 
 Result<Figures> run_full_load(const ScenarioSize& size) {
   constexpr double kSmallJobsPerSecond = 20;
+  constexpr double kUncompressedFrameBytes = 960'000;
+  // Measured on float32 time means (journal/result-compression.md).
+  constexpr double kCompressionRatio = 3.3;
+  constexpr double kCompressionNanosecondsPerByte = 0.6;
   ClusterShape cluster = make_cluster(size);
   cluster.steps_per_task = 2;
   World world(cluster, kSeed);
-  const JobShape job{.segment_count = scale_count(kLargeQueryTileCount * kRunsPerTile / 6, size),
-                     .tasks_per_segment = 6,
-                     .task_input_bytes = kRunBytes,
-                     .partial_bytes = 4 * kMebibyte,
-                     .result_frame_count = 4,
-                     .result_frame_bytes = 960'000};
+  JobShape job{
+      .segment_count = scale_count(kLargeQueryTileCount * kRunsPerTile / 6, size),
+      .tasks_per_segment = 6,
+      .task_input_bytes = kRunBytes,
+      .partial_bytes = 4 * kMebibyte,
+      .result_frame_count = 4,
+      .result_frame_bytes = static_cast<std::size_t>(kUncompressedFrameBytes / kCompressionRatio)};
+  job.stages.back().nanoseconds += kCompressionNanosecondsPerByte * kCompressionRatio *
+                                   job.get_result_bytes() / job.get_input_bytes();
   add_large_jobs(world, job);
   const double disk_seconds =
       kLargeJobCount * job.get_input_bytes() * job.stages.front().input_bytes /
       (cluster.disk_bytes_per_second * static_cast<double>(cluster.storage_node_count));
-  const double ideal_seconds = std::max(
-      disk_seconds, kLargeJobCount * job.get_result_bytes() / cluster.client_link_bytes_per_second);
+  const double link_seconds =
+      kLargeJobCount * job.get_result_bytes() / cluster.client_link_bytes_per_second;
+  double cpu_seconds = 0;
+  for (const StageShape& stage : job.stages) {
+    cpu_seconds += kLargeJobCount * job.get_input_bytes() * stage.nanoseconds * 1e-9 /
+                   static_cast<double>(cluster.storage_node_count * cluster.storage_thread_count);
+  }
+  const double ideal_seconds = std::max({disk_seconds, link_seconds, cpu_seconds});
   for (int index = 0; index < kSmallJobsPerSecond * ideal_seconds; ++index) {
     world.add_client({.user = "interactive",
                       .is_small = true,
@@ -233,6 +246,9 @@ Result<Figures> run_full_load(const ScenarioSize& size) {
     latencies.push_back(world.clients[index]->get_elapsed_time());
   }
   std::ranges::sort(latencies);
+  figures["disk_utilization"] = disk_seconds / figures["seconds"];
+  figures["client_link_utilization"] = link_seconds / figures["seconds"];
+  figures["storage_cpu_utilization"] = cpu_seconds / figures["seconds"];
   figures["small_p99_ms"] = 1000 * to_seconds(latencies[latencies.size() * 99 / 100]);
   figures["throughput_over_limit"] = ideal_seconds / figures["seconds"];
   figures["fairness_index"] = get_fairness_index(world);
