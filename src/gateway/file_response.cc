@@ -8,13 +8,13 @@
 #include "formats/output/result_writer.h"
 #include "formats/plot/plot_file.h"
 #include "gateway/routes.h"
+#include "gateway/stored_body.h"
 #include "worker/capacity.h"
 
 namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxDiskBytes = 4 * kGibibyte;
-constexpr std::size_t kSendBufferBytes = 32 * kKibibyte;
 
 struct FileFormat {
   std::string_view name;
@@ -133,8 +133,11 @@ class FileSink final : public ResultSink {
     NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
     exchange_.set_header("Content-Disposition",
                          "attachment; filename=" + output_path_.filename().string());
-    NEARCUT_RETURN_IF_ERROR(exchange_.begin_stream(format_.content_type, size));
-    return send_file_range(exchange_, file, 0, size);
+    const auto send_file = [&](const BodySink& sink) {
+      return send_file_range(sink, file, 0, size);
+    };
+    return send_stored_body(exchange_, {format_.content_type, size, send_file}, directory_,
+                            disk_budget_);
   }
 
  private:
@@ -160,17 +163,6 @@ class FileSink final : public ResultSink {
 Status check_client_connection(const HttpExchange& exchange) {
   if (!exchange.is_client_connected()) {
     return make_error(ErrorCode::cancelled, "lost the connection to the client");
-  }
-  return {};
-}
-
-Status send_file_range(HttpExchange& exchange, const File& file, std::uint64_t begin,
-                       std::uint64_t end) {
-  std::vector<std::byte> buffer;
-  for (std::uint64_t offset = begin; offset < end; offset += buffer.size()) {
-    buffer.resize(std::min(kSendBufferBytes, end - offset));
-    NEARCUT_RETURN_IF_ERROR(file.read_at(offset, buffer));
-    NEARCUT_RETURN_IF_ERROR(exchange.write_stream({buffer}));
   }
   return {};
 }

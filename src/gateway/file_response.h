@@ -11,10 +11,6 @@ namespace nearcut {
 /// Returns ErrorCode::cancelled once the client has disconnected.
 [[nodiscard]] Status check_client_connection(const HttpExchange& exchange);
 
-/// Appends the bytes of `file` from `begin` to `end` to a response that has started.
-[[nodiscard]] Status send_file_range(HttpExchange& exchange, const File& file, std::uint64_t begin,
-                                     std::uint64_t end);
-
 /// Answers queries with whole NetCDF, CSV or PNG files. A file is complete on disk before its
 /// response starts, so every failure is an HTTP error or a body shorter than its Content-Length.
 /// Thread-safe.

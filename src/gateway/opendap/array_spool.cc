@@ -94,12 +94,12 @@ Status ArraySpool::write_frame(ByteSpan frame) {
   return {};
 }
 
-Status ArraySpool::send_values(HttpExchange& exchange) const {
-  return visit_data_type(type_, [&]<typename T>(T) { return send_typed_values<T>(exchange); });
+Status ArraySpool::send_values(const BodySink& sink) const {
+  return visit_data_type(type_, [&]<typename T>(T) { return send_typed_values<T>(sink); });
 }
 
 template <typename T>
-Status ArraySpool::send_typed_values(HttpExchange& exchange) const {
+Status ArraySpool::send_typed_values(const BodySink& sink) const {
   std::vector<XdrWord<T>> words(kSendBufferBytes / sizeof(XdrWord<T>));
   std::vector<T> values(words.size());
   std::size_t value_count = 0;
@@ -107,7 +107,7 @@ Status ArraySpool::send_typed_values(HttpExchange& exchange) const {
     const auto pending_values = std::span(values).first(std::exchange(value_count, 0));
     std::ranges::transform(pending_values, words.begin(),
                            [](T value) { return encode_xdr(value); });
-    return exchange.write_stream({std::as_bytes(std::span(words).first(pending_values.size()))});
+    return sink(std::as_bytes(std::span(words).first(pending_values.size())));
   };
   const auto append_row = [&](const Region& segment, const Region& row) -> Status {
     std::uint64_t offset = get_file_offset(segment, row);

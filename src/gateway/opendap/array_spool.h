@@ -4,7 +4,7 @@
 
 #include "base/file.h"
 #include "formats/result/description.h"
-#include "net/http_exchange.h"
+#include "net/content_encoding.h"
 
 namespace nearcut {
 
@@ -21,12 +21,12 @@ class ArraySpool {
   [[nodiscard]] Status write_frame(ByteSpan frame);
   [[nodiscard]] std::uint64_t get_written_cell_count() const { return written_cell_count_; }
 
-  /// Requires all frames to be written, and the response of `exchange` to have started.
-  [[nodiscard]] Status send_values(HttpExchange& exchange) const;
+  /// Requires all frames to be written.
+  [[nodiscard]] Status send_values(const BodySink& sink) const;
 
  private:
   template <typename T>
-  Status send_typed_values(HttpExchange& exchange) const;
+  Status send_typed_values(const BodySink& sink) const;
 
   /// Returns the position in the file of the first cell of `region`, which lies in `segment`.
   [[nodiscard]] std::uint64_t get_file_offset(const Region& segment, const Region& region) const;

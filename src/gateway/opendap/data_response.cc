@@ -5,6 +5,7 @@
 #include "gateway/file_response.h"
 #include "gateway/opendap/documents.h"
 #include "gateway/opendap/xdr.h"
+#include "gateway/stored_body.h"
 
 namespace nearcut {
 namespace {
@@ -172,15 +173,14 @@ tl::expected<void, QueryFailure> run_dap_reads(Gateway& gateway, DapResponse& re
   return {};
 }
 
-Status send_dap_response(const DapResponse& response, HttpExchange& exchange) {
-  NEARCUT_RETURN_IF_ERROR(exchange.begin_stream(kBinaryContentType, response.body_bytes));
+Status send_dap_body(const DapResponse& response, const BodySink& sink) {
   std::uint64_t offset = 0;
   for (const DapRead& read : response.reads) {
-    NEARCUT_RETURN_IF_ERROR(send_file_range(exchange, response.file, offset, read.begin_offset));
-    NEARCUT_RETURN_IF_ERROR(read.spool->send_values(exchange));
+    NEARCUT_RETURN_IF_ERROR(send_file_range(sink, response.file, offset, read.begin_offset));
+    NEARCUT_RETURN_IF_ERROR(read.spool->send_values(sink));
     offset = read.end_offset;
   }
-  return send_file_range(exchange, response.file, offset, response.body_bytes);
+  return send_file_range(sink, response.file, offset, response.body_bytes);
 }
 
 }  // namespace nearcut

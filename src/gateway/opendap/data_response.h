@@ -47,6 +47,6 @@ struct DapResponse {
                                                              HttpExchange& exchange);
 
 /// Requires a successful run_dap_reads().
-[[nodiscard]] Status send_dap_response(const DapResponse& response, HttpExchange& exchange);
+[[nodiscard]] Status send_dap_body(const DapResponse& response, const BodySink& sink);
 
 }  // namespace nearcut

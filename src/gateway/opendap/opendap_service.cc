@@ -5,6 +5,7 @@
 #include "gateway/opendap/data_response.h"
 #include "gateway/opendap/documents.h"
 #include "gateway/routes.h"
+#include "gateway/stored_body.h"
 #include "service/path_parameters.h"
 #include "worker/capacity.h"
 
@@ -120,7 +121,10 @@ class OpendapService final : public Service {
     }
     exchange.set_stall_timeout(gateway_.context.config.client_stall_timeout);
     exchange.set_header("Content-Description", "dods_data");
-    return send_dap_response(response, exchange);
+    return send_stored_body(exchange,
+                            {kBinaryContentType, response.body_bytes,
+                             std::bind_front(send_dap_body, std::cref(response))},
+                            gateway_.context.config.data_directories.front(), disk_budget_);
   }
 
   /// The exchange's reservation covers the view, and a document made from it.

@@ -17,7 +17,8 @@ paths:
       summary: Run a query
       description: >-
         Without `format`, the response is a result stream, which is complete only if it ends with a
-        manifest frame. With `format`, it is a complete file with a Content-Length.
+        manifest frame. With `format`, it is a complete file with a Content-Length, compressed if
+        Accept-Encoding lists zstd or gzip.
       x-role: read
       parameters:
         - {name: format, in: query, schema: {enum: [netcdf, nc, csv, png]}}

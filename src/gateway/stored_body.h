@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/file.h"
+#include "net/content_encoding.h"
+#include "net/http_exchange.h"
+#include "stream/memory_budget.h"
+
+namespace nearcut {
+
+/// The body of a response, which is complete on the gateway's disk.
+struct StoredBody {
+  std::string_view content_type;
+  std::uint64_t size = 0;
+  /// May be called twice.
+  BodyProducer produce_body;
+};
+
+/// Passes the bytes of `file` from `begin` to `end` to `sink`.
+[[nodiscard]] Status send_file_range(const BodySink& sink, const File& file, std::uint64_t begin,
+                                     std::uint64_t end);
+
+/// Sends `body` with a Content-Length. If the client accepts a content encoding, it is first
+/// compressed to a file in `directory`, so that a slow client holds no encoder's memory.
+[[nodiscard]] Status send_stored_body(HttpExchange& exchange, const StoredBody& body,
+                                      const std::filesystem::path& directory,
+                                      MemoryBudget& disk_budget);
+
+}  // namespace nearcut
