@@ -1,14 +1,17 @@
 """Writes a result as a NetCDF-4 file."""
 
 import threading
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 import netCDF4
+import numpy as np
 
 from nearcut.description import ResultDescription, ResultVariable
 from nearcut.frames import ResultBuffer
 from nearcut.output import OutputWriter
+from nearcut.zarr_writer import COMPRESSION_LEVEL, ZarrWriter
 
 # The NetCDF library is not thread-safe.
 LIBRARY_LOCK = threading.Lock()
@@ -24,12 +27,8 @@ class NetcdfWriter(OutputWriter):
             self._file.setncatts(description.attributes)
             for coordinate, values in description.coordinates.items():
                 self._create_variable(coordinate, values.shape)[...] = values
-            is_chunked = description.chunk_shape != description.shape
+            options = self._get_chunk_options(description)
             for variable in description.variables:
-                # With a cache smaller than a chunk, HDF5 writes buffers straight to the file.
-                options = (
-                    {"chunksizes": description.chunk_shape, "chunk_cache": 1} if is_chunked else {}
-                )
                 self._create_variable(variable, description.shape, **options)
 
     def write_buffer(self, buffer: ResultBuffer) -> None:
@@ -39,6 +38,12 @@ class NetcdfWriter(OutputWriter):
     def close(self) -> None:
         with LIBRARY_LOCK:
             self._file.close()
+
+    def _get_chunk_options(self, description: ResultDescription) -> dict[str, Any]:
+        if description.chunk_shape == description.shape:
+            return {}
+        # With a cache smaller than a chunk, HDF5 writes buffers straight to the file.
+        return {"chunksizes": description.chunk_shape, "chunk_cache": 1}
 
     def _create_variable(
         self, variable: ResultVariable, shape: tuple[int, ...], **options: Any
@@ -56,3 +61,28 @@ class NetcdfWriter(OutputWriter):
         created.set_auto_maskandscale(False)
         created.setncatts(variable.attributes)
         return created
+
+
+class CompressedNetcdfWriter(NetcdfWriter):
+    """Collects the chunks in a scratch store next to the file, so each is compressed only once."""
+
+    def __init__(self, description: ResultDescription, path: Path) -> None:
+        self._description = description
+        self._scratch = ZarrWriter(description, path.with_name("chunks"))
+        super().__init__(description, path)
+
+    def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
+        self._scratch.write_buffers(buffers)
+        shape, chunk_shape = self._description.shape, self._description.chunk_shape
+        for variable, path in self._scratch.list_chunk_paths():
+            starts = np.array(path.name.split("."), int) * np.array(chunk_shape, int)
+            stops = np.minimum(starts + chunk_shape, shape)
+            chunk = np.fromfile(path, variable.dtype).reshape(chunk_shape)
+            values = chunk[tuple(map(slice, stops - starts))]
+            with LIBRARY_LOCK:
+                self._file[variable.name][tuple(map(slice, starts, stops)) or ...] = values
+            path.unlink()
+
+    def _get_chunk_options(self, description: ResultDescription) -> dict[str, Any]:
+        options = {"compression": "zlib", "complevel": COMPRESSION_LEVEL, "chunk_cache": 1}
+        return options | {"chunksizes": description.chunk_shape} if description.shape else {}

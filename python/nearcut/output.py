@@ -33,6 +33,10 @@ class OutputWriter(abc.ABC):
     @abc.abstractmethod
     def write_buffer(self, buffer: ResultBuffer) -> None: ...
 
+    def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
+        """Writes the whole result."""
+        write_buffers_in_background(buffers, self.write_buffer)
+
     @abc.abstractmethod
     def close(self) -> None: ...
 
@@ -130,6 +134,6 @@ def write_output(stream: ResultStream, path: PathLike, writer_type: type[OutputW
             contextlib.closing(writer_type(description, staged_path)) as writer,
             contextlib.nullcontext() if writer.is_directory else sync_periodically(staged_path),
         ):
-            write_buffers_in_background(stream, writer.write_buffer)
+            writer.write_buffers(stream)
         check_replaceable(path, writer_type.is_directory)
         commit_output(staged_path, path)

@@ -83,17 +83,23 @@ class Query(FilterMethods):
             result = result.expand_dims("index")
         return result.to_dataframe(dim_order=next(iter(result.values())).dims)
 
-    def to_netcdf(self, path: PathLike, progress: ProgressOption = None) -> JsonObject:
+    def to_netcdf(
+        self, path: PathLike, progress: ProgressOption = None, *, compress: bool = False
+    ) -> JsonObject:
         """Streams the result to a NetCDF-4 file, and returns the query's statistics."""
-        from nearcut.netcdf_writer import NetcdfWriter
+        from nearcut.netcdf_writer import CompressedNetcdfWriter, NetcdfWriter
 
-        return self._write_output(path, NetcdfWriter, progress)
+        return self._write_output(
+            path, CompressedNetcdfWriter if compress else NetcdfWriter, progress
+        )
 
-    def to_zarr(self, path: PathLike, progress: ProgressOption = None) -> JsonObject:
+    def to_zarr(
+        self, path: PathLike, progress: ProgressOption = None, *, compress: bool = False
+    ) -> JsonObject:
         """Streams the result to a Zarr store, and returns the query's statistics."""
-        from nearcut.zarr_writer import ZarrWriter
+        from nearcut.zarr_writer import CompressedZarrWriter, ZarrWriter
 
-        return self._write_output(path, ZarrWriter, progress)
+        return self._write_output(path, CompressedZarrWriter if compress else ZarrWriter, progress)
 
     def __repr__(self) -> str:
         return f"nearcut.Query({json.dumps(self._document)})"

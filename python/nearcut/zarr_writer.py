@@ -1,9 +1,11 @@
-"""Writes a result as an uncompressed Zarr v2 group with consolidated metadata."""
+"""Writes a result as a Zarr v2 group with consolidated metadata."""
 
 import itertools
 import json
 import math
-from collections.abc import Iterator, Sequence
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +17,8 @@ from nearcut.frames import ResultBuffer
 from nearcut.output import OutputWriter
 
 ZARR_FORMAT = 2
+COMPRESSION_LEVEL = 1
+COMPRESSION_THREAD_COUNT = 4
 
 
 class ZarrWriter(OutputWriter):
@@ -22,6 +26,7 @@ class ZarrWriter(OutputWriter):
 
     def __init__(self, description: ResultDescription, path: Path) -> None:
         self._root = path
+        self._variables = description.variables
         self._chunk_shape = description.chunk_shape
         self._metadata = {
             ".zgroup": {"zarr_format": ZARR_FORMAT},
@@ -33,6 +38,7 @@ class ZarrWriter(OutputWriter):
             self._get_chunk_path(coordinate.name, [0] * values.ndim).write_bytes(values.tobytes())
         for variable in description.variables:
             self._add_array(variable, description.shape, description.chunk_shape)
+            self._metadata[f"{variable.name}/.zarray"] |= self._describe_codecs(variable)
         consolidated = {"zarr_consolidated_format": 1, "metadata": self._metadata}
         for key, document in (*self._metadata.items(), (".zmetadata", consolidated)):
             (path / key).write_text(
@@ -47,6 +53,17 @@ class ZarrWriter(OutputWriter):
 
     def close(self) -> None:
         """No file stays open between writes."""
+
+    def list_chunk_paths(self) -> list[tuple[ResultVariable, Path]]:
+        """Returns the written chunks of the data variables."""
+        return [
+            (variable, path)
+            for variable in self._variables
+            for path in sorted((self._root / variable.name).glob("[0-9]*"))
+        ]
+
+    def _describe_codecs(self, variable: ResultVariable) -> JsonObject:
+        return {}
 
     def _get_chunk_path(self, name: str, position: Sequence[int]) -> Path:
         return self._root.joinpath(name, ".".join(map(str, position)) or "0")
@@ -70,6 +87,26 @@ class ZarrWriter(OutputWriter):
             "_ARRAY_DIMENSIONS": variable.dimensions
         }
         (self._root / variable.name).mkdir()
+
+
+class CompressedZarrWriter(ZarrWriter):
+    """Buffers arrive in any order, so chunks are compressed once the result is complete."""
+
+    def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
+        super().write_buffers(buffers)
+        with ThreadPoolExecutor(COMPRESSION_THREAD_COUNT) as executor:
+            list(executor.map(lambda chunk: compress_chunk(*chunk), self.list_chunk_paths()))
+
+    def _describe_codecs(self, variable: ResultVariable) -> JsonObject:
+        return {
+            "compressor": {"id": "zlib", "level": COMPRESSION_LEVEL},
+            "filters": [{"id": "shuffle", "elementsize": variable.dtype.itemsize}],
+        }
+
+
+def compress_chunk(variable: ResultVariable, path: Path) -> None:
+    planes = np.fromfile(path, np.uint8).reshape(-1, variable.dtype.itemsize).T.copy()
+    path.write_bytes(zlib.compress(planes.data, COMPRESSION_LEVEL))
 
 
 def split_at_chunks(

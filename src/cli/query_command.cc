@@ -10,7 +10,8 @@ namespace {
 Status run_query(const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const std::string query_text, build_query_text(arguments));
   return run_download(arguments, arguments.get_text("--output"),
-                      [&](const Connection& connection, const DownloadOptions& options) {
+                      [&](const Connection& connection, DownloadOptions options) {
+                        options.is_output_compressed = arguments.has_value("--compress");
                         return download_query(connection, query_text, options);
                       });
 }
@@ -30,6 +31,9 @@ Command make_query_command() {
                                 .help = "A path that ends in .nc, .zarr, .csv or .png",
                                 .value_name = "OUTPUT",
                                 .is_required = true});
+  command.parameters.push_back({.name = "--compress",
+                                .help = "Compress a NetCDF or Zarr output without loss",
+                                .type = ValueType::flag});
   command.parameters.push_back(make_statistics_parameter());
   return command;
 }

@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 class Download final : private ResultConsumer {
  public:
   /// `is_request_stored` states that `request` was read from the destination.
-  Download(const Destination& destination, const DownloadOptions& options, QueryRequest request,
+  Download(const Destination& destination, const DownloadOptions& options, OutputRequest request,
            bool is_request_stored)
       : destination_(destination),
         options_(options),
@@ -68,9 +68,11 @@ class Download final : private ResultConsumer {
       // The request now has a cursor, which pins the versions that the gateway has accepted.
       NEARCUT_RETURN_IF_ERROR(begin_request());
     }
-    auto writer = open_result_writer(destination_.format, description,
-                                     destination_.partial_output.get_staged_path(), mode_,
-                                     count_usable_processors());
+    const auto open_writer =
+        request_.is_output_compressed ? open_compressing_writer : open_result_writer;
+    auto writer =
+        open_writer(destination_.format, description, destination_.partial_output.get_staged_path(),
+                    mode_, count_usable_processors());
     if (!writer) {
       is_staged_output_missing_ = writer.error().code == ErrorCode::not_found;
       return tl::unexpected<Error>(writer.error());
@@ -150,7 +152,7 @@ class Download final : private ResultConsumer {
 
   const Destination& destination_;
   const DownloadOptions& options_;
-  QueryRequest request_;
+  OutputRequest request_;
   const WriterMode mode_;
   const bool is_resumption_;
   bool is_request_stored_;
@@ -164,7 +166,14 @@ class Download final : private ResultConsumer {
 Result<Json> download_query(const Connection& connection, std::string query_text,
                             const DownloadOptions& options) {
   NEARCUT_ASSIGN_OR_RETURN(const Destination destination, open_destination(options.output_path));
-  return Download(destination, options, {std::move(query_text), generate_job_id()},
+  if (options.is_output_compressed && destination.format != OutputFormat::netcdf &&
+      destination.format != OutputFormat::zarr) {
+    return make_error(ErrorCode::invalid_argument,
+                      "cannot compress the output '{}': it must end in .nc or .zarr",
+                      destination.path.string());
+  }
+  return Download(destination, options,
+                  {{std::move(query_text), generate_job_id()}, options.is_output_compressed},
                   /*is_request_stored=*/false)
       .run_query(connection);
 }
@@ -179,7 +188,7 @@ Result<Json> resume_download(const Connection& connection, const DownloadOptions
     return make_error(ErrorCode::not_found, "nothing to resume: no query was writing '{}'",
                       destination.path.string());
   }
-  NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, destination.partial_output.read_request());
+  NEARCUT_ASSIGN_OR_RETURN(OutputRequest request, destination.partial_output.read_request());
   Download download(destination, options, request, /*is_request_stored=*/true);
   Result<Json> statistics = download.run_query(connection);
   if (statistics || options.is_interrupted()) {

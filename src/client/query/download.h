@@ -22,6 +22,8 @@ struct DownloadProgress {
 struct DownloadOptions {
   /// Its extension selects the format.
   std::filesystem::path output_path;
+  /// For NetCDF and Zarr. A resumption keeps the choice of its query.
+  bool is_output_compressed = false;
   /// Is called for every frame.
   std::function<void(const DownloadProgress&)> report_progress = [](const DownloadProgress&) {};
   std::function<bool()> is_interrupted = [] { return false; };

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <nlohmann/json.hpp>
 
 namespace nearcut {
 namespace {
@@ -18,6 +19,21 @@ constexpr const char* kNewRequestName = "new-request";
 constexpr const char* kStagedName = "staged";
 /// A Zarr store has this name while it is being replaced.
 constexpr const char* kReplacedName = "replaced";
+constexpr const char* kCompressionKey = "is_output_compressed";
+
+std::string format_output_request(const OutputRequest& request) {
+  std::string text = format_query_request(request);
+  return request.is_output_compressed
+             ? text.insert(1, fmt::format(R"("{}":true,)", kCompressionKey))
+             : text;
+}
+
+Result<OutputRequest> parse_output_request(std::string_view text) {
+  NEARCUT_ASSIGN_OR_RETURN(Json document, parse_json(text, "the query"));
+  const bool is_compressed = document.is_object() && document.erase(kCompressionKey) > 0;
+  NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, convert_query_request(document));
+  return OutputRequest{std::move(request), is_compressed};
+}
 
 bool is_present(const std::filesystem::path& path) { return ::access(path.c_str(), F_OK) == 0; }
 
@@ -72,9 +88,9 @@ std::filesystem::path PartialOutput::get_staged_path() const { return directory_
 
 bool PartialOutput::has_request() const { return is_present(directory_ / kRequestName); }
 
-Result<QueryRequest> PartialOutput::read_request() const {
+Result<OutputRequest> PartialOutput::read_request() const {
   const std::filesystem::path path = directory_ / kRequestName;
-  Result<QueryRequest> request = read_file(path).and_then(parse_query_request);
+  Result<OutputRequest> request = read_file(path).and_then(parse_output_request);
   if (!request) {
     return make_error(request.error().code, "cannot resume from '{}', so run the query again: {}",
                       path.string(), request.error().message);
@@ -82,7 +98,7 @@ Result<QueryRequest> PartialOutput::read_request() const {
   return request;
 }
 
-Status PartialOutput::begin_request(const QueryRequest& request) const {
+Status PartialOutput::begin_request(const OutputRequest& request) const {
   if (has_request() || request.cursor) {
     // At any crash, there is a request, and no cursor outlives its data.
     NEARCUT_RETURN_IF_ERROR(write_checkpoint(request));
@@ -92,12 +108,12 @@ Status PartialOutput::begin_request(const QueryRequest& request) const {
   NEARCUT_RETURN_IF_ERROR(clear_directory());
   NEARCUT_ASSIGN_OR_RETURN(const File file,
                            File::open(directory_ / kNewRequestName, O_WRONLY | O_CREAT | O_EXCL));
-  NEARCUT_RETURN_IF_ERROR(file.write_at(0, as_byte_span(format_query_request(request))));
+  NEARCUT_RETURN_IF_ERROR(file.write_at(0, as_byte_span(format_output_request(request))));
   return rename_path(directory_ / kNewRequestName, directory_ / kRequestName);
 }
 
-Status PartialOutput::write_checkpoint(const QueryRequest& request) const {
-  return write_file_atomically(directory_ / kRequestName, format_query_request(request));
+Status PartialOutput::write_checkpoint(const OutputRequest& request) const {
+  return write_file_atomically(directory_ / kRequestName, format_output_request(request));
 }
 
 Status PartialOutput::discard_request() const {

@@ -8,6 +8,11 @@
 
 namespace nearcut {
 
+/// All that a resumption needs.
+struct OutputRequest : QueryRequest {
+  bool is_output_compressed = false;
+};
+
 /// The directory "OUTPUT.nearcut-partial", which holds an incomplete output and the request that
 /// continues it. The object holds a lock on it. Its destructor removes the directory unless that
 /// holds a request.
@@ -23,14 +28,14 @@ class PartialOutput {
   [[nodiscard]] std::filesystem::path get_staged_path() const;
 
   [[nodiscard]] bool has_request() const;
-  [[nodiscard]] Result<QueryRequest> read_request() const;
+  [[nodiscard]] Result<OutputRequest> read_request() const;
 
   /// Discards the contents of the directory and stores `request`, whose cursor has no buffers.
   /// With a cursor, the request is durable, so a resumption reads the versions that it pins.
-  [[nodiscard]] Status begin_request(const QueryRequest& request) const;
+  [[nodiscard]] Status begin_request(const OutputRequest& request) const;
 
   /// Stores `request` durably. Requires the buffers in its cursor to be durable.
-  [[nodiscard]] Status write_checkpoint(const QueryRequest& request) const;
+  [[nodiscard]] Status write_checkpoint(const OutputRequest& request) const;
 
   [[nodiscard]] Status discard_request() const;
 

@@ -55,6 +55,8 @@ class Hdf5Scope {
     return identifier;
   }
 
+  [[nodiscard]] Status get_status() const { return status_; }
+
   [[nodiscard]] Status close() {
     for (const hid_t identifier : std::views::reverse(identifiers_)) {
       check_result(H5Idec_ref(identifier));
@@ -102,6 +104,9 @@ class SkeletonBuilder {
     file_ = scope_.adopt_identifier(
         H5Fcreate(path.c_str(), H5F_ACC_EXCL, properties, create_access_properties(scope_)));
     write_attributes(file_, description.attributes, DataType::float64);
+    for (const ResultCoordinate& coordinate : description.coordinates) {
+      add_coordinate(coordinate);
+    }
   }
 
   /// A dimension's coordinate must precede the other variables of that dimension.
@@ -116,8 +121,7 @@ class SkeletonBuilder {
                                  coordinate.values.data()));
   }
 
-  /// Returns the offset of the variable's values.
-  std::uint64_t add_data_variable(const ResultVariable& variable) {
+  hid_t add_data_variable(const ResultVariable& variable, bool is_compressed) {
     std::vector<hsize_t> shape;
     std::vector<hsize_t> chunk_shape;
     for (const ResultAxis& axis : description_.axes) {
@@ -127,9 +131,14 @@ class SkeletonBuilder {
       }
     }
     const hid_t properties = create_ordered_properties(H5P_DATASET_CREATE);
-    scope_.check_result(H5Pset_alloc_time(properties, H5D_ALLOC_TIME_EARLY));
+    if (is_compressed) {
+      scope_.check_result(H5Pset_shuffle(properties));
+      scope_.check_result(H5Pset_deflate(properties, kOutputCompressionLevel));
+    } else {
+      scope_.check_result(H5Pset_alloc_time(properties, H5D_ALLOC_TIME_EARLY));
+    }
     scope_.check_result(H5Pset_fill_time(properties, H5D_FILL_TIME_NEVER));
-    if (chunk_shape != shape) {
+    if (chunk_shape != shape || is_compressed) {
       // In the 1.10 format, unfiltered chunks that are allocated early form one array, which the
       // specification calls the implicit index.
       scope_.check_result(H5Fset_libver_bounds(file_, H5F_LIBVER_V110, H5F_LIBVER_V110));
@@ -138,7 +147,7 @@ class SkeletonBuilder {
     }
     const hid_t dataset = create_variable(variable, shape, properties);
     write_fill_value(dataset, variable);
-    return get_values_offset(scope_, dataset);
+    return dataset;
   }
 
  private:
@@ -235,12 +244,10 @@ Result<std::vector<std::uint64_t>> create_netcdf_skeleton(const ResultDescriptio
                                                           const std::filesystem::path& path) {
   Hdf5Scope scope("create", path);
   SkeletonBuilder builder(scope, description, path);
-  for (const ResultCoordinate& coordinate : description.coordinates) {
-    builder.add_coordinate(coordinate);
-  }
   std::vector<std::uint64_t> offsets;
   for (const ResultVariable& variable : description.variables) {
-    offsets.push_back(builder.add_data_variable(variable));
+    offsets.push_back(
+        get_values_offset(scope, builder.add_data_variable(variable, /*is_compressed=*/false)));
   }
   NEARCUT_RETURN_IF_ERROR(scope.close());
   return offsets;
@@ -258,6 +265,30 @@ Result<std::vector<std::uint64_t>> read_netcdf_offsets(const ResultDescription& 
   }
   NEARCUT_RETURN_IF_ERROR(scope.close());
   return offsets;
+}
+
+Status write_compressed_netcdf(const ResultDescription& description,
+                               const std::filesystem::path& path,
+                               const CompressedChunkSource& produce_chunks) {
+  Hdf5Scope scope("write", path);
+  SkeletonBuilder builder(scope, description, path);
+  std::vector<hid_t> datasets;
+  for (const ResultVariable& variable : description.variables) {
+    datasets.push_back(builder.add_data_variable(variable, /*is_compressed=*/true));
+  }
+  const Status status = produce_chunks([&](const CompressedChunk& chunk) {
+    std::vector<hsize_t> origin;
+    for (std::size_t index = 0; index < kResultAxisCount; ++index) {
+      if (const ResultAxis& axis = description.axes[index]; axis.is_dimension) {
+        origin.push_back(chunk.position[index] * axis.chunk_size);
+      }
+    }
+    scope.check_result(H5Dwrite_chunk(datasets[chunk.variable_index], H5P_DEFAULT, /*filters=*/0,
+                                      origin.data(), chunk.bytes.size(), chunk.bytes.data()));
+    return scope.get_status();
+  });
+  const Status close_status = scope.close();
+  return status ? close_status : status;
 }
 
 }  // namespace nearcut

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "formats/output/compressed_chunks.h"
 #include "formats/result/description.h"
 
 namespace nearcut {
@@ -17,5 +18,10 @@ namespace nearcut {
 /// Returns the offsets that create_netcdf_skeleton() returned for `path`.
 [[nodiscard]] Result<std::vector<std::uint64_t>> read_netcdf_offsets(
     const ResultDescription& description, const std::filesystem::path& path);
+
+/// Creates the whole file, with compressed data variables.
+[[nodiscard]] Status write_compressed_netcdf(const ResultDescription& description,
+                                             const std::filesystem::path& path,
+                                             const CompressedChunkSource& produce_chunks);
 
 }  // namespace nearcut

@@ -68,6 +68,24 @@ std::int64_t OutputChunks::get_chunk_index(const ResultIndices& position) const 
   return index;
 }
 
+ResultIndices OutputChunks::get_chunk_position(std::int64_t chunk_index) const {
+  ResultIndices position{};
+  for (std::size_t axis = kResultAxisCount; axis-- > 0;) {
+    const std::int64_t count = divide_rounding_up(array_shape[axis], chunk_shape[axis]);
+    position[axis] = chunk_index % count;
+    chunk_index /= count;
+  }
+  return position;
+}
+
+std::int64_t OutputChunks::get_chunk_count() const {
+  std::int64_t count = 1;
+  for (std::size_t axis = 0; axis < kResultAxisCount; ++axis) {
+    count *= divide_rounding_up(array_shape[axis], chunk_shape[axis]);
+  }
+  return count;
+}
+
 std::pair<ResultIndices, std::uint64_t> OutputChunks::locate_first_cell(
     const Region& region) const {
   ResultIndices position = {region.time.begin, region.level_index, region.lat.begin,

@@ -22,6 +22,9 @@ struct OutputChunks {
   [[nodiscard]] std::uint64_t get_chunk_bytes() const;
   /// Returns the row-major index of the chunk at `position`.
   [[nodiscard]] std::int64_t get_chunk_index(const ResultIndices& position) const;
+  /// The inverse of get_chunk_index().
+  [[nodiscard]] ResultIndices get_chunk_position(std::int64_t chunk_index) const;
+  [[nodiscard]] std::int64_t get_chunk_count() const;
   /// Returns the position of the chunk that holds the first cell of `region`, and the cell's offset
   /// in it.
   [[nodiscard]] std::pair<ResultIndices, std::uint64_t> locate_first_cell(

@@ -1,7 +1,10 @@
 #include "formats/output/result_writer.h"
 
+#include <fcntl.h>
+
 #include "base/text.h"
 #include "formats/output/csv_file.h"
+#include "formats/output/netcdf_skeleton.h"
 #include "formats/output/netcdf_writer.h"
 #include "formats/output/spooled_writer.h"
 #include "formats/output/zarr_writer.h"
@@ -32,6 +35,15 @@ Status check_variable_names(const ResultDescription& description) {
   return {};
 }
 
+SpoolConverter make_file_converter(
+    std::function<Status(const ResultSpool&, const File&)> write_file) {
+  return [write_file = std::move(write_file)](const ResultSpool& spool,
+                                              const std::filesystem::path& path) -> Status {
+    NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_EXCL));
+    return write_file(spool, file);
+  };
+}
+
 }  // namespace
 
 Result<OutputFormat> get_output_format(const std::filesystem::path& path) {
@@ -50,17 +62,38 @@ Result<std::unique_ptr<ResultWriter>> open_result_writer(OutputFormat format,
                                                          std::int64_t max_thread_count) {
   if (format == OutputFormat::csv) {
     return open_spooled_writer(description, path, mode,
-                               [=](const ResultSpool& spool, const File& file) {
+                               make_file_converter([=](const ResultSpool& spool, const File& file) {
                                  return write_csv_file(spool, file, max_thread_count);
-                               });
+                               }));
   }
   if (format == OutputFormat::png) {
     NEARCUT_RETURN_IF_ERROR(check_plot_shape(description));
-    return open_spooled_writer(description, path, mode, write_plot_file);
+    return open_spooled_writer(description, path, mode, make_file_converter(write_plot_file));
   }
   NEARCUT_RETURN_IF_ERROR(check_variable_names(description));
   return format == OutputFormat::netcdf ? open_netcdf_writer(description, path, mode)
                                         : open_zarr_writer(description, path, mode);
+}
+
+Result<std::unique_ptr<ResultWriter>> open_compressing_writer(OutputFormat format,
+                                                              const ResultDescription& description,
+                                                              const std::filesystem::path& path,
+                                                              WriterMode mode,
+                                                              std::int64_t max_thread_count) {
+  // HDF5 cannot compress a scalar.
+  if (description.get_cell_count() == 1) {
+    return open_result_writer(format, description, path, mode);
+  }
+  NEARCUT_RETURN_IF_ERROR(check_variable_names(description));
+  const auto write_output =
+      format == OutputFormat::netcdf ? write_compressed_netcdf : write_compressed_zarr;
+  const auto convert_spool = [=](const ResultSpool& spool,
+                                 const std::filesystem::path& output_path) {
+    return write_output(
+        spool.get_description(), output_path,
+        std::bind_front(compress_spooled_chunks, std::cref(spool), max_thread_count));
+  };
+  return open_spooled_writer(description, path, mode, convert_spool);
 }
 
 }  // namespace nearcut

@@ -52,4 +52,9 @@ enum class WriterMode : std::uint8_t {
     OutputFormat format, const ResultDescription& description, const std::filesystem::path& path,
     WriterMode mode, std::int64_t max_thread_count = 1);
 
+/// The same for a compressed output. Requires `format` to be NetCDF or Zarr.
+[[nodiscard]] Result<std::unique_ptr<ResultWriter>> open_compressing_writer(
+    OutputFormat format, const ResultDescription& description, const std::filesystem::path& path,
+    WriterMode mode, std::int64_t max_thread_count);
+
 }  // namespace nearcut

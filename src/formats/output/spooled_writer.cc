@@ -22,8 +22,11 @@ class SpooledWriter final : public ResultWriter {
   }
 
   Status finish() override {
-    NEARCUT_ASSIGN_OR_RETURN(output_file_, File::open(path_, O_WRONLY | O_CREAT | O_TRUNC));
-    return convert_spool_(spool_, *output_file_);
+    std::error_code ignored_error;
+    std::filesystem::remove_all(path_, ignored_error);  // An interrupted conversion has left it.
+    NEARCUT_RETURN_IF_ERROR(convert_spool_(spool_, path_));
+    NEARCUT_ASSIGN_OR_RETURN(output_file_, File::open(path_, O_RDONLY));
+    return {};
   }
 
   Status sync() override { return output_file_ ? output_file_->sync() : spool_.sync(); }
@@ -99,6 +102,14 @@ Status ResultSpool::write_buffer(const ResultBufferView& buffer) const {
         return file_.write_extents(
             offset + chunks.get_chunk_index(position) * chunks.get_chunk_bytes(), extents);
       });
+}
+
+Result<Block> ResultSpool::read_chunk(std::size_t variable_index, std::int64_t chunk_index) const {
+  Block chunk(get_output_chunks(description_, variable_index).get_chunk_bytes());
+  NEARCUT_RETURN_IF_ERROR(input_file_.read_at(
+      get_variable_offset(description_, variable_index) + chunk_index * chunk.size(),
+      chunk.get_bytes()));
+  return chunk;
 }
 
 Result<std::vector<double>> ResultSpool::read_values(std::size_t variable_index,

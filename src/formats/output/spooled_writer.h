@@ -6,6 +6,7 @@
 
 #include "formats/output/array_file.h"
 #include "formats/output/result_writer.h"
+#include "stream/block_pool.h"
 
 namespace nearcut {
 
@@ -23,6 +24,10 @@ class ResultSpool {
   [[nodiscard]] Result<std::vector<double>> read_values(std::size_t variable_index,
                                                         IndexRange cells) const;
 
+  /// Cells outside the array hold 0.
+  [[nodiscard]] Result<Block> read_chunk(std::size_t variable_index,
+                                         std::int64_t chunk_index) const;
+
   [[nodiscard]] const ResultDescription& get_description() const { return description_; }
 
  private:
@@ -37,11 +42,12 @@ class ResultSpool {
   File input_file_;
 };
 
-/// Writes a complete result to an empty file.
-using SpoolConverter = std::function<Status(const ResultSpool& spool, const File& file)>;
+/// Writes a complete result to `path`, which does not exist. Syncs the contents of a directory.
+using SpoolConverter =
+    std::function<Status(const ResultSpool& spool, const std::filesystem::path& path)>;
 
-/// Opens a writer of a sequential format: it collects buffers in a spool, and converts that at the
-/// end.
+/// Opens a writer of a sequential or compressed format: it collects buffers in a spool, and
+/// converts that at the end.
 [[nodiscard]] Result<std::unique_ptr<ResultWriter>> open_spooled_writer(
     const ResultDescription& description, const std::filesystem::path& path, WriterMode mode,
     SpoolConverter convert_spool);

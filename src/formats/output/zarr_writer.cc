@@ -37,7 +37,7 @@ class ZarrWriter final : public ResultWriter {
   ZarrWriter(ResultDescription description, std::filesystem::path root)
       : description_(std::move(description)), root_(std::move(root)) {}
 
-  Status create_store() {
+  Status create_store(bool is_compressed) {
     Json metadata = {{".zgroup", {{"zarr_format", kZarrFormat}}},
                      {".zattrs", convert_attributes_to_json(description_.attributes)}};
     NEARCUT_RETURN_IF_ERROR(create_directory(""));
@@ -46,12 +46,25 @@ class ZarrWriter final : public ResultWriter {
     }
     for (std::size_t index = 0; index < description_.variables.size(); ++index) {
       NEARCUT_RETURN_IF_ERROR(add_data_variable(index, metadata));
+      if (is_compressed) {
+        const ResultVariable& variable = description_.variables[index];
+        Json& array = metadata[variable.name + "/.zarray"];
+        array["compressor"] = {{"id", "zlib"}, {"level", kOutputCompressionLevel}};
+        array["filters"][0] = {{"id", "shuffle"},
+                               {"elementsize", get_element_bytes(variable.type)}};
+      }
     }
     for (const auto& [key, document] : metadata.items()) {
       NEARCUT_RETURN_IF_ERROR(write_key(key, as_byte_span(format_json(document, 2))));
     }
     const Json consolidated = {{"zarr_consolidated_format", 1}, {"metadata", std::move(metadata)}};
     return write_key(kConsolidatedMetadataKey, as_byte_span(format_json(consolidated, 2)));
+  }
+
+  Status write_chunk(const CompressedChunk& chunk) {
+    return write_key(get_chunk_key(description_.variables[chunk.variable_index],
+                                   select_dimensions(chunk.position)),
+                     chunk.bytes.get_bytes());
   }
 
   Status write_buffer(const ResultBufferView& buffer) override {
@@ -175,11 +188,20 @@ Result<std::unique_ptr<ResultWriter>> open_zarr_writer(const ResultDescription& 
                                                        WriterMode mode) {
   auto writer = std::make_unique<ZarrWriter>(description, path);
   if (mode == WriterMode::create) {
-    NEARCUT_RETURN_IF_ERROR(writer->create_store());
+    NEARCUT_RETURN_IF_ERROR(writer->create_store(/*is_compressed=*/false));
   } else {
     NEARCUT_RETURN_IF_ERROR(File::open(path / kConsolidatedMetadataKey, O_RDONLY));
   }
   return writer;
+}
+
+Status write_compressed_zarr(const ResultDescription& description,
+                             const std::filesystem::path& path,
+                             const CompressedChunkSource& produce_chunks) {
+  ZarrWriter writer(description, path);
+  NEARCUT_RETURN_IF_ERROR(writer.create_store(/*is_compressed=*/true));
+  NEARCUT_RETURN_IF_ERROR(produce_chunks(std::bind_front(&ZarrWriter::write_chunk, &writer)));
+  return writer.sync();
 }
 
 }  // namespace nearcut

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "formats/output/compressed_chunks.h"
 #include "formats/output/result_writer.h"
 
 namespace nearcut {
@@ -7,5 +8,10 @@ namespace nearcut {
 /// Opens a writer of an uncompressed Zarr v2 group with consolidated metadata.
 [[nodiscard]] Result<std::unique_ptr<ResultWriter>> open_zarr_writer(
     const ResultDescription& description, const std::filesystem::path& path, WriterMode mode);
+
+/// Creates the same group with compressed data variables, and syncs it.
+[[nodiscard]] Status write_compressed_zarr(const ResultDescription& description,
+                                           const std::filesystem::path& path,
+                                           const CompressedChunkSource& produce_chunks);
 
 }  // namespace nearcut
