@@ -7,9 +7,9 @@ and the statistics.
 import json
 import sys
 import time
-import zlib
 from pathlib import Path
 
+import google_crc32c
 import numpy as np
 
 import nearcut
@@ -35,7 +35,7 @@ def main() -> None:
     peak_kibibytes = int(Path("/proc/self/status").read_text().split("VmHWM:")[1].split()[0])
     measurements = {
         "elapsed_seconds": time.perf_counter() - start_time,
-        "digest": zlib.crc32(checksums.data),
+        "digest": google_crc32c.value(checksums.tobytes()),
         "peak_mebibytes": peak_kibibytes / 1024,
     }
     print(json.dumps((stream.statistics or {}) | measurements))

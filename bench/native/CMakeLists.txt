@@ -5,5 +5,8 @@ target_link_libraries(filter_kernels_benchmark PRIVATE nearcut_plan nearcut_stor
 add_executable(storage_benchmark EXCLUDE_FROM_ALL storage.cc)
 target_link_libraries(storage_benchmark PRIVATE nearcut_storage)
 
+add_executable(stream_benchmark EXCLUDE_FROM_ALL stream.cc)
+target_link_libraries(stream_benchmark PRIVATE nearcut_client)
+
 add_executable(catalog_benchmark EXCLUDE_FROM_ALL catalog.cc)
 target_link_libraries(catalog_benchmark PRIVATE nearcut_node)

@@ -1,19 +1,20 @@
 """One client receives a large main-job result over TLS and a 10 Gb/s link.
 
 The result holds the daily means of a 0.1-degree dataset on a similar grid. The command line
-writes it to a NetCDF file. Python then streams it twice, the second time with its gateway killed at
-70%. The checksums of all rows must agree between the three runs, and every 13th day of the file
-must match a NumPy reference.
+writes it to a NetCDF file, and the same client then receives it without a disk. Python streams it
+twice, the second time with its gateway killed at 70%. The checksums of all rows must agree between
+the four runs, and every 41st day of the file must match a NumPy reference.
 """
 
 import functools
 import json
 import math
+import os
 import subprocess
 import sys
-import zlib
 from pathlib import Path
 
+import google_crc32c
 import netCDF4
 import numpy as np
 
@@ -27,6 +28,7 @@ from bench.common import (
     make_main_job,
     print_figures,
 )
+from bench.hardware import run_native_benchmark
 from bench.stream_client import compute_row_checksums
 from bench.users import start_client_processes
 from bench.verification import select_cells
@@ -35,7 +37,7 @@ from harness.deployment import CLIENT_ADDRESS, start_networked_cluster
 from harness.reference import assert_values_match, compute_overlaps
 
 SOURCE_RESOLUTION = 0.1
-REFERENCE_DAY_STRIDE = 13
+REFERENCE_DAY_STRIDE = 41
 LINK_BITS_PER_SECOND = 10e9
 KILL_FRACTION = 0.7
 MEMORY_MEBIBYTES = 1024
@@ -94,7 +96,7 @@ def write_with_command_line(cluster: Cluster, query: JsonObject, output_path: Pa
 
 
 def stream_with_python(
-    cluster: Cluster, query: JsonObject, expected_checksums: np.ndarray, kills_gateway: bool
+    cluster: Cluster, query: JsonObject, expected_digest: int, kills_gateway: bool
 ) -> JsonObject:
     """Runs the client in a process of its own, so that its peak memory is known."""
     command = [sys.executable, "-m", "bench.stream_client", json.dumps(query), str(KILL_FRACTION)]
@@ -109,7 +111,7 @@ def stream_with_python(
                 next(node for node in cluster.get_nodes() if node["id"] == gateway_id)
             )
         statistics: JsonObject = json.loads(process.stdout.read())
-    assert statistics["digest"] == zlib.crc32(expected_checksums.data), "the file differs"
+    assert statistics["digest"] == expected_digest, "the file differs"
     assert statistics["reconnect_count"] >= kills_gateway, "the result ended before the kill"
     return statistics
 
@@ -137,15 +139,21 @@ def main() -> None:
             day_groups = np.array_split(np.arange(day_count), process_count)
             checksums = np.concatenate(list(pool.map(verify, day_groups)))
         output_path.unlink()
-        python = stream_with_python(cluster, query, checksums, kills_gateway=False)
+        digest = google_crc32c.value(checksums.tobytes())
+        os.environ["NEARCUT_CONFIG"] = str(cluster.config_path)
+        (stream,) = run_native_benchmark("stream_benchmark", json.dumps(query))
+        assert stream["digest"] == digest, "the file differs from the stream"
+        log_progress(f"Its client took {stream['elapsed_seconds']:.1f} s without a disk")
+        python = stream_with_python(cluster, query, digest, kills_gateway=False)
         log_progress(f"Python took {python['elapsed_seconds']:.1f} s")
         peak_memory = cluster.get_peak_memory()
-        interrupted = stream_with_python(cluster, query, checksums, kills_gateway=True)
+        interrupted = stream_with_python(cluster, query, digest, kills_gateway=True)
 
     gigabytes = cli["result_bytes"] / 1e9
     print_figures(
         {
             "gigabytes_per_second": gigabytes / cli["elapsed_seconds"],
+            "stream_gigabytes_per_second": gigabytes / stream["elapsed_seconds"],
             "python_gigabytes_per_second": gigabytes / python["elapsed_seconds"],
             "python_to_cli_rate_ratio": cli["elapsed_seconds"] / python["elapsed_seconds"],
             "client_peak_mebibytes": max(

@@ -17,6 +17,10 @@ ZSTD_CODEC = 0
 GRADIENT_PREDICTOR = 1
 ROW_GROUP_SIZE = 8
 
+# Freeing one large array raises glibc's dynamic trim threshold (mallopt(3)). Otherwise the heap
+# shrinks after each buffer, and page faults take a third of the time.
+np.empty(16 * 2**20, np.uint8)
+
 
 class Header(NamedTuple):
     marker: int

@@ -29,8 +29,10 @@ FrameShape get_frame_shape(const Schema& schema, const StreamVariable& variable,
   const auto row_count =
       static_cast<std::int64_t>((frame_bytes - sizeof(ResultBufferHeader)) /
                                 (region.lon.size() * get_element_bytes(variable.output_type)));
+  // Bands of equal height avoid a short last frame, which costs nearly as much as a full one.
+  const std::int64_t band_count = divide_rounding_up(region.lat.size(), row_count);
   return {std::clamp<std::int64_t>(row_count / region.lat.size(), 1, region.time.size()),
-          std::min(row_count, region.lat.size())};
+          divide_rounding_up(region.lat.size(), band_count)};
 }
 
 std::size_t get_frame_bytes(const StreamVariable& variable, std::int64_t cell_count) {

@@ -15,6 +15,7 @@
 #include "base/file.h"
 #include "formats/netcdf_library.h"
 #include "formats/output/attribute_type.h"
+#include "formats/result/direct_write.h"
 
 namespace nearcut {
 namespace {
@@ -75,6 +76,8 @@ class Hdf5Scope {
 hid_t create_access_properties(Hdf5Scope& scope) {
   const hid_t properties = scope.adopt_identifier(H5Pcreate(H5P_FILE_ACCESS));
   scope.check_result(H5Pset_libver_bounds(properties, H5F_LIBVER_V18, H5F_LIBVER_V110));
+  // Values that are aligned in memory can then be written directly, without a copy.
+  scope.check_result(H5Pset_alignment(properties, kMinDirectWriteBytes, kDirectWriteAlignment));
   scope.check_result(H5Pset_file_locking(properties, false, true));
   return properties;
 }
