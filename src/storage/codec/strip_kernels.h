@@ -135,13 +135,33 @@ struct PortableKernels {
     }
   }
 
+  /// Appends a byte of each of `plane_count` planes to a group's `high_bits`, and undoes the zigzag
+  /// encoding.
+  template <typename R>
+  static void append_bytes(const std::uint16_t* high_bits, const std::uint8_t* planes,
+                           std::size_t plane_count, R* residuals) {
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      R code = high_bits[index];
+      for (std::size_t plane = 0; plane < plane_count; ++plane) {
+        code = code << 8 | planes[plane * kGroupSize + index];
+      }
+      residuals[index] = code >> 1 ^ -(code & 1);
+    }
+  }
+
   /// Writes rows of exactly kStripWidth elements, `row_stride` elements apart.
   template <typename T>
   static void write_rows(const DifferenceRows<T> rows, T* destination, std::size_t row_stride) {
     const Residual<T>* residuals = rows.residuals;
     for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
-      for (Word bits = rows.presence[row]; bits != 0; bits &= bits - 1) {
-        rows.predictions[std::countr_zero(bits)] += *residuals++;
+      if (rows.presence[row] == ~Word{0}) {
+        for (std::size_t x = 0; x < kStripWidth; ++x) {
+          rows.predictions[x] += *residuals++;
+        }
+      } else {
+        for (Word bits = rows.presence[row]; bits != 0; bits &= bits - 1) {
+          rows.predictions[std::countr_zero(bits)] += *residuals++;
+        }
       }
       std::copy_n(rows.predictions, kStripWidth, destination);
       for (Word bits = ~rows.validity[row]; bits != 0; bits &= bits - 1) {

@@ -192,6 +192,41 @@ struct Avx2Kernels : PortableKernels {
     }
   }
 
+  /// Loads one vector of R from narrower numbers.
+  template <typename R, typename Narrow>
+  [[NEARCUT_AVX2]] static __m256i load_widened(const Narrow* numbers) {
+    const __m128i narrow = load_128(numbers);
+    if constexpr (sizeof(R) == 2) {
+      return sizeof(Narrow) == 1 ? _mm256_cvtepu8_epi16(narrow) : load_256(numbers);
+    } else if constexpr (sizeof(R) == 4) {
+      return sizeof(Narrow) == 1 ? _mm256_cvtepu8_epi32(narrow) : _mm256_cvtepu16_epi32(narrow);
+    } else {
+      return sizeof(Narrow) == 1 ? _mm256_cvtepu8_epi64(narrow) : _mm256_cvtepu16_epi64(narrow);
+    }
+  }
+
+  template <typename R>
+  [[NEARCUT_AVX2]] static void append_bytes(const std::uint16_t* high_bits,
+                                            const std::uint8_t* planes, std::size_t plane_count,
+                                            R* residuals) {
+    using Vector [[gnu::vector_size(32)]] = R;
+    constexpr std::size_t kLaneCount = 32 / sizeof(R);
+    Vector codes[sizeof(R)];
+    for (std::size_t index = 0; index < sizeof(R); ++index) {
+      codes[index] = reinterpret_cast<Vector>(load_widened<R>(high_bits + index * kLaneCount));
+    }
+    for (; plane_count > 0; --plane_count, planes += kGroupSize) {
+      for (std::size_t index = 0; index < sizeof(R); ++index) {
+        codes[index] = codes[index] << 8 |
+                       reinterpret_cast<Vector>(load_widened<R>(planes + index * kLaneCount));
+      }
+    }
+    for (std::size_t index = 0; index < sizeof(R); ++index) {
+      store_256(reinterpret_cast<__m256i>(codes[index] >> 1 ^ -(codes[index] & 1)),
+                residuals + index * kLaneCount);
+    }
+  }
+
   /// Returns the shuffle that expands 16 lanes under two bytes of `masks`. Its bytes are negative
   /// in the lanes of clear bits.
   [[NEARCUT_AVX2]] static __m256i load_expansion(const std::uint8_t* masks) {
@@ -464,6 +499,40 @@ struct Avx512Kernels : Avx2Kernels {
     }
     _mm512_storeu_si512(rows.predictions, values[0]);
     _mm512_storeu_si512(rows.predictions + 16, values[1]);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint64_t> rows,
+                                                  std::uint64_t* destination,
+                                                  std::size_t row_stride) {
+    const std::uint64_t* residuals = rows.residuals;
+    const __m512i fill = _mm512_set1_epi64(static_cast<std::int64_t>(rows.fill));
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      for (std::size_t x = 0; x < kStripWidth; x += 8) {
+        const __mmask8 presence = rows.presence[row] >> x;
+        const __m512i values =
+            _mm512_add_epi64(load_512(rows.predictions + x),
+                             _mm512_maskz_expand_epi64(presence, load_512(residuals)));
+        residuals += _mm_popcnt_u64(presence);
+        _mm512_storeu_si512(rows.predictions + x, values);
+        _mm512_storeu_si512(destination + x,
+                            _mm512_mask_mov_epi64(fill, rows.validity[row] >> x, values));
+      }
+    }
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_levels(const LevelRows rows, std::uint8_t* destination,
+                                                    std::size_t row_stride) {
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      const auto planes = rows.get_binary_planes(row);
+      __m256i levels = _mm256_set1_epi8(static_cast<char>(rows.minimum));
+      for (int plane = 0; plane < kMaxPlaneCount; ++plane) {
+        levels = _mm256_mask_add_epi8(levels, planes[plane], levels,
+                                      _mm256_set1_epi8(static_cast<char>(1 << plane)));
+      }
+      store_256(_mm256_mask_mov_epi8(_mm256_set1_epi8(static_cast<char>(rows.fill)),
+                                     rows.validity[row], levels),
+                destination);
+    }
   }
 };
 

@@ -142,24 +142,10 @@ class ResidualReader {
         return Kernels::template join_group<true>(stop_indices, remainders, parameter, residuals);
       }
     }
-    alignas(64) std::uint16_t high_bits[kGroupSize];
+    alignas(64) std::uint16_t high_bits[kGroupSize + kKernelPaddingBytes / 2];
     Kernels::template join_group<false>(stop_indices, remainders, parameter % 8, high_bits);
-    alignas(64) R codes[kGroupSize];
-#pragma omp simd
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
-      codes[index] = high_bits[index];
-    }
-    remainders += parameter % 8 * kBytesPerBit;
-    for (; parameter >= 8; parameter -= 8, remainders += kGroupSize) {
-#pragma omp simd
-      for (std::size_t index = 0; index < kGroupSize; ++index) {
-        codes[index] = codes[index] << 8 | remainders[index];
-      }
-    }
-#pragma omp simd
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
-      residuals[index] = codes[index] >> 1 ^ -(codes[index] & 1);
-    }
+    Kernels::append_bytes(high_bits, remainders + parameter % 8 * kBytesPerBit, parameter / 8,
+                          residuals);
   }
 
   [[nodiscard]] const std::uint8_t* find_remainders(std::size_t group) const {
