@@ -140,15 +140,23 @@ class StorageBenchmark {
   Status scan_segment(std::int64_t segment_id) {
     const Region region =
         get_segment_region(*dataset_, get_segment_position(*dataset_, segment_id));
-    const auto reader = create_segment_reader({dataset_, {0, 1}, {{1, 4, 127}}},
+    const ValueConstraint constraint{1, 4, 127};
+    const auto reader = create_segment_reader({dataset_, {0, 1}, {constraint}},
                                               std::make_shared<LocalReplicas>(store_));
-    const Block sst(get_max_buffer_cells(region) * sizeof(std::int16_t));
-    const Block quality_level(get_max_buffer_cells(region));
+    const std::int64_t row_count = dataset_->layout.chunk_shape.lat;
+    const std::int64_t cell_count = row_count * get_row_stride(region.lon.size());
+    const Block sst(cell_count * sizeof(std::int16_t));
+    const Block quality_level(cell_count);
     const std::array destinations = {sst.data(), quality_level.data()};
+    std::ignore = reader->enable_selection(constraint);
     NEARCUT_RETURN_IF_ERROR(reader->open_region(region));
-    return for_each_buffer(region, [&](std::int64_t time_index, IndexRange lat) {
-      return reader->read_rows(time_index, lat, destinations);
-    });
+    for (std::int64_t time_index = region.time.begin; time_index < region.time.end; ++time_index) {
+      for (std::int64_t row = region.lat.begin; row < region.lat.end; row += row_count) {
+        NEARCUT_RETURN_IF_ERROR(reader->read_rows(
+            time_index, intersect_ranges({row, row + row_count}, region.lat), destinations));
+      }
+    }
+    return {};
   }
 
   /// Times the read, the checksum, and the decompression into rows of every chunk that is not
