@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import site
 from urllib.parse import urlsplit
 
@@ -13,7 +14,7 @@ from manual_support import BLOCKS, Shell, open_client_shell
 from PIL import Image
 
 import nearcut
-from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, Cluster, start_cluster
+from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, Cluster, start_cluster, wait_until
 from harness.python_package import install_python_client
 from harness.reference import assert_matches_reference, compute_reference
 from harness.source_files import write_source_file
@@ -67,6 +68,7 @@ def source_paths(tmp_path_factory):
             "sses_bias": (noise / 8, {"units": "K"}),
         },
         "sea_level": {"sla": (noise, {"units": "m"})},
+        "ocean_colour": {"chlor_a": ((np.exp(noise) - 0.2).round(1), {"units": "mg m-3"})},
         "currents": {"u": (noise, {}), "v": (noise, {})},
     }
     directory, days = tmp_path_factory.mktemp("sources"), np.arange(DATES.size)
@@ -133,6 +135,49 @@ def test_example_query_returns_values(example_cluster, block):
     result = example_cluster.query(query).drop_dims("bnds", errors="ignore")
 
     assert result.data_vars and all(values.count() > 0 for values in result.values())
+
+
+def run_recipe(cluster, heading):
+    [block] = [
+        block for block in QUERY_BLOCKS if (block.page, block.heading) == ("recipes", heading)
+    ]
+    return cluster.query(json.loads(block.text))
+
+
+def test_recipe_subtracts_the_bias(example_cluster, source):
+    year = source.sel(time="2020").astype(float)
+    corrected = (year.sst - year.sses_bias).where(year.quality_level >= 4)
+
+    result = run_recipe(example_cluster, "Bias-corrected SST").corrected_mean
+
+    np.testing.assert_allclose(result, corrected.resample(time="MS").mean() - 273.15, 1e-6)
+    assert result.units == "degC"
+
+
+def test_recipe_averages_the_logarithm_of_positive_values(example_cluster, source_paths):
+    values = xr.load_dataset(source_paths["ocean_colour"]).chlor_a.sel(time="2020").astype(float)
+    assert (values == 0).any() and (values < 0).any()
+
+    result = run_recipe(example_cluster, "Logarithmic mean").chlor_a_mean
+
+    np.testing.assert_allclose(result, np.exp(np.log(values.where(values > 0)).mean("time")), 1e-6)
+    assert result.units == "mg m-3"
+
+
+def test_nodes_export_the_metrics_of_every_alert(shell, example_cluster):
+    page = (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text()
+    table = page.partition("| Alert on |")[2].partition("\n\n")[0]
+    expected_names = set(re.findall(r"\b(?:nearcut|process)_\w+", table))
+    assert "nearcut_missing_files" in expected_names
+    config = example_cluster.read_config()
+    nodes = example_cluster.get_nodes("storage") + example_cluster.get_nodes("compute")
+    urls = " ".join(f"{node['http_url']}/metrics" for node in nodes)
+    command = f"curl --fail --cacert {config['ca_file']} --oauth2-bearer {config['token']} {urls}"
+
+    wait_until(
+        lambda: expected_names <= set(re.findall(r"^\w+", shell.run_bash(command), re.MULTILINE)),
+        f"the nodes export {sorted(expected_names)}",
+    )
 
 
 @pytest.mark.examples("README")

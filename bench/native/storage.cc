@@ -1,4 +1,4 @@
-// Measures the storage layer alone on synthetic data. docs/storage-format.md describes its use.
+// Measures the storage layer alone on synthetic data. docs/performance.md describes its use.
 
 #include <fcntl.h>
 
