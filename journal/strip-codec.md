@@ -52,6 +52,9 @@ it finds common multiples. No library predicts from the row above or decodes a p
 
   The guess that averaging would remove much noise was wrong. The last two make each row wait for shuffles of
   the one before it, for 3 to 4% of all bytes. Smooth fields get a second difference, chosen per chunk.
+- **Two bitmaps for zero residuals,** before and after the second difference. The second was missing at first,
+  and a placement test showed it: random rows that are constant along longitude, which LZ4 stores almost for
+  free, took about 10 bits per cell.
 - **No Zarr index.** The frames of the GHRSST day were much smaller, but its files only 1.49 times: each
   one-step shard had index entries for 64 steps, 22 of 57 MB. The header has the same locations, and Zarr needs a
   plug-in for the frames anyway.

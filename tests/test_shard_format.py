@@ -21,6 +21,7 @@ def make_values(data_type):
     values = generator.integers(0, 2**62, SHAPE).astype(data_type)
     values[:2] = np.repeat(generator.integers(0, 6, (2, 150, 50)), 5, axis=2)
     values[2:5, :, np.arange(250) % 70 < 30] = 7
+    values[5, 75:] = values[5, 75:, :1]
     values[6] = 3
     smooth = generator.integers(-2, 3, SHAPE[1:]).cumsum(axis=0).cumsum(axis=1)
     values[7] = smooth - smooth.min()

@@ -5,7 +5,7 @@ import struct
 import numpy as np
 
 _RAW, _DIFFERENCES, _LEVELS = 16, 17, 18
-_HAS_FILL, _OMITS_ZEROS, _IS_SECOND_ORDER = 1, 2, 4
+_HAS_FILL, _OMITS_ZEROS, _IS_SECOND_ORDER, _OMITS_REPEATS = 1, 2, 4, 8
 _STRIP_WIDTH = 32
 _GROUP_SIZE = 32
 _MAX_DENSE_BYTES = 8
@@ -99,9 +99,12 @@ class _FrameReader:
 
     def _read_differences(self, validity: np.ndarray) -> np.ndarray:
         presence = self._read_sparse_bits() if self._flags & _OMITS_ZEROS else validity
+        is_stored = presence.copy()
+        if self._flags & _OMITS_REPEATS:
+            is_stored[presence] = self._read_sparse_bits().ravel()[: presence.sum()]
         bases = self._read_elements(self._shape[0])
         differences = np.zeros(self._shape, np.uint64)
-        differences[presence] = self._read_residuals()[: presence.sum()]
+        differences[is_stored] = self._read_residuals()[: is_stored.sum()]
         if self._flags & _IS_SECOND_ORDER:
             sums = differences.reshape(len(bases), -1).cumsum(axis=1)
             differences[presence] = sums.reshape(self._shape)[presence]

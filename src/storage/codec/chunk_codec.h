@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 
 #include "base/bytes.h"
@@ -15,7 +14,7 @@ namespace nearcut {
 
 /// Returns the stack memory that decode_chunk() touches at most.
 [[nodiscard]] constexpr std::size_t get_decoder_stack_bytes(std::size_t cell_count) {
-  return std::max(cell_count, cell_count / 2 + 12 * kKibibyte) + 16 * kKibibyte;
+  return cell_count + 36 * kKibibyte;
 }
 
 /// Returns a block of `size` bytes that kCodecPaddingBytes follow.

@@ -72,6 +72,7 @@ RandomChunk draw_chunk(std::mt19937_64& random, std::int64_t max_cell_count) {
   const std::uint64_t shift = random() % 4 == 0 ? random() % 8 : 0;
   const std::uint64_t offset = random();
   const std::uint64_t change_period = 1 << random() % 3 * 2;
+  const std::uint64_t repeat_period = random() % 4 == 0 ? 16 : 1;
   const std::uint64_t fill_period = 2 << random() % 16;
   const std::uint64_t outlier_period = 32 << random() % 16;
   std::vector<std::uint64_t> row(row_length);
@@ -83,7 +84,9 @@ RandomChunk draw_chunk(std::mt19937_64& random, std::int64_t max_cell_count) {
         random() & (random() % outlier_period == 0 ? UINT64_MAX : noise_mask);
     std::uint64_t& value = row[index % row_length];
     if (random() % change_period == 0) {
-      difference = noise + (order == 2 ? difference : 0);
+      if (random() % repeat_period == 0) {
+        difference = noise + (order == 2 ? difference : 0);
+      }
       value = difference + (order > 0 ? value : 0);
     }
     is_fill = is_fill != (random() % fill_period == 0);
@@ -137,7 +140,7 @@ TEST(ChunkCodecTest, EveryInstructionSetWritesTheSameFrameAndReadsAnyWindowOfIt)
       check_random_window(random, frame, chunk.values);
     });
   }
-  EXPECT_EQ(frame_forms.size(), 1 + 8 + 2U) << "raw, differences and levels, with all their flags";
+  EXPECT_EQ(frame_forms.size(), 1 + 12 + 2U) << "raw, differences and levels, with all their flags";
 }
 
 TEST(ChunkCodecTest, ReadsTheFramesOfFormat1) {

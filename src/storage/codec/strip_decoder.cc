@@ -84,6 +84,11 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
     return false;
   }
   const Word* presence = header.has_flag(kOmitsZeros) ? changes.words : validity.words;
+  const bool omits_repeats = header.has_flag(kOmitsRepeats);
+  SparseResidualReader<Kernels, R> sparse_reader;
+  if (omits_repeats && !sparse_reader.read_bitmap(body, header)) {
+    return false;
+  }
   const std::uint8_t* strip_bases = read_array(body, header.get_strip_count() * sizeof(T));
   ResidualReader<Kernels, R> reader;
   if (!reader.open_streams(body)) {
@@ -106,9 +111,16 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
           (row < window.rows.begin ? window.rows.begin : window.rows.end) - row);
       const std::size_t count =
           Kernels::count_set_bits(presence + word_index, row_count * sizeof(Word));
-      R* residuals = reader.read_residuals(residual_index, count);
+      const std::size_t first_stored =
+          omits_repeats ? sparse_reader.count_stored(residual_index) : residual_index;
+      const std::size_t stored_count =
+          omits_repeats ? sparse_reader.count_stored(residual_index + count) - first_stored : count;
+      R* residuals = reader.read_residuals(first_stored, stored_count);
       if (residuals == nullptr) {
         return false;
+      }
+      if (omits_repeats) {
+        residuals = sparse_reader.insert_zeros({residuals, stored_count}, residual_index, count);
       }
       if (header.has_flag(kIsSecondOrder) && count > 0) {
         Kernels::accumulate_residuals(residuals, count, last_difference);
@@ -329,7 +341,7 @@ std::optional<FrameHeader> read_header(ByteSpan frame) {
       (header.kind == FrameKind::levels && header.element_bytes == 1 &&
        header.bit_count <= kMaxPlaneCount);
   const bool is_valid = has_valid_kind && header.get_word_count() <= kMaxWordCount &&
-                        header.flags <= (kHasFill | kOmitsZeros | kIsSecondOrder) &&
+                        header.flags <= (kHasFill | kOmitsZeros | kIsSecondOrder | kOmitsRepeats) &&
                         std::has_single_bit(header.element_bytes) && header.element_bytes <= 8;
   return is_valid ? std::optional(header) : std::nullopt;
 }

@@ -41,6 +41,25 @@ void append_bytes(const void* data, std::size_t size, Bytes& output) {
   output.insert(output.end(), bytes, bytes + size);
 }
 
+/// Moves the non-zero `values` to the front, sets a bit of `flags` for each, and returns their
+/// number. The values are padded with zeros to a multiple of kStripWidth.
+template <typename T>
+std::size_t compact_values(T* values, std::size_t count, std::uint8_t* flags) {
+  const StripTag<T> tag;
+  std::size_t kept_count = 0;
+  for (std::size_t index = 0; index < count; index += kStripWidth) {
+    Word bits = 0;
+    for (std::size_t x = 0; x < kStripWidth; x += hn::Lanes(tag)) {
+      bits |= get_mask_bits(tag, hn::Ne(hn::LoadU(tag, values + index + x), hn::Zero(tag))) << x;
+    }
+    std::memcpy(flags + index / 8, &bits, sizeof(bits));
+    for (; bits != 0; bits &= bits - 1) {
+      values[kept_count++] = values[index + std::countr_zero(bits)];
+    }
+  }
+  return kept_count;
+}
+
 /// Appends the flags of the non-zero `bytes`, in the same form unless they are few, and then those
 /// bytes.
 void append_sparse_bytes(Bytes bytes, Bytes& output) {
@@ -48,18 +67,7 @@ void append_sparse_bytes(Bytes bytes, Bytes& output) {
   bytes.resize(round_up(size, kStripWidth));
   Bytes flags(bytes.size() / 8);
   std::uint8_t* const data = bytes.data();
-  std::size_t kept_count = 0;
-  const StripTag<std::uint8_t> tag;
-  for (std::size_t offset = 0; offset < size; offset += kStripWidth) {
-    Word bits = 0;
-    for (std::size_t x = 0; x < kStripWidth; x += hn::Lanes(tag)) {
-      bits |= get_mask_bits(tag, hn::Ne(hn::LoadU(tag, data + offset + x), hn::Zero(tag))) << x;
-    }
-    std::memcpy(&flags[offset / 8], &bits, sizeof(bits));
-    for (; bits != 0; bits &= bits - 1) {
-      data[kept_count++] = data[offset + std::countr_zero(bits)];
-    }
-  }
+  const std::size_t kept_count = compact_values(data, size, flags.data());
   flags.resize(divide_rounding_up(size, 8));
   if (flags.size() <= kMaxDenseBytes) {
     append_bytes(flags.data(), flags.size(), output);
@@ -501,12 +509,32 @@ class FrameEncoder {
     // The second order decodes more slowly, so it must save 3%.
     const bool is_second_order =
         100 * second_code.get_byte_count() < 97 * first_code.get_byte_count();
-    const RiceCode<T>& code = is_second_order ? second_code : first_code;
+    try_code(prefix, is_second_order ? kIsSecondOrder : 0, bases,
+             is_second_order ? second_code : first_code);
+    if (3 * static_cast<std::size_t>(std::count(second, second + count, 0)) > 2 * count) {
+      try_without_repeats(prefix, bases, second, count);
+    }
+  }
+
+  /// Tries only the non-zero ones of `count` residuals of the second order.
+  void try_without_repeats(Bytes prefix, const std::vector<T>& bases, T* residuals,
+                           std::size_t count) {
+    Words is_stored(header_.get_word_count());
+    const std::size_t stored_count =
+        compact_values(residuals, count, reinterpret_cast<std::uint8_t*>(is_stored.data()));
+    append_bitmap(is_stored, /*row_count=*/1, prefix);
+    std::fill_n(residuals + stored_count, kGroupSize, 0);
+    try_code(prefix, kIsSecondOrder | kOmitsRepeats, bases,
+             RiceCode<T>({residuals, round_up(stored_count, kGroupSize)}));
+  }
+
+  void try_code(const Bytes& prefix, std::uint8_t flags, const std::vector<T>& bases,
+                const RiceCode<T>& code) {
     const std::size_t code_offset = prefix.size() + bases.size() * sizeof(T);
     if (code_offset + code.get_byte_count() < frame_bytes_) {
       frame_bytes_ = code_offset + code.get_byte_count();
       std::ranges::copy(prefix, frame_);
-      frame_[offsetof(FrameHeader, flags)] |= is_second_order ? kIsSecondOrder : 0;
+      frame_[offsetof(FrameHeader, flags)] |= flags;
       std::memcpy(frame_ + prefix.size(), bases.data(), bases.size() * sizeof(T));
       code.write_streams(frame_ + code_offset);
     }

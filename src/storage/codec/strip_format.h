@@ -26,6 +26,7 @@ enum class FrameKind : std::uint8_t { raw = 16, differences = 17, levels = 18 };
 inline constexpr std::uint8_t kHasFill = 1;
 inline constexpr std::uint8_t kOmitsZeros = 2;
 inline constexpr std::uint8_t kIsSecondOrder = 4;
+inline constexpr std::uint8_t kOmitsRepeats = 8;
 
 struct FrameHeader {
   FrameKind kind{};

@@ -207,4 +207,41 @@ class ResidualReader {
   alignas(64) R residuals_[kMaxReadCount + 2 * kGroupSize + kKernelPaddingBytes / sizeof(R)];
 };
 
+/// Restores the zeros that a frame with kOmitsRepeats leaves out of its residuals.
+template <typename Kernels, typename R>
+class SparseResidualReader {
+ public:
+  [[nodiscard]] bool read_bitmap(BinaryDecoder& body, const FrameHeader& header) {
+    return read_sparse_words<Kernels>(
+        body, header, {{0, header.last_row + 1}, {0, header.last_column + 1}}, is_stored_);
+  }
+
+  /// Returns the number of stored residuals before `index`.
+  [[nodiscard]] std::size_t count_stored(std::size_t index) const {
+    return Kernels::count_set_bits(is_stored_.words, index / 32 * sizeof(Word)) +
+           std::popcount(is_stored_.words[index / 32] & ((Word{1} << index % 32) - 1));
+  }
+
+  /// Returns `count` residuals from `first_index` on, of which `stored` are not omitted.
+  [[nodiscard]] R* insert_zeros(std::span<const R> stored, std::size_t first_index,
+                                std::size_t count) {
+    std::fill_n(residuals_, count, 0);
+    std::size_t word_index = first_index / 32;
+    Word bits = is_stored_.words[word_index] & ~Word{0} << first_index % 32;
+    for (const R residual : stored) {
+      while (bits == 0) {
+        bits = is_stored_.words[++word_index];
+      }
+      residuals_[32 * word_index + std::countr_zero(bits) - first_index] = residual;
+      bits &= bits - 1;
+    }
+    return residuals_;
+  }
+
+ private:
+  Bitmap is_stored_;
+  alignas(64) R
+      residuals_[ResidualReader<Kernels, R>::kMaxReadCount + kKernelPaddingBytes / sizeof(R)];
+};
+
 }  // namespace nearcut::strips
