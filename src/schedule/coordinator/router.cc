@@ -12,6 +12,8 @@ constexpr std::size_t kMinCopyHostCount = 8;
 /// A job uses a combiner for this many storage nodes, which bounds the connections between them.
 constexpr std::size_t kStorageNodesPerCombiner = 16;
 constexpr std::size_t kMinCombinerCount = 32;
+/// With more tasks, a combiner next to one of them keeps few partials off the network.
+constexpr std::int64_t kMaxLocallyCombinedTaskCount = 4;
 /// Smaller differences between the task durations of two nodes may be noise.
 constexpr double kSlowNodeFactor = 2;
 
@@ -132,6 +134,9 @@ Route Router::get_local_route(Session& node) const {
 
 Session* Router::select_combiner(std::int64_t segment_id) {
   const bool is_compute = combines_on_gateway_ || model_.combines_on_compute();
+  if (Session* replica = is_compute ? nullptr : find_combining_replica(segment_id)) {
+    return replica;
+  }
   const std::vector<std::string>& node_ids = get_node_ids(is_compute);
   std::size_t first_index = is_compute ? find_index(node_ids, gateway_->node_id) : job_hash_;
   std::size_t count =
@@ -160,6 +165,23 @@ Session* Router::select_combiner(std::int64_t segment_id) {
   }
   return selected != nullptr ? selected
                              : sessions_.find_usable(get_node_ids(!is_compute), job_hash_);
+}
+
+Session* Router::find_combining_replica(std::int64_t segment_id) {
+  if (request_.identity.is_small ||
+      request_.description->get_task_count(segment_id) > kMaxLocallyCombinedTaskCount) {
+    return nullptr;
+  }
+  const TaskLocation location = request_.description->locate_task({segment_id, 0});
+  Session* selected = nullptr;
+  for (const std::string& node_id : location.replica_node_ids) {
+    Session& node = sessions_.get_session(node_id);
+    if (sessions_.is_usable(node) && !node.peer->should_avoid() &&
+        (selected == nullptr || is_better_combiner(node, *selected))) {
+      selected = &node;
+    }
+  }
+  return selected;
 }
 
 Session* Router::select_checkpoint_node(const Session& combiner, std::int64_t segment_id) {

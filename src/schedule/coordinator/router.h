@@ -45,6 +45,8 @@ class Router {
   [[nodiscard]] Session* select_checkpoint_node(const Session& combiner, std::int64_t segment_id);
 
  private:
+  /// Returns a storage node that holds input of a large job's result segment with few tasks.
+  [[nodiscard]] Session* find_combining_replica(std::int64_t segment_id);
   [[nodiscard]] Replicas select_responsive_replicas(Replicas replicas) const;
   /// Returns a node for a task of which no replica is usable.
   [[nodiscard]] Session* select_remote_reader(bool prefers_compute);
