@@ -111,3 +111,15 @@ to 2.3 shares and were not paced, since they had no more connections than others
 that starts behind a standing queue; this was not examined. Pacing every congested user would slow those on fast
 links of their own, so only users whose round-trip time matches that of the majority are paced, to 1.2 times their
 mean. Three runs then gave 0.992 to 0.998, with a utilization of 0.92, 0.95 and 0.95, at a load average of 20 to 50.
+
+## Smaller tasks on a slow storage link
+
+Smaller stored chunks moved the queries of the 100 Mb/s fairness test behind the link, and a user with six queries got
+2.8 to 3.5 times the bytes of a user with one. The single job ran three tasks at once and never waited in the queue, while
+the other user filled the smallest window, 12 tasks on each gateway. A user that does not lag now gets only the part of
+the window that the link's rate justifies. That gave 2.04, and dividing it between the user's gateways 1.27 and 1.45.
+
+**Unsolved:** with compressed results, the same test gives 3.5 to 5.7 at load averages of 40 to 55, and passes in some
+runs. The first guess, that the large job lacked CPU time, was wrong: its stages were busy for 0.07 s of 8 s. The link
+was only 60% used in those runs, so it probably never counts as saturated, and the frames of small queries overtake
+those of large ones without limit. This was not confirmed.

@@ -52,3 +52,36 @@ The final codec on the whole second field, in CPU nanoseconds per byte of values
 - Buffers fill output chunks in any order, and HDF5's chunk index is not crash-safe. Compressed outputs therefore use
   the spool of CSV and PNG, which already resumes, and need its disk space. Shuffle and zlib are the only filters that
   every libnetcdf has. Level 1 was chosen for its speed; other levels were not measured.
+
+## Large results
+
+The first 50 GB run (`large-result --gigabytes 50 --resolution 0.08`, 32 cores) gave the command line 0.67 GB/s and Python
+less than 0.6 GB/s, on a machine that was 90% idle. Profiles of a small run found these causes:
+
+| Cause | Change | Effect |
+|---|---|---|
+| NetCDF values began at an odd offset, so decompressed values were copied before each direct write | HDF5 aligns large objects | The copy took 64% of the writing thread |
+| A tile of 375 rows became frames of 349 and 26 rows, and the short one went through the page cache | Bands of equal height | Not measured alone |
+| glibc trimmed Python's heap after each buffer | One large array raises the threshold | 224,000 page faults fell to 3,000 for 618 MiB, and CPU time from 1.66 to 1.17 s |
+| A combiner was chosen without regard to the input | With up to four tasks, it is a replica of the first | 7.8 MB between nodes fell to 5.4 MB, for two tasks per result segment on eight storage nodes; one run |
+
+NumPy's `cumsum` along the first axis is not vectorized, and took 0.6 ms per MiB. Python still hands over the GIL about 30
+times per buffer, which limits what its threads gain. Worker processes would avoid that; they were not tried.
+
+## Figures
+
+`client-link --seconds 12` on 32 cores with AVX2, one run: 3.08 times the link's rate in values, a utilization of 0.96,
+a fairness index of 0.997, and a p99 of 39 ms for small queries. Ratios of the real samples' time means, headers included:
+
+| Sample | Ratio | Sample | Ratio |
+|---|---|---|---|
+| `ghrsst_l3s_full_day.nc` | 23.5 | `seawifs_l3m_chlorophyll.nc` | 69 |
+| `ghrsst_l3s_daily` | 2.99 | `glorys_sea_ice.zarr` | 67 |
+| `sst_cci_l3c_19910916.nc` | 19.2 | `gridmet_unsigned.nc` | 7.25 |
+| `oisst_l4_20050101.nc` | 5.28 | `tas_noleap_gaussian.nc` | 2.29 |
+| `oisst_2deg_zlev.nc` | 2.53 | `a1b_360_day.nc` | 1.83 |
+| `ostia_monthly.nc` | 3.28 | `ncep_air_temperature_6hourly.nc` | 1.73 |
+| `sea_level_daily` | 1.67 | The other two are below 256 bytes | Uncompressed |
+
+With a ratio of 3.3 and 0.6 ns per byte, the `full-load` simulation is bound by the **disks**. On 600 nodes at 5% of its
+size, they are 90% used, the client link 75% and the storage processors 19%.

@@ -57,7 +57,7 @@ def test_only_result_of_reducing_chain_crosses_link(cluster, monkeypatch):
 
     assert statistics["result_bytes"] == 360 * 720 * (8 + 4)
     assert statistics["transferred_bytes"] < automatic < 1.25 * statistics["transferred_bytes"]
-    assert on_compute > 10 * statistics["result_bytes"]
+    assert on_compute > 10 * automatic
 
 
 def test_chain_whose_result_is_smaller_only_when_compressed_runs_on_storage(cluster):
@@ -151,7 +151,7 @@ def test_user_with_six_queries_gets_one_share_of_client_link(cluster):
 
 
 def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluster, monkeypatch):
-    # A busy machine cannot saturate this link with compressed results.
+    # With compression, the shares can be unequal on a busy machine (journal/client-link.md).
     monkeypatch.setenv("NEARCUT_RESULT_COMPRESSION", "never")
     frequent_user, other_user = add_user(cluster, "frequent-user"), add_user(cluster, "other-user")
     # Queries of 8 days are small.

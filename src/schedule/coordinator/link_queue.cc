@@ -148,9 +148,10 @@ LinkAccount* LinkQueue::find_first_account(LinkAccount* candidate) const {
 }
 
 bool LinkQueue::has_room(const User& user) const {
+  const double bytes_per_second =
+      get_gateway_bytes_per_second(context_.link.get_estimate(), accounts_.front()->request_);
   const std::chrono::duration<double> slow_job_age(
-      kSlowJobFactor * static_cast<double>(window_bytes_) /
-      get_gateway_bytes_per_second(context_.link.get_estimate(), accounts_.front()->request_));
+      kSlowJobFactor * static_cast<double>(window_bytes_) / bytes_per_second);
   std::int64_t total_bytes = 0;
   std::int64_t slow_job_bytes = 0;
   std::int64_t user_bytes = 0;
@@ -159,6 +160,14 @@ bool LinkQueue::has_room(const User& user) const {
     total_bytes += byte_count;
     slow_job_bytes += context_.now - account->attempt_time_ > slow_job_age ? byte_count : 0;
     user_bytes += &account->user_ == &user ? byte_count : 0;
+  }
+  // On a slow link, the smallest window holds more attempts than one job can run. The users that do
+  // not lag must leave that surplus empty, or their attempts would outnumber those of such a job.
+  const double max_leading_bytes =
+      static_cast<double>(window_bytes_) * kWindowSeconds * bytes_per_second / kMinWindowBytes;
+  if (get_start_tag(user) >= clock_ &&
+      static_cast<double>(user.gateway_count * user_bytes) > max_leading_bytes) {
+    return false;
   }
   // Long or hung attempts must leave each user one stream.
   const std::int64_t used_bytes = total_bytes - (user_bytes == 0 ? slow_job_bytes : 0);
