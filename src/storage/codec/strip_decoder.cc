@@ -5,7 +5,7 @@
 #include "storage/codec/strip_streams.h"
 
 #ifdef __x86_64__
-#include "storage/codec/strip_kernels_x86.h"
+#include "storage/codec/strip_kernels_avx512.h"
 #endif
 
 namespace nearcut::strips {

@@ -10,7 +10,7 @@
 
 #include "storage/codec/strip_format.h"
 
-// The inner loops of the strip decoder. strip_kernels_x86.h replaces them with vector code. Every
+// The inner loops of the strip decoder. Derived classes replace them with vector code. Every
 // kernel may read and write kKernelPaddingBytes beyond its arrays, unless its comment says "exact".
 
 namespace nearcut::strips {

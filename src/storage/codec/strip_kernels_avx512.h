@@ -1,0 +1,213 @@
+#pragma once
+
+#include <numeric>
+
+#include "storage/codec/strip_kernels_avx2.h"
+
+#define NEARCUT_AVX512_VBMI2                                                            \
+  gnu::target(                                                                          \
+      "avx2,bmi,bmi2,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vbmi2," \
+      "avx512vpopcntdq")
+
+namespace nearcut::strips {
+
+/// Needs VBMI2. Earlier AVX-512 processors use Avx2Kernels.
+struct Avx512Kernels : Avx2Kernels {
+  using PortableKernels::write_rows;
+
+  [[nodiscard]] static bool is_supported() {
+    return __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vbmi2") &&
+           __builtin_cpu_supports("avx512vpopcntdq");
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static __m512i load_512(const void* bytes) {
+    __m512i vector = _mm512_loadu_si512(bytes);
+    // Zen 4 is several times slower if the compiler merges the load into an expansion.
+    asm("" : "+v"(vector));
+    return vector;
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void expand_bytes(const std::uint8_t* flags,
+                                                    std::size_t flag_count,
+                                                    const std::uint8_t* source,
+                                                    std::uint8_t* destination) {
+    for (std::size_t index = 0; index < flag_count; index += 8) {
+      const auto mask = load_unaligned<std::uint64_t>(flags + index);
+      _mm512_storeu_si512(destination + 8 * index,
+                          _mm512_maskz_expand_epi8(mask, load_512(source)));
+      source += _mm_popcnt_u64(mask);
+    }
+  }
+
+  template <int kLaneCount>
+  [[NEARCUT_AVX512_VBMI2]] static __m512i shift_words_up(__m512i words) {
+    return _mm512_maskz_alignr_epi32(static_cast<__mmask16>(0xffff << kLaneCount), words, words,
+                                     16 - kLaneCount);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void accumulate_words(Word* words, std::size_t count) {
+    __m512i carry = _mm512_setzero_si512();
+    for (std::size_t index = 0; index < count; index += 16) {
+      const __mmask16 mask = _bzhi_u32(0xffff, std::min<std::size_t>(count - index, 16));
+      __m512i sums = _mm512_maskz_loadu_epi32(mask, words + index);
+      sums ^= shift_words_up<1>(sums);
+      sums ^= shift_words_up<2>(sums);
+      sums ^= shift_words_up<4>(sums);
+      sums ^= shift_words_up<8>(sums);
+      _mm512_mask_storeu_epi32(words + index, mask, sums ^ carry);
+      carry ^= _mm512_maskz_permutexvar_epi32(mask, _mm512_set1_epi32(15), sums);
+    }
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static std::size_t count_set_bits(const void* data,
+                                                             std::size_t byte_count) {
+    const auto* bytes = static_cast<const std::uint8_t*>(data);
+    __m512i counts = _mm512_popcnt_epi64(_mm512_maskz_loadu_epi8(
+        _bzhi_u64(UINT64_MAX, byte_count % 64), bytes + byte_count / 64 * 64));
+    for (std::size_t index = 0; index < byte_count / 64; ++index) {
+      counts += _mm512_popcnt_epi64(_mm512_loadu_si512(bytes + 64 * index));
+    }
+    return sum_lanes(_mm512_maskz_extracti64x4_epi64(0xf, counts, 0) +
+                     _mm512_maskz_extracti64x4_epi64(0xf, counts, 1));
+  }
+
+  template <typename T>
+  [[NEARCUT_AVX512_VBMI2]] static void copy_partial_row(const T* source, std::size_t count,
+                                                        T* destination) {
+    if constexpr (sizeof(T) <= 2) {
+      const __mmask64 mask = _bzhi_u64(UINT64_MAX, count * sizeof(T));
+      _mm512_mask_storeu_epi8(destination, mask, _mm512_maskz_loadu_epi8(mask, source));
+    } else {
+      PortableKernels::copy_partial_row(source, count, destination);
+    }
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static std::uint8_t* list_set_bits(const std::uint8_t* bits,
+                                                              std::uint8_t* indices) {
+    alignas(64) static constexpr auto kBytes = [] {
+      std::array<std::uint8_t, 256> bytes{};
+      std::iota(bytes.begin(), bytes.end(), 0);
+      return bytes;
+    }();
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < 4; ++index) {
+      const auto word = load_unaligned<std::uint64_t>(bits + 8 * index);
+      const __m512i all_indices = _mm512_load_si512(&kBytes[64 * index]);
+      _mm512_storeu_si512(indices, _mm512_mask_compress_epi8(all_indices, word, all_indices));
+      indices += _mm_popcnt_u64(word);
+    }
+    return indices;
+  }
+
+  template <bool kDecodesSign>
+  [[NEARCUT_AVX512_VBMI2]] static void join_group(const std::uint8_t* stop_indices,
+                                                  const std::uint8_t* packed, std::size_t bit_count,
+                                                  std::uint16_t* codes) {
+    const __m512i quotients = _mm512_cvtepu8_epi16(load_quotients(stop_indices));
+    const __m512i bytes = _mm512_maskz_permutexvar_epi8(
+        UINT64_MAX, _mm512_load_si512(kUnpacking.byte_indices[bit_count]),
+        _mm512_castsi256_si512(load_256(packed)));
+    const __m512i aligned =
+        _mm512_mullo_epi16(bytes, _mm512_load_si512(kUnpacking.multipliers[bit_count]));
+    __m512i joined =
+        _mm512_shldv_epi16(quotients, aligned, _mm512_load_si512(kUnpacking.shifts[bit_count]));
+    if constexpr (kDecodesSign) {
+      joined = _mm512_srli_epi16(joined, 1) ^ _mm512_srai_epi16(_mm512_slli_epi16(joined, 15), 15);
+    }
+    _mm512_storeu_si512(codes, joined);
+  }
+
+  template <typename T>
+  [[NEARCUT_AVX512_VBMI2]] static void write_narrow_rows(const DifferenceRows<T> rows,
+                                                         T* destination, std::size_t row_stride) {
+    const std::uint16_t* residuals = rows.residuals;
+    __m512i values = _mm512_loadu_si512(rows.predictions);
+#pragma GCC unroll 2
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      const Word presence = rows.presence[row];
+      const __m512i next = load_512(residuals);
+      values = _mm512_mask_add_epi16(values, presence, values,
+                                     _mm512_mask_expand_epi16(next, presence, next));
+      residuals += _mm_popcnt_u64(presence);
+      const __m512i cells =
+          _mm512_mask_mov_epi16(_mm512_set1_epi16(rows.fill), rows.validity[row], values);
+      if constexpr (sizeof(T) == 1) {
+        store_256(_mm512_maskz_cvtepi16_epi8(UINT32_MAX, cells), destination);
+      } else {
+        _mm512_storeu_si512(destination, cells);
+      }
+    }
+    _mm512_storeu_si512(rows.predictions, values);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint8_t> rows,
+                                                  std::uint8_t* destination,
+                                                  std::size_t row_stride) {
+    write_narrow_rows(rows, destination, row_stride);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint16_t> rows,
+                                                  std::uint16_t* destination,
+                                                  std::size_t row_stride) {
+    write_narrow_rows(rows, destination, row_stride);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint32_t> rows,
+                                                  std::uint32_t* destination,
+                                                  std::size_t row_stride) {
+    const std::uint32_t* residuals = rows.residuals;
+    const __m512i fill = _mm512_set1_epi32(static_cast<std::int32_t>(rows.fill));
+    __m512i values[] = {load_512(rows.predictions), load_512(rows.predictions + 16)};
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+#pragma GCC unroll 2
+      for (std::size_t half = 0; half < 2; ++half) {
+        const __mmask16 presence = rows.presence[row] >> 16 * half;
+        const __m512i next = load_512(residuals);
+        values[half] = _mm512_mask_add_epi32(values[half], presence, values[half],
+                                             _mm512_mask_expand_epi32(next, presence, next));
+        residuals += _mm_popcnt_u64(presence);
+        _mm512_storeu_si512(
+            destination + 16 * half,
+            _mm512_mask_mov_epi32(fill, rows.validity[row] >> 16 * half, values[half]));
+      }
+    }
+    _mm512_storeu_si512(rows.predictions, values[0]);
+    _mm512_storeu_si512(rows.predictions + 16, values[1]);
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_rows(const DifferenceRows<std::uint64_t> rows,
+                                                  std::uint64_t* destination,
+                                                  std::size_t row_stride) {
+    const std::uint64_t* residuals = rows.residuals;
+    const __m512i fill = _mm512_set1_epi64(static_cast<std::int64_t>(rows.fill));
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      for (std::size_t x = 0; x < kStripWidth; x += 8) {
+        const __mmask8 presence = rows.presence[row] >> x;
+        const __m512i values =
+            _mm512_add_epi64(load_512(rows.predictions + x),
+                             _mm512_maskz_expand_epi64(presence, load_512(residuals)));
+        residuals += _mm_popcnt_u64(presence);
+        _mm512_storeu_si512(rows.predictions + x, values);
+        _mm512_storeu_si512(destination + x,
+                            _mm512_mask_mov_epi64(fill, rows.validity[row] >> x, values));
+      }
+    }
+  }
+
+  [[NEARCUT_AVX512_VBMI2]] static void write_levels(const LevelRows rows, std::uint8_t* destination,
+                                                    std::size_t row_stride) {
+    for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
+      const auto planes = rows.get_binary_planes(row);
+      __m256i levels = _mm256_set1_epi8(static_cast<char>(rows.minimum));
+      for (int plane = 0; plane < kMaxPlaneCount; ++plane) {
+        levels = _mm256_mask_add_epi8(levels, planes[plane], levels,
+                                      _mm256_set1_epi8(static_cast<char>(1 << plane)));
+      }
+      store_256(_mm256_mask_mov_epi8(_mm256_set1_epi8(static_cast<char>(rows.fill)),
+                                     rows.validity[row], levels),
+                destination);
+    }
+  }
+};
+
+}  // namespace nearcut::strips
