@@ -195,6 +195,8 @@ def test_a_restored_version_keeps_its_files_after_its_source_expires(tmp_path):
         cluster.run("cluster", "up", "--dir", cluster.directory, *(f"--set={s}" for s in settings))
 
         wait_until(lambda: len(list_versions(cluster, "sst")) == 1, "the old versions have expired")
+        process = cluster.run("dataset", "show", "sst", "--version", 2, check=False)
+        assert process.returncode == 1 and "has expired" in process.stderr
         wait_until_stored_twice(nodes, restored_shards)
         cluster.run("ingest", "sst", paths[2], "--append")
         assert_dataset_equals(cluster, "sst", sources[0], sources[2])

@@ -83,6 +83,7 @@ def test_append_refuses_what_the_dataset_cannot_hold(cluster, dataset_name, tmp_
     later = make_source([3])
     for source, options, cause in (
         (make_source([1]), [], "precedes the dataset's last time step"),
+        (later.assign(wind=later.wind.fillna(0).astype("i8")), [], "no type holds the values"),
         (later, ["--segment-shape", "2,2,2"], "cannot change the segment shape"),
     ):
         assert_ingest_refused(
