@@ -292,13 +292,7 @@ Result<std::vector<std::string>> load_suffix_blobs(
     const std::int64_t segment_begin = has_translated_extents(header)
                                            ? std::max<std::int64_t>(time_index - 2 * depth, 0)
                                            : time_index - time_index % depth;
-    const std::int64_t blob_index = 1 + segment_begin / kTimeStepsPerPage;
-    NEARCUT_ASSIGN_OR_RETURN(std::string blob, load_blob(blob_index));
-    NEARCUT_ASSIGN_OR_RETURN(const stored::TimePage page, parse_page(blob));
-    if (page.has_preceding_extent()) {
-      blobs.push_back(std::move(blob));
-      next_index = blob_index + 1;
-    }
+    next_index = 1 + segment_begin / kTimeStepsPerPage;
   }
   for (; next_index < blob_count; ++next_index) {
     NEARCUT_ASSIGN_OR_RETURN(blobs.emplace_back(), load_blob(next_index));

@@ -150,7 +150,7 @@ TEST(IngestPlanTest, AppendsToASuffixGiveTheSameRecordsAsAppendsToTheWholeDatase
     for (int index = 0; index < 150; ++index) {
       const std::int64_t day_count = index < 110 ? 1 : index * 37 % 600 + 1;
       const std::string generation = std::to_string(index);
-      const Dataset suffix = assemble_suffix(plan);
+      const Dataset suffix = parse_dataset(serialize_dataset(assemble_suffix(plan))).value();
       ASSERT_LE(suffix.grid.time->size(), kTimeStepsPerPage + segment_length);
       const DatasetChange change = make_append(suffix, day_count);
       ASSERT_TRUE(validate_change(suffix, change));
@@ -164,18 +164,17 @@ TEST(IngestPlanTest, AppendsToASuffixGiveTheSameRecordsAsAppendsToTheWholeDatase
   }
 }
 
-TEST(IngestPlanTest, LoadsAllPagesIfTheyLackThePrecedingState) {
-  IngestPlan plan = plan_ingest_attempt(make_daily_dataset(1500));
-  for (std::string& blob : std::span(plan.blobs).subspan(1)) {
-    dataset_proto::TimePage page;
-    page.ParseFromString(blob);
-    page.clear_time_begin();
-    page.clear_preceding_packings();
-    page.clear_preceding_extent();
-    blob = page.SerializeAsString();
-  }
+TEST(IngestPlanTest, RejectsASuffixThatLacksThePrecedingState) {
+  const IngestPlan plan = plan_ingest_attempt(make_daily_dataset(1500));
+  dataset_proto::TimePage page;
+  page.ParseFromString(plan.blobs.back());
+  page.clear_time_begin();
+  page.clear_preceding_packings();
+  page.clear_preceding_extent();
 
-  EXPECT_EQ(serialize_dataset(assemble_suffix(plan)), serialize_dataset(make_daily_dataset(1500)));
+  EXPECT_TRUE(assemble_dataset_from_blobs("sst", 1, {plan.blobs.front(), plan.blobs.back()}));
+  EXPECT_FALSE(
+      assemble_dataset_from_blobs("sst", 1, {plan.blobs.front(), page.SerializeAsString()}));
 }
 
 TEST(IngestPlanTest, CompactsTailsWhenTheirSegmentIsFull) {
