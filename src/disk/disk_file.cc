@@ -31,24 +31,20 @@ std::invoke_result_t<Convert, File> open_and_convert(Disk& disk, const std::stri
   });
 }
 
-ByteRanges list_uncached_ranges(const DiskFile& file, const ByteRanges& ranges) {
+ByteRanges list_uncached_ranges(const File& file, const ByteRanges& ranges) {
   constexpr std::int64_t kBlockBytes = 128 * kKibibyte;
-  constexpr std::int64_t kStepBytes = 16 * kKibibyte;
   ByteRanges uncached_ranges;
   for (IndexRange range : ranges) {
-    if (file.is_cached(range)) {
+    if (is_range_cached(file, range)) {
       continue;
     }
     while (!range.empty()) {
-      IndexRange block = get_leading_pages(range, kBlockBytes);
+      const IndexRange block = get_leading_pages(range, kBlockBytes);
+      if (const IndexRange uncached = find_uncached_range(file, block, block.end);
+          !uncached.empty()) {
+        uncached_ranges.push_back(uncached);
+      }
       range.begin = block.end;
-      if (file.is_cached(block)) {
-        continue;
-      }
-      while (block.size() > kStepBytes && file.is_cached({block.begin, block.begin + kStepBytes})) {
-        block.begin += kStepBytes;
-      }
-      uncached_ranges.push_back(block);
     }
   }
   coalesce_ranges(uncached_ranges);
@@ -208,15 +204,19 @@ ByteRanges DiskFile::plan_read_ahead(std::uint64_t offset, std::size_t byte_coun
 }
 
 std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) const {
+  const DataDirectory& directory = disk_->get_directory();
+  const bool can_query_cache = directory.get_cache_access() == CacheAccess::nonblocking_calls;
+  std::erase_if(ranges, std::mem_fn(&IndexRange::empty));
   coalesce_ranges(ranges);
-  ranges = list_uncached_ranges(*this, ranges);
-  if (ranges.empty()) {
+  if (can_query_cache) {
+    ranges = list_uncached_ranges(*file_, ranges);
+  }
+  if (ranges.empty() || directory.get_cache_access() == CacheAccess::memory_only) {
     return nullptr;
   }
-  const DataDirectory& directory = disk_->get_directory();
   auto request = std::make_shared<DiskRequest>();
   request->load = {file_, std::move(ranges), directory.get_max_load_bytes(),
-                   directory.get_cache_access() == CacheAccess::nonblocking_calls};
+                   static_cast<std::int64_t>(size_), can_query_cache};
   return request;
 }
 

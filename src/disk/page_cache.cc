@@ -88,6 +88,22 @@ bool is_range_cached(const File& file, IndexRange range) {
   return true;
 }
 
+IndexRange find_uncached_range(const File& file, IndexRange range, std::int64_t max_end) {
+  constexpr std::int64_t kStepBytes = 16 * kKibibyte;
+  if (is_range_cached(file, range)) {
+    return {};
+  }
+  while (range.size() > kStepBytes &&
+         is_range_cached(file, {range.begin, range.begin + kStepBytes})) {
+    range.begin += kStepBytes;
+  }
+  while (range.end < max_end &&
+         !is_range_cached(file, {range.end, std::min(range.end + kStepBytes, max_end)})) {
+    range.end = std::min(range.end + kStepBytes, max_end);
+  }
+  return range;
+}
+
 void load_range(const File& file, IndexRange range) {
   const int descriptor = file.get_descriptor();
   // Each run of pages between those that have survived an eviction would be a request of its own.

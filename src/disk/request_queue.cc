@@ -24,11 +24,14 @@ std::int64_t run_operation(const DiskOperation& operation) {
     request.error_number = get_last_error_number();
     return 0;
   }
-  if (request.load.can_query_cache && is_range_cached(*request.load.file, operation.load_range)) {
-    return 0;
+  IndexRange range = operation.load_range;
+  if (request.load.can_query_cache) {
+    range = find_uncached_range(*request.load.file, range, operation.max_load_end);
   }
-  load_range(*request.load.file, operation.load_range);
-  return operation.load_range.size();
+  if (!range.empty()) {
+    load_range(*request.load.file, range);
+  }
+  return range.size();
 }
 
 }  // namespace

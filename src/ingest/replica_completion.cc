@@ -96,7 +96,8 @@ class ReplicaCompletion {
     NEARCUT_ASSIGN_OR_RETURN(
         const Reservation reservation,
         node_.memory.reserve_bytes(rewriter.get_memory_bytes(target), kIngestMemoryTimeout));
-    NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, store_.stage_shard(target.key));
+    NEARCUT_ASSIGN_OR_RETURN(StagedShard staged,
+                             store_.stage_shard(target.key, get_max_shard_bytes(target)));
     NEARCUT_ASSIGN_OR_RETURN(auto writer, ShardWriter::create(target, staged.get_output()));
     const Status status = rewriter.write_cells(extent, writer);
     if (!status && status.error().code == ErrorCode::not_found) {

@@ -29,8 +29,10 @@ struct Synthesis {
         kMebibyte + get_writer_memory_bytes(sst) + get_writer_memory_bytes(quality);
     NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
                              synthesizer.memory.reserve_bytes(memory_bytes, kIngestMemoryTimeout));
-    NEARCUT_ASSIGN_OR_RETURN(StagedShard sst_file, store.stage_shard(sst.key));
-    NEARCUT_ASSIGN_OR_RETURN(StagedShard quality_file, store.stage_shard(quality.key));
+    NEARCUT_ASSIGN_OR_RETURN(StagedShard sst_file,
+                             store.stage_shard(sst.key, get_max_shard_bytes(sst)));
+    NEARCUT_ASSIGN_OR_RETURN(StagedShard quality_file,
+                             store.stage_shard(quality.key, get_max_shard_bytes(quality)));
     NEARCUT_ASSIGN_OR_RETURN(auto sst_writer, ShardWriter::create(sst, sst_file.get_output()));
     NEARCUT_ASSIGN_OR_RETURN(auto quality_writer,
                              ShardWriter::create(quality, quality_file.get_output()));

@@ -66,7 +66,7 @@ class ShardReceiver {
 
   Status receive_shard(const UploadHeader& header) {
     NEARCUT_ASSIGN_OR_RETURN(const ShardDescriptor shard, describe_upload(attempt_, header));
-    NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, store_.stage_shard(shard.key));
+    NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, store_.stage_shard(shard.key, header.shard_bytes));
     for (std::uint64_t offset = 0; offset < header.shard_bytes; offset += buffer_.size()) {
       const MutableByteSpan piece =
           buffer_.get_bytes().first(std::min(header.shard_bytes - offset, buffer_.size()));

@@ -154,7 +154,7 @@ Result<bool> ShardCopier::store_shard(const NodeId& source, const QueuedShard& s
   if (size == 0 || size > get_max_shard_bytes(shard.descriptor)) {
     return false;
   }
-  NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, node_.store.stage_shard(shard.descriptor.key));
+  NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, node_.store.stage_shard(shard.descriptor.key, size));
   NEARCUT_RETURN_IF_ERROR(staged.write_at(0, first_bytes));
   for (std::uint64_t offset = first_bytes.size(); offset < size;) {
     NEARCUT_RETURN_IF_ERROR(check_running());

@@ -79,16 +79,17 @@ SegmentStore::SegmentStore(const DiskSet& disks, const SegmentStoreOptions& opti
 
 SegmentStore::~SegmentStore() = default;
 
-Result<StagedShard> SegmentStore::stage_shard(const ShardKey& key) {
+Result<StagedShard> SegmentStore::stage_shard(const ShardKey& key, std::uint64_t max_bytes) {
   NEARCUT_RETURN_IF_ERROR(validate_identifiers(key.dataset_uuid, key.generation));
   NEARCUT_ASSIGN_OR_RETURN(Disk* const disk, choose_disk(key));
-  return StagedShard::create(key, *disk);
+  return StagedShard::create(key, *disk, max_bytes);
 }
 
 Result<StagedShard> SegmentStore::stage_shard(ByteSpan shard_bytes) {
   NEARCUT_ASSIGN_OR_RETURN(const ShardMetadata metadata,
                            read_shard_metadata(make_memory_input(shard_bytes)));
-  NEARCUT_ASSIGN_OR_RETURN(StagedShard shard, stage_shard(metadata.descriptor.key));
+  NEARCUT_ASSIGN_OR_RETURN(StagedShard shard,
+                           stage_shard(metadata.descriptor.key, shard_bytes.size()));
   NEARCUT_RETURN_IF_ERROR(shard.write_at(0, shard_bytes));
   NEARCUT_RETURN_IF_ERROR(shard.seal());
   return shard;

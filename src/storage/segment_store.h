@@ -44,8 +44,9 @@ class SegmentStore {
   explicit SegmentStore(const DiskSet& disks, const SegmentStoreOptions& options = {});
   ~SegmentStore();
 
-  /// Creates an empty temporary file for the shard.
-  [[nodiscard]] Result<StagedShard> stage_shard(const ShardKey& key);
+  /// Creates an empty temporary file for the shard. If `max_bytes` bounds its size, the file gets
+  /// contiguous blocks, which saves each reader requests.
+  [[nodiscard]] Result<StagedShard> stage_shard(const ShardKey& key, std::uint64_t max_bytes = 0);
 
   /// Stages and seals a whole shard under the key that its header states.
   [[nodiscard]] Result<StagedShard> stage_shard(ByteSpan shard_bytes);

@@ -23,7 +23,9 @@ Result<std::shared_ptr<const ShardFile>> ShardCache::open_file(Disk& disk,
     return make_error(shard.error().code, "'{}': {}", path, shard.error().message);
   }
   insert_entry({path, *version, *shard});
-  return shard;
+  // Concurrent callers get one object, so that the disk can merge their loads.
+  auto cached_file = find_file(path, *version);
+  return cached_file ? std::move(cached_file) : *std::move(shard);
 }
 
 void ShardCache::evict_files(std::string_view path_prefix) {

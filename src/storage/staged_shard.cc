@@ -9,8 +9,7 @@
 namespace nearcut {
 namespace {
 
-/// Holds a typical shard. Each further extent costs every reader a request.
-constexpr std::uint64_t kPreallocationBytes = 16 * kMebibyte;
+constexpr std::uint64_t kMaxPreallocatedBytes = 64 * kMebibyte;
 
 }  // namespace
 
@@ -18,7 +17,7 @@ struct StagedShard::State {
   ShardKey key;
   StagedFile staged;
   std::uint64_t size = 0;
-  std::uint64_t preallocated_bytes = 0;
+  bool is_preallocated = false;
   std::optional<ShardDescriptor> sealed_descriptor;
   Block buffer;
   std::uint64_t buffer_offset = 0;
@@ -30,10 +29,6 @@ struct StagedShard::State {
                         format_shard_key(key));
     }
     size = std::max(size, offset + bytes.size());
-    if (size > std::max<std::uint64_t>(preallocated_bytes, kBufferBytes)) {
-      preallocated_bytes = round_up(size, kPreallocationBytes);
-      NEARCUT_RETURN_IF_ERROR(staged.file.preallocate_blocks(preallocated_bytes));
-    }
     while (!bytes.empty()) {
       const ByteSpan piece =
           bytes.first(std::min(bytes.size(), kBufferBytes - offset % kBufferBytes));
@@ -72,9 +67,15 @@ StagedShard::StagedShard(StagedShard&&) noexcept = default;
 StagedShard& StagedShard::operator=(StagedShard&&) noexcept = default;
 StagedShard::~StagedShard() = default;
 
-Result<StagedShard> StagedShard::create(const ShardKey& key, Disk& disk) {
+Result<StagedShard> StagedShard::create(const ShardKey& key, Disk& disk, std::uint64_t max_bytes) {
   NEARCUT_ASSIGN_OR_RETURN(StagedFile staged, StagedFile::create(disk));
-  return StagedShard(std::make_unique<State>(State{key, std::move(staged)}));
+  auto state = std::make_unique<State>(State{key, std::move(staged)});
+  if (max_bytes > kBufferBytes) {
+    state->is_preallocated = true;
+    NEARCUT_RETURN_IF_ERROR(
+        state->staged.file.preallocate_blocks(std::min(max_bytes, kMaxPreallocatedBytes)));
+  }
+  return StagedShard(std::move(state));
 }
 
 const ShardKey& StagedShard::get_key() const { return state_->key; }
@@ -89,7 +90,7 @@ Result<ShardDescriptor> StagedShard::seal() {
   if (!state_->sealed_descriptor) {
     NEARCUT_RETURN_IF_ERROR(state_->flush_buffer());
     state_->buffer = Block();
-    if (state_->preallocated_bytes > 0) {
+    if (state_->is_preallocated) {
       NEARCUT_RETURN_IF_ERROR(state_->staged.file.truncate_to(state_->size));
     }
     const auto read_at = [this](std::uint64_t offset, MutableByteSpan destination) {

@@ -37,7 +37,8 @@ class StagedShard {
   struct State;
   explicit StagedShard(std::unique_ptr<State> state);
 
-  [[nodiscard]] static Result<StagedShard> create(const ShardKey& key, Disk& disk);
+  [[nodiscard]] static Result<StagedShard> create(const ShardKey& key, Disk& disk,
+                                                  std::uint64_t max_bytes);
   /// Requires a sealed shard.
   [[nodiscard]] StagedFile take_file();
 
