@@ -33,17 +33,13 @@ void CongestionControl::record_completion(Clock::time_point start_time, Clock::t
   }
   const double bytes_per_second = kPacingGain * get_bytes_per_second();
   if (interactive_time_ && now - *interactive_time_ < kPacingDuration && bytes_per_second > 0 &&
-      has_recent_stall()) {
+      std::ranges::any_of(windows_, &Window::has_stall)) {
     const Seconds transfer_time(static_cast<double>(loaded_bytes) / bytes_per_second);
     // The bound keeps a rate that was measured with tiny reads from delaying large ones.
     next_load_time_ =
         std::max(next_load_time_, now - kTargetLatency) +
         std::chrono::round<Clock::duration>(std::min<Seconds>(transfer_time, kTargetLatency / 2));
   }
-}
-
-bool CongestionControl::has_recent_stall() const {
-  return std::ranges::any_of(windows_, &Window::has_stall);
 }
 
 double CongestionControl::get_bytes_per_second() const {

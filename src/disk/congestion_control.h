@@ -32,9 +32,6 @@ class CongestionControl {
   void record_completion(Clock::time_point start_time, Clock::time_point now,
                          std::int64_t loaded_bytes, bool has_backlog);
 
-  /// Returns true if an operation was slow during one of the last seconds with a backlog.
-  [[nodiscard]] bool has_recent_stall() const;
-
   /// Returns the highest recent rate during a backlog, or 0 before the first measurement.
   [[nodiscard]] double get_bytes_per_second() const;
 

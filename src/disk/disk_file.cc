@@ -40,8 +40,7 @@ ByteRanges list_uncached_ranges(const File& file, const ByteRanges& ranges) {
     }
     while (!range.empty()) {
       const IndexRange block = get_leading_pages(range, kBlockBytes);
-      if (const IndexRange uncached = find_uncached_range(file, block, block.end);
-          !uncached.empty()) {
+      if (const IndexRange uncached = remove_cached_prefix(file, block); !uncached.empty()) {
         uncached_ranges.push_back(uncached);
       }
       range.begin = block.end;
@@ -215,8 +214,7 @@ std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) cons
     return nullptr;
   }
   auto request = std::make_shared<DiskRequest>();
-  request->load = {file_, std::move(ranges), directory.get_max_load_bytes(),
-                   static_cast<std::int64_t>(size_), can_query_cache};
+  request->load = {file_, std::move(ranges), directory.get_max_load_bytes(), can_query_cache};
   return request;
 }
 

@@ -21,7 +21,6 @@ struct CacheLoad {
   /// A result of coalesce_ranges().
   ByteRanges ranges;
   std::int64_t max_operation_bytes = 0;
-  std::int64_t file_bytes = 0;
   /// True if the file supports is_range_cached().
   bool can_query_cache = false;
 };

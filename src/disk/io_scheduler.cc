@@ -42,12 +42,6 @@ IndexRange take_load_range(DiskRequest& request) {
   return range;
 }
 
-std::int64_t find_max_load_end(const CacheLoad& load, IndexRange range) {
-  const auto next = std::ranges::lower_bound(load.ranges, range.end, {}, &IndexRange::begin);
-  range.end = next == load.ranges.end() ? load.file_bytes : next->begin;
-  return get_leading_pages(range, load.max_operation_bytes).end;
-}
-
 /// Returns whether `request` has started, or can still start, all of `ranges`.
 bool can_include_ranges(const DiskRequest& request, const ByteRanges& ranges) {
   return std::ranges::all_of(ranges, [&](IndexRange range) {
@@ -132,12 +126,7 @@ std::optional<DiskOperation> IoScheduler::start_operation(Time now) {
   ++request->running_operation_count;
   ++running_count_;
   controlled_count_ += is_congestion_controlled(*request) ? 1 : 0;
-  // On a congested disk, another query is likely to need the following bytes, and would pay for a
-  // request.
-  const bool should_extend =
-      request->load.file && is_congestion_controlled(*request) && congestion_.has_recent_stall();
-  return DiskOperation{request, range, now,
-                       should_extend ? find_max_load_end(request->load, range) : range.end};
+  return DiskOperation{request, range, now};
 }
 
 bool IoScheduler::finish_operation(const DiskOperation& operation, std::int64_t loaded_bytes,

@@ -15,8 +15,6 @@ struct DiskOperation {
   std::shared_ptr<DiskRequest> request;
   IndexRange load_range;
   CongestionControl::Clock::time_point start_time;
-  /// The operation may also load the uncached bytes between `load_range` and this offset.
-  std::int64_t max_load_end = 0;
 };
 
 /// Orders the requests of one disk. A state machine without I/O.

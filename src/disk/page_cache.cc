@@ -88,7 +88,7 @@ bool is_range_cached(const File& file, IndexRange range) {
   return true;
 }
 
-IndexRange find_uncached_range(const File& file, IndexRange range, std::int64_t max_end) {
+IndexRange remove_cached_prefix(const File& file, IndexRange range) {
   constexpr std::int64_t kStepBytes = 16 * kKibibyte;
   if (is_range_cached(file, range)) {
     return {};
@@ -96,10 +96,6 @@ IndexRange find_uncached_range(const File& file, IndexRange range, std::int64_t 
   while (range.size() > kStepBytes &&
          is_range_cached(file, {range.begin, range.begin + kStepBytes})) {
     range.begin += kStepBytes;
-  }
-  while (range.end < max_end &&
-         !is_range_cached(file, {range.end, std::min(range.end + kStepBytes, max_end)})) {
-    range.end = std::min(range.end + kStepBytes, max_end);
   }
   return range;
 }

@@ -31,10 +31,8 @@ void disable_implicit_io(const File& file);
 /// CacheAccess::nonblocking_calls.
 [[nodiscard]] bool is_range_cached(const File& file, IndexRange range);
 
-/// Returns `range` without its cached start and, unless that is all of it, with the uncached bytes
-/// that follow it up to `max_end`. Has the requirements of is_range_cached().
-[[nodiscard]] IndexRange find_uncached_range(const File& file, IndexRange range,
-                                             std::int64_t max_end);
+/// Has the requirements of is_range_cached().
+[[nodiscard]] IndexRange remove_cached_prefix(const File& file, IndexRange range);
 
 /// Reads `range` into the page cache, and waits for it. An error appears when the bytes are read.
 void load_range(const File& file, IndexRange range);

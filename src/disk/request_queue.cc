@@ -26,7 +26,7 @@ std::int64_t run_operation(const DiskOperation& operation) {
   }
   IndexRange range = operation.load_range;
   if (request.load.can_query_cache) {
-    range = find_uncached_range(*request.load.file, range, operation.max_load_end);
+    range = remove_cached_prefix(*request.load.file, range);
   }
   if (!range.empty()) {
     load_range(*request.load.file, range);
