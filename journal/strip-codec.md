@@ -5,7 +5,8 @@
 On cold disks, throughput is proportional to the compression ratio, which was 2.93 with LZ4
 ([chunk-codec.md](chunk-codec.md)). The goals were 1.7 times fewer bytes on generated data and 2.2 on the
 full-day GHRSST sample, halos that add at most 10% to the decompressed bytes, and twice the main job's
-rate per core. **The first three are met. The last is missed: the main job gained 1.2 times.**
+rate per core. **The first three are met. The last is missed: the main job runs 1.1 to 1.2 times
+as fast with AVX-512, and 0.95 times with AVX2.**
 
 All numbers are from a Zen 5 virtual machine beside other builds, so variants were compared within one
 process or alternated. Chunks are 100 x 300 cells. The rejected variants were NumPy models and estimates, and are
@@ -85,7 +86,9 @@ row on another day.
   before it reached main. Prefetching the destination of the next strip cost 2 to 7%.
 
 The main job on 64 days, alternated five times with ab8f75c, gave 3.66 (3.27 to 3.77) against 3.06 (2.96 to 3.27) GB
-per CPU second of the nodes. The reader is still half of its profile:
+per CPU second of the nodes. Under more load, a second run gave 3.52 (3.01 to 3.81) against 3.11 (2.92 to 3.49), and
+with `NEARCUT_SIMD_TARGET=avx2` 2.87 (2.70 to 2.99) against 3.03 (2.79 to 3.08). The reader is still half of the
+profile:
 
 | Part | Share | Why it stays |
 |---|---|---|
