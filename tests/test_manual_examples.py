@@ -12,6 +12,7 @@ import pytest
 import xarray as xr
 from manual_support import BLOCKS, Shell, open_client_shell
 from PIL import Image
+from test_cluster_simulation import pytestmark as skip_with_sanitizers
 
 import nearcut
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, Cluster, start_cluster, wait_until
@@ -225,7 +226,17 @@ def test_local_cluster_serves(examples, checkout_shell):
     assert checkout_shell.run_bash(examples.pop_script("sh")).count(" ready ") == 4 + 3 + 3
 
 
-@pytest.mark.examples("simulation")
+@skip_with_sanitizers
+@pytest.mark.examples("simulation", "Whole clusters")
+def test_cluster_simulator_runs_and_replays_seeds(examples, checkout_shell):
+    output = checkout_shell.run_bash(examples.pop_script("sh"))
+
+    *reports, replay = map(json.loads, output.splitlines())
+    assert [report["seed"] for report in reports if "violation" not in report] == list(range(100))
+    assert replay == reports[7]
+
+
+@pytest.mark.examples("simulation", "Schedulers")
 def test_simulator_runs_seeds_and_a_scenario(examples, checkout_shell):
     output = checkout_shell.run_bash(examples.pop_script("sh"))
 
