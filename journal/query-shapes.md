@@ -77,6 +77,21 @@ goes back to small tiles, which touch each chunk 14 to 18 times.
 | Tiles whose accumulators fit L2 | Each further tile fetches a row of halo chunks and has its own remote reads. |
 | 16-bit counts; partials without a copy | Neither appears among the first 60 functions of the profile. |
 
+## Result
+
+`./run bench shapes --seed N --datasets 4 --baseline` with ab8f75c, on seeds not used for tuning. Each has 16 queries, and
+takes the median of three alternated runs. The figures include format 2. Cells give the geometric mean and the range.
+
+| Seed | Load | Speedup | CPU over roofline | Decompressed over selected |
+|---|---|---|---|---|
+| 2, before the decoder was tuned | 10 to 15 | 1.50 (1.11 to 2.28) | 1.73 (1.11 to 2.16) | 1.14 (1.06 to 1.23) |
+| 3, commit 61d9e2c | 35 to 50 | 1.42 (1.07 to 2.37) | 1.86 (0.85 to 3.55) | 1.24 (1.07 to 1.44) |
+| 4, commit 61d9e2c | 30 to 50 | 1.32 (1.03 to 1.85) | 2.57 (1.22 to 6.58) | 1.17 (1.07 to 1.47) |
+
+No query is slower, but **the goals of 2x, of twice the roofline and of 10% for halos were missed.** The last column also
+counts the rows and strips that the box's own edges cut. The roofline's rates are measured once per invocation, so changing
+load moves its ratios. With `--seed 5 --cells 5e6`, where a query takes 10 to 30 ms, the speedup is 1.41 (1.05 to 2.09).
+
 ## What remains
 
 With partial decoding, the kernels above are 13% of the nodes' time on seed 1, and planning 2 to 3%. Network threads take 22% and
