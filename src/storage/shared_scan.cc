@@ -38,8 +38,8 @@ void SharedScan::run_members() {
     });
     ScanMember& member = **next;
     member.resume_work(options_.read_cpu_clock);
-    if (member.has_left()) {
-      options_.start_thread([leaving = *next] { leaving->finish_work_alone(); });
+    if (member.is_detached()) {
+      options_.start_thread([detached = *next] { detached->run_detached_work(); });
       members_.erase(next);
     } else if (member.fiber_.is_finished()) {
       member.work_.report_completion();
@@ -103,7 +103,7 @@ void ScanMember::advance_position(ScanPosition position, std::uint64_t chunk_byt
   position_ = position;
   chunk_bytes_ += chunk_bytes;
   if (is_too_slow()) {
-    const BlockingScope leaving;
+    const BlockingScope detaching;
   } else if (unused_memory == nullptr) {
     suspend_work();
   } else {
@@ -115,7 +115,7 @@ void ScanMember::advance_position(ScanPosition position, std::uint64_t chunk_byt
 }
 
 void ScanMember::record_load(std::chrono::nanoseconds cpu_time, std::uint64_t chunk_bytes) {
-  if (!has_left()) {
+  if (!is_detached()) {
     load_time_ += cpu_time;
     scan_->load_time_ += cpu_time;
     scan_->loaded_bytes_ += chunk_bytes;
@@ -124,7 +124,7 @@ void ScanMember::record_load(std::chrono::nanoseconds cpu_time, std::uint64_t ch
 
 template <typename Visitor>
 void ScanMember::visit_other_holders(const Visitor& visit) const {
-  if (has_left()) {
+  if (is_detached()) {
     return;
   }
   for (const auto& member : scan_->members_) {
@@ -159,7 +159,7 @@ std::optional<Region> ScanMember::find_shared_cells(const Dataset& dataset,
 }
 
 void ScanMember::begin_blocking(WaitCause cause) {
-  if (has_left()) {
+  if (is_detached()) {
     work_.observer->begin_blocking(cause);
   } else if (cause == WaitCause::local_disk) {
     scan_->observer_.begin_blocking(cause);
@@ -170,11 +170,11 @@ void ScanMember::begin_blocking(WaitCause cause) {
 }
 
 void ScanMember::end_blocking() {
-  (has_left() ? *work_.observer : scan_->observer_).end_blocking();
+  (is_detached() ? *work_.observer : scan_->observer_).end_blocking();
 }
 
 std::chrono::nanoseconds ScanMember::read_cpu_clock() const {
-  return has_left() ? get_thread_cpu_time() : scan_->options_.read_cpu_clock();
+  return is_detached() ? get_thread_cpu_time() : scan_->options_.read_cpu_clock();
 }
 
 bool ScanMember::is_too_slow() const {
@@ -199,7 +199,7 @@ void ScanMember::suspend_work() {
   exchange_thread_observer(observer);
 }
 
-void ScanMember::finish_work_alone() {
+void ScanMember::run_detached_work() {
   resume_work(get_thread_cpu_time);
   work_.observer->begin_blocking(WaitCause::other);
   work_.report_completion();

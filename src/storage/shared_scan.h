@@ -51,7 +51,7 @@ using CpuClock = std::function<std::chrono::nanoseconds()>;
 struct ScanWork {
   /// Must not throw.
   std::function<void(ScanMember&)> function;
-  /// Takes over when the work leaves the scan, and starts in the blocked state.
+  /// Takes over when the work is detached, and starts in the blocked state.
   BlockingObserver* observer = nullptr;
   /// Cancelled work runs first, so that it exits at once.
   const std::atomic<bool>* is_cancelled = nullptr;
@@ -63,7 +63,7 @@ struct ScanWork {
 /// ScanPosition. The first to need a chunk decompresses it, and the others borrow it while it is in
 /// the processor's cache. The scan holds no chunk itself.
 ///
-/// Work leaves the scan for a thread of its own when it would delay the others: when it waits for
+/// Work is detached to a thread of its own when it would delay the others: when it waits for
 /// anything but the local disk, or is much slower than the fastest member. That test compares
 /// measured times only with each other, so it does not depend on the speed of the processor.
 class SharedScan {
@@ -80,7 +80,7 @@ class SharedScan {
       : options_(std::move(options)), observer_(observer) {}
 
   void add_member(ScanWork work);
-  /// Returns when every member has finished or left.
+  /// Returns when every member has finished or is detached.
   void run_members();
 
  private:
@@ -107,8 +107,8 @@ class ScanMember final : private BlockingObserver {
  public:
   ScanMember(SharedScan& scan, ScanWork work);
 
-  [[nodiscard]] bool has_left() const { return scan_ == nullptr; }
-  [[nodiscard]] bool has_partners() const { return !has_left() && scan_->members_.size() > 1; }
+  [[nodiscard]] bool is_detached() const { return scan_ == nullptr; }
+  [[nodiscard]] bool has_partners() const { return !is_detached() && scan_->members_.size() > 1; }
   /// Returns the CPU time of this member on all threads.
   [[nodiscard]] std::chrono::nanoseconds get_cpu_time() const;
 
@@ -153,7 +153,7 @@ class ScanMember final : private BlockingObserver {
   [[nodiscard]] bool is_too_slow() const;
   void resume_work(const CpuClock& read_clock);
   void suspend_work();
-  void finish_work_alone();
+  void run_detached_work();
 
   SharedScan* scan_;
   const ScanWork work_;

@@ -49,7 +49,7 @@ class SharedScanTest : public testing::Test {
     CheckedObserver observer;
     std::atomic<bool> is_cancelled = false;
     std::latch completed{1};
-    bool has_left = false;
+    bool is_detached = false;
   };
 
   void load_dataset(BlockShape chunk_shape = {1, 10, 20}) {
@@ -68,7 +68,7 @@ class SharedScanTest : public testing::Test {
   Reading& add_timed_reading(std::chrono::nanoseconds row_time) {
     Reading& reading = add_reading(tile);
     reading.run_hook = [this, row_time](ScanMember& member, std::int64_t) {
-      if (!member.has_left()) {
+      if (!member.is_detached()) {
         cpu_time += row_time;
       }
     };
@@ -91,7 +91,7 @@ class SharedScanTest : public testing::Test {
         reading.cells += as_string_view(row.get_bytes()).substr(0, 2 * region.lon.size());
       }
     }
-    reading.has_left = member.has_left();
+    reading.is_detached = member.is_detached();
   }
 
   void run_scan() {
@@ -199,8 +199,8 @@ TEST_F(SharedScanTest, CompletesWhileAnotherMemberIsBlocked) {
 
   run_scan();
 
-  EXPECT_TRUE(blocked.has_left);
-  EXPECT_FALSE(running.has_left);
+  EXPECT_TRUE(blocked.is_detached);
+  EXPECT_FALSE(running.is_detached);
 }
 
 TEST_F(SharedScanTest, RemovesMembersThatAreMuchSlowerThanTheFastest) {
@@ -211,9 +211,9 @@ TEST_F(SharedScanTest, RemovesMembersThatAreMuchSlowerThanTheFastest) {
 
   run_scan();
 
-  EXPECT_TRUE(first_slow.has_left);
-  EXPECT_TRUE(second_slow.has_left);
-  EXPECT_FALSE(fast.has_left);
+  EXPECT_TRUE(first_slow.is_detached);
+  EXPECT_TRUE(second_slow.is_detached);
+  EXPECT_FALSE(fast.is_detached);
   expect_pattern(first_slow);
   expect_pattern(fast);
 }

@@ -153,7 +153,7 @@ Status RunningWork::write_frame(Block frame) {
 
 Status RunningWork::yield_cpu() {
   throttle_cpu(kThrottleInterval);
-  const bool is_in_scan = scan_member_ != nullptr && !scan_member_->has_left();
+  const bool is_in_scan = scan_member_ != nullptr && !scan_member_->is_detached();
   (is_in_scan ? *scan_permit_ : permit_).yield_if_requested();
   return check_cancellation();
 }

@@ -77,24 +77,6 @@ std::array<std::size_t, 2> locate_replicas(const SegmentPosition& position,
                                                                 : std::array{second, first};
 }
 
-JobShape make_job(const ArchiveBox& box, double resolution) {
-  constexpr double kPartialBytesPerCell = 16;
-  const double tile_cell_count = static_cast<double>(box.lat.size() * box.lon.size()) /
-                                 static_cast<double>(box.get_tile_count()) / resolution /
-                                 resolution;
-  const auto partial_bytes = static_cast<std::size_t>(kPartialBytesPerCell * tile_cell_count);
-  return {.segment_count = box.get_tile_count(),
-          .tasks_per_segment = box.get_tasks_per_tile(),
-          .task_input_bytes =
-              box.get_selected_bytes() / box.get_tile_count() / box.get_tasks_per_tile(),
-          .stages = {{0.2, 0.08}, {1.1, 0.02}, {0.7, 0.08}, {0.11, 0.02}},
-          .partial_bytes = partial_bytes,
-          .can_share_scans = true,
-          .result_frame_bytes = partial_bytes * 3 / 4,
-          .work_memory_bytes = 2 * kMebibyte,
-          .box = box};
-}
-
 double count_needed_bytes(const World& world) {
   std::unordered_set<std::uint64_t> block_ids;
   double byte_count = 0;
@@ -144,6 +126,24 @@ Figures compute_figures(const World& world) {
 
 }  // namespace
 
+JobShape make_archive_job(const ArchiveBox& box, double resolution) {
+  constexpr double kPartialBytesPerCell = 16;
+  const double tile_cell_count = static_cast<double>(box.lat.size() * box.lon.size()) /
+                                 static_cast<double>(box.get_tile_count()) / resolution /
+                                 resolution;
+  const auto partial_bytes = static_cast<std::size_t>(kPartialBytesPerCell * tile_cell_count);
+  return {.segment_count = box.get_tile_count(),
+          .tasks_per_segment = box.get_tasks_per_tile(),
+          .task_input_bytes =
+              box.get_selected_bytes() / box.get_tile_count() / box.get_tasks_per_tile(),
+          .stages = {{0.2, 0.08}, {1.1, 0.02}, {0.7, 0.08}, {0.11, 0.02}},
+          .partial_bytes = partial_bytes,
+          .can_share_scans = true,
+          .result_frame_bytes = partial_bytes * 3 / 4,
+          .work_memory_bytes = 2 * kMebibyte,
+          .box = box};
+}
+
 Result<Figures> measure_archive_load(const ArchiveLoad& load) {
   World world(make_cluster(load), load.seed);
   world.nodes.front()->disk.bytes_per_second /= load.disk_slowdown;
@@ -153,7 +153,7 @@ Result<Figures> measure_archive_load(const ArchiveLoad& load) {
     const ArchiveBox box = load.is_overlapping
                                ? draw_overlapping_box(random, archive, index, load.seed)
                                : draw_regional_box(random, archive, index);
-    JobShape job = make_job(box, random.draw_choice({0.25, 0.5, 0.5, 1.0, 2.0}));
+    JobShape job = make_archive_job(box, random.draw_choice({0.25, 0.5, 0.5, 1.0, 2.0}));
     job.user = fmt::format("user-{}", index);
     job.locate_replicas = [=](TaskId task) {
       return locate_replicas(box.locate_segment(task), archive, load.storage_node_count);

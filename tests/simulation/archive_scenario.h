@@ -18,6 +18,9 @@ struct ArchiveLoad {
   double disk_slowdown = 1;
 };
 
+/// Returns the main job on `box`, regridded to `resolution` degrees.
+[[nodiscard]] JobShape make_archive_job(const ArchiveBox& box, double resolution);
+
 /// docs/simulation.md describes the figures. Returns a violation as ErrorCode::internal.
 [[nodiscard]] Result<Figures> measure_archive_load(const ArchiveLoad& load);
 

@@ -42,5 +42,25 @@ TEST(SharedScanSchedulingTest, ScansLeaveASlowDiskWithAllTheirMembers) {
   EXPECT_GT(figures.at("busy_fraction"), 0.9);
 }
 
+TEST(SharedScanSchedulingTest, LongQueryKeepsItsShareOfColdDisksBesideManyShortOnes) {
+  const auto measure_seconds = [](int short_job_count) {
+    World world({.storage_thread_count = 1, .disk_bytes_per_second = 4e7}, /*seed=*/1);
+    const auto add_job = [&](IndexRange lon, std::string user) -> const Client& {
+      JobShape job = make_archive_job({{0, 2048}, {0, kTileDegrees}, lon}, /*resolution=*/1);
+      job.user = std::move(user);
+      return world.add_client(job);
+    };
+    const Client& client = add_job({0, 20 * kTileDegrees}, "long");
+    for (int index = 0; index < short_job_count; ++index) {
+      add_job(shift_range({0, 2 * kTileDegrees}, (20 + 2 * index) * kTileDegrees), "short");
+    }
+    world.run_clients(1h);
+    EXPECT_EQ(world.get_violation(), std::nullopt);
+    return to_seconds(client.get_elapsed_time());
+  };
+
+  EXPECT_NEAR(measure_seconds(20) / measure_seconds(0), 2, 0.2);
+}
+
 }  // namespace
 }  // namespace nearcut::simulation

@@ -183,14 +183,14 @@ JobOutcome run_job_with_corrupt_input(std::int64_t segment_count) {
   return client.get_outcome().value();
 }
 
-TEST(SchedulerTest, CompletesSurveyThatTakesLongerThanUnreadableTimeout) {
+TEST(SchedulerTest, CompletesReadabilityCheckThatTakesLongerThanUnreadableTimeout) {
   const JobOutcome outcome = run_job_with_corrupt_input(/*segment_count=*/120);
 
   EXPECT_THAT(outcome.unreadable_segment_ids, ElementsAre(0, 959));
   EXPECT_EQ(outcome.unchecked_task_count, 0);
 }
 
-TEST(SchedulerTest, ReportsUncheckedTasksAtSurveyDeadline) {
+TEST(SchedulerTest, ReportsUncheckedTasksAtReadabilityCheckDeadline) {
   const JobOutcome outcome = run_job_with_corrupt_input(/*segment_count=*/2000);
 
   EXPECT_THAT(outcome.unreadable_segment_ids, ElementsAre(0));

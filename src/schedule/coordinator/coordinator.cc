@@ -107,8 +107,8 @@ void Coordinator::handle_tick() {
   }
   job_.sessions.handle_tick();
   job_.link.set_client_limited(job_.results.is_client_limited());
-  if (phase_ == Phase::surveying) {
-    survey_->get_dispatcher().handle_tick();
+  if (phase_ == Phase::checking_readability) {
+    readability_check_->get_dispatcher().handle_tick();
   } else if (phase_ == Phase::running && check_isolation()) {
     finish_job({make_error(ErrorCode::unavailable, "gateway '{}' cannot reach several other nodes",
                            job_.node.options.node_id)});
@@ -150,8 +150,8 @@ void Coordinator::advance_job() {
     if (is_complete()) {
       finish_job({});
     }
-  } else if (phase_ == Phase::surveying) {
-    if (std::optional<JobOutcome> outcome = survey_->advance_survey()) {
+  } else if (phase_ == Phase::checking_readability) {
+    if (std::optional<JobOutcome> outcome = readability_check_->advance_check()) {
       finish_job(*std::move(outcome));
     }
   }
@@ -239,7 +239,7 @@ void Coordinator::handle_attempt_finished(const Session& session,
     return;
   }
   if (attempt->kind == AttemptKind::probe) {
-    survey_->finish_probe(*attempt, event);
+    readability_check_->finish_probe(*attempt, event);
     return;
   }
   if (attempt->route.node == &session) {
@@ -272,10 +272,11 @@ void Coordinator::handle_attempt_failed(Session& session, const wire::AttemptFai
 void Coordinator::fail_attempt(const Attempt& attempt, const Session* failed_node,
                                const Error& cause) {
   if (attempt.kind == AttemptKind::probe) {
-    survey_->fail_probe(attempt, failed_node);
+    readability_check_->fail_probe(attempt, failed_node);
   } else if (!segments_.fail_attempt(attempt, failed_node)) {
-    phase_ = Phase::surveying;
-    survey_.emplace(job_, segments_.close_segments(), segments_.get_next_segment_id(), cause);
+    phase_ = Phase::checking_readability;
+    readability_check_.emplace(job_, segments_.close_segments(), segments_.get_next_segment_id(),
+                               cause);
   }
 }
 
@@ -397,7 +398,7 @@ void Coordinator::send_relayed_ping(const std::string& target_node_id) {
 }
 
 Dispatcher& Coordinator::get_dispatcher() {
-  return survey_ ? survey_->get_dispatcher() : segments_.get_dispatcher();
+  return readability_check_ ? readability_check_->get_dispatcher() : segments_.get_dispatcher();
 }
 
 void Coordinator::finish_job(JobOutcome outcome) {

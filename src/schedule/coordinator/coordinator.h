@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "schedule/coordinator/input_survey.h"
+#include "schedule/coordinator/readability_check.h"
 #include "schedule/coordinator/segment_table.h"
 #include "schedule/coordinator/speed_comparison.h"
 
@@ -38,7 +38,7 @@ class Coordinator {
     /// A resumed job waits until each node has listed its partials or is suspected.
     discovering,
     running,
-    surveying,
+    checking_readability,
     /// The last partials stay until the host stops the job, since the client may still lack them.
     delivered,
     failed,
@@ -63,7 +63,7 @@ class Coordinator {
   JobContext job_;
   SegmentTable segments_;
   SpeedComparison speeds_{job_.node};
-  std::optional<InputSurvey> survey_;
+  std::optional<ReadabilityCheck> readability_check_;
   Phase phase_ = Phase::running;
   bool has_input_ = true;
   Session* excluded_session_ = nullptr;

@@ -11,6 +11,8 @@ constexpr Time kScanStallTimeout = std::chrono::seconds(5);
 /// Large work beyond what keeps the disks busy would only delay the other work, and could no longer
 /// gain members or move to another replica (journal/fault-cost.md).
 constexpr std::size_t kMaxWaitersPerDisk = 3;
+/// These keep a disk busy while scans with many members wait for a CPU.
+constexpr std::size_t kReadAheadSlotsPerDisk = 3;
 
 /// Adds `change` to an entry, which exists only while it is not 0.
 template <typename Key>
@@ -59,9 +61,13 @@ void SlotTable::handle_tick() {
 
 std::size_t SlotTable::get_large_slot_count() const {
   const SchedulerOptions& options = context_.options;
+  const std::size_t slot_count =
+      options.work_slot_count + (has_cold_reads() && has_concurrent_scans()
+                                     ? kReadAheadSlotsPerDisk * options.disk_count
+                                     : 0);
   const auto max_waiter_count = static_cast<double>(kMaxWaitersPerDisk * options.disk_count);
-  return disk_wait_fraction_ * static_cast<double>(options.work_slot_count) <= max_waiter_count
-             ? options.work_slot_count
+  return disk_wait_fraction_ * static_cast<double>(slot_count) <= max_waiter_count
+             ? slot_count
              : static_cast<std::size_t>(max_waiter_count / disk_wait_fraction_);
 }
 

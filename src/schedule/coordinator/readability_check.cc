@@ -1,22 +1,23 @@
-#include "schedule/coordinator/input_survey.h"
+#include "schedule/coordinator/readability_check.h"
 
 #include <algorithm>
 
 namespace nearcut::schedule {
 namespace {
 
-/// Keeps one call of advance_survey() short.
+/// Keeps one call of advance_check() short.
 constexpr int kMaxTasksPerCall = 2048;
-/// Probes read as much as the job would, which can take hours, so the survey needs a deadline. A
+/// Probes read as much as the job would, which can take hours, so the check needs a deadline. A
 /// short unreadable_timeout must not shorten it, since it does not make probes faster.
-constexpr Time kMinSurveyTimeout = std::chrono::seconds(25);
+constexpr Time kMinCheckTimeout = std::chrono::seconds(25);
 /// The interval at which the dispatcher's tasks are passed to resolve_without_probe() again.
 constexpr Time kSweepInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
-InputSurvey::InputSurvey(JobContext& job, const std::vector<std::int64_t>& open_segment_ids,
-                         std::int64_t next_segment_id, Error cause)
+ReadabilityCheck::ReadabilityCheck(JobContext& job,
+                                   const std::vector<std::int64_t>& open_segment_ids,
+                                   std::int64_t next_segment_id, Error cause)
     : job_(job),
       dispatcher_(job, *this),
       cause_(std::move(cause)),
@@ -24,19 +25,19 @@ InputSurvey::InputSurvey(JobContext& job, const std::vector<std::int64_t>& open_
       open_segment_ids_(open_segment_ids.begin(), open_segment_ids.end()),
       next_segment_id_(next_segment_id) {}
 
-void InputSurvey::finish_probe(const Attempt& attempt, const wire::AttemptFinished& event) {
+void ReadabilityCheck::finish_probe(const Attempt& attempt, const wire::AttemptFinished& event) {
   unreadable_ids_.insert(event.unreadable_segment_ids().begin(),
                          event.unreadable_segment_ids().end());
   --probe_count_;
   dispatcher_.finish_task(attempt.subtree.get_first_task());
 }
 
-void InputSurvey::fail_probe(const Attempt& attempt, const Session* failed_node) {
-  // Probes are retried until the survey's deadline.
+void ReadabilityCheck::fail_probe(const Attempt& attempt, const Session* failed_node) {
+  // Probes are retried until the check's deadline.
   std::ignore = dispatcher_.fail_attempt(attempt, failed_node);
 }
 
-std::optional<JobOutcome> InputSurvey::advance_survey() {
+std::optional<JobOutcome> ReadabilityCheck::advance_check() {
   if (job_.node.now >= next_sweep_time_) {
     next_sweep_time_ = job_.node.now + kSweepInterval;
     for (const TaskId task : dispatcher_.list_tasks()) {
@@ -62,14 +63,14 @@ std::optional<JobOutcome> InputSurvey::advance_survey() {
   return is_finished ? std::optional(build_outcome()) : std::nullopt;
 }
 
-AttemptId InputSurvey::start_task(TaskId task, const Route& route, std::uint64_t input_bytes) {
+AttemptId ReadabilityCheck::start_task(TaskId task, const Route& route, std::uint64_t input_bytes) {
   return job_.attempts.start_attempt({.kind = AttemptKind::probe,
                                       .subtree = make_leaf(task),
                                       .route = {route.node},
                                       .input_bytes = input_bytes});
 }
 
-std::optional<TaskId> InputSurvey::take_next_task() {
+std::optional<TaskId> ReadabilityCheck::take_next_task() {
   while (remaining_.get_task_count() == 0) {
     std::int64_t segment_id = 0;
     if (!open_segment_ids_.empty()) {
@@ -87,7 +88,7 @@ std::optional<TaskId> InputSurvey::take_next_task() {
   return TaskId{remaining_.segment_id, remaining_.begin++};
 }
 
-bool InputSurvey::resolve_without_probe(TaskId task) {
+bool ReadabilityCheck::resolve_without_probe(TaskId task) {
   const Time now = job_.node.now;
   const Time unreachable_timeout = job_.node.options.unreadable_timeout / 2;
   // Until then, a third node can show that a replica is unreachable only from the coordinator.
@@ -103,14 +104,14 @@ bool InputSurvey::resolve_without_probe(TaskId task) {
     unreadable_ids_.insert(segment_ids.begin(), segment_ids.end());
     return true;
   }
-  if (now - start_time_ < std::max(kMinSurveyTimeout, unreachable_timeout)) {
+  if (now - start_time_ < std::max(kMinCheckTimeout, unreachable_timeout)) {
     return false;
   }
   ++unchecked_task_count_;
   return true;
 }
 
-JobOutcome InputSurvey::build_outcome() const {
+JobOutcome ReadabilityCheck::build_outcome() const {
   const std::string limitation =
       unchecked_task_count_ == 0
           ? ""

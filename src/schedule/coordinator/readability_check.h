@@ -10,17 +10,17 @@ namespace nearcut::schedule {
 
 /// Finds all unreadable input of a job that is about to fail, by probing every task of its
 /// undelivered result segments. The outcome counts the tasks that were not checked before the
-/// survey's deadline.
-class InputSurvey : private TaskOwner {
+/// check's deadline.
+class ReadabilityCheck : private TaskOwner {
  public:
   /// Covers `open_segment_ids` and the segments from `next_segment_id` on.
-  InputSurvey(JobContext& job, const std::vector<std::int64_t>& open_segment_ids,
-              std::int64_t next_segment_id, Error cause);
+  ReadabilityCheck(JobContext& job, const std::vector<std::int64_t>& open_segment_ids,
+                   std::int64_t next_segment_id, Error cause);
 
   void finish_probe(const Attempt& attempt, const wire::AttemptFinished& event);
   void fail_probe(const Attempt& attempt, const Session* failed_node);
-  /// Returns the job's outcome once the survey is complete.
-  [[nodiscard]] std::optional<JobOutcome> advance_survey();
+  /// Returns the job's outcome once the check is complete.
+  [[nodiscard]] std::optional<JobOutcome> advance_check();
 
   [[nodiscard]] Dispatcher& get_dispatcher() { return dispatcher_; }
 
