@@ -19,6 +19,19 @@ bool is_transient(const KeyValue& entry) {
   return entry.lease_id != 0 || entry.key.starts_with(kCatalogHistoryPrefix);
 }
 
+/// A write that the backup lacks may have restored or tagged a retired version, so it must not
+/// expire before an operator says so.
+void tag_retired_versions(std::vector<KeyValue>& entries) {
+  for (KeyValue& entry : entries) {
+    if (VersionRecord version; version.ParseFromString(entry.value) &&
+                               entry.key == get_retired_version_key(version) &&
+                               version.tags().empty()) {
+      version.add_tags(fmt::format("catalog-restore-{}", version.version()));
+      entry.value = version.SerializeAsString();
+    }
+  }
+}
+
 Status wait_for_lease_expiry(EtcdClient& etcd) {
   const auto deadline = std::chrono::steady_clock::now() + kLeaseExpiryTimeout;
   while (true) {
@@ -90,6 +103,7 @@ Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool
     return is_transient(entry) || entry.key == kCatalogHeadKey || entry.key == kCatalogEpochKey ||
            entry.key.starts_with(get_ingest_key(""));
   });
+  tag_retired_versions(backup.entries);
   backup.entries.push_back({std::string(kGarbageCollectionSuspendedKey), "restore"});
   backup.entries.push_back({std::string(kCatalogEpochKey), make_catalog_epoch(previous_epoch)});
   // Nodes refuse a catalog without its identity, so they never see a partial one.

@@ -24,7 +24,7 @@ inline constexpr std::string_view kGarbageCollectionSuspendedKey =
 /// `should_replace` is false. An interrupted restore can be repeated.
 ///
 /// Suspends garbage collection, because the files of acknowledged versions that are newer than the
-/// backup have no record afterwards.
+/// backup have no record afterwards. Tags each retired version N as "catalog-restore-N".
 [[nodiscard]] Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path,
                                      bool should_replace);
 

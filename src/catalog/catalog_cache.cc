@@ -194,7 +194,13 @@ Result<bool> CatalogCache::shares_history(const std::string& write_id) {
     return true;
   }
   NEARCUT_RETURN_IF_ERROR(refresh_quickly(kCatalogHeadKey));
-  return has_write(get_label().write_id, write_id, kQuickRefreshTimeout);
+  // A partition can hide the end of the watch, and with it a rollback, from the refresh.
+  const std::string head_write_id = get_label().write_id;
+  NEARCUT_ASSIGN_OR_RETURN(const bool has_head, has_write({}, head_write_id, kQuickRefreshTimeout));
+  if (!has_head) {
+    return make_error(ErrorCode::unavailable, "etcd lacks the catalog write '{}'", head_write_id);
+  }
+  return has_write(head_write_id, write_id, kQuickRefreshTimeout);
 }
 
 Status CatalogCache::fence_transaction(Transaction& transaction) const {

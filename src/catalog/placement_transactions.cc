@@ -86,9 +86,13 @@ Status exclude_nodes(PlacementMap& map, const std::set<NodeId>& node_ids) {
   return {};
 }
 
+std::string get_replica_report_key(const NodeId& node_id) {
+  return std::string(kReportPrefix) + node_id;
+}
+
 Status write_replica_report(EtcdClient& etcd, const NodeId& node_id, const ReplicaReport& report) {
   // The condition keeps a write that timed out and arrives late from replacing a newer report.
-  const std::string key = std::string(kReportPrefix) + node_id;
+  const std::string key = get_replica_report_key(node_id);
   NEARCUT_ASSIGN_OR_RETURN(const auto stored, etcd.get_key(key));
   NEARCUT_ASSIGN_OR_RETURN(
       const TransactionResult result,

@@ -46,4 +46,6 @@ using ReplicaReports = std::map<NodeId, ReplicaReport>;
 [[nodiscard]] bool is_replica_complete(const PlacementMap& map, std::size_t group_index,
                                        const NodeId& node_id, const ReplicaReports& reports);
 
+[[nodiscard]] std::string get_replica_report_key(const NodeId& node_id);
+
 }  // namespace nearcut

@@ -37,8 +37,11 @@ Status run_restore(EtcdClient& etcd, const Arguments& arguments) {
   const std::vector<std::string> paths = arguments.get_texts("BACKUP");
   NEARCUT_ASSIGN_OR_RETURN(const auto path, select_latest_backup({paths.begin(), paths.end()}));
   NEARCUT_RETURN_IF_ERROR(restore_catalog(etcd, path, arguments.has_value("--replace")));
-  fmt::print("Restored '{}'. Storage nodes delete no file until `nearcut catalog resume-gc`.\n",
-             path.string());
+  fmt::print(
+      "Restored '{}'. Storage nodes delete no file until `nearcut catalog resume-gc`.\n"
+      "Each superseded or deleted version N is kept until `nearcut dataset untag DATASET "
+      "catalog-restore-N`.\n",
+      path.string());
   return {};
 }
 

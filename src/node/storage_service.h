@@ -54,7 +54,7 @@ class StorageService final : public Service {
   Scrubber scrubber_{{node_.config, catalog_, load_version_, blobs_, *store_, repairer_}};
   ReplicaMaintainer maintainer_{{node_.config, node_.self.incarnation, node_.etcd, node_.catalog,
                                  node_.membership, load_version_, blobs_, copying_, repair_meter_,
-                                 repairer_}};
+                                 repairer_, node_.catalog_lease}};
   CatalogController controller_{
       {node_.config, node_.etcd, node_.catalog, catalog_, node_.membership, load_version_}};
   AttemptJobs attempt_jobs_{node_.loop, node_.rpc, catalog_, resolver_, node_.disks};

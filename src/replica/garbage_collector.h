@@ -12,6 +12,7 @@
 #include "net/rpc.h"
 #include "replica/blob_store.h"
 #include "replica/removal_index.h"
+#include "service/catalog_lease.h"
 #include "storage/segment_store.h"
 
 namespace nearcut {
@@ -34,11 +35,12 @@ class GarbageCollector {
     SegmentStore& shards;
     BlobStore& blobs;
     VersionLoader load_version;
+    CatalogLease& lease;
   };
 
   explicit GarbageCollector(Dependencies dependencies) : node_(std::move(dependencies)) {}
 
-  /// Needs etcd.
+  /// Needs etcd and the witnesses.
   [[nodiscard]] Status collect_garbage(const std::stop_token& stop_token);
 
   /// Counts the generations and blobs that the catalog does not know. Thread-safe.

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::chrono::seconds kInterval{1};
 constexpr std::chrono::seconds kMaxRetryDelay{300};
+/// No node notices a rollback of etcd that loses only reports, so each rereads its own.
+constexpr std::chrono::seconds kReportVerificationInterval{60};
 /// A check that still fails at this retry delay, although every node is live, has met lost
 /// metadata.
 constexpr std::chrono::seconds kPersistentFailureDelay{4};
@@ -43,7 +45,7 @@ Status visit_extents(const VersionLoader& load_version, const DataSnapshot& snap
 ReplicaMaintainer::ReplicaMaintainer(Dependencies dependencies)
     : node_(std::move(dependencies)),
       collector_({node_.config.id, node_.etcd, node_.cache, catalog_, node_.copying.rpc, store_,
-                  node_.blobs.get_local_store(), node_.load_version}) {}
+                  node_.blobs.get_local_store(), node_.load_version, node_.lease}) {}
 
 void ReplicaMaintainer::start() {
   collection_time_ = Clock::now();
@@ -288,10 +290,18 @@ Status ReplicaMaintainer::publish_report() {
   }
   report.set_incarnation(node_.incarnation);
   missing_file_count_ = report.missing_file_count();
+  if (!published_report_.empty() && Clock::now() >= report_verification_time_ &&
+      node_.cache.is_synchronized()) {
+    NEARCUT_ASSIGN_OR_RETURN(const auto stored,
+                             node_.etcd.get_key(get_replica_report_key(node_.config.id)));
+    published_report_ = stored ? stored->value : "";
+    report_verification_time_ = Clock::now() + kReportVerificationInterval;
+  }
   if (report.SerializeAsString() != published_report_ && node_.cache.is_synchronized()) {
     published_report_.clear();
     NEARCUT_RETURN_IF_ERROR(write_replica_report(node_.etcd, node_.config.id, report));
     published_report_ = report.SerializeAsString();
+    report_verification_time_ = Clock::now() + kReportVerificationInterval;
     log_info("checked replicas: placement_epoch={}, incomplete_group_count={}",
              report.placement_epoch(), report.incomplete_groups_size());
   }

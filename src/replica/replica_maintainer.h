@@ -34,6 +34,7 @@ class ReplicaMaintainer {
     ShardCopier::Dependencies copying;
     WriteMeter& meter;
     const ShardRepairer& repairer;
+    CatalogLease& lease;
   };
 
   explicit ReplicaMaintainer(Dependencies dependencies);
@@ -95,8 +96,10 @@ class ReplicaMaintainer {
   std::mutex mutex_;
   ReplicaCheck check_;
 
-  /// Belongs to the thread of `report_task_`. Empty if the stored report is unknown.
+  /// These belong to the thread of `report_task_`. The report is empty if the stored one is
+  /// unknown.
   std::string published_report_;
+  Clock::time_point report_verification_time_;
 
   /// The remaining members belong to the thread of `check_task_`.
   GarbageCollector collector_;

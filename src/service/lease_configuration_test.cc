@@ -51,6 +51,21 @@ TEST(LeaseConfigurationTest, SpreadsWitnessesOverRacks) {
   EXPECT_THAT(select_lease_configuration({}, members, {}).witness_ids(), Contains("s42"));
 }
 
+TEST(LeaseConfigurationTest, GivesNeitherOfTwoRacksAMajority) {
+  std::vector<Member> members = make_storage_members(10);
+  members[0].rack = members[1].rack = members[2].rack = "second";
+
+  EXPECT_THAT(select_lease_configuration({}, members, {}).witness_ids(), SizeIs(4));
+}
+
+TEST(LeaseConfigurationTest, KeepsLiveDrainingNodeAsThirdWitness) {
+  std::vector<Member> members = make_storage_members(3);
+  EXPECT_THAT(select_lease_configuration({}, members, {"s0"}).witness_ids(), SizeIs(3));
+
+  members[0].is_live = false;
+  EXPECT_THAT(select_lease_configuration({}, members, {"s0"}).witness_ids(), SizeIs(2));
+}
+
 TEST(LeaseConfigurationTest, SelectsLiveComputeNodesAsHolders) {
   std::vector<Member> members = make_storage_members(3);
   members[0].role = members[1].role = NodeRole::compute;

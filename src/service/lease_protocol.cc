@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/text.h"
+#include "service/lease_configuration.h"
 
 namespace nearcut {
 namespace {
@@ -38,39 +39,64 @@ LeaseRequest make_request(LeaseRequest::Kind kind, const CatalogVersion& version
   return request;
 }
 
+std::size_t count_common_ids(const NodeIds& ids, const NodeIds& other_ids) {
+  return std::ranges::count_if(ids, [&](const NodeId& id) { return other_ids.contains(id); });
+}
+
 /// Returns whether the witnesses of `view` confirm the cache, which first obtains their versions.
-/// Updates `is_etcd_approved` from their responses.
-bool poll_witnesses(LeaseEnvironment& environment, const LeaseView& view,
-                    std::atomic<bool>& is_etcd_approved) {
-  const NodeIds witness_ids = merge_ids(view.record.current().witness_ids());
-  std::size_t approval_count = 0;
-  std::size_t recovered_approval_count = 0;
-  std::size_t failure_count = 0;
-  bool is_confirmed = false;
+/// If `has_read_etcd`, they only have to rule out that etcd was rolled back. One that refuses etcd
+/// resets `approved_session_id`.
+bool poll_witnesses(LeaseEnvironment& environment, const LeaseView& view, bool has_read_etcd,
+                    std::atomic<std::uint64_t>& approved_session_id) {
+  const NodeIds current_ids = merge_ids(view.record.current().witness_ids());
+  const NodeIds former_ids = merge_ids(view.record.former().witness_ids());
+  NodeIds approving_ids;
+  NodeIds recovered_ids;
+  NodeIds pending_ids = current_ids;
+  for (const NodeId& id : former_ids) {
+    if (!current_ids.contains(id)) {
+      (environment.is_member(id) ? pending_ids : approving_ids).insert(id);
+    }
+  }
   bool has_refusal = false;
+  const auto is_read_quorum = [&](const NodeIds& approving, const NodeIds& recovered) {
+    const std::size_t approval_count = count_common_ids(current_ids, approving);
+    // A rolled-back etcd may have replaced the witnesses that have the writes that it lacks.
+    return 2 * count_common_ids(former_ids, approving) >= former_ids.size() &&
+           (2 * count_common_ids(current_ids, recovered) > current_ids.size() ||
+            approval_count == current_ids.size() ||
+            (has_read_etcd && !has_refusal && 2 * approval_count >= current_ids.size()));
+  };
   const auto count_response = [&](const NodeId& id, const Result<LeaseResponse>& response) {
+    pending_ids.erase(id);
     if (response && response->refuses_etcd() && !environment.refuses_etcd()) {
       // The two caches may have different histories, whose revisions are not comparable.
       has_refusal = true;
-      ++failure_count;
+      approved_session_id = 0;
     } else if (response && environment.fetch_catalog(id, response->version())) {
-      ++approval_count;
-      recovered_approval_count += response->has_recovered() ? 1 : 0;
-    } else {
-      ++failure_count;
+      approving_ids.insert(id);
+      if (response->has_recovered()) {
+        recovered_ids.insert(id);
+      }
     }
-    is_confirmed =
-        2 * recovered_approval_count > witness_ids.size() || approval_count == witness_ids.size();
-    return is_confirmed || (is_etcd_approved && 2 * failure_count >= witness_ids.size());
+    return is_read_quorum(approving_ids, recovered_ids) ||
+           !is_read_quorum(merge_ids(approving_ids, pending_ids),
+                           merge_ids(recovered_ids, pending_ids));
   };
-  environment.call_peers(witness_ids, {}, kPollTimeout, count_response);
-  if (has_refusal || approval_count > 0) {
-    is_etcd_approved = is_confirmed || !has_refusal;
+  if (current_ids.empty()) {
+    return has_read_etcd;
   }
-  return is_confirmed;
+  environment.call_peers(NodeIds(pending_ids), {}, kPollTimeout, count_response);
+  return is_read_quorum(approving_ids, recovered_ids);
 }
 
 }  // namespace
+
+bool is_write_quorum(std::size_t stored_count, std::size_t witness_count) {
+  // With two witnesses, a majority would not tolerate a failure.
+  return witness_count < kMinFaultTolerantWitnessCount ? 2 * stored_count >= witness_count
+                                                       : 2 * stored_count > witness_count;
+}
 
 bool includes_version(const CatalogVersion& version, const CatalogVersion& other) {
   return version.history_id() == other.history_id() && version.revision() >= other.revision();
@@ -88,11 +114,11 @@ bool LeaseProtocol::is_confirmed_at(nanoseconds time) {
 
 Status LeaseProtocol::renew_lease() {
   const bool prefers_etcd = have_witnesses_failed_;
-  if (prefers_etcd && confirm_with_etcd()) {
+  if (prefers_etcd && try_confirm_with_etcd()) {
     return {};
   }
   Status status = confirm_with_witnesses();
-  if (!status && !prefers_etcd && confirm_with_etcd()) {
+  if (!status && !prefers_etcd && try_confirm_with_etcd()) {
     return {};
   }
   return status;
@@ -168,42 +194,52 @@ void LeaseProtocol::record_confirmation(nanoseconds start_time) {
   has_recovered_ = true;
 }
 
-Status LeaseProtocol::confirm_with_witnesses() {
+bool LeaseProtocol::try_confirm_cache(nanoseconds start_time, bool has_read_etcd) {
+  const std::uint64_t session_id = environment_.get_etcd_session_id();
   auto view = environment_.get_view();
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    const nanoseconds start_time = environment_.get_time();
-    const bool is_confirmed = poll_witnesses(environment_, *view, is_etcd_approved_);
+    const bool is_confirmed =
+        poll_witnesses(environment_, *view, has_read_etcd, approved_session_id_);
     const auto polled_view = std::exchange(view, environment_.get_view());
     // Witnesses that have been replaced do not know the later writes.
-    if (view->record_revision != polled_view->record_revision) {
-      continue;
+    if (view->record_revision == polled_view->record_revision) {
+      if (is_confirmed && !has_read_etcd) {
+        approved_session_id_ = session_id;
+      }
+      if (is_confirmed) {
+        record_confirmation(start_time);
+      }
+      return is_confirmed;
     }
-    if (!is_confirmed) {
-      break;
-    }
-    have_witnesses_failed_ = false;
-    record_confirmation(start_time);
-    return {};
   }
-  have_witnesses_failed_ = true;
-  return make_error(ErrorCode::unavailable,
-                    "neither etcd nor a majority of the storage nodes [{}] confirms that the "
-                    "catalog of node '{}' is current; retry at another gateway",
-                    format_ids(merge_ids(view->record.current().witness_ids())), node_id_);
+  return false;
 }
 
-Status LeaseProtocol::confirm_with_etcd() {
-  const nanoseconds start_time = environment_.get_time();
-  NEARCUT_RETURN_IF_ERROR(environment_.refresh_catalog(/*is_quick=*/true));
-  const auto view = environment_.get_view();
-  if (!is_etcd_approved_ && !view->record.current().witness_ids().empty()) {
-    poll_witnesses(environment_, *view, is_etcd_approved_);
-    if (!is_etcd_approved_) {
-      return make_error(ErrorCode::unavailable, "no witness has approved the catalog in etcd");
-    }
+Status LeaseProtocol::confirm_with_witnesses() {
+  const bool is_confirmed = try_confirm_cache(environment_.get_time(), /*has_read_etcd=*/false);
+  have_witnesses_failed_ = !is_confirmed;
+  if (is_confirmed) {
+    return {};
   }
-  record_confirmation(start_time);
-  return {};
+  const auto view = environment_.get_view();
+  return make_error(ErrorCode::unavailable,
+                    "too few of the storage nodes [{}] confirm that the catalog of node '{}' is "
+                    "current; retry at another gateway, or start them",
+                    format_ids(merge_ids(view->record.current().witness_ids(),
+                                         view->record.former().witness_ids())),
+                    node_id_);
+}
+
+bool LeaseProtocol::try_confirm_with_etcd() {
+  const nanoseconds start_time = environment_.get_time();
+  if (!environment_.refresh_catalog(/*is_quick=*/true)) {
+    return false;
+  }
+  if (environment_.is_etcd_session_alive(approved_session_id_)) {
+    record_confirmation(start_time);
+    return true;
+  }
+  return try_confirm_cache(start_time, /*has_read_etcd=*/true);
 }
 
 std::optional<LeaseRecord> LeaseProtocol::propose_record(const LeaseView& view) {
@@ -251,11 +287,11 @@ Status LeaseProtocol::store_on_witnesses(const LeaseView& view) {
 
   NodeIds missing_ids;
   const auto has_write_quorum = [&] {
-    const auto lacks_majority = [&](const auto& ids) {
-      const auto is_missing = [&](const NodeId& id) { return missing_ids.contains(id); };
-      return 2 * std::count_if(ids.begin(), ids.end(), is_missing) > ids.size();
+    const auto has_quorum = [&](const auto& ids) {
+      return is_write_quorum(ids.size() - count_common_ids(merge_ids(ids), missing_ids),
+                             ids.size());
     };
-    return !lacks_majority(current_ids) && !lacks_majority(former_ids);
+    return has_quorum(current_ids) && has_quorum(former_ids);
   };
   // A witness could store the version, lose its disk, and recover from others that store it only
   // later. So a quorum counts once a further round shows that none of its members has restarted.

@@ -34,6 +34,9 @@ struct LeaseView {
 /// Returns whether a catalog with `version` has every write of one with `other`.
 [[nodiscard]] bool includes_version(const CatalogVersion& version, const CatalogVersion& other);
 
+/// Returns whether a write that `stored_count` witnesses have stored may be acknowledged.
+[[nodiscard]] bool is_write_quorum(std::size_t stored_count, std::size_t witness_count);
+
 /// A node's clock, cached catalog, etcd and peers. Thread-safe.
 class LeaseEnvironment {
  public:
@@ -46,19 +49,22 @@ class LeaseEnvironment {
   [[nodiscard]] virtual std::chrono::nanoseconds get_time() = 0;
   virtual void sleep_for(std::chrono::nanoseconds duration) = 0;
 
-  /// These five never block.
+  /// These six never block.
   [[nodiscard]] virtual std::shared_ptr<const LeaseView> get_view() = 0;
   /// See CatalogCache::is_synchronized().
   [[nodiscard]] virtual bool is_synchronized() = 0;
   /// See CatalogCache::check_conflict().
   [[nodiscard]] virtual bool refuses_etcd() = 0;
   [[nodiscard]] virtual bool is_member(const NodeId& id) = 0;
+  /// See EtcdSession.
+  [[nodiscard]] virtual std::uint64_t get_etcd_session_id() = 0;
   /// Applies select_lease_configuration() to the cached catalog.
   [[nodiscard]] virtual LeaseConfiguration select_configuration(
       const LeaseConfiguration& current) = 0;
 
   /// Loads every committed write from etcd. If `is_quick`, it does not wait for an election.
   [[nodiscard]] virtual Status refresh_catalog(bool is_quick) = 0;
+  [[nodiscard]] virtual bool is_etcd_session_alive(std::uint64_t id) = 0;
   /// After success the cache includes `version`, which `peer_id` has.
   [[nodiscard]] virtual Status fetch_catalog(const NodeId& peer_id,
                                              const CatalogVersion& version) = 0;
@@ -77,10 +83,10 @@ class LeaseEnvironment {
 /// The logic of CatalogLease, without I/O of its own. Thread-safe. The safety argument is in
 /// journal/catalog-freshness.md.
 ///
-/// A writer stores its catalog version on at least half of the witnesses. It then notifies each
-/// holder, or waits until that holder's lease has expired. A reader is confirmed by etcd, by a
-/// majority of the witnesses that have recovered, or by all of them, and copies a newer catalog
-/// from a witness.
+/// A writer stores its catalog version on a write quorum of the witnesses. It then notifies each
+/// holder, or waits until that holder's lease has expired. A reader is confirmed by a majority of
+/// the witnesses that have recovered or by all of them, and copies a newer catalog from a witness.
+/// etcd confirms it together with half of them, or alone in a session that they have approved.
 class LeaseProtocol {
  public:
   /// `environment` must outlive the protocol. `incarnation` differs for each start of the process.
@@ -114,7 +120,8 @@ class LeaseProtocol {
   [[nodiscard]] bool has_recovered();
   void record_confirmation(std::chrono::nanoseconds start_time);
   [[nodiscard]] Status confirm_with_witnesses();
-  [[nodiscard]] Status confirm_with_etcd();
+  [[nodiscard]] bool try_confirm_with_etcd();
+  [[nodiscard]] bool try_confirm_cache(std::chrono::nanoseconds start_time, bool has_read_etcd);
 
   [[nodiscard]] std::optional<LeaseRecord> propose_record(const LeaseView& view);
   [[nodiscard]] Status commit_publication();
@@ -126,9 +133,8 @@ class LeaseProtocol {
   const std::string incarnation_;
   std::atomic<bool> has_recovered_ = false;
   std::atomic<bool> have_witnesses_failed_ = false;
-  /// A node with an empty or stale disk accepts a rolled-back etcd. So etcd confirms the cache only
-  /// if a witness has approved it, and none has reported a rollback since.
-  std::atomic<bool> is_etcd_approved_ = false;
+  /// The session that was open before the witnesses alone last confirmed the cache, or 0.
+  std::atomic<std::uint64_t> approved_session_id_ = 0;
 
   std::mutex mutex_;
   /// When the last successful confirmation began, so that a pause cannot extend the lease.

@@ -21,6 +21,7 @@ struct FakeCluster {
   LeaseView etcd;
   /// No node has the side -1.
   int etcd_side = 0;
+  std::uint64_t etcd_session_id = 1;
   LeaseConfiguration selected_configuration;
   std::set<NodeId> removed_ids;
   std::map<NodeId, std::unique_ptr<FakeNode>> nodes;
@@ -55,6 +56,9 @@ class FakeNode final : public LeaseEnvironment {
   LeaseConfiguration select_configuration(const LeaseConfiguration& /*current*/) override {
     return cluster_.selected_configuration;
   }
+
+  std::uint64_t get_etcd_session_id() override { return cluster_.etcd_session_id; }
+  bool is_etcd_session_alive(std::uint64_t id) override { return id == cluster_.etcd_session_id; }
 
   Status refresh_catalog(bool /*is_quick*/) override {
     return check_reachable(cluster_.etcd_side).map([this] { cache = cluster_.etcd; });
@@ -237,6 +241,61 @@ TEST_F(LeaseProtocolTest, WitnessesThatRefuseEtcdConfirmOnlyReadersThatRefuseItT
   EXPECT_TRUE(read_catalog("reader"));
   EXPECT_FALSE(read_catalog("writer"));
   EXPECT_FALSE(write_catalog());
+}
+
+TEST_F(LeaseProtocolTest, RolledBackEtcdAndOneOutdatedWitnessConfirmNoReader) {
+  const LeaseView old_etcd = cluster_.etcd;
+  isolate_nodes({"reader", "s0"});
+  ASSERT_TRUE(write_catalog());
+  cluster_.etcd = old_etcd;
+  ++cluster_.etcd_session_id;
+  cluster_.etcd_side = get_node("reader").side;
+
+  EXPECT_FALSE(read_catalog());
+}
+
+TEST_F(LeaseProtocolTest, WitnessesThatARolledBackEtcdSelectedConfirmNoReader) {
+  const LeaseView old_etcd = cluster_.etcd;
+  isolate_nodes({"reader", "s3", "s4", "s5"});
+  ASSERT_TRUE(write_catalog());
+  cluster_.etcd = old_etcd;
+  ++cluster_.etcd_session_id;
+  cluster_.etcd_side = get_node("reader").side;
+  select_witnesses({"s3", "s4", "s5"});
+
+  EXPECT_FALSE(get_node("reader").protocol->publish_writes());
+  EXPECT_FALSE(read_catalog());
+}
+
+TEST_F(LeaseProtocolTest, EtcdAloneConfirmsReadersUntilItRestarts) {
+  ASSERT_TRUE(get_node("reader").protocol->renew_in_background());
+  isolate_nodes({"s0", "s1", "s2"});
+  cluster_.time += kLeaseDuration;
+  EXPECT_TRUE(read_catalog());
+
+  ++cluster_.etcd_session_id;
+  cluster_.time += kLeaseDuration;
+  EXPECT_FALSE(read_catalog());
+}
+
+TEST_F(LeaseProtocolTest, HalfOfFourWitnessesConfirmReadersWithEtcdButNoWrite) {
+  select_witnesses({"s0", "s1", "s2", "s3"});
+  ASSERT_TRUE(write_catalog());
+  isolate_nodes({"s0", "s1"});
+  cluster_.time += kLeaseDuration;
+  ++cluster_.etcd_session_id;
+
+  EXPECT_TRUE(read_catalog());
+  EXPECT_FALSE(write_catalog());
+}
+
+TEST_F(LeaseProtocolTest, OneOfTwoWitnessesConfirmsWritesAndReadersWithEtcd) {
+  select_witnesses({"s0", "s1"});
+  ASSERT_TRUE(write_catalog());
+  isolate_nodes({"s0"});
+
+  EXPECT_TRUE(write_catalog());
+  EXPECT_TRUE(read_catalog());
 }
 
 TEST_F(LeaseProtocolTest, RemovedWitnessesDoNotBlockWrites) {

@@ -21,26 +21,27 @@ constexpr MessageType kLeaseRequest{Channel::node, 10};
 /// The request's header is the sender's CatalogLabel::write_id. The response's payload is a
 /// serialized CatalogSnapshot.
 constexpr MessageType kGetCatalog{Channel::node, 11};
+/// Like kGetCatalog, but the response is empty.
+constexpr MessageType kCheckHistory{Channel::node, 12};
 
 constexpr milliseconds kRenewalInterval = kLeaseDuration / 4;
 constexpr milliseconds kMaintenanceInterval{250};
 constexpr milliseconds kMaintenanceRetryDelay{5000};
-/// How long etcd confirms no reader after a witness has shown a write that etcd lacks.
-constexpr milliseconds kEtcdDistrustDuration{60'000};
-/// etcd may have been rolled back while it was unreachable. After it returns, the witnesses have
-/// this long to show that before it confirms a reader.
-constexpr milliseconds kWitnessReconnectTime{5000};
 constexpr milliseconds kFetchTimeout{2000};
 /// A change usually arrives through etcd's watch, which costs less than a copy of the catalog.
 constexpr milliseconds kWatchTimeout{50};
 constexpr milliseconds kWatchPollInterval{1};
 /// Bounds the queue of a witness whose disk is blocked.
 constexpr int kMaxPendingStoreCount = 1024;
-constexpr int kMinFaultTolerantWitnessCount = 3;
 
 tl::unexpected<Error> make_diverged_error(const std::string& write_id) {
   return make_error(ErrorCode::unavailable, "etcd does not confirm the catalog write '{}'",
                     write_id);
+}
+
+/// Fails only if etcd shows that it lacks `write_id`, because readers must work without etcd.
+Status check_history(CatalogCache& catalog, const std::string& write_id) {
+  return catalog.shares_history(write_id).value_or(true) ? Status{} : make_diverged_error(write_id);
 }
 
 LeaseView read_view(const CatalogCache& catalog) {
@@ -71,6 +72,7 @@ LeaseView read_view(const CatalogCache& catalog) {
 NodeCatalogLease::NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient& etcd,
                                    CatalogCache& catalog, const Membership& membership)
     : node_id_(self.id),
+      role_(self.role),
       rpc_(rpc),
       etcd_(etcd),
       catalog_(catalog),
@@ -80,21 +82,24 @@ NodeCatalogLease::NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient&
   set_blocking_handler(rpc, kGetCatalog, serving_thread_, [this](const IncomingMessage& request) {
     return serve_catalog(request.header);
   });
+  set_blocking_handler(rpc, kCheckHistory, serving_thread_, [this](const IncomingMessage& request) {
+    return check_history(catalog_, request.header).map([] { return RpcResponse{}; });
+  });
 }
 
 void NodeCatalogLease::start() {
-  renewal_task_.start("catalog-lease", kRenewalInterval, [this](const std::stop_token&) {
-    if (!catalog_.is_synchronized()) {
-      etcd_distrust_end_time_ =
-          std::max(etcd_distrust_end_time_.load(), get_time() + kWitnessReconnectTime);
-    }
-    return protocol_.renew_in_background();
-  });
+  // Other nodes do not poll the witnesses regularly, which a session needs to be approved.
+  if (role_ == NodeRole::compute) {
+    etcd_session_.start();
+  }
+  renewal_task_.start("catalog-lease", kRenewalInterval,
+                      [this](const std::stop_token&) { return protocol_.renew_in_background(); });
   maintenance_task_.start("witnesses", kMaintenanceInterval,
                           [this](const std::stop_token&) { return maintain_configuration(); });
 }
 
 void NodeCatalogLease::stop() {
+  etcd_session_.stop();
   renewal_task_.stop();
   maintenance_task_.stop();
   store_thread_.stop();
@@ -152,9 +157,6 @@ LeaseConfiguration NodeCatalogLease::select_configuration(const LeaseConfigurati
 }
 
 Status NodeCatalogLease::refresh_catalog(bool is_quick) {
-  if (is_quick && get_time() < etcd_distrust_end_time_.load()) {
-    return make_error(ErrorCode::unavailable, "a witness has a catalog write that etcd lacks");
-  }
   return is_quick ? catalog_.refresh_quickly(kCatalogPrefix) : catalog_.refresh();
 }
 
@@ -170,6 +172,8 @@ Status NodeCatalogLease::fetch_catalog(const NodeId& peer_id, const CatalogVersi
         rpc_.call_and_wait(peer_id, {kGetCatalog, catalog_.get_label().write_id}, kFetchTimeout));
     NEARCUT_ASSIGN_OR_RETURN(CatalogSnapshot snapshot,
                              parse_catalog_snapshot(as_string_view(response.payload.get_bytes())));
+    // The watch must not apply the changes of a rolled-back etcd to a copy of the lost history.
+    NEARCUT_RETURN_IF_ERROR(check_history(catalog_, make_catalog_label(snapshot).write_id));
     NEARCUT_RETURN_IF_ERROR(catalog_.adopt_snapshot(std::move(snapshot)));
   }
   if (!has_version()) {
@@ -207,7 +211,7 @@ void NodeCatalogLease::call_peers(const std::set<NodeId>& peer_ids, const LeaseR
   }
   for (std::future<Arrival>& future : futures) {
     auto [id, response] = future.get();
-    if (response && !is_history_shared(request.kind(), *response)) {
+    if (response && !is_history_shared(id, request.kind(), *response)) {
       response = make_diverged_error(response->write_id());
     }
     if (on_response(id, response)) {
@@ -217,18 +221,18 @@ void NodeCatalogLease::call_peers(const std::set<NodeId>& peer_ids, const LeaseR
 }
 
 /// After a rollback of etcd, a higher revision need not include a lower one. A writer needs proof
-/// that the witness is in etcd's history. A reader must work without etcd, so it needs none.
-bool NodeCatalogLease::is_history_shared(LeaseRequest::Kind kind, const LeaseResponse& response) {
-  if (kind == LeaseRequest::STORE_VERSION) {
-    return catalog_.shares_history(response.write_id()).value_or(false);
+/// that the witness is in etcd's history. A reader without etcd lets the witness compare instead.
+bool NodeCatalogLease::is_history_shared(const NodeId& peer_id, LeaseRequest::Kind kind,
+                                         const LeaseResponse& response) {
+  if (kind == LeaseRequest::REQUIRE_VERSION) {
+    return true;
   }
-  if (kind == LeaseRequest::GET_VERSION &&
-      includes_version(get_view()->version, response.version()) &&
-      !catalog_.shares_history(response.write_id()).value_or(true)) {
-    etcd_distrust_end_time_ = get_time() + kEtcdDistrustDuration;
-    return false;
+  const Result<bool> is_shared = catalog_.shares_history(response.write_id());
+  if (is_shared || kind == LeaseRequest::STORE_VERSION) {
+    return is_shared.value_or(false);
   }
-  return true;
+  return rpc_.call_and_wait(peer_id, {kCheckHistory, catalog_.get_label().write_id}, kFetchTimeout)
+      .has_value();
 }
 
 void NodeCatalogLease::serve_request(const IncomingMessage& message,
@@ -258,10 +262,7 @@ void NodeCatalogLease::serve_request(const IncomingMessage& message,
 }
 
 Result<RpcResponse> NodeCatalogLease::serve_catalog(const std::string& peer_write_id) {
-  // Peers must be able to catch up while etcd is unavailable.
-  if (!catalog_.shares_history(peer_write_id).value_or(true)) {
-    return make_diverged_error(peer_write_id);
-  }
+  NEARCUT_RETURN_IF_ERROR(check_history(catalog_, peer_write_id));
   std::shared_ptr<const Block> block = served_catalog_.lock();
   if (!block || served_revision_ != catalog_.get_revision()) {
     CatalogSnapshot snapshot = catalog_.copy_snapshot();
@@ -284,9 +285,10 @@ Status NodeCatalogLease::maintain_configuration() {
   const auto members = membership_.get_members();
   const auto maintainer = std::ranges::find_if(*members, &Member::is_live);
   // The first node of a new cluster must not become its only witness.
-  const bool is_premature = get_view()->version.revision() == 0 &&
-                            std::ranges::count(*members, NodeRole::storage, &Member::role) <
-                                kMinFaultTolerantWitnessCount;
+  const bool is_premature =
+      get_view()->version.revision() == 0 &&
+      std::cmp_less(std::ranges::count(*members, NodeRole::storage, &Member::role),
+                    kMinFaultTolerantWitnessCount);
   if (maintainer == members->end() || maintainer->id != node_id_ || is_premature ||
       !protocol_.needs_reconfiguration()) {
     maintained_revision_ = revision;

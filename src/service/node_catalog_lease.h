@@ -9,6 +9,7 @@
 #include "catalog/membership.h"
 #include "net/rpc.h"
 #include "service/catalog_lease.h"
+#include "service/etcd_session.h"
 #include "service/lease_protocol.h"
 
 namespace nearcut {
@@ -42,6 +43,8 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   bool refuses_etcd() override { return !catalog_.check_conflict(); }
   bool is_member(const NodeId& id) override { return membership_.find_member(id) != nullptr; }
   LeaseConfiguration select_configuration(const LeaseConfiguration& current) override;
+  std::uint64_t get_etcd_session_id() override { return etcd_session_.get_id(); }
+  bool is_etcd_session_alive(std::uint64_t id) override { return etcd_session_.is_alive(id); }
   Status refresh_catalog(bool is_quick) override;
   Status fetch_catalog(const NodeId& peer_id, const CatalogVersion& version) override;
   Status save_catalog() override { return catalog_.save_snapshot(); }
@@ -49,18 +52,20 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   void call_peers(const std::set<NodeId>& peer_ids, const LeaseRequest& request,
                   std::chrono::milliseconds timeout, const ResponseHandler& on_response) override;
 
-  bool is_history_shared(LeaseRequest::Kind kind, const LeaseResponse& response);
+  bool is_history_shared(const NodeId& peer_id, LeaseRequest::Kind kind,
+                         const LeaseResponse& response);
   void serve_request(const IncomingMessage& message, const Rpc::Responder& respond);
   Result<RpcResponse> serve_catalog(const std::string& peer_write_id);
   Status maintain_configuration();
 
   const NodeId node_id_;
+  const NodeRole role_;
   Rpc& rpc_;
   EtcdClient& etcd_;
   CatalogCache& catalog_;
   const Membership& membership_;
+  EtcdSession etcd_session_{etcd_, node_id_};
   LeaseProtocol protocol_;
-  std::atomic<std::chrono::nanoseconds> etcd_distrust_end_time_{};
 
   std::mutex view_mutex_;
   std::int64_t view_revision_ = -1;

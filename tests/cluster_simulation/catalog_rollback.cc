@@ -10,6 +10,7 @@
 #include "cluster_simulation/os/network.h"
 #include "cluster_simulation/os/random.h"
 #include "cluster_simulation/report.h"
+#include "service/lease_protocol.h"
 
 namespace nearcut::cluster_simulation {
 namespace {
@@ -82,7 +83,21 @@ void CatalogRollback::resolve_conflict() {
       }
     }
   }
-  const bool is_accepted = has_new_acknowledged_write_ || refusing_paths.empty() ||
+  LeaseRecord record;
+  if (const std::string key(kLeaseRecordKey); cluster_.etcd.store.contains_key(key)) {
+    record.ParseFromString(cluster_.etcd.store.get_value(key));
+  }
+  const auto& witness_ids =
+      (record.has_former() ? record.former() : record.current()).witness_ids();
+  const bool do_witnesses_accept = is_write_quorum(
+      std::ranges::count_if(cluster_.storage_nodes,
+                            [&](const Machine* node) {
+                              return is_live(node) &&
+                                     std::ranges::count(witness_ids, node->name) > 0;
+                            }),
+      witness_ids.size());
+  const bool is_accepted = (has_new_acknowledged_write_ && do_witnesses_accept) ||
+                           refusing_paths.empty() ||
                            std::ranges::all_of(cluster_.storage_nodes, is_live);
   restore_latest_backup(is_accepted && !accepting_paths.empty() ? accepting_paths : refusing_paths);
 }

@@ -67,6 +67,11 @@ class ResultChecker final : public ResultConsumer {
       }
     }
     contents_.version = version;
+    for (const ResultCoordinate& coordinate : description.coordinates) {
+      if (coordinate.axis_index == kTimeAxis && !coordinate.is_bounds) {
+        time_values_ = coordinate.values;
+      }
+    }
     first_values_.resize(description.axes[kTimeAxis].size());
     is_received_.resize(description.get_cell_count());
     return count_frame();
@@ -104,11 +109,13 @@ class ResultChecker final : public ResultConsumer {
     if (const auto count = std::ranges::count(is_received_, false); count > 0) {
       report_violation("wrong result", fmt::format("a complete result lacks {} cells", count));
     }
-    for (const double value : first_values_) {
+    for (std::size_t index = 0; index < first_values_.size(); ++index) {
+      const double value = first_values_[index];
       const WriteId write_id = static_cast<WriteId>(value) / kValuesPerWrite;
       const std::int64_t day =
           static_cast<WriteId>(value) % kValuesPerWrite / (kLatCount * kLonCount);
-      if (day < std::ssize(contents_.steps) || value != compute_cell_value(write_id, day, 0)) {
+      if (day < std::ssize(contents_.steps) || day != get_day(time_values_.at(index)) ||
+          value != compute_cell_value(write_id, day, 0)) {
         report_violation(
             "wrong result",
             fmt::format("the step with the first value {} is wrong or out of order", value));
@@ -131,6 +138,7 @@ class ResultChecker final : public ResultConsumer {
   DatasetContents contents_;
   /// The value of the first cell of each step.
   std::vector<double> first_values_;
+  std::vector<double> time_values_;
   std::vector<bool> is_received_;
   bool was_queued_ = false;
 };

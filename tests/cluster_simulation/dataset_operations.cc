@@ -105,8 +105,6 @@ Status tag_version(const Connection& connection, DatasetModel& dataset, WriteId 
     return make_error(ErrorCode::not_found, "no version has been read");
   }
   const std::int64_t version = draw_element(dataset.versions).first;
-  // Like a restore, a tag keeps a version that an older catalog would let expire.
-  dataset.has_restore_request = true;
   const std::string tag = fmt::format("tag-{}", write_id);
   NEARCUT_RETURN_IF_ERROR(write_json(connection, Role::ingest, "PUT",
                                      fmt::format("/v1/datasets/{}/tags/{}", dataset.name, tag),
@@ -152,7 +150,6 @@ Status restore_version(const Connection& connection, DatasetModel& dataset, Writ
   if (dataset.versions.empty()) {
     return make_error(ErrorCode::not_found, "no version has been read");
   }
-  dataset.has_restore_request = true;
   const auto version = draw_element(dataset.versions);
   return record_write(dataset, version.second, [&] {
     return write_json(connection, Role::ingest, "POST", "/v1/datasets/" + dataset.name + "/restore",

@@ -16,7 +16,6 @@ struct DatasetModel {
   std::map<std::int64_t, StepWrites> versions;
   /// The acknowledged tags since the last request for a purge.
   std::map<std::string, std::int64_t> tags;
-  bool has_restore_request = false;
 };
 
 [[nodiscard]] std::span<const WriteOperation<DatasetModel>> list_dataset_writes();

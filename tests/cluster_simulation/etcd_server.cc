@@ -92,6 +92,9 @@ Status EtcdServer::serve_watch(Socket& socket, const Json& watch) {
   NEARCUT_RETURN_IF_ERROR(send_text(socket, "HTTP/1.1 200 \r\nConnection: close\r\n\r\n"));
   NEARCUT_RETURN_IF_ERROR(send_text(socket, format_stream_message({{"created", true}})));
   std::int64_t next_revision = get_etcd_integer(watch, "start_revision");
+  if (next_revision == 0) {
+    next_revision = store.get_revision() + 1;
+  }
   while (quorum_loss_count == 0) {
     const Json response = store.list_events(watch, next_revision);
     next_revision = std::max(next_revision, store.get_revision() + 1);

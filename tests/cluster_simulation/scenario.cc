@@ -36,8 +36,7 @@ class Scenario {
     workload_.stop_clients();
     wait_for_recovery();
     workload_.require_readable_datasets("lost write");
-    // The old catalog would let a version expire that was restored after the backup.
-    if (!workload_.has_restore_request() && rollback_.restore_old_backup_temporarily()) {
+    if (rollback_.restore_old_backup_temporarily()) {
       wait_for_recovery();
       workload_.require_readable_datasets("lost write");
     }

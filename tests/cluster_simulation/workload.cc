@@ -72,7 +72,7 @@ void Workload::stop_clients() {
 void Workload::require_readable_datasets(std::string_view kind) {
   const Connection connection = cluster_.connect_client();
   for (DatasetModel& dataset : datasets_) {
-    if (dataset.latest.get_acknowledged_index() == 0) {
+    if (dataset.latest.get_acknowledged_index() == 0 && dataset.versions.empty()) {
       continue;
     }
     require_success(kind, "required query", [&]() -> Status {

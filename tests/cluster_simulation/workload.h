@@ -25,10 +25,6 @@ class Workload {
   void require_readable_datasets(std::string_view kind);
   void require_successful_ingest();
 
-  [[nodiscard]] bool has_restore_request() const {
-    return std::ranges::any_of(datasets_, &DatasetModel::has_restore_request);
-  }
-
  private:
   /// Starts a process that repeats `run_step`, with random intervals.
   void start_client(const std::string& name, std::function<void(const Connection&)> run_step);

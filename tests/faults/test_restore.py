@@ -61,3 +61,24 @@ def test_restore_of_an_old_backup_keeps_newer_files_and_refuses_their_cursors(so
         wait_until_stored_twice(nodes, old_shards | new_shards)
         for path in unknown_paths:
             assert f"deletes {path}: an operator discarded it" in logs[0].read_text()
+
+
+def test_old_backup_does_not_expire_a_version_that_was_restored_after_it(sources, tmp_path):
+    with start_cluster(2, 1) as cluster:
+        config = ["--config", cluster.get_nodes("storage")[0]["config_path"]]
+        cluster.run("ingest", "appended", sources.appended_paths[0])
+        expected = cluster.query(APPENDED_QUERY)
+        cluster.run("dataset", "delete", "appended", "--yes")
+        cluster.run("catalog", "backup", tmp_path / "backup", *config)
+        cluster.run("dataset", "restore", "appended", "--version", 1)
+        cluster.stop()
+        for member in cluster.get_nodes("metadata"):
+            shutil.rmtree(member["data_dir"])
+        with pytest.raises(RuntimeError, match="etcd does not hold the catalog"):
+            cluster.start()
+
+        cluster.run("catalog", "restore", tmp_path / "backup", *config)
+        cluster.start()
+
+        assert cluster.query({**APPENDED_QUERY, "version": "catalog-restore-1"}).equals(expected)
+        cluster.run("dataset", "untag", "appended", "catalog-restore-1")
