@@ -38,3 +38,10 @@ conditional on the remaining version; otherwise two concurrent removals could ea
 - Temporary blob files had been collected only because the catalog did not name them. They now have a rule.
 - A backup can hold an open attempt that was later committed and acknowledged. After a restore it times
   out, and its record ends those files. This is why a restore still suspends collection.
+
+## Found by the cluster simulation
+
+One seed in 100,000 corrupted both new replicas of a moved shard. They confirmed only its size, and the former
+replica deleted the last intact copy. They now verify every checksum, and repair a shard that fails. A move
+therefore reads each moved byte twice more, as background I/O. Collection shares a thread with the replica
+checks, so a pass spends at most about 10 s on it, and the space of a large move is freed over many passes.

@@ -277,6 +277,26 @@ def test_nodes_are_added_and_drained_beside_queries():
         assert_bit_identical(cluster.query(QUERY), expected)
 
 
+def test_moved_shard_is_kept_until_its_new_replicas_are_intact():
+    with start_cluster(3, 1, settings={"garbage_collection_interval_seconds": 1}) as cluster:
+        generate_dataset(cluster)
+        wait_until_replicated(cluster)
+        former_node, *replicas = nodes = cluster.get_nodes("storage")
+        shards = set(count_replicas(nodes))
+        shard = min(shards - list_shards(former_node))
+        paths = [Path(node["data_dir"], shard) for node in replicas]
+        intact_contents = paths[0].read_bytes()
+        cluster.kill_node(former_node)
+        Path(former_node["data_dir"], shard).write_bytes(intact_contents)
+        for path in paths:
+            flip_middle_byte(path)
+
+        cluster.start()
+
+        wait_until_stored_twice(nodes, shards)
+        assert [path.read_bytes() for path in paths] == [intact_contents] * 2
+
+
 def test_a_node_that_holds_replicas_cannot_be_removed(cluster, dataset_name):
     cluster.run("generate", dataset_name, "--days", 1, "--resolution", 10)
 

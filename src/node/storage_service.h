@@ -49,7 +49,7 @@ class StorageService final : public Service {
   const ShardCopier::Dependencies copying_{node_.self.id, node_.rpc, catalog_, node_.memory.ingest,
                                            *store_};
   const VersionLoader load_version_ = resolver_.get_loader();
-  ShardRepairer repairer_{copying_, load_version_, repair_meter_,
+  ShardRepairer repairer_{copying_, node_.membership, load_version_, repair_meter_,
                           std::bind_front(&StorageService::handle_defect, this)};
   Scrubber scrubber_{{node_.config, catalog_, load_version_, blobs_, *store_, repairer_}};
   ReplicaMaintainer maintainer_{{node_.config, node_.self.incarnation, node_.etcd, node_.catalog,

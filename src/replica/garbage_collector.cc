@@ -10,6 +10,10 @@ namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxPendingShardCount = 2048;
+constexpr std::uint64_t kMaxPendingBytes = 32 * kMebibyte;
+/// The replicas read every moved shard, and replica checks wait meanwhile. A pass therefore leaves
+/// the remaining moved shards to the next one after this time.
+constexpr std::chrono::seconds kMaxVerificationTime{10};
 constexpr std::chrono::seconds kConfirmationTimeout{30};
 
 void add_segment_times(const Dataset& dataset,
@@ -128,7 +132,7 @@ Status GarbageCollector::collect_dataset(Pass& pass, const std::string& uuid,
 }
 
 Status GarbageCollector::collect_named_generations(
-    const Pass& pass, const std::vector<const VersionRecord*>& versions,
+    Pass& pass, const std::vector<const VersionRecord*>& versions,
     const SegmentTimes& previous_times, CollectedDataset& current) {
   std::shared_ptr<const Dataset> dataset;
   for (const VersionRecord* version : versions) {
@@ -151,17 +155,26 @@ Status GarbageCollector::collect_named_generations(
   return {};
 }
 
-Status GarbageCollector::collect_generation(const Pass& pass, const Dataset& dataset,
+Status GarbageCollector::collect_generation(Pass& pass, const Dataset& dataset,
                                             const std::string& generation,
                                             const std::set<std::int64_t>& segment_times) {
   const PlacementMap& map = *pass.snapshot->placement;
   std::map<std::size_t, std::vector<ShardKey>> moved_shards;
-  std::size_t moved_count = 0;
+  std::size_t pending_count = 0;
+  std::uint64_t pending_bytes = 0;
   std::size_t superseded_count = 0;
   const auto delete_moved = [&]() -> Status {
     for (const auto& [group_index, keys] : std::exchange(moved_shards, {})) {
-      NEARCUT_RETURN_IF_ERROR(delete_moved_shards(map.groups[group_index], keys));
+      if (pass.verification_time >= kMaxVerificationTime) {
+        return make_error(ErrorCode::unavailable,
+                          "further moved shards wait for the next garbage collection");
+      }
+      const auto start_time = std::chrono::steady_clock::now();
+      const Status status = delete_moved_shards(map.groups[group_index], keys);
+      pass.verification_time += std::chrono::steady_clock::now() - start_time;
+      NEARCUT_RETURN_IF_ERROR(status);
     }
+    pending_count = pending_bytes = 0;
     return {};
   };
   const auto collect_shard = [&](const ShardKey& key) -> Status {
@@ -177,7 +190,11 @@ Status GarbageCollector::collect_generation(const Pass& pass, const Dataset& dat
       return {};
     }
     moved_shards[group_index].push_back(key);
-    return ++moved_count % kMaxPendingShardCount == 0 ? delete_moved() : Status{};
+    const Result<DiskFile> file = node_.shards.open_raw_shard(key);
+    pending_bytes += file ? file->get_size() : 0;
+    return ++pending_count >= kMaxPendingShardCount || pending_bytes >= kMaxPendingBytes
+               ? delete_moved()
+               : Status{};
   };
   const Status status = node_.shards.visit_shards(dataset.uuid, generation, collect_shard);
   if (superseded_count > 0) {
@@ -191,6 +208,7 @@ Status GarbageCollector::delete_moved_shards(const PlacementGroup& group,
                                              const std::vector<ShardKey>& keys) {
   ShardRequest request;
   request.set_is_size_only(true);
+  request.set_verifies_contents(true);
   for (const ShardKey& key : keys) {
     add_shard_key(request, key);
   }
@@ -200,9 +218,10 @@ Status GarbageCollector::delete_moved_shards(const PlacementGroup& group,
                                                     kConfirmationTimeout));
     NEARCUT_ASSIGN_OR_RETURN(const auto response, parse_header<ShardResponse>(message));
     if (response.sizes_size() - std::ranges::count(response.sizes(), 0U) != std::ssize(keys)) {
-      return make_error(ErrorCode::unavailable,
-                        "keeping moved shards of dataset_uuid={}, because node '{}' lacks some",
-                        keys.front().dataset_uuid, id);
+      return make_error(
+          ErrorCode::unavailable,
+          "keeping moved shards of dataset_uuid={}, because node '{}' lacks intact copies",
+          keys.front().dataset_uuid, id);
     }
   }
   log_deletion(describe_shards(keys.size(), keys.front().dataset_uuid, keys.front().generation),

@@ -54,6 +54,7 @@ class GarbageCollector {
     std::shared_ptr<const DataSnapshot> snapshot;
     std::stop_token stop_token;
     std::set<std::string> unknown_paths;
+    std::chrono::nanoseconds verification_time{};
   };
 
   /// What was true when a dataset's files were last collected. Unchanged parts are skipped.
@@ -68,11 +69,11 @@ class GarbageCollector {
   [[nodiscard]] Status collect_dataset(Pass& pass, const std::string& uuid,
                                        std::vector<std::string> generations);
   /// Fills `current` and deletes the shards that `versions` name but do not need here.
-  [[nodiscard]] Status collect_named_generations(const Pass& pass,
+  [[nodiscard]] Status collect_named_generations(Pass& pass,
                                                  const std::vector<const VersionRecord*>& versions,
                                                  const SegmentTimes& previous_times,
                                                  CollectedDataset& current);
-  [[nodiscard]] Status collect_generation(const Pass& pass, const Dataset& dataset,
+  [[nodiscard]] Status collect_generation(Pass& pass, const Dataset& dataset,
                                           const std::string& generation,
                                           const std::set<std::int64_t>& segment_times);
   [[nodiscard]] Status delete_moved_shards(const PlacementGroup& group,

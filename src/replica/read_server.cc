@@ -105,7 +105,7 @@ Result<RpcResponse> ReadServer::build_response(const IncomingMessage& message,
   NEARCUT_ASSIGN_OR_RETURN(reservation,
                            node_.memory.read.reserve_bytes(memory_bytes, kMemoryTimeout));
   if (message.type == kFetchShards) {
-    return serve_shard_request(store_, message);
+    return serve_shard_request(store_, message, report_bad_shard_);
   }
   NEARCUT_ASSIGN_OR_RETURN(Block reply, serve_read_request(store_, header, report_bad_shard_));
   return RpcResponse{.payload = std::move(reply)};

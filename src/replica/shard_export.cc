@@ -13,12 +13,24 @@ struct FileRead {
   std::size_t byte_count = 0;
 };
 
-RpcResponse read_shard_sizes(SegmentStore& store, const ShardRequest& request) {
+bool verify_contents(const ShardFile& file, const BadShardHandler& report_bad_shard) {
+  const Result<ShardDescriptor> verified = verify_shard(file.get_input());
+  if (!verified) {
+    report_bad_shard(file.get_metadata().descriptor, verified.error());
+  }
+  return verified.has_value();
+}
+
+RpcResponse read_shard_sizes(SegmentStore& store, const ShardRequest& request,
+                             const BadShardHandler& report_bad_shard) {
   ShardResponse response;
   for (const ShardRequest::Key& key : request.keys()) {
     const ShardKey shard_key = decode_shard_key(key);
     const auto file = store.open_shard(shard_key);
-    response.add_sizes(file && store.contains_shard(shard_key) ? (*file)->get_size() : 0);
+    const bool is_readable =
+        file && store.contains_shard(shard_key) &&
+        (!request.verifies_contents() || verify_contents(**file, report_bad_shard));
+    response.add_sizes(is_readable ? (*file)->get_size() : 0);
   }
   return {.header = response.SerializeAsString()};
 }
@@ -64,9 +76,10 @@ Result<RpcResponse> read_shard_piece(SegmentStore& store, const ShardRequest& re
 
 }  // namespace
 
-Result<RpcResponse> serve_shard_request(SegmentStore& store, const IncomingMessage& message) {
+Result<RpcResponse> serve_shard_request(SegmentStore& store, const IncomingMessage& message,
+                                        const BadShardHandler& report_bad_shard) {
   NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<ShardRequest>(message));
-  return request.is_size_only() ? read_shard_sizes(store, request)
+  return request.is_size_only() ? read_shard_sizes(store, request, report_bad_shard)
                                 : read_shard_piece(store, request);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/thread.h"
+#include "catalog/placement_transactions.h"
 
 namespace nearcut {
 namespace {
@@ -160,6 +161,7 @@ Status ShardRepairer::replace_shards(const std::shared_ptr<const PlacementMap>& 
   std::set<ShardKey> missing_keys;
   ShardCopier copier(node_, map, meter_, stop_token,
                      [&](std::size_t, const ShardKey& key) { missing_keys.insert(key); });
+  copier.set_fallback_sources(list_live_storage_nodes(membership_));
   const auto copy_shards = [&]() -> Status {
     for (const auto& [descriptor, dataset, defect] : shards) {
       NEARCUT_RETURN_IF_ERROR(

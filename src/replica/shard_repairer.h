@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/periodic_task.h"
+#include "catalog/membership.h"
 #include "catalog/record_removal.h"
 #include "replica/corrupt_shards.h"
 #include "replica/replica_report.h"
@@ -26,9 +27,11 @@ namespace nearcut {
 class ShardRepairer {
  public:
   /// `on_defect` is called once for each shard whose defect is confirmed.
-  ShardRepairer(ShardCopier::Dependencies dependencies, VersionLoader load_version,
-                WriteMeter& meter, std::function<void(ShardDefect)> on_defect)
+  ShardRepairer(ShardCopier::Dependencies dependencies, const Membership& membership,
+                VersionLoader load_version, WriteMeter& meter,
+                std::function<void(ShardDefect)> on_defect)
       : node_(std::move(dependencies)),
+        membership_(membership),
         load_version_(std::move(load_version)),
         meter_(meter),
         on_defect_(std::move(on_defect)) {}
@@ -63,6 +66,7 @@ class ShardRepairer {
                                                                     const ShardDescriptor& shard);
 
   const ShardCopier::Dependencies node_;
+  const Membership& membership_;
   const VersionLoader load_version_;
   WriteMeter& meter_;
   const std::function<void(ShardDefect)> on_defect_;
