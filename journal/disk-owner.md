@@ -47,8 +47,10 @@ A wrong first version counted probes as progress while stuck reads held every th
 timeout of a single request fired. A unit test that took 30 s showed it.
 
 Known gaps: a disk that adds a long delay to each of many parallel requests looks busy until its load falls,
-and hedging covers it meanwhile. A fault that spares the label and the probe file makes the disk alternate
-between failed and healthy, so its replicas are not moved.
+and hedging covers it meanwhile.
+
+A fault that spares the label and the probe file made the disk alternate between failed and healthy every 2 s,
+so its replicas never moved. Each failure that no probe notices now makes the next one last four times as long.
 
 ## One epoch instead of notifications
 

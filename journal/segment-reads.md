@@ -1,6 +1,7 @@
 # Shard files and their reads
 
 Numbers are from a busy Zen 5 virtual machine with ext4 on a virtio disk.
+[io-scheduler.md](io-scheduler.md) has since replaced the prefetching described here.
 
 ## Reading from the page cache
 
