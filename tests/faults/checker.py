@@ -10,6 +10,7 @@ import numpy as np
 from harness.cluster import exceeds_memory_limit
 from harness.gateway import FRAME_HEADER, FRAME_TYPES
 from harness.reference import Field, assert_values_match
+from nearcut.compressed_buffer import decompress_buffer
 
 MEMORY_BUDGET_BYTES = 128 * 2**20
 # Faults occur after about 60% of a query. Up to a fifth of a test query's tasks run at one time.
@@ -45,7 +46,13 @@ def split_frames(response):
 
 def list_buffer_frames(exchanges):
     frames = (frame for exchange in exchanges for frame in split_frames(exchange.response))
-    return [payload for frame_type, payload in frames if frame_type == "buffer"]
+    return [
+        payload
+        if frame_type == "buffer"
+        else decompress_buffer(np.frombuffer(payload, np.uint8))[0].tobytes()
+        for frame_type, payload in frames
+        if frame_type in ("buffer", "compressed_buffer")
+    ]
 
 
 def check_delivery(record):
