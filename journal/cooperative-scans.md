@@ -65,3 +65,16 @@ One further run of the first row gave 0.27, because one disk completed only two 
 Six slots instead of three raised the disks' use in those seconds from about 0.82 to 0.86, in single runs. Starting a scan with few
 members whenever the disk lacked work gained nothing measurable (27.4 against 27.7 s at a load average of 43) and moved the median
 query from 23 to 27 s, so it was dropped. It deserves another trial on idle cores.
+
+At commit 6f90ea5 and its predecessors since 620caaa, `overlapping` read 1.05 to 1.18 times the needed bytes, at load averages of
+25 to 50. The cause of the rise was not isolated; a single scan still read 1.00 times.
+
+## Limits
+
+`simulate scenario archive --nodes 600 --work-fraction 0.25` (one seed) reads 1.60 times the needed bytes in `overlapping`, and 1.00 in
+`regional`. The untested explanation is that a tile then lies on only 4 of the 400 storage nodes, and that a job gets no offers from a
+node on which it has had no task yet. Offers could begin when the session opens instead.
+
+The batch of `shared-scan` with 256 days read its stored bytes about 2.4 times before these changes, 2.1 times with the tile order, and
+2.6 times at commit 6f90ea5. Its `decompressed_bytes` nevertheless doubled. Partial decoding was added in the same interval, and the two
+were not measured apart.
