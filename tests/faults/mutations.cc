@@ -55,9 +55,11 @@ Status drop_buffer(ResultStreamEncoder* encoder, ByteSpan frame) {
 
 /// The second replica of each group confirms an append although it lacks the shards.
 Result<std::int64_t> omit_second_replica(const ShardCopier::Dependencies& node, BlobService& blobs,
+                                         VersionResolver& resolver, const ReplicaSources& replicas,
                                          const IngestAttempt& attempt, WriteMeter& meter,
                                          const std::stop_token& stop_token) {
-  auto missing_count = call_complete_replicas(node, blobs, attempt, meter, stop_token);
+  auto missing_count =
+      call_complete_replicas(node, blobs, resolver, replicas, attempt, meter, stop_token);
   if (!is_selected("omit_second_replica") || attempt.extent.time.begin == 0) {
     return missing_count;
   }
