@@ -25,6 +25,22 @@ MutableByteSpan reserve_block_bytes(Block& block, std::size_t byte_count) {
   return block.get_bytes().first(byte_count);
 }
 
+/// Returns slabs whose chunks follow each other in the order of ChunkGrid::get_stored_position().
+std::vector<Region> list_stored_slabs(const Region& region, const BlockShape& chunk_shape) {
+  Region first_step = region;
+  first_step.time.end = region.time.begin + 1;
+  const ChunkGrid columns(first_step, chunk_shape);
+  std::vector<Region> slabs;
+  for (std::int64_t index = 0; index < columns.get_chunk_count(); ++index) {
+    Region column =
+        intersect_regions(columns.get_chunk_region(columns.get_stored_position(index)), region);
+    column.time = region.time;
+    std::ranges::copy(split_into_slabs(column, chunk_shape, kMaxSlabCellCount),
+                      std::back_inserter(slabs));
+  }
+  return slabs;
+}
+
 }  // namespace
 
 Result<bool> ShardAssembler::add_cells(const Region& region, ByteSpan values) {
@@ -37,8 +53,7 @@ Result<bool> ShardAssembler::add_cells(const Region& region, ByteSpan values) {
 
 Status ShardAssembler::move_cells(ShardWriter& writer) {
   Block slab_values;
-  for (const Region& slab :
-       split_into_slabs(region_, writer.get_descriptor().chunk_shape, kMaxSlabCellCount)) {
+  for (const Region& slab : list_stored_slabs(region_, writer.get_descriptor().chunk_shape)) {
     reserve_block_bytes(slab_values, slab.get_cell_count() * element_bytes_);
     for (const Piece& piece : pieces_) {
       if (!intersect_regions(piece.region, slab).empty()) {
