@@ -26,7 +26,7 @@ void tag_retired_versions(std::vector<KeyValue>& entries) {
     if (VersionRecord version; version.ParseFromString(entry.value) &&
                                entry.key == get_retired_version_key(version) &&
                                version.tags().empty()) {
-      version.add_tags(fmt::format("catalog-restore-{}", version.version()));
+      version.add_tags(format_restore_tag(version.version()));
       entry.value = version.SerializeAsString();
     }
   }
@@ -113,6 +113,10 @@ Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool
     NEARCUT_RETURN_IF_ERROR(etcd.put_key(std::move(entry.key), std::move(entry.value)));
   }
   return {};
+}
+
+std::string format_restore_tag(std::int64_t version) {
+  return fmt::format("catalog-restore-{}", version);
 }
 
 Status resume_garbage_collection(EtcdClient& etcd) {

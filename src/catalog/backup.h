@@ -28,6 +28,8 @@ inline constexpr std::string_view kGarbageCollectionSuspendedKey =
 [[nodiscard]] Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path,
                                      bool should_replace);
 
+[[nodiscard]] std::string format_restore_tag(std::int64_t version);
+
 [[nodiscard]] Status resume_garbage_collection(EtcdClient& etcd);
 
 }  // namespace nearcut

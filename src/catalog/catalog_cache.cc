@@ -306,7 +306,16 @@ Status CatalogCache::compare_label(const CatalogLabel& known, const CatalogLabel
   }
   NEARCUT_ASSIGN_OR_RETURN(const bool is_included,
                            has_write(offered.write_id, known.write_id, timeout));
-  if (!is_included || offered.revision < known.revision) {
+  bool is_repeated = false;
+  if (is_included && !known.write_id.empty() && !check_conflict()) {
+    // A late copy of the last transaction stores its id again, without the writes before it.
+    NEARCUT_ASSIGN_OR_RETURN(const RangeResult history,
+                             etcd_.get_prefix(std::string(kCatalogHistoryPrefix) + known.write_id,
+                                              {.timeout = timeout}));
+    is_repeated =
+        !history.entries.empty() && history.entries.front().mod_revision != known.revision;
+  }
+  if (!is_included || is_repeated || offered.revision < known.revision) {
     return make_conflict_error(
         fmt::format("it was rolled back, and lacks the write at revision {}", known.revision));
   }

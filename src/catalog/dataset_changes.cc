@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "catalog/backup.h"
 #include "catalog/data_transactions.h"
 #include "catalog/dataset_versions.h"
 #include "grid/tag_name.h"
@@ -206,8 +207,11 @@ Result<Transaction> build_untag_transaction(const DataSnapshot& snapshot, std::s
   auto& tags = *readable.record.mutable_tags();
   const std::vector<std::string> names(tags.begin(), tags.end());
   tags.DeleteSubrange(static_cast<int>(*find_name(names, tag)), 1);
-  readable.record.set_retirement_time(now);
-  readable.record.clear_is_extended();
+  // The files of a version that a catalog restore has tagged may have been deleted before.
+  if (tag != format_restore_tag(version)) {
+    readable.record.set_retirement_time(now);
+    readable.record.clear_is_extended();
+  }
   return build_version_transaction(snapshot, readable);
 }
 

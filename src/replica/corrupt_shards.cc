@@ -24,10 +24,14 @@ void CorruptShardSet::insert_shard(const CorruptShard& shard) {
   const ShardKey& key = shard.descriptor.key;
   const IndexRange time = shard.descriptor.region.time;
   Generation& generation =
-      generations_.try_emplace(get_generation_key(key), Generation{shard.dataset, time})
+      generations_
+          .try_emplace(get_generation_key(key), Generation{shard.dataset, {time, key.generation}})
           .first->second;
-  generation.time = {std::min(generation.time.begin, time.begin),
-                     std::max(generation.time.end, time.end)};
+  TimeExtent& extent = generation.extent;
+  extent.time = {std::min(extent.time.begin, time.begin), std::max(extent.time.end, time.end)};
+  extent.segment_depth = shard.descriptor.segment_shape.time;
+  extent.stored_types.resize(std::max(extent.stored_types.size(), key.variable_index + 1));
+  extent.stored_types[key.variable_index] = shard.descriptor.type;
   const std::int64_t index = compute_shard_index(*generation.dataset, key);
   const auto entry =
       std::ranges::lower_bound(generation.entries, index, {}, &Entry::get_shard_index);
@@ -43,7 +47,7 @@ void CorruptShardSet::erase_shard(const ShardKey& key) {
   if (generation == generations_.end()) {
     return;
   }
-  auto& [dataset, time, entries] = generation->second;
+  auto& [dataset, extent, entries] = generation->second;
   const auto matches = std::ranges::equal_range(entries, compute_shard_index(*dataset, key), {},
                                                 &Entry::get_shard_index);
   entries.erase(matches.begin(), matches.end());
@@ -67,7 +71,7 @@ std::vector<CorruptShard> CorruptShardSet::list_next_shards(const CorruptShard* 
   std::vector<CorruptShard> shards;
   for (auto generation = generations_.lower_bound(first_key);
        generation != generations_.end() && shards.size() < max_count; ++generation) {
-    const auto& [dataset, time, entries] = generation->second;
+    const auto& [dataset, extent, entries] = generation->second;
     const std::int64_t previous_index =
         previous != nullptr && generation->first == first_key
             ? compute_shard_index(*dataset, previous->descriptor.key)
@@ -76,8 +80,7 @@ std::vector<CorruptShard> CorruptShardSet::list_next_shards(const CorruptShard* 
              std::ranges::upper_bound(entries, previous_index, {}, &Entry::get_shard_index);
          entry != entries.end() && shards.size() < max_count; ++entry) {
       shards.push_back({describe_shard(*dataset, entry->shard_index % dataset->variables.size(),
-                                       compute_position(*dataset, entry->shard_index),
-                                       {time, generation->first.second}),
+                                       compute_position(*dataset, entry->shard_index), extent),
                         dataset, entry->defect});
     }
   }

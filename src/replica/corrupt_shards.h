@@ -53,8 +53,8 @@ class CorruptShardSet {
 
   struct Generation {
     std::shared_ptr<const Dataset> dataset;
-    /// Covers the time steps of all entries.
-    IndexRange time;
+    /// Covers the time steps of all entries, and has the depth and the types of their shards.
+    TimeExtent extent;
     /// Sorted by shard index.
     std::vector<Entry> entries;
   };

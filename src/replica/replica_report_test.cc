@@ -54,5 +54,20 @@ TEST(CorruptShardSetTest, ListsEachShardOnceWhileEntriesAreErased) {
   EXPECT_TRUE(remaining.empty());
 }
 
+TEST(CorruptShardSetTest, KeepsTheDepthAndTheTypeOfACorrectedShard) {
+  const auto dataset = std::make_shared<Dataset>(
+      make_dataset({6}, 40, 80, {{4, 5, 10}, {2, 5, 10}}, {DataType::int16}));
+  const TimeExtent extent{.time = {0, 6},
+                          .generation = "corrected",
+                          .stored_offset = 12,
+                          .segment_depth = 6,
+                          .stored_types = {DataType::float32}};
+  const ShardDescriptor descriptor = describe_shard(*dataset, 0, {.time = 2}, extent);
+  CorruptShardSet shards;
+  shards.insert_shard({descriptor, dataset});
+
+  EXPECT_EQ(shards.list_next_shards(nullptr, 1).at(0).descriptor, descriptor);
+}
+
 }  // namespace
 }  // namespace nearcut::storage_test

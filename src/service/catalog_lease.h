@@ -16,6 +16,11 @@ class CatalogLease {
   /// ErrorCode::unavailable if the cache may be outdated.
   [[nodiscard]] virtual Status confirm_catalog() = 0;
 
+  /// Like confirm_catalog(), but needs a majority of the witnesses. Call this before deleting
+  /// files: after a rollback of etcd, an operator may abandon a history that only half of them
+  /// share.
+  [[nodiscard]] virtual Status confirm_with_witnesses() = 0;
+
   /// Call this between committing a write to etcd and acknowledging it, also if an earlier request
   /// committed it. After success, confirm_catalog() on any node covers every write that etcd had
   /// committed before the call. Needs etcd, and blocks for a few seconds if a node does not answer.

@@ -102,6 +102,9 @@ class LeaseProtocol {
   /// After success, the cache has every write that was acknowledged before the call.
   [[nodiscard]] Status renew_lease();
 
+  /// Like renew_lease(), but without the help of etcd.
+  [[nodiscard]] Status confirm_with_witnesses();
+
   /// Call this several times per kLeaseDuration. It sends etcd no request.
   [[nodiscard]] Status renew_in_background();
 
@@ -119,7 +122,6 @@ class LeaseProtocol {
   [[nodiscard]] bool is_holder(const LeaseView& view) const;
   [[nodiscard]] bool has_recovered();
   void record_confirmation(std::chrono::nanoseconds start_time);
-  [[nodiscard]] Status confirm_with_witnesses();
   [[nodiscard]] bool try_confirm_with_etcd();
   [[nodiscard]] bool try_confirm_cache(std::chrono::nanoseconds start_time, bool has_read_etcd);
 

@@ -123,6 +123,11 @@ Status NodeCatalogLease::confirm_catalog() {
   return renewal_status_;
 }
 
+Status NodeCatalogLease::confirm_with_witnesses() {
+  return get_view()->record.current().witness_ids().empty() ? confirm_catalog()
+                                                            : protocol_.confirm_with_witnesses();
+}
+
 bool NodeCatalogLease::is_witness() {
   const auto view = get_view();
   return std::ranges::count(view->record.current().witness_ids(), node_id_) > 0 ||
@@ -230,6 +235,9 @@ bool NodeCatalogLease::is_history_shared(const NodeId& peer_id, LeaseRequest::Ki
   const Result<bool> is_shared = catalog_.shares_history(response.write_id());
   if (is_shared || kind == LeaseRequest::STORE_VERSION) {
     return is_shared.value_or(false);
+  }
+  if (refuses_etcd()) {
+    return response.refuses_etcd();
   }
   return rpc_.call_and_wait(peer_id, {kCheckHistory, catalog_.get_label().write_id}, kFetchTimeout)
       .has_value();

@@ -27,6 +27,7 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   void stop();
 
   [[nodiscard]] Status confirm_catalog() override;
+  [[nodiscard]] Status confirm_with_witnesses() override;
   [[nodiscard]] Status publish_writes() override { return protocol_.publish_writes(); }
 
   /// Includes a former witness whose replacement is not complete.

@@ -89,16 +89,14 @@ void CatalogRollback::resolve_conflict() {
   }
   const auto& witness_ids =
       (record.has_former() ? record.former() : record.current()).witness_ids();
-  const bool do_witnesses_accept = is_write_quorum(
-      std::ranges::count_if(cluster_.storage_nodes,
-                            [&](const Machine* node) {
-                              return is_live(node) &&
-                                     std::ranges::count(witness_ids, node->name) > 0;
-                            }),
-      witness_ids.size());
-  const bool is_accepted = (has_new_acknowledged_write_ && do_witnesses_accept) ||
-                           refusing_paths.empty() ||
-                           std::ranges::all_of(cluster_.storage_nodes, is_live);
+  const auto accepting_count =
+      std::ranges::count_if(cluster_.storage_nodes, [&](const Machine* node) {
+        return is_live(node) && std::ranges::count(witness_ids, node->name) > 0;
+      });
+  const bool is_accepted =
+      2 * accepting_count > witness_ids.size() ||
+      (has_new_acknowledged_write_ && is_write_quorum(accepting_count, witness_ids.size())) ||
+      refusing_paths.empty() || std::ranges::all_of(cluster_.storage_nodes, is_live);
   restore_latest_backup(is_accepted && !accepting_paths.empty() ? accepting_paths : refusing_paths);
 }
 

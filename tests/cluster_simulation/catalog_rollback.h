@@ -18,7 +18,7 @@ class CatalogRollback {
   void record_acknowledgement();
 
   /// Restores the latest snapshot of the nodes that refuse etcd's catalog, or of those that accept
-  /// it if all storage nodes do, or if most witnesses do and a write has succeeded since.
+  /// it if most witnesses do, or if one of two does and a write has succeeded since.
   void resolve_conflict();
 
   /// Saves the backup for restore_old_backup_temporarily(), unless etcd is unavailable.
