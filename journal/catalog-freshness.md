@@ -86,3 +86,24 @@ its own 64 latest or in etcd's history. A node refuses its copy to a peer whose 
 meets such a witness does not count it, and does not let etcd confirm it for 60 s. Readers and copies skip
 the check while etcd is unavailable, because they must work then. Sending the chain of write ids with every
 copy would close that gap too; it was not built.
+
+## Quorums that survive a rollback
+
+100,000 simulated seeds then had nine stale reads and one lost write after a rollback. The causes were read
+from their logs; a changed build cannot replay them. These rules replace the two delays and step 1 above.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 4016, 5453, 5658, 54732, 69636, 73371, 76838 | A gateway that had missed a write was confirmed by the rolled-back etcd and too few witnesses | etcd confirms with half of the current and the former witnesses, or alone in an approved session |
+| 97415 | Two of four witnesses acknowledged writes in the new history, while a gateway kept the old one with a higher revision | A write needs a strict majority. A reader without etcd lets the witness compare the histories. |
+| 87680 | Two nodes that accepted the old etcd deleted shards that the other history needed | Garbage collection needs a majority of the witnesses |
+| 51644 | The simulated operator took a late acknowledgement of the old history for one of the new | The operator restores the history of most witnesses, which strict majorities make correct |
+
+| When may etcd alone confirm? | Outcome |
+|---|---|
+| 5 s after it has returned | Removed: a longer partition defeats it |
+| Never | Built, then extended: three failed nodes of 600 would stop all queries, and two of three would hide `unreadable_segments` |
+| While a watch is alive that was open before a majority last confirmed | Chosen. A rollback restarts etcd, which ends the watch. A half-open connection looks alive, so the gateway writes a key and waits for its event, once per lease and only while the witnesses fail. |
+
+The price: four witnesses acknowledge no write while two are down, and a gateway that starts, or loses its
+watch, while most witnesses are down answers `unavailable`. Two racks get two witnesses each for that reason.

@@ -30,3 +30,13 @@ A node that refuses the catalog keeps running on its snapshot. It used to exit, 
 
 Directories without a label or an intact snapshot, but with data, accept only a catalog that has the
 node's own record.
+
+## Versions that the lost history kept
+
+An old backup let a version expire that a later write had restored or tagged, and its files were deleted.
+
+| Option | Outcome |
+|---|---|
+| Restart the retention | Rejected: it only postpones the deletion |
+| Let the expiry end no files | Rejected: superseded shards of a generation that is in use are deleted without a record |
+| Tag every retired version | Chosen. The operator must untag them, and those whose files are already gone keep the cluster degraded until then. So this untagging does not restart the retention. |
