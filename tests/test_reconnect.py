@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 import nearcut
-from nearcut.gateway_monitor import has_failed_recently
+from nearcut.gateway_monitor import MONITOR, has_failed_recently
 from nearcut.reconnect import Attempt, Cause, ReconnectPolicy, classify_error
 
 VECTORS = json.loads((Path(__file__).parent / "fixtures/reconnect_vectors.json").read_text())
@@ -54,6 +54,8 @@ def read_request_lines(listener):
 def test_both_clients_avoid_a_gateway_that_one_found_silent(
     cluster, tiled_dataset, first_client, tmp_path, monkeypatch
 ):
+    # The latencies of earlier tests in this process can delay the probe beyond the stall timeout.
+    MONITOR.reset_state()
     query = {"dataset": tiled_dataset, "variables": ["sst"], "box": {"lat": [0, 4]}}
     config, config_path = cluster.read_config(), tmp_path / "client.json"
     for name, value in (("XDG_CACHE_HOME", tmp_path), ("NEARCUT_CONFIG", config_path)):
