@@ -26,16 +26,14 @@ class ReplicaCompletion {
       NEARCUT_RETURN_IF_ERROR(copier_.add_absent_shards(group_index, dataset_, attempt_.extent));
     }
     NEARCUT_RETURN_IF_ERROR(copier_.commit_copies());
-    for (const NodeId& id : copier_.get_unreachable_nodes()) {
-      if (missing_count_ > 0 && !map_.list_node_groups(id).empty()) {
-        return make_error(ErrorCode::unavailable, "cannot copy shards from node '{}'", id);
-      }
+    if (missing_count_ > 0) {
+      NEARCUT_RETURN_IF_ERROR(check_unreachable_nodes(copier_.get_unreachable_nodes()));
     }
     NEARCUT_RETURN_IF_ERROR(store_.sync_generation(dataset_.uuid, attempt_.extent.generation));
     return {};
   }
 
-  Status rewrite_segments(VersionResolver& resolver, const ReplicaSources& replicas) {
+  Status rewrite_segments(VersionResolver& resolver, ReplicaSources replicas) {
     std::vector<TimeExtent> extents;
     std::ranges::copy_if(dataset_.extents, std::back_inserter(extents),
                          [&](const TimeExtent& extent) {
@@ -48,6 +46,7 @@ class ReplicaCompletion {
         const auto base,
         resolver.load_version(attempt_.snapshot->get_dataset(dataset_.name).latest(),
                               attempt_.record.change().first_time_index()));
+    replicas.unreachable_nodes = &unreachable_nodes_;
     const ShardRewriter rewriter(replicas, attempt_, *base);
     for (const TimeExtent& extent : extents) {
       ShardBatch batch(store_);
@@ -90,6 +89,17 @@ class ReplicaCompletion {
   }
 
  private:
+  /// A shard is not lost while a replica is unreachable. The error makes the gateway exclude a
+  /// node.
+  Status check_unreachable_nodes(const std::set<NodeId>& node_ids) const {
+    for (const NodeId& id : node_ids) {
+      if (!map_.list_node_groups(id).empty()) {
+        return make_error(ErrorCode::unavailable, "cannot copy shards from node '{}'", id);
+      }
+    }
+    return {};
+  }
+
   Status rewrite_shard(const ShardRewriter& rewriter, const TimeExtent& extent,
                        const ShardDescriptor& target, ShardBatch& batch) {
     NEARCUT_RETURN_IF_ERROR(copier_.check_running());
@@ -100,6 +110,7 @@ class ReplicaCompletion {
                              store_.stage_shard(target.key, get_max_shard_bytes(target)));
     NEARCUT_ASSIGN_OR_RETURN(auto writer, ShardWriter::create(target, staged.get_output()));
     const Status status = rewriter.write_cells(extent, writer);
+    NEARCUT_RETURN_IF_ERROR(check_unreachable_nodes(unreachable_nodes_));
     if (!status && status.error().code == ErrorCode::not_found) {
       // The upload belongs to other nodes, and to a part that has not finished.
       ++missing_count_;
@@ -118,6 +129,8 @@ class ReplicaCompletion {
   const PlacementMap& map_ = *attempt_.snapshot->placement;
   const std::vector<std::size_t> group_indices_ = map_.list_node_groups(node_.node_id);
   std::int64_t missing_count_ = 0;
+  /// The holders that did not answer a failed read of the rewriter.
+  std::set<NodeId> unreachable_nodes_;
   ShardCopier copier_;
 };
 

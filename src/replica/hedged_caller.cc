@@ -34,6 +34,7 @@ struct HedgedCaller::Call {
   std::mutex mutex;
   std::condition_variable changed;
   std::set<NodeId> pending_peers;
+  std::set<NodeId> unavailable_peers;
   std::optional<IncomingMessage> response;
   std::string errors;
 
@@ -51,8 +52,12 @@ struct HedgedCaller::Call {
     errors += fmt::format("{}node '{}': {}", errors.empty() ? "" : "; ", peer, message);
   }
 
-  tl::unexpected<Error> describe_failure() {
+  tl::unexpected<Error> describe_failure(std::set<NodeId>* unreachable_peers) {
     const std::lock_guard lock(mutex);
+    if (unreachable_peers != nullptr) {
+      unreachable_peers->insert(pending_peers.begin(), pending_peers.end());
+      unreachable_peers->merge(unavailable_peers);
+    }
     for (const NodeId& peer : pending_peers) {
       add_error(peer, "no response");
     }
@@ -65,7 +70,8 @@ HedgedCaller::HedgedCaller(Rpc& rpc, PeerStatusTable& statuses)
 
 Result<IncomingMessage> HedgedCaller::call_any(std::vector<NodeId> peers, MessageType type,
                                                const std::string& header,
-                                               const std::atomic<bool>* is_cancelled) {
+                                               const std::atomic<bool>* is_cancelled,
+                                               std::set<NodeId>* unreachable_peers) {
   order_peers(peers);
   const auto call = std::make_shared<Call>();
   auto next_peer = peers.begin();
@@ -89,7 +95,7 @@ Result<IncomingMessage> HedgedCaller::call_any(std::vector<NodeId> peers, Messag
     if (next_peer == peers.end()) {
       if (pending.empty() ||
           (elapsed > kMinFailureDelay && are_suspected(pending, kSuspicionTimeout))) {
-        return call->describe_failure();
+        return call->describe_failure(unreachable_peers);
       }
     } else if (pending.empty() || reserve_hedge(pending, elapsed)) {
       send_request(call, *next_peer++, {.type = type, .header = header});
@@ -122,6 +128,9 @@ void HedgedCaller::send_request(const std::shared_ptr<Call>& call, const NodeId&
               call->pending_peers.erase(peer);
               if (!reply) {
                 call->add_error(peer, reply.error().message);
+                if (reply.error().code == ErrorCode::unavailable) {
+                  call->unavailable_peers.insert(peer);
+                }
               } else if (!call->response) {
                 record_latency(peer, Clock::now() - send_time, /*has_response=*/true);
                 call->response = *std::move(reply);

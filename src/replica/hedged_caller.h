@@ -24,10 +24,12 @@ class HedgedCaller {
   HedgedCaller(Rpc& rpc, PeerStatusTable& statuses);
 
   /// Returns the first successful response, or ErrorCode::unavailable with each peer's error.
-  /// `is_cancelled` may be null.
+  /// A failure adds the peers that did not answer to `unreachable_peers`. Both pointers may be
+  /// null.
   [[nodiscard]] Result<IncomingMessage> call_any(std::vector<NodeId> peers, MessageType type,
                                                  const std::string& header,
-                                                 const std::atomic<bool>* is_cancelled = nullptr);
+                                                 const std::atomic<bool>* is_cancelled = nullptr,
+                                                 std::set<NodeId>* unreachable_peers = nullptr);
 
   [[nodiscard]] std::uint64_t get_hedge_count() const { return hedge_count_; }
 

@@ -35,8 +35,9 @@ class ClusterReplicas final : public ReplicaAccess {
     if (peers.size() == kReplicaCount) {
       std::swap(peers.front(), peers[choose_replica_index(position)]);
     }
-    Result<IncomingMessage> response = sources_.caller.call_any(
-        std::move(peers), kReadChunks, encode_read_header(request), context_.is_cancelled);
+    Result<IncomingMessage> response =
+        sources_.caller.call_any(std::move(peers), kReadChunks, encode_read_header(request),
+                                 context_.is_cancelled, sources_.unreachable_nodes);
     if (response) {
       return std::move(response->payload);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "catalog/data_catalog.h"
 #include "replica/data_service.h"
@@ -17,6 +18,8 @@ struct ReplicaSources {
   /// On a compute node this is null, and `report_bad_shard` is never called.
   SegmentStore* store = nullptr;
   BadShardHandler report_bad_shard;
+  /// If not null, a failed read adds the holders that did not answer.
+  std::set<NodeId>* unreachable_nodes = nullptr;
 };
 
 /// See DataService::create_reader().
