@@ -454,25 +454,35 @@ void CatalogCache::apply_events(std::vector<WatchEvent> events, std::int64_t rev
 void CatalogCache::watch_changes(const std::stop_token& stop_token) {
   set_thread_name("catalog-watch");
   bool is_watch_refused = false;
+  std::int64_t watch_revision = 0;
+  const auto verify_watch = [&](const std::string& write_id) {
+    is_watching_ = has_write({}, write_id, {}).value_or(false);
+    if (!is_watching_) {
+      is_watch_refused = true;
+      is_synchronized_ = false;
+    }
+  };
   const auto apply_new_events = [&](std::vector<WatchEvent> events) {
+    const auto head = std::find_if(events.rbegin(), events.rend(), [](const WatchEvent& event) {
+      return event.entry.key == kCatalogHeadKey;
+    });
     if (events.empty()) {
       // etcd may have been rolled back since the keys were loaded.
-      is_watching_ = has_write({}, get_label().write_id, {}).value_or(false);
-      if (!is_watching_) {
-        is_watch_refused = true;
-        is_synchronized_ = false;
-      }
+      verify_watch(get_label().write_id);
+    } else if (is_watching_ && head != events.rend() && watch_revision != get_revision()) {
+      // Delayed events may precede a rollback, and the keys that were loaded meanwhile follow it.
+      verify_watch(head->entry.value);
     }
     if (events.empty() || !is_watching_) {
       return;
     }
     const std::lock_guard lock(update_mutex_);
     const std::int64_t known_revision = get_revision();
-    const std::int64_t last_revision = events.back().entry.mod_revision;
+    watch_revision = events.back().entry.mod_revision;
     std::erase_if(events, [&](const WatchEvent& event) {
       return event.entry.mod_revision <= known_revision;
     });
-    apply_events(std::move(events), std::max(known_revision, last_revision));
+    apply_events(std::move(events), std::max(known_revision, watch_revision));
   };
   const auto draw_reload_delay = [this] {
     const std::lock_guard lock(mutex_);
@@ -482,7 +492,8 @@ void CatalogCache::watch_changes(const std::stop_token& stop_token) {
   do {
     // Loading all keys advances the revision, which etcd may have compacted meanwhile.
     if (record_contact(reload_entries({}))) {
-      std::ignore = etcd_.watch_prefix(kCatalogPrefix, get_revision() + 1, apply_new_events, [&] {
+      watch_revision = get_revision();
+      std::ignore = etcd_.watch_prefix(kCatalogPrefix, watch_revision + 1, apply_new_events, [&] {
         return stop_token.stop_requested() || is_watch_refused || !is_synchronized_;
       });
       is_watch_refused = false;
