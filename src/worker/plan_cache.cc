@@ -102,11 +102,17 @@ std::shared_ptr<const Dataset> PlanCache::add_dataset(Dataset dataset, Reservati
   return datasets_.emplace_front(owner, &owner->second);
 }
 
+std::string get_last_generation(const Dataset& dataset) {
+  return dataset.extents.empty() ? "" : dataset.extents.back().generation;
+}
+
 std::shared_ptr<const Dataset> PlanCache::find_dataset(const std::string& uuid,
-                                                       std::int64_t version) {
+                                                       std::int64_t version,
+                                                       const std::string& last_generation) {
   const std::scoped_lock lock(mutex_);
   const auto entry = std::ranges::find_if(datasets_, [&](const auto& dataset) {
-    return dataset->uuid == uuid && dataset->version == version;
+    return dataset->uuid == uuid && dataset->version == version &&
+           get_last_generation(*dataset) == last_generation;
   });
   return entry == datasets_.end() ? nullptr : *entry;
 }

@@ -28,6 +28,9 @@ struct PreparedJob : PlannedJob {
   bool is_temporary = false;
 };
 
+/// Distinguishes the stored forms of one version. Empty if `dataset` has no extents.
+[[nodiscard]] std::string get_last_generation(const Dataset& dataset);
+
 /// The plans that jobs on this node use, and the dataset versions fetched for recent ones. Must
 /// outlive both. Thread-safe.
 class PlanCache {
@@ -56,7 +59,8 @@ class PlanCache {
   [[nodiscard]] std::shared_ptr<const Dataset> add_dataset(Dataset dataset,
                                                            Reservation reservation);
   [[nodiscard]] std::shared_ptr<const Dataset> find_dataset(const std::string& uuid,
-                                                            std::int64_t version);
+                                                            std::int64_t version,
+                                                            const std::string& last_generation);
 
   [[nodiscard]] std::size_t get_used_bytes() const {
     return budget_.get_limit_bytes() - budget_.get_available_bytes();

@@ -36,6 +36,7 @@ query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
     auto& reference = (*specification.mutable_datasets())[dataset->name];
     reference.set_uuid(dataset->uuid);
     reference.set_version(dataset->version);
+    reference.set_last_generation(get_last_generation(*dataset));
     reference.set_memory_bytes(estimate_metadata_memory_bytes(*dataset));
   }
   specification.set_memory_bytes(estimate_plan_memory_bytes(plan));
@@ -220,7 +221,8 @@ Result<std::shared_ptr<const Dataset>> PlanService::fetch_dataset(
                       coordinator_node_id, name);
   }
   const auto& reference = entry->second;
-  if (auto dataset = cache_.find_dataset(reference.uuid(), reference.version())) {
+  if (auto dataset =
+          cache_.find_dataset(reference.uuid(), reference.version(), reference.last_generation())) {
     return dataset;
   }
   // The serialized and the parsed form exist together.
