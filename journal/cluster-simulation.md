@@ -36,16 +36,40 @@ allocation 18%, JSON 16%, libcurl 9%, the simulation's own functions 9%. Seed 0 
 ## The run of 100,000 seeds
 
 It took 19.5 minutes on 32 cores, 0.36 CPU seconds per seed, and preceded corrections and tags. There was no hang, crash or
-wrong cell, but 14 violations, 12 of them among the 13,836 seeds that roll etcd back. It was not repeated
-after the two fixes below.
+wrong cell, but 14 violations, 12 of them among the 13,836 seeds that roll etcd back.
 
 | Count | Cause | State |
 |---|---|---|
-| 3 | A gateway that had been isolated asked only the rolled-back etcd, and answered stale | etcd confirms only 5 s after it has returned. Without reachable witnesses the gap remains. |
+| 3 | A gateway that had been isolated asked only the rolled-back etcd, and answered stale | See catalog-freshness.md |
 | 1 | A late commit undid the restore of the latest version | That restore ends open attempts |
-| 1 | A former holder deleted the last intact copy of a moved shard, because both replicas confirm only its size | Open. They should verify it. |
-| 2 | A rollback lost only a replica report, which its node never writes again, so the cluster stayed degraded | Open |
-| 7 | Six stale reads and one unreadable segment after a rollback | Not diagnosed |
+| 1 | A former holder deleted the last intact copy of a moved shard, because both replicas confirm only its size | They verify it |
+| 2 | A rollback lost only a replica report, which its node never writes again, so the cluster stayed degraded | Each node rereads its report once a minute |
+| 7 | Six stale reads and one unreadable segment after a rollback | See catalog-freshness.md |
+
+## Later runs
+
+These include corrections and tags, restore an old backup in half of the seeds, check each result's time
+coordinate, and require a dataset to be readable once it has been read, also without an acknowledged write.
+
+32,000 seeds, and 11,200 with a twentyfold weight of the rollback, found these in the seeds that were replayed:
+
+| Cause | Change |
+|---|---|
+| A retried repair lost the depth and type of a corrected shard and rejected every copy; about 1 seed in 1,000 | It keeps them |
+| A repeated transaction stored a lost write id again, and all nodes accepted the rolled-back etcd | A node that refuses etcd also compares that id's revision |
+| Nodes collected garbage in a history that the operator then abandoned | That needs a majority of the witnesses, whose history the operator restores |
+| A rollback removed the record of a new node, so `cluster status` does not show that it refuses etcd | None in the product. The simulated operator asks that node. |
+
+Seeds 0 to 99,999 then took 7.5 minutes on 128 cores, with 13,942 rollbacks, 50,130 old backups and 6 violations.
+The two fixes below followed that run.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 50075, 89614 | Stale reads. By inference from the logs, a gateway applied delayed watch events of the lost history to keys of the new one. | etcd must confirm such events |
+| 2843 | Workers had cached a version with its tail shards. Once it was only a prefix of a compacted version, its query never ran and filled the queue. | The cache key includes the last generation |
+| 43492 | One gateway was cut off, and the other's queue of length 1 stayed full for 6 s | Open |
+| 47103 | After a stale disk and a rollback, two nodes deleted superseded versions that the restored history still had | Open |
+| 15982 | After a rollback, a disk was emptied while the other copies of some shards were corrupt. The latest versions were readable. | Open; it may be an error of the simulation |
 
 ## Wrong guesses
 
