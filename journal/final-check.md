@@ -218,3 +218,7 @@ that can never fit are not counted. By reading, the early CPU permit for urgent 
 and still requires precedence over the preempted holder. Each early grant asks one more holder to yield, so
 `permit_count` bounds the other holders, but not those that have yet to reach their yield point.
 That change was [removed again](dispatch.md) in bd52a3b, so the check of 66a7e51 covers the release build.
+
+## The fourth check
+
+[round-2-check.md](round-2-check.md) covers corrections, shard format 2, disk faults and overlapping faults.
