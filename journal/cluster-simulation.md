@@ -71,6 +71,15 @@ The two fixes below followed that run.
 | 47103 | After a stale disk and a rollback, two nodes deleted superseded versions that the restored history still had | Open |
 | 15982 | After a rollback, a disk was emptied while the other copies of some shards were corrupt. The latest versions were readable. | Open; it may be an error of the simulation |
 
+A third run, with those two fixes, had 5 violations in seeds 0 to 99,999. None is diagnosed. Seeds 43492 and 47103 passed,
+which proves nothing, since their causes were not changed.
+
+| Seeds | Violation |
+|---|---|
+| 8037, 10656 | Lost write: a segment is unreadable after the faults, which include a rollback and a drain |
+| 21804, 56477 | Stale read: an acknowledged append is absent |
+| 15982 | No recovery, as above |
+
 ## Wrong guesses
 
 - libstdc++ skips the notification of a `std::stop_callback` while `__libc_single_threaded` is set, which
