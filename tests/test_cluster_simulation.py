@@ -2,7 +2,9 @@
 
 import collections
 import json
+import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -63,7 +65,11 @@ def test_seed_replays_exactly_in_another_process(reports):
     ],
 )
 def test_simulation_finds_injected_bug(mutation, expected_violation):
-    assert any(
-        run_seeds(seed, mutation)[0].get("violation") == expected_violation
-        for seed in range(MAX_MUTATION_SEED_COUNT)
-    )
+    def find_violation(seed):
+        return run_seeds(seed, mutation)[0].get("violation")
+
+    executor = ThreadPoolExecutor(os.cpu_count())
+    try:
+        assert expected_violation in executor.map(find_violation, range(MAX_MUTATION_SEED_COUNT))
+    finally:
+        executor.shutdown(cancel_futures=True)
