@@ -22,7 +22,18 @@ disk. Do the gains hold on four one-core machines with their own limited disks? 
 The candidate was b9eb44e before its last rebase. Both releases ran on the same machines, one idle while the other was
 measured, with 1.3 GB for their memory and the page cache together. Format 2 has 3.7 GB per node, so it fits the cache
 better than the 6.8 GB of format 1, and is less than five times its size. Seed 1 had been used for tuning; 12 and 13 had not.
-`docs/performance.md` has the table.
+
+| Load | Figure | Target | With the request limit | In 0.1.0 | Without it | In 0.1.0 |
+|---|---|---|---|---|---|---|
+| `overlapping` | GB/s | | 6.0, 6.8, 3.4 | 0.56, 0.39, 0.42 | 7.8, 7.9, 7.7 | 2.8, 2.7, 2.8 |
+| | Speedup | 7; 2 | 10.8, 17.1, 8.0 | | 2.7, 2.9, 2.8 | |
+| | `disk_efficiency` | 0.85 | **0.51, 0.57, 0.29** | 0.06 to 0.09 | **0.66, 0.67, 0.66** | 0.42 to 0.44 |
+| | Slowest small query, ms | 400; 100 | 200, 361, **666** | p99 3,900 to 5,000 | 87, 62, 89 | 321 to 416 |
+| | Median large query, s | | 19, 18, 37 | 126 to 173 | 16 | 19 to 22 |
+| `regional` | GB/s | | 1.06 | 0.049 | 1.59 | 0.74 |
+| | `disk_efficiency` | 0.85 | **0.59** | 0.05 | 0.88 | 0.74 |
+| | Slowest small query, ms | 400; 100 | 356 | p99 4,300 | **131** | 145 |
+| `points` | Seconds | 0.4 | 0.10 to **0.66** | 5.7 to 8.4 | | |
 
 | Limit | Seed | Seconds | GB read; 7.46 needed | Requests | Hedges |
 |---|---|---|---|---|---|

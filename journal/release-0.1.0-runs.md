@@ -38,7 +38,7 @@ reached 114 to 119 GB/s in three runs of 15 s, with a p99 of 85, 95 and **102** 
 Throughput per core on 32 cores should be 80% of that on 8:
 
 - `mixed` reaches **75%**, with its cores 90% busy instead of 99%. The stages alone reach 78%, as the
-  [roofline](../docs/performance.md#roofline) shows.
+  [roofline](release-0.1.0-benchmarks.md#roofline) shows.
 - `scan` reaches **70%**, with its cores 64% busy instead of 88%. The cause is a fixed cost, not a hardware
   limit. In a profile of one 86 ms command on 32 Zen 5 cores, all cores were busy for about 42 ms. Loading the
   client's libraries and planning took 22 ms, and the last tasks and the output file about 20 ms.
@@ -70,7 +70,7 @@ chunking and scheduler come from [earlier tuning](peer-comparison.md), which `--
 | Fused Numba loop, Blosc lz4hc | 11.4 (10.9 to 11.4) | **1.59** | **1.64** | 2 | 3.2 to 3.8 |
 | The same on uncompressed chunks | 20.1 (17.4 to 20.5) | 0.90 | | | 2.9 to 3.6 |
 
-The cluster reaches **53%** and 71% of the [bare loop](../docs/performance.md#roofline) (target 60%), which the two invocations measured
+The cluster reaches **53%** and 71% of the [bare loop](release-0.1.0-benchmarks.md#roofline) (target 60%), which the two invocations measured
 at 34 and 29 GB/s. On the real sample the whole command takes 33 to 50 ms, so fixed costs dominate and Numba is faster.
 
 ## Other limits

@@ -14,7 +14,7 @@ nodes, and the figures for 600 came from a simulation with assumed rates and fre
 | 3. Do the straggler, the slow link and the lost storage node give right answers at the expected cost? | A killed process resets its connections; a lost machine is silent. | The same |
 | 4. Is throughput per storage node at 128 nodes at least 85% of that at 8? | Processes on one machine share its cores, disk and memory bus. | The same, grown to 128 storage machines |
 
-docs/scaling.md has the answers. The rest of this entry is what went wrong on the way.
+release-0.1.0-scale-runs.md has the answers. The rest of this entry is what went wrong on the way.
 
 ## What broke, in order
 
