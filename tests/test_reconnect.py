@@ -8,7 +8,7 @@ import pytest
 
 import nearcut
 from nearcut.gateway_monitor import MONITOR, has_failed_recently
-from nearcut.reconnect import Attempt, Cause, ReconnectPolicy, classify_error
+from nearcut.reconnect import Cause, ReconnectPolicy, TryProgress, classify_error
 
 VECTORS = json.loads((Path(__file__).parent / "fixtures/reconnect_vectors.json").read_text())
 # Each client starts at one of two gateways at random.
@@ -19,8 +19,10 @@ MAX_CLIENT_COUNT = 40
 def test_policy_matches_the_vectors_of_both_clients(vector):
     policy = ReconnectPolicy(vector["gateway_count"])
     for failure in vector["failures"]:
-        attempt = Attempt(0, failure.get("streaming_ms", 0) / 1000, failure.get("buffer_count", 0))
-        arguments = (Cause(failure["cause"]), attempt, failure.get("duration_ms", 0) / 1000)
+        try_progress = TryProgress(
+            0, failure.get("streaming_ms", 0) / 1000, failure.get("buffer_count", 0)
+        )
+        arguments = (Cause(failure["cause"]), try_progress, failure.get("duration_ms", 0) / 1000)
 
         *earlier, delay = (
             policy.record_failure(*arguments) for _ in range(failure.get("count", 1))

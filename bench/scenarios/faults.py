@@ -76,7 +76,7 @@ class Scan:
             MainJobReference(client).verify_digests(get_answers(outcomes))
         self.digest = outcomes[0].digest
         assert (outcomes[0].statistics["result_segment_count"] > 1) == (result_kind == "tiled")
-        # The minimum excludes hedged attempts.
+        # The minimum excludes hedged executions.
         self.fault_free_bytes = min(end - start for start, end in itertools.pairwise(counters))
         self.disk_rate = self.fault_free_bytes // (STORAGE_COUNT * SCAN_SECONDS)
         cluster.stop()

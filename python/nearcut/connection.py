@@ -24,7 +24,7 @@ from nearcut.gateway_monitor import (
     record_gateway_failure,
     run_in_background,
 )
-from nearcut.reconnect import REQUEST_ERRORS, Attempt, Cause, ReconnectPolicy, classify_error
+from nearcut.reconnect import REQUEST_ERRORS, Cause, ReconnectPolicy, TryProgress, classify_error
 
 # Unlike a result stream, these responses have no heartbeat.
 JSON_STALL_TIMEOUT_SECONDS = 2.0
@@ -67,7 +67,7 @@ class Connection:
         gateway_index: int,
         error: Exception,
         policy: ReconnectPolicy,
-        attempt: Attempt,
+        try_progress: TryProgress,
         was_accepted: bool = False,
     ) -> int:
         """Returns the gateway after a failed one, where later requests start as well.
@@ -78,12 +78,14 @@ class Connection:
             raise error
         if cause in (Cause.STALLED, Cause.UNAVAILABLE):
             record_gateway_failure(self.config.endpoints[gateway_index])
-        delay_seconds = policy.record_failure(cause, attempt, time.monotonic() - attempt.start_time)
+        delay_seconds = policy.record_failure(
+            cause, try_progress, time.monotonic() - try_progress.start_time
+        )
         if delay_seconds is None and cause == Cause.CORRUPT:
             raise error
         if delay_seconds is None:
             raise UnavailableError(
-                f"no gateway completed the request in {policy.attempt_count} attempts: {error}"
+                f"no gateway completed the request in {policy.try_count} attempts: {error}"
             ) from error
         time.sleep(delay_seconds)
         order = self._gateway_order
@@ -95,14 +97,14 @@ class Connection:
         policy = ReconnectPolicy(len(self.config.endpoints), JSON_STALL_TIMEOUT_SECONDS)
         gateway_index = self.gateway_index
         while True:
-            attempt = Attempt()
+            try_progress = TryProgress()
             try:
                 with self.open_response(
                     gateway_index, method, path, body, policy.stall_timeout_seconds
                 ) as response:
                     return json.loads(response.read() or "null")
             except REQUEST_ERRORS as error:
-                gateway_index = self.leave_gateway(gateway_index, error, policy, attempt)
+                gateway_index = self.leave_gateway(gateway_index, error, policy, try_progress)
 
     @contextlib.contextmanager
     def open_response(

@@ -32,7 +32,7 @@ class Cause(enum.Enum):
 
 
 @dataclass
-class Attempt:
+class TryProgress:
     """What one request to one gateway has achieved."""
 
     start_time: float = field(default_factory=time.monotonic)
@@ -59,17 +59,17 @@ class ReconnectPolicy:
         self, gateway_count: int, stall_timeout_seconds: float = MIN_STALL_TIMEOUT_SECONDS
     ) -> None:
         self.stall_timeout_seconds = stall_timeout_seconds
-        self.attempt_count = 0
+        self.try_count = 0
         self._gateway_count = gateway_count
         self._timeout_seconds = FIRST_CONNECTION_TIMEOUT_SECONDS
         self._record_progress()
 
     def record_failure(
-        self, cause: Cause, attempt: Attempt, duration_seconds: float
+        self, cause: Cause, try_progress: TryProgress, duration_seconds: float
     ) -> float | None:
         """Returns the seconds until the next gateway is tried, or None if the request fails."""
-        self.attempt_count += 1
-        was_healthy = attempt.streaming_seconds >= MIN_HEALTHY_SECONDS
+        self.try_count += 1
+        was_healthy = try_progress.streaming_seconds >= MIN_HEALTHY_SECONDS
         self.stall_timeout_seconds = min(
             max(
                 self.stall_timeout_seconds * (0.75 if was_healthy else 1), MIN_STALL_TIMEOUT_SECONDS
@@ -79,13 +79,13 @@ class ReconnectPolicy:
         )
         # One gateway that stops after a long wait in its queue must not end the query.
         self._add_elapsed_time(min(duration_seconds, RECONNECT_TIMEOUT_SECONDS / 2))
-        if attempt.buffer_count > 0 or (
+        if try_progress.buffer_count > 0 or (
             was_healthy and cause not in (Cause.UNAVAILABLE, Cause.REFUSED)
         ):
             self._record_progress()
         if cause == Cause.REFUSED:
             self._failing_seconds = 0.0
-        if attempt.streaming_seconds > 0 or cause != Cause.DISCONNECTED:
+        if try_progress.streaming_seconds > 0 or cause != Cause.DISCONNECTED:
             self._timeout_seconds = RECONNECT_TIMEOUT_SECONDS
         self._corruption_count += cause == Cause.CORRUPT
         if (
@@ -96,7 +96,9 @@ class ReconnectPolicy:
             return None
         self._failure_count += 1
         is_round_end = self._failure_count % self._gateway_count == 0
-        delay_seconds = ROUND_DELAY_SECONDS if is_round_end and attempt.buffer_count == 0 else 0
+        delay_seconds = (
+            ROUND_DELAY_SECONDS if is_round_end and try_progress.buffer_count == 0 else 0
+        )
         self._add_elapsed_time(delay_seconds)
         return delay_seconds
 

@@ -16,11 +16,11 @@ from nearcut.cursor import Cursor
 from nearcut.description import ResultDescription
 from nearcut.errors import DataLossError, JsonObject, QueryCancelledError, parse_server_error
 from nearcut.frames import Frame, FrameType, ResultBuffer, decode_buffer, read_frames
-from nearcut.reconnect import REQUEST_ERRORS, Attempt, ReconnectPolicy
+from nearcut.reconnect import REQUEST_ERRORS, ReconnectPolicy, TryProgress
 
-# The final statistics include the work of failed attempts for these counters.
+# The final statistics include the work of failed tries for these counters.
 CUMULATIVE_COUNTERS = ("read_bytes", "network_bytes")
-# After this many attempts, a queued query stays at its gateway.
+# After this many tries, a queued query stays at its gateway.
 MAX_MOVE_COUNT = 4
 
 
@@ -47,7 +47,7 @@ class QueryRun:
         self._connection = connection
         self._query = query
         self.cursor = cursor
-        # The last progress frame of each attempt.
+        # The last progress frame of each try.
         self._progress_frames: list[JsonObject] = []
         self._transferred_bytes = 0
 
@@ -56,13 +56,15 @@ class QueryRun:
         policy = ReconnectPolicy(len(self._connection.config.endpoints))
         gateway_index = self._connection.gateway_index
         while self.statistics is None:
-            attempt = Attempt()
+            try_progress = TryProgress()
             was_accepted = self.cursor is not None
             try:
-                yield from self._run_attempt(attempt, gateway_index, policy.stall_timeout_seconds)
+                yield from self._try_gateway(
+                    try_progress, gateway_index, policy.stall_timeout_seconds
+                )
             except REQUEST_ERRORS as error:
                 gateway_index = self._connection.leave_gateway(
-                    gateway_index, error, policy, attempt, was_accepted
+                    gateway_index, error, policy, try_progress, was_accepted
                 )
 
     def get_progress(self) -> Progress:
@@ -88,8 +90,8 @@ class QueryRun:
         ):
             response.read()
 
-    def _run_attempt(
-        self, attempt: Attempt, gateway_index: int, timeout_seconds: float
+    def _try_gateway(
+        self, try_progress: TryProgress, gateway_index: int, timeout_seconds: float
     ) -> Iterator[ResultBuffer | None]:
         cursor = self.cursor.to_json() if self.cursor else None
         request = {"query": self._query, "job_id": self.job_id, "cursor": cursor}
@@ -101,18 +103,18 @@ class QueryRun:
             contextlib.closing(read_frames(response)) as frames,
         ):
             while self.statistics is None:
-                buffer = self._accept_frame(next(frames), attempt)
-                attempt.streaming_seconds = time.monotonic() - attempt.start_time
+                buffer = self._accept_frame(next(frames), try_progress)
+                try_progress.streaming_seconds = time.monotonic() - try_progress.start_time
                 yield buffer
             response.read()
 
-    def _accept_frame(self, frame: Frame, attempt: Attempt) -> ResultBuffer | None:
+    def _accept_frame(self, frame: Frame, try_progress: TryProgress) -> ResultBuffer | None:
         frame_type, payload, checksum, transferred_bytes = frame
         if frame_type == FrameType.ERROR:
             raise parse_server_error(payload.tobytes())
         try:
             if frame_type != FrameType.BUFFER or not self.description or not self.cursor:
-                self._accept_message(frame_type, payload, attempt)
+                self._accept_message(frame_type, payload, try_progress)
                 return None
             buffer = decode_buffer(payload, checksum, self.description, self.cursor)
         except (ValueError, LookupError, TypeError, OverflowError, struct.error) as error:
@@ -120,11 +122,13 @@ class QueryRun:
                 f"result frame of type={frame_type} is malformed: {error}"
             ) from error
         self.cursor = buffer.next_cursor
-        attempt.buffer_count += 1
+        try_progress.buffer_count += 1
         self._transferred_bytes += transferred_bytes
         return buffer
 
-    def _accept_message(self, frame_type: int, payload: np.ndarray, attempt: Attempt) -> None:
+    def _accept_message(
+        self, frame_type: int, payload: np.ndarray, try_progress: TryProgress
+    ) -> None:
         if frame_type == FrameType.PROGRESS:
             self._progress_frames[-1] = json.loads(payload.tobytes())
             if (
@@ -143,19 +147,19 @@ class QueryRun:
             self.description = description
         elif frame_type == FrameType.MANIFEST and self.description and self.cursor:
             manifest = json.loads(payload.tobytes())
-            verify_manifest(manifest, self.description, self.cursor, attempt.buffer_count)
+            verify_manifest(manifest, self.description, self.cursor, try_progress.buffer_count)
             self.statistics = self._complete_statistics(manifest["statistics"], self.cursor)
         else:
             raise DataLossError(f"unexpected result frame of type={frame_type}")
 
     def _complete_statistics(self, statistics: JsonObject, cursor: Cursor) -> JsonObject:
-        failed_attempts = self._progress_frames[:-1]
+        failed_tries = self._progress_frames[:-1]
         for key in CUMULATIVE_COUNTERS:
-            statistics[key] = sum(item.get(key, 0) for item in (statistics, *failed_attempts))
+            statistics[key] = sum(item.get(key, 0) for item in (statistics, *failed_tries))
         return statistics | {
             "result_bytes": cursor.result_bytes,
             "transferred_bytes": self._transferred_bytes,
-            "reconnect_count": len(failed_attempts),
+            "reconnect_count": len(failed_tries),
         }
 
 

@@ -43,30 +43,30 @@ Status check_url(const std::string& url) {
                     url);
 }
 
-struct GatewayAttempt {
+struct TryOutcome {
   Result<HttpResponse> response;
   bool has_delivered_body = false;
   bool is_abandoned = false;
 };
 
-GatewayAttempt attempt_gateway(const Connection& connection, std::span<const std::string> endpoints,
-                               std::size_t index, const HttpRequest& original, bool may_abandon) {
-  GatewayAttempt attempt;
+TryOutcome try_gateway(const Connection& connection, std::span<const std::string> endpoints,
+                       std::size_t index, const HttpRequest& original, bool may_abandon) {
+  TryOutcome outcome;
   HttpRequest request = original;
   request.url = endpoints[index] + original.url;
   if (original.on_body) {
     request.on_body = [&](ByteSpan bytes) {
-      attempt.has_delivered_body = true;
+      outcome.has_delivered_body = true;
       return original.on_body(bytes);
     };
   }
   SilenceDetector detector(connection, endpoints, index, kProbeDelay);
   request.is_cancelled = [&] {
-    attempt.is_abandoned = may_abandon && !attempt.has_delivered_body && detector.poll_silence();
-    return attempt.is_abandoned || (original.is_cancelled && original.is_cancelled());
+    outcome.is_abandoned = may_abandon && !outcome.has_delivered_body && detector.poll_silence();
+    return outcome.is_abandoned || (original.is_cancelled && original.is_cancelled());
   };
-  attempt.response = connection.send_to_node(std::move(request));
-  return attempt;
+  outcome.response = connection.send_to_node(std::move(request));
+  return outcome;
 }
 
 }  // namespace
@@ -124,22 +124,22 @@ Result<HttpResponse> Connection::send_to_gateway(HttpRequest request) const {
   Error last_error;
   for (std::size_t position = 0; position < indices.size(); ++position) {
     const std::size_t index = indices[position];
-    GatewayAttempt attempt =
-        attempt_gateway(*this, endpoints_, index % gateway_count, request,
-                        /*may_abandon=*/position < gateway_count && position + 1 < indices.size());
-    const Status status = attempt.response.and_then(check_response);
-    if (!attempt.is_abandoned && (status || status.error().code != ErrorCode::unavailable)) {
-      return std::move(attempt.response);
+    TryOutcome outcome =
+        try_gateway(*this, endpoints_, index % gateway_count, request,
+                    /*may_abandon=*/position < gateway_count && position + 1 < indices.size());
+    const Status status = outcome.response.and_then(check_response);
+    if (!outcome.is_abandoned && (status || status.error().code != ErrorCode::unavailable)) {
+      return std::move(outcome.response);
     }
     *gateway_index_ = index + 1;
-    if (attempt.has_delivered_body) {
-      return std::move(attempt.response);
+    if (outcome.has_delivered_body) {
+      return std::move(outcome.response);
     }
-    if (attempt.is_abandoned) {
+    if (outcome.is_abandoned) {
       // It may only be overloaded, so it gets the full timeout if all others fail.
       indices.push_back(index);
       failed_gateways_.record_failure(endpoints_[index % gateway_count]);
-    } else if (attempt.response) {
+    } else if (outcome.response) {
       last_error = status.error();
     } else if (last_error.message.empty()) {
       last_error = {ErrorCode::unavailable, fmt::format("none of {} gateways is reachable: {}",

@@ -271,7 +271,7 @@ TEST_F(HttpTest, AtTheLimitReplacesAnIdleConnection) {
   ASSERT_TRUE(idle_socket.wait_for_events(POLLIN, 60s));
 
   // The first connection counts as busy until just after its response.
-  for (int attempt = 0; attempt < 10000 && post_request().value().status == 503; ++attempt) {
+  for (int try_index = 0; try_index < 10000 && post_request().value().status == 503; ++try_index) {
   }
 
   EXPECT_TRUE(idle_socket.wait_for_events(POLLRDHUP, 60s));

@@ -50,11 +50,11 @@ class ShutdownSignals {
   sigset_t signals_;
 };
 
-/// Repeats `attempt` while it returns ErrorCode::unavailable. Returns false after a signal.
+/// Repeats `operation` while it returns ErrorCode::unavailable. Returns false after a signal.
 Result<bool> wait_for_success(const ShutdownSignals& signals,
-                              const std::function<Status()>& attempt) {
+                              const std::function<Status()>& operation) {
   std::string logged_message;
-  for (Status status; !(status = attempt()); std::this_thread::sleep_for(kStartRetryDelay)) {
+  for (Status status; !(status = operation()); std::this_thread::sleep_for(kStartRetryDelay)) {
     if (status.error().code != ErrorCode::unavailable) {
       return tl::make_unexpected(status.error());
     }

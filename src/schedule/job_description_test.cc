@@ -32,7 +32,7 @@ PlannedJob plan_job(std::string_view filters, std::string_view box = "{}") {
   return {plan.value(), {}};
 }
 
-TEST(SubtreeTest, MinSlotCountHoldsEveryMergedPrefixAndTwoAttempts) {
+TEST(SubtreeTest, MinSlotCountHoldsEveryMergedPrefixAndTwoExecutions) {
   for (std::int64_t task_count = 2; task_count <= 130; ++task_count) {
     std::map<Subtree, int> held;
     for (std::int64_t task_index = 0; task_index < task_count; ++task_index) {

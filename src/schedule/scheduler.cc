@@ -207,7 +207,7 @@ class Scheduler::Implementation {
     }
   }
 
-  schedule::NodeContext context_;
+  schedule::SchedulerContext context_;
   schedule::ResultPool result_pool_;
   schedule::LinkQueue link_queue_;
   schedule::Worker worker_;

@@ -156,7 +156,7 @@ struct JobCopyStatistics {
   std::uint64_t cpu_nanoseconds = 0;
 };
 
-/// Totals over all attempts that were reported to one coordinator.
+/// Totals over all executions that were reported to one coordinator.
 struct JobStatistics {
   std::vector<JobStageStatistics> stages;
   /// Finished tasks by cut index (see ChainProfile).

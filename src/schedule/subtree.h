@@ -62,7 +62,7 @@ struct Subtree {
 }
 
 /// Returns the number of partials with which a combiner can always finish `task_count` tasks that
-/// start in order: those of a merged prefix, the next task's, and one for a hedged attempt.
+/// start in order: those of a merged prefix, the next task's, and one for a hedged execution.
 [[nodiscard]] inline std::int64_t get_min_slot_count(std::int64_t task_count) {
   return static_cast<std::int64_t>(std::bit_width<std::uint64_t>(task_count)) + 1;
 }

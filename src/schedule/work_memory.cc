@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "schedule/subtree.h"
-#include "schedule/worker/worker_attempt.h"
+#include "schedule/worker/worker_execution.h"
 
 namespace nearcut {
 namespace {

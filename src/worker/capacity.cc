@@ -8,7 +8,7 @@
 #include "base/mix_bits.h"
 #include "filters/sandbox/process.h"
 #include "net/http_exchange.h"
-#include "schedule/node_context.h"
+#include "schedule/scheduler_context.h"
 #include "service/memory.h"
 
 namespace nearcut {

@@ -12,7 +12,7 @@ TEST(CombinerTest, ReportsRestoredSubtreeOnlyAfterMergeInsideItHasEnded) {
   constexpr std::uint64_t kEpoch = 1;
   constexpr Subtree kRestored{0, 0, 4};
   NullSchedulerHost host;
-  NodeContext context({.combine_pool_bytes = kGibibyte}, host);
+  SchedulerContext context({.combine_pool_bytes = kGibibyte}, host);
   Combiner combiner(context);
   std::vector<CoordinatorId> reporting_ids;
   const auto job = std::make_shared<WorkerJob>();

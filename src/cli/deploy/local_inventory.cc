@@ -15,7 +15,7 @@ constexpr std::int64_t kDefaultComputeCount = 3;
 constexpr std::int64_t kMaxCountPerRole = 1000;
 constexpr int kFirstPort = 10000;
 constexpr int kLastPort = 32767;
-constexpr int kMaxPortAttemptCount = 1000;
+constexpr int kMaxPortTryCount = 1000;
 /// Allocators claim a port by listening on it at this address, which no node uses.
 constexpr const char* kPortLockHost = "127.0.0.2";
 
@@ -85,7 +85,7 @@ std::int64_t choose_thread_count(const Inventory& inventory) {
 
 Result<std::uint16_t> PortAllocator::allocate_port(const Inventory& inventory) {
   Error last_error;
-  for (int attempt = 0; attempt < kMaxPortAttemptCount; ++attempt) {
+  for (int try_index = 0; try_index < kMaxPortTryCount; ++try_index) {
     const auto port = static_cast<std::uint16_t>(draw_random_integer(kFirstPort, kLastPort));
     if (std::ranges::any_of(inventory.nodes, [&](const InventoryNode& node) {
           return node.transport_address.port == port || node.http_address.port == port;

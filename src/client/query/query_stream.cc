@@ -15,18 +15,18 @@ namespace nearcut {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-using Cause = FailedAttempt::Cause;
+using Cause = RequestFailure::Cause;
 
-/// From this attempt on, a queued query stays at its gateway.
+/// From this try on, a queued query stays at its gateway.
 constexpr std::size_t kMaxMoveCount = 4;
 constexpr std::chrono::milliseconds kProbeDelay{60};
 /// Each stall doubles the timeout, so a query leaves at most two gateways before their timeout.
 constexpr auto kMaxMonitoredTimeout = 2 * ReconnectPolicy::kMinStallTimeout;
 
 /// One request to one gateway.
-class QueryAttempt final : private ResultConsumer {
+class QueryTry final : private ResultConsumer {
  public:
-  QueryAttempt(QueryRequest& request, ResultConsumer& consumer, bool may_move)
+  QueryTry(QueryRequest& request, ResultConsumer& consumer, bool may_move)
       : body_(format_query_request(request)),
         was_accepted_before_(request.cursor.has_value()),
         may_move_(may_move),
@@ -81,7 +81,7 @@ class QueryAttempt final : private ResultConsumer {
   }
 
   /// Returns nothing if the error of send_request() is final.
-  [[nodiscard]] std::optional<FailedAttempt> get_retryable_failure() const {
+  [[nodiscard]] std::optional<RequestFailure> get_retryable_failure() const {
     return is_retryable_ ? std::optional(outcome_) : std::nullopt;
   }
 
@@ -154,7 +154,7 @@ class QueryAttempt final : private ResultConsumer {
   ResultConsumer& consumer_;
   ResultStreamDecoder decoder_;
   QueryProgress last_progress_;
-  FailedAttempt outcome_;
+  RequestFailure outcome_;
   bool has_consumer_failed_ = false;
   bool is_corrupt_ = false;
   bool is_silent_ = false;
@@ -194,20 +194,20 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
   QueryProgress failed_work;
   std::uint64_t transferred_bytes = 0;
   NEARCUT_ASSIGN_OR_RETURN(const HttpHeaders headers, make_compression_headers());
-  for (std::size_t attempt_index = 0; !is_interrupted(); ++attempt_index) {
-    QueryAttempt attempt(request, consumer,
-                         /*may_move=*/endpoints.size() > 1 && attempt_index < kMaxMoveCount);
-    const std::size_t gateway_index = attempt_index % endpoints.size();
+  for (std::size_t try_index = 0; !is_interrupted(); ++try_index) {
+    QueryTry query_try(request, consumer,
+                       /*may_move=*/endpoints.size() > 1 && try_index < kMaxMoveCount);
+    const std::size_t gateway_index = try_index % endpoints.size();
     SilenceDetector detector(connection, endpoints, gateway_index, kProbeDelay);
     const Result<ResultManifest> manifest =
-        attempt.send_request(connection,
-                             {.url = endpoints[gateway_index] + "/v1/query",
-                              .headers = headers,
-                              .connect_timeout = policy.get_stall_timeout(),
-                              .stall_timeout = policy.get_stall_timeout(),
-                              .is_cancelled = is_interrupted},
-                             detector);
-    transferred_bytes += attempt.get_transferred_bytes();
+        query_try.send_request(connection,
+                               {.url = endpoints[gateway_index] + "/v1/query",
+                                .headers = headers,
+                                .connect_timeout = policy.get_stall_timeout(),
+                                .stall_timeout = policy.get_stall_timeout(),
+                                .is_cancelled = is_interrupted},
+                               detector);
+    transferred_bytes += query_try.get_transferred_bytes();
     if (manifest) {
       NEARCUT_ASSIGN_OR_RETURN(Json statistics,
                                parse_json(manifest->statistics_text, "the statistics"));
@@ -216,10 +216,10 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
       statistics["result_bytes"] = request.cursor->result_bytes;
       statistics["transferred_bytes"] = transferred_bytes;
       statistics["resumed_bytes"] = resumed_bytes;
-      statistics["reconnect_count"] = attempt_index;
+      statistics["reconnect_count"] = try_index;
       return statistics;
     }
-    const std::optional<FailedAttempt> failure = attempt.get_retryable_failure();
+    const std::optional<RequestFailure> failure = query_try.get_retryable_failure();
     if (!failure) {
       return tl::unexpected<Error>(manifest.error());
     }
@@ -229,10 +229,10 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
     const std::optional<std::chrono::milliseconds> delay = policy.record_failure(*failure);
     if (!delay) {
       return make_error(manifest.error().code, "no gateway completed the query in {} attempts: {}",
-                        attempt_index + 1, manifest.error().message);
+                        try_index + 1, manifest.error().message);
     }
-    failed_work.read_bytes += attempt.get_last_progress().read_bytes;
-    failed_work.network_bytes += attempt.get_last_progress().network_bytes;
+    failed_work.read_bytes += query_try.get_last_progress().read_bytes;
+    failed_work.network_bytes += query_try.get_last_progress().network_bytes;
     std::this_thread::sleep_for(*delay);
   }
   return make_error(ErrorCode::cancelled, "the query was interrupted");

@@ -14,37 +14,37 @@ constexpr std::size_t kMaxCorruptionCount = 3;
 
 }  // namespace
 
-std::optional<milliseconds> ReconnectPolicy::record_failure(const FailedAttempt& attempt) {
-  using enum FailedAttempt::Cause;
-  const bool was_healthy = attempt.streaming_duration >= kMinHealthyDuration;
+std::optional<milliseconds> ReconnectPolicy::record_failure(const RequestFailure& failure) {
+  using enum RequestFailure::Cause;
+  const bool was_healthy = failure.streaming_duration >= kMinHealthyDuration;
   if (was_healthy) {
     stall_timeout_ = std::max(kMinStallTimeout, stall_timeout_ * 3 / 4);
   }
-  if (attempt.cause == stalled) {
+  if (failure.cause == stalled) {
     stall_timeout_ = std::min(kMaxStallTimeout, 2 * stall_timeout_);
   }
 
   // One gateway that stops after a long wait in its queue must not end the query.
-  add_elapsed_time(std::min<milliseconds>(attempt.duration, kReconnectTimeout / 2));
-  if (attempt.has_delivered_buffers ||
-      (was_healthy && attempt.cause != unavailable && attempt.cause != refused)) {
+  add_elapsed_time(std::min<milliseconds>(failure.duration, kReconnectTimeout / 2));
+  if (failure.has_delivered_buffers ||
+      (was_healthy && failure.cause != unavailable && failure.cause != refused)) {
     duration_without_progress_ = {};
     failing_duration_ = {};
     failure_count_ = 0;
     corruption_count_ = 0;
   }
-  if (attempt.cause == refused) {
+  if (failure.cause == refused) {
     failing_duration_ = {};
   }
-  has_connected_ = has_connected_ || attempt.has_reached_gateway || attempt.cause != disconnected;
-  corruption_count_ += attempt.cause == corrupt ? 1 : 0;
+  has_connected_ = has_connected_ || failure.has_reached_gateway || failure.cause != disconnected;
+  corruption_count_ += failure.cause == corrupt ? 1 : 0;
   if (corruption_count_ > kMaxCorruptionCount || duration_without_progress_ >= kRefusalTimeout ||
       failing_duration_ >= (has_connected_ ? kReconnectTimeout : kFirstConnectionTimeout)) {
     return std::nullopt;
   }
   const bool is_round_end = ++failure_count_ % gateway_count_ == 0;
   const milliseconds delay =
-      is_round_end && !attempt.has_delivered_buffers ? kRoundDelay : milliseconds(0);
+      is_round_end && !failure.has_delivered_buffers ? kRoundDelay : milliseconds(0);
   add_elapsed_time(delay);
   return delay;
 }

@@ -8,7 +8,7 @@
 namespace nearcut {
 
 /// A request for a result stream that failed, and that another gateway may serve.
-struct FailedAttempt {
+struct RequestFailure {
   enum class Cause : std::uint8_t {
     /// The connection was refused, reset or closed.
     disconnected,
@@ -26,7 +26,7 @@ struct FailedAttempt {
   /// The time from the request to the last byte of its result stream.
   std::chrono::milliseconds streaming_duration{};
   bool has_delivered_buffers = false;
-  /// True if this or an earlier attempt received a part of a result stream.
+  /// True if this or an earlier try received a part of a result stream.
   bool has_reached_gateway = false;
 };
 
@@ -49,7 +49,7 @@ class ReconnectPolicy {
 
   /// Returns the delay before the next gateway is tried, or nothing if the query should fail.
   [[nodiscard]] std::optional<std::chrono::milliseconds> record_failure(
-      const FailedAttempt& attempt);
+      const RequestFailure& failure);
 
  private:
   void add_elapsed_time(std::chrono::milliseconds duration);
@@ -57,7 +57,7 @@ class ReconnectPolicy {
   std::size_t gateway_count_;
   std::chrono::milliseconds stall_timeout_ = kMinStallTimeout;
   bool has_connected_ = false;
-  /// These count from the last attempt that made progress.
+  /// These count from the last try that made progress.
   std::chrono::milliseconds duration_without_progress_{};
   std::chrono::milliseconds failing_duration_{};
   std::size_t failure_count_ = 0;

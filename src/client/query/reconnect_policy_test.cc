@@ -12,13 +12,13 @@ namespace {
 
 using std::chrono::milliseconds;
 
-FailedAttempt parse_attempt(const nlohmann::json& failure) {
-  using enum FailedAttempt::Cause;
-  const std::map<std::string, FailedAttempt::Cause> causes = {{"disconnected", disconnected},
-                                                              {"stalled", stalled},
-                                                              {"unavailable", unavailable},
-                                                              {"refused", refused},
-                                                              {"corrupt", corrupt}};
+RequestFailure parse_failure(const nlohmann::json& failure) {
+  using enum RequestFailure::Cause;
+  const std::map<std::string, RequestFailure::Cause> causes = {{"disconnected", disconnected},
+                                                               {"stalled", stalled},
+                                                               {"unavailable", unavailable},
+                                                               {"refused", refused},
+                                                               {"corrupt", corrupt}};
   return {.cause = causes.at(failure.at("cause")),
           .duration = milliseconds(failure.value("duration_ms", 0)),
           .streaming_duration = milliseconds(failure.value("streaming_ms", 0)),
@@ -36,10 +36,10 @@ TEST(ReconnectPolicyTest, MatchesTheVectorsOfBothClients) {
     for (const nlohmann::json& failure : vector.at("failures")) {
       SCOPED_TRACE(vector.at("name").dump() + failure.dump());
       for (int index = 1; index < failure.value("count", 1); ++index) {
-        ASSERT_TRUE(policy.record_failure(parse_attempt(failure)));
+        ASSERT_TRUE(policy.record_failure(parse_failure(failure)));
       }
 
-      const std::optional<milliseconds> delay = policy.record_failure(parse_attempt(failure));
+      const std::optional<milliseconds> delay = policy.record_failure(parse_failure(failure));
 
       EXPECT_EQ(delay ? nlohmann::json(delay->count()) : nlohmann::json(), failure.at("delay_ms"));
       EXPECT_EQ(policy.get_stall_timeout().count(), failure.value("stall_timeout_ms", 1000));

@@ -24,7 +24,7 @@ struct CombinerLag {
 /// the timeouts.
 class CombinerReplacement {
  public:
-  CombinerReplacement(const NodeContext& context, bool is_small)
+  CombinerReplacement(const SchedulerContext& context, bool is_small)
       : context_(context), is_small_(is_small), check_time_(context.now) {}
 
   /// Returns true if the merges of combiners that seem healthy are due for a check too.
@@ -35,7 +35,7 @@ class CombinerReplacement {
   [[nodiscard]] bool reserve_replacement(const Session* successor);
 
  private:
-  const NodeContext& context_;
+  const SchedulerContext& context_;
   bool is_small_;
   Time check_time_;
   int replacement_count_ = 0;

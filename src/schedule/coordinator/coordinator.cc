@@ -19,7 +19,7 @@ bool is_retriable(ErrorCode code) {
 
 }  // namespace
 
-Coordinator::Coordinator(NodeContext& context, JobRequest request, ResultPool& result_pool,
+Coordinator::Coordinator(SchedulerContext& context, JobRequest request, ResultPool& result_pool,
                          LinkQueue& link_queue)
     : job_(context, std::move(request), result_pool, link_queue), segments_(job_) {
   const ChainProfile& profile = job_.description.get_chain_profile();
@@ -74,13 +74,13 @@ void Coordinator::handle_report(const std::string& node_id, const wire::Report& 
 void Coordinator::handle_result_frame(const std::string& node_id, const wire::Frame& header,
                                       Block frame) {
   job_.statistics.network_bytes += node_id == job_.node.options.node_id ? 0 : frame.size();
-  Attempt* attempt = job_.attempts.find_attempt(header.attempt_id());
-  if (phase_ != Phase::running || attempt == nullptr) {
+  Execution* execution = job_.executions.find_execution(header.execution_id());
+  if (phase_ != Phase::running || execution == nullptr) {
     return;
   }
   has_input_ = true;
-  if (!segments_.handle_result_frame(*attempt, header.frame_index(), std::move(frame))) {
-    drop_session(*attempt->route.node);
+  if (!segments_.handle_result_frame(*execution, header.frame_index(), std::move(frame))) {
+    drop_session(*execution->route.node);
   }
 }
 
@@ -175,28 +175,28 @@ JobStatistics Coordinator::get_statistics() const {
 
 void Coordinator::handle_event(Session& session, const wire::Event& event) {
   switch (event.kind_case()) {
-    case wire::Event::kStartedAttemptId:
-      if (Attempt* attempt = job_.attempts.find_attempt(event.started_attempt_id());
-          attempt != nullptr && attempt->route.node == &session) {
-        job_.attempts.mark_started(*attempt);
+    case wire::Event::kStartedExecutionId:
+      if (Execution* execution = job_.executions.find_execution(event.started_execution_id());
+          execution != nullptr && execution->route.node == &session) {
+        job_.executions.mark_started(*execution);
       }
       break;
     case wire::Event::kCreditRequest:
-      job_.results.add_request(event.credit_request().attempt_id(),
+      job_.results.add_request(event.credit_request().execution_id(),
                                event.credit_request().total_bytes());
       break;
-    case wire::Event::kAttemptFinished:
-      handle_attempt_finished(session, event.attempt_finished());
+    case wire::Event::kExecutionFinished:
+      handle_execution_finished(session, event.execution_finished());
       break;
-    case wire::Event::kAttemptFailed:
-      handle_attempt_failed(session, event.attempt_failed());
+    case wire::Event::kExecutionFailed:
+      handle_execution_failed(session, event.execution_failed());
       break;
     case wire::Event::kMeasurement:
       add_to_statistics(job_.description.get_chain_profile(), event.measurement(), session.node_id,
                         session.is_compute_node, job_.statistics);
       speeds_.add_measurement(session, event.measurement());
       job_.model.add_measurement(event.measurement(), session.is_compute_node);
-      job_.attempts.charge_result_frames(event.measurement(), session);
+      job_.executions.charge_result_frames(event.measurement(), session);
       break;
     case wire::Event::kSegmentOpened:
       segments_.handle_segment_opened(event.segment_opened());
@@ -232,48 +232,48 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
   }
 }
 
-void Coordinator::handle_attempt_finished(const Session& session,
-                                          const wire::AttemptFinished& event) {
-  Attempt* attempt = job_.attempts.find_attempt(event.attempt_id());
-  if (attempt == nullptr) {
+void Coordinator::handle_execution_finished(const Session& session,
+                                            const wire::ExecutionFinished& event) {
+  Execution* execution = job_.executions.find_execution(event.execution_id());
+  if (execution == nullptr) {
     return;
   }
-  if (attempt->kind == AttemptKind::probe) {
-    readability_check_->finish_probe(*attempt, event);
+  if (execution->kind == ExecutionKind::probe) {
+    readability_check_->finish_probe(*execution, event);
     return;
   }
-  if (attempt->route.node == &session) {
-    attempt->frame_count = event.frame_count();
+  if (execution->route.node == &session) {
+    execution->frame_count = event.frame_count();
   } else {
-    attempt->is_source_finished = true;
+    execution->is_source_finished = true;
   }
-  segments_.handle_attempt_progress(*attempt);
+  segments_.handle_execution_progress(*execution);
 }
 
-void Coordinator::handle_attempt_failed(Session& session, const wire::AttemptFailed& event) {
-  const Attempt* attempt = job_.attempts.find_attempt(event.attempt_id());
-  if (attempt == nullptr) {
+void Coordinator::handle_execution_failed(Session& session, const wire::ExecutionFailed& event) {
+  const Execution* execution = job_.executions.find_execution(event.execution_id());
+  if (execution == nullptr) {
     return;
   }
   if (event.has_error()) {
     const Error error = decode_error(event.error());
-    is_retriable(error.code) ? fail_attempt(*attempt, &session, error)
+    is_retriable(error.code) ? fail_execution(*execution, &session, error)
                              : finish_job({tl::make_unexpected(error)});
   } else if (Session* unreachable = job_.sessions.find_session(event.unreachable_node_id())) {
-    fail_attempt(*attempt, unreachable,
-                 {ErrorCode::unavailable, fmt::format("node '{}' cannot reach node '{}'",
-                                                      session.node_id, unreachable->node_id)});
+    fail_execution(*execution, unreachable,
+                   {ErrorCode::unavailable, fmt::format("node '{}' cannot reach node '{}'",
+                                                        session.node_id, unreachable->node_id)});
     handle_link_failure(session, *unreachable);
   } else {
-    fail_attempt(*attempt, nullptr, {});
+    fail_execution(*execution, nullptr, {});
   }
 }
 
-void Coordinator::fail_attempt(const Attempt& attempt, const Session* failed_node,
-                               const Error& cause) {
-  if (attempt.kind == AttemptKind::probe) {
-    readability_check_->fail_probe(attempt, failed_node);
-  } else if (!segments_.fail_attempt(attempt, failed_node)) {
+void Coordinator::fail_execution(const Execution& execution, const Session* failed_node,
+                                 const Error& cause) {
+  if (execution.kind == ExecutionKind::probe) {
+    readability_check_->fail_probe(execution, failed_node);
+  } else if (!segments_.fail_execution(execution, failed_node)) {
     phase_ = Phase::checking_readability;
     readability_check_.emplace(job_, segments_.close_segments(), segments_.get_next_segment_id(),
                                cause);
@@ -306,9 +306,9 @@ void Coordinator::drop_session(Session& session) {
   segments_.handle_node_lost(session);
   const Error cause{ErrorCode::unavailable,
                     fmt::format("node '{}' is unreachable", session.node_id)};
-  for (const AttemptId attempt_id : job_.attempts.list_attempts(session)) {
-    if (const Attempt* attempt = job_.attempts.find_attempt(attempt_id)) {
-      fail_attempt(*attempt, &session, cause);
+  for (const ExecutionId execution_id : job_.executions.list_executions(session)) {
+    if (const Execution* execution = job_.executions.find_execution(execution_id)) {
+      fail_execution(*execution, &session, cause);
     }
   }
 }

@@ -13,7 +13,7 @@ namespace nearcut::schedule {
 /// that fail, and ends the job.
 class Coordinator {
  public:
-  Coordinator(NodeContext& context, JobRequest request, ResultPool& result_pool,
+  Coordinator(SchedulerContext& context, JobRequest request, ResultPool& result_pool,
               LinkQueue& link_queue);
 
   void handle_report(const std::string& node_id, const wire::Report& report);
@@ -21,7 +21,7 @@ class Coordinator {
   void handle_result_frame_released();
   void handle_disconnect(const std::string& node_id);
   void handle_tick();
-  /// Returns the job's unstarted attempts to the LinkQueue.
+  /// Returns the job's unstarted executions to the LinkQueue.
   void handle_link_contention();
   /// Follows LinkQueue::take_next_job().
   void handle_link_available();
@@ -45,9 +45,9 @@ class Coordinator {
   };
 
   void handle_event(Session& session, const wire::Event& event);
-  void handle_attempt_finished(const Session& session, const wire::AttemptFinished& event);
-  void handle_attempt_failed(Session& session, const wire::AttemptFailed& event);
-  void fail_attempt(const Attempt& attempt, const Session* failed_node, const Error& cause);
+  void handle_execution_finished(const Session& session, const wire::ExecutionFinished& event);
+  void handle_execution_failed(Session& session, const wire::ExecutionFailed& event);
+  void fail_execution(const Execution& execution, const Session* failed_node, const Error& cause);
   /// Excludes one end of a broken link between two nodes that both answer the coordinator.
   void handle_link_failure(Session& reporter, Session& unreachable);
   void drop_session(Session& session);

@@ -37,7 +37,7 @@ constexpr std::size_t kMaxEagerRebalanceCount = 256;
 
 /// The measured durations of a batched job include the delay of its reports.
 bool has_demand(const Session& node, bool is_batched) {
-  const std::size_t running_count = node.attempt_count - node.queued_count;
+  const std::size_t running_count = node.execution_count - node.queued_count;
   const double queued_nanoseconds =
       node.nanoseconds_per_byte * static_cast<double>(node.queued_input_bytes);
   const bool is_long_queue = queued_nanoseconds > kLongQueueNanoseconds;
@@ -85,7 +85,7 @@ std::int64_t Dispatcher::get_unoffered_capacity() const {
   const std::int64_t count_per_node =
       std::max(kMinUnofferedTasksPerNode, kUnofferedTasksOfAllJobs / job_.node.scan_job_count);
   return count_per_node * std::ssize(job_.request.storage_node_ids) - waiting_count_ -
-         job_.attempts.get_queued_count();
+         job_.executions.get_queued_count();
 }
 
 std::vector<TaskId> Dispatcher::list_tasks() const {
@@ -111,14 +111,14 @@ void Dispatcher::add_task(TaskId task_id) {
 
 bool Dispatcher::adopt_orphan(TaskId task_id, Session& node) {
   Task& task = tasks_.at(task_id);
-  if (std::ranges::any_of(task.attempt_ids, [&](AttemptId attempt_id) {
-        return job_.attempts.find_attempt(attempt_id)->is_started;
+  if (std::ranges::any_of(task.execution_ids, [&](ExecutionId execution_id) {
+        return job_.executions.find_execution(execution_id)->is_started;
       })) {
     return false;
   }
-  release_attempts(task);
+  release_executions(task);
   task.is_adopted = true;
-  start_attempt(task, job_.router.get_local_route(node));
+  start_execution(task, job_.router.get_local_route(node));
   return true;
 }
 
@@ -146,20 +146,21 @@ void Dispatcher::finish_task(TaskId task_id) {
     return;
   }
   Task& task = entry->second;
-  if (!task.attempt_ids.empty() && !task.is_adopted) {
-    hedge_policy_.record_finished_task(*job_.attempts.find_attempt(task.attempt_ids.front()),
-                                       /*is_hedged=*/task.attempt_ids.size() > 1);
+  if (!task.execution_ids.empty() && !task.is_adopted) {
+    hedge_policy_.record_finished_task(*job_.executions.find_execution(task.execution_ids.front()),
+                                       /*is_hedged=*/task.execution_ids.size() > 1);
   }
-  // Of two attempts, one still runs.
-  release_attempts(task, task.attempt_ids.size() > 1 ? Urgency::immediate : Urgency::deferrable);
+  // Of two executions, one still runs.
+  release_executions(task,
+                     task.execution_ids.size() > 1 ? Urgency::immediate : Urgency::deferrable);
   erase_task(task);
 }
 
 std::vector<Session*> Dispatcher::detach_task(TaskId task_id) {
   std::vector<Session*> nodes;
   if (const auto entry = tasks_.find(task_id); entry != tasks_.end()) {
-    for (const AttemptId attempt_id : entry->second.attempt_ids) {
-      if (Session* node = job_.attempts.detach_attempt(attempt_id)) {
+    for (const ExecutionId execution_id : entry->second.execution_ids) {
+      if (Session* node = job_.executions.detach_execution(execution_id)) {
         nodes.push_back(node);
       }
     }
@@ -168,11 +169,11 @@ std::vector<Session*> Dispatcher::detach_task(TaskId task_id) {
   return nodes;
 }
 
-bool Dispatcher::fail_attempt(const Attempt& attempt, const Session* failed_node) {
-  Task& task = tasks_.at(attempt.subtree.get_first_task());
-  std::erase(task.attempt_ids, attempt.attempt_id);
-  job_.attempts.release_attempt(attempt.attempt_id);
-  if (!task.attempt_ids.empty()) {
+bool Dispatcher::fail_execution(const Execution& execution, const Session* failed_node) {
+  Task& task = tasks_.at(execution.subtree.get_first_task());
+  std::erase(task.execution_ids, execution.execution_id);
+  job_.executions.release_execution(execution.execution_id);
+  if (!task.execution_ids.empty()) {
     return true;
   }
   if (failed_node == nullptr) {
@@ -275,11 +276,11 @@ void Dispatcher::erase_task(Task& task) {
   tasks_.erase(TaskId(task.id));
 }
 
-void Dispatcher::start_attempt(Task& task, Route route, std::uint32_t min_rank) {
+void Dispatcher::start_execution(Task& task, Route route, std::uint32_t min_rank) {
   const bool is_first_replica = !task.replicas.empty() && route.node == task.replicas.front();
   route.placement_rank = min_rank + ((min_rank % 2 == 1) == is_first_replica ? 0 : 1);
   dequeue_task(task);
-  task.attempt_ids.push_back(owner_.start_task(task.id, route, task.input_bytes));
+  task.execution_ids.push_back(owner_.start_task(task.id, route, task.input_bytes));
 }
 
 bool Dispatcher::move_to_scan(Task& task, const ScanOffer& offer) {
@@ -296,21 +297,21 @@ bool Dispatcher::move_to_scan(Task& task, const ScanOffer& offer) {
       return false;
     }
   } else {
-    const Attempt& attempt = *job_.attempts.find_attempt(task.attempt_ids.front());
-    if (attempt.is_started || attempt.route.node == offer.node || task.attempt_ids.size() > 1 ||
-        attempt.route.placement_rank >= offer.placement_rank) {
-      return !attempt.is_started && attempt.route.node == offer.node;
+    const Execution& execution = *job_.executions.find_execution(task.execution_ids.front());
+    if (execution.is_started || execution.route.node == offer.node ||
+        task.execution_ids.size() > 1 || execution.route.placement_rank >= offer.placement_rank) {
+      return !execution.is_started && execution.route.node == offer.node;
     }
-    release_attempts(task);
+    release_executions(task);
   }
-  start_attempt(task, route, offer.placement_rank);
+  start_execution(task, route, offer.placement_rank);
   return true;
 }
 
-void Dispatcher::release_attempts(Task& task, Urgency urgency) {
-  for (const AttemptId attempt_id : std::exchange(task.attempt_ids, {})) {
-    Session& node = *job_.attempts.find_attempt(attempt_id)->route.node;
-    job_.attempts.release_attempt(attempt_id, urgency);
+void Dispatcher::release_executions(Task& task, Urgency urgency) {
+  for (const ExecutionId execution_id : std::exchange(task.execution_ids, {})) {
+    Session& node = *job_.executions.find_execution(execution_id)->route.node;
+    job_.executions.release_execution(execution_id, urgency);
     handle_demand(node);
   }
 }
@@ -332,7 +333,7 @@ void Dispatcher::retry_due_tasks() {
   while (!retry_schedule_.empty() && retry_schedule_.begin()->first <= job_.node.now) {
     Task& task = tasks_.at(retry_schedule_.begin()->second);
     if (const auto route = job_.router.find_retry_route(task.replicas, task.failed_node)) {
-      start_attempt(task, *route);
+      start_execution(task, *route);
     } else {
       schedule_retry(task, nullptr);
     }
@@ -384,7 +385,7 @@ TaskId Dispatcher::select_waiting_task(const Session& storage_node) const {
     std::size_t backlog = std::numeric_limits<std::size_t>::max();
     for (const Session* replica : tasks_.at(task_id).replicas) {
       if (replica != &storage_node && job_.sessions.is_usable(*replica)) {
-        backlog = std::min(backlog, replica->attempt_count + replica->waiting_tasks.size() +
+        backlog = std::min(backlog, replica->execution_count + replica->waiting_tasks.size() +
                                         kSharedTaskWeight * shared_counts[replica]);
       }
     }
@@ -417,7 +418,7 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
     return false;
   }
   // Other jobs follow the higher rank to the second replica.
-  start_attempt(
+  start_execution(
       task, *route,
       /*min_rank=*/shares_scans_on(*task.replicas.front()) && avoids_first_replica(task) ? 2 : 0);
   return true;
@@ -425,12 +426,12 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
 
 void Dispatcher::recall_queued_tasks(std::int64_t min_link_bytes) {
   for (auto& [task_id, task] : tasks_) {
-    if (task.attempt_ids.size() != 1 || !task.is_movable()) {
+    if (task.execution_ids.size() != 1 || !task.is_movable()) {
       continue;
     }
-    const Attempt& attempt = *job_.attempts.find_attempt(task.attempt_ids.front());
-    if (!attempt.is_started && attempt.link_bytes >= min_link_bytes) {
-      release_attempts(task);
+    const Execution& execution = *job_.executions.find_execution(task.execution_ids.front());
+    if (!execution.is_started && execution.link_bytes >= min_link_bytes) {
+      release_executions(task);
       enqueue_task(task);
     }
   }
@@ -438,50 +439,50 @@ void Dispatcher::recall_queued_tasks(std::int64_t min_link_bytes) {
 
 void Dispatcher::rebalance_tasks() {
   for (auto& [task_id, task] : tasks_) {
-    if (task.attempt_ids.size() == 1) {
-      const Attempt& attempt = *job_.attempts.find_attempt(task.attempt_ids.front());
-      if (!hedge_task(task, attempt) && !attempt.is_started) {
-        move_queued_task(task, attempt);
+    if (task.execution_ids.size() == 1) {
+      const Execution& execution = *job_.executions.find_execution(task.execution_ids.front());
+      if (!hedge_task(task, execution) && !execution.is_started) {
+        move_queued_task(task, execution);
       }
     }
   }
 }
 
-void Dispatcher::move_queued_task(Task& task, const Attempt& attempt) {
-  const Time age = job_.node.now - attempt.start_time;
-  if (attempt.route.node->peer->has_free_slot && age < job_.node.options.tuning.task_move_delay) {
+void Dispatcher::move_queued_task(Task& task, const Execution& execution) {
+  const Time age = job_.node.now - execution.start_time;
+  if (execution.route.node->peer->has_free_slot && age < job_.node.options.tuning.task_move_delay) {
     return;
   }
   // Beside other scans, a task waits for the turn of its tile, which is the same on both replicas.
-  const bool is_overdue =
-      age > job_.node.options.tuning.task_overdue_timeout && !shares_scans_on(*attempt.route.node);
-  const std::uint32_t rank = attempt.route.placement_rank;
+  const bool is_overdue = age > job_.node.options.tuning.task_overdue_timeout &&
+                          !shares_scans_on(*execution.route.node);
+  const std::uint32_t rank = execution.route.placement_rank;
   const bool is_lagging = job_.node.now > task.move_time && rank < kMinMovedRank &&
-                          shares_scans_on(*attempt.route.node);
+                          shares_scans_on(*execution.route.node);
   if (!task.is_movable() && !is_overdue) {
     return;
   }
   const std::optional<Route> route =
       job_.router.find_route(task.id, task.replicas, [&](Session& node) {
-        return is_lagging   ? &node != attempt.route.node
+        return is_lagging   ? &node != execution.route.node
                : is_overdue ? node.queued_count == 0
                             : is_idle(node);
       });
   if (route) {
-    release_attempts(task);
-    start_attempt(task, *route, rank + 1);
+    release_executions(task);
+    start_execution(task, *route, rank + 1);
   }
 }
 
-bool Dispatcher::hedge_task(Task& task, const Attempt& attempt) {
+bool Dispatcher::hedge_task(Task& task, const Execution& execution) {
   const HedgeCandidate candidate{
-      .attempt = attempt,
+      .execution = execution,
       .replicas = task.replicas,
       .hedge_time = task.hedge_time,
       .is_in_tail = waiting_count_ == 0,
       .depends_on_other_jobs =
-          (shares_scans_on(*attempt.route.node) && !attempt.route.node->peer->is_slow) ||
-          (attempt.link_bytes > 0 && job_.link.is_contended())};
+          (shares_scans_on(*execution.route.node) && !execution.route.node->peer->is_slow) ||
+          (execution.link_bytes > 0 && job_.link.is_contended())};
   const std::optional<Route> route = hedge_policy_.find_hedge_route(
       candidate, [this](Session& node) { return has_demand(node, job_.sessions.is_batched()); });
   if (!route || !owner_.reserve_hedge(task.id)) {
@@ -489,7 +490,7 @@ bool Dispatcher::hedge_task(Task& task, const Attempt& attempt) {
   }
   hedge_policy_.record_hedge();
   task.hedge_time = job_.node.now;
-  start_attempt(task, *route);
+  start_execution(task, *route);
   return true;
 }
 

@@ -11,18 +11,18 @@
 
 namespace nearcut::schedule {
 
-/// Starts the attempts that a Dispatcher decides on.
+/// Starts the executions that a Dispatcher decides on.
 class TaskOwner {
  public:
   virtual ~TaskOwner() = default;
-  /// Returns false if the task's first attempt must wait in the LinkQueue.
+  /// Returns false if the task's first execution must wait in the LinkQueue.
   [[nodiscard]] virtual bool request_link(TaskId /*task*/, const Route& /*route*/,
                                           std::uint64_t /*input_bytes*/) {
     return true;
   }
-  [[nodiscard]] virtual AttemptId start_task(TaskId task, const Route& route,
-                                             std::uint64_t input_bytes) = 0;
-  /// Returns true if the destination has memory for the output of a second attempt.
+  [[nodiscard]] virtual ExecutionId start_task(TaskId task, const Route& route,
+                                               std::uint64_t input_bytes) = 0;
+  /// Returns true if the destination has memory for the output of a second execution.
   [[nodiscard]] virtual bool reserve_hedge(TaskId task) = 0;
 };
 
@@ -56,16 +56,16 @@ class Dispatcher {
   /// Removes a task, if known, and returns the nodes on which it continues as an orphan.
   [[nodiscard]] std::vector<Session*> detach_task(TaskId task_id);
 
-  /// Ends an attempt and arranges the next. `failed_node` is null if the attempt was only evicted.
-  /// Returns false if the task has been failing for SchedulerOptions::unreadable_timeout.
-  [[nodiscard]] bool fail_attempt(const Attempt& attempt, const Session* failed_node);
+  /// Ends an execution and arranges the next. `failed_node` is null if the execution was only
+  /// evicted. Returns false if the task has been failing for SchedulerOptions::unreadable_timeout.
+  [[nodiscard]] bool fail_execution(const Execution& execution, const Session* failed_node);
 
   /// Notes that the node's queue or load has changed.
   void handle_demand(Session& node);
   void handle_tick();
   /// Makes dispatch_tasks() examine the waiting tasks of every node.
   void mark_all_dispatchable();
-  /// Takes back the unstarted tasks whose Attempt::link_bytes is at least `min_link_bytes`.
+  /// Takes back the unstarted tasks whose Execution::link_bytes is at least `min_link_bytes`.
   void recall_queued_tasks(std::int64_t min_link_bytes = 0);
   /// Returns true if it dispatched a task.
   bool dispatch_tasks();
@@ -76,7 +76,7 @@ class Dispatcher {
     std::vector<Session*> replicas;
     std::uint64_t input_bytes = 0;
     ScanKey scan_key;
-    std::vector<AttemptId> attempt_ids;
+    std::vector<ExecutionId> execution_ids;
     bool is_waiting = false;
     bool is_adopted = false;
     Time hedge_time{};
@@ -94,10 +94,10 @@ class Dispatcher {
   /// Removes the task from the waiting sets and the retry schedule.
   void dequeue_task(Task& task);
   void erase_task(Task& task);
-  /// The attempt gets the lowest placement rank from `min_rank` on that fits its node.
-  void start_attempt(Task& task, Route route, std::uint32_t min_rank = 0);
+  /// The execution gets the lowest placement rank from `min_rank` on that fits its node.
+  void start_execution(Task& task, Route route, std::uint32_t min_rank = 0);
   [[nodiscard]] bool move_to_scan(Task& task, const ScanOffer& offer);
-  void release_attempts(Task& task, Urgency urgency = Urgency::immediate);
+  void release_executions(Task& task, Urgency urgency = Urgency::immediate);
   void schedule_retry(Task& task, const Session* failed_node);
   void retry_due_tasks();
   [[nodiscard]] bool can_share_scans() const;
@@ -112,9 +112,9 @@ class Dispatcher {
   [[nodiscard]] TaskId select_waiting_task(const Session& storage_node) const;
   [[nodiscard]] bool dispatch_first_task(Session& storage_node);
   void rebalance_tasks();
-  void move_queued_task(Task& task, const Attempt& attempt);
-  /// Returns true if it started a second attempt.
-  [[nodiscard]] bool hedge_task(Task& task, const Attempt& attempt);
+  void move_queued_task(Task& task, const Execution& execution);
+  /// Returns true if it started a second execution.
+  [[nodiscard]] bool hedge_task(Task& task, const Execution& execution);
 
   JobContext& job_;
   TaskOwner& owner_;
@@ -130,7 +130,7 @@ class Dispatcher {
   std::vector<Session*> dispatchable_nodes_;
   bool should_rebalance_ = false;
   bool has_all_tasks_ = false;
-  /// The preferred cut when the queued attempts were routed.
+  /// The preferred cut when the queued executions were routed.
   std::size_t routed_cut_index_;
 };
 

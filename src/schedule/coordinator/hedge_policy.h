@@ -6,27 +6,27 @@
 
 namespace nearcut::schedule {
 
-/// The only attempt of an unfinished task.
+/// The only execution of an unfinished task.
 struct HedgeCandidate {
-  const Attempt& attempt;
+  const Execution& execution;
   Router::Replicas replicas;
   /// The start of the task's previous hedge, or 0.
   Time hedge_time{};
   /// True if no task of the job waits for a node.
   bool is_in_tail = false;
-  /// True if other jobs determine the attempt's duration, through a shared scan or link.
+  /// True if other jobs determine the execution's duration, through a shared scan or link.
   bool depends_on_other_jobs = false;
 };
 
-/// Decides from measured durations when a task gets a second attempt, and limits the added load.
+/// Decides from measured durations when a task gets a second execution, and limits the added load.
 class HedgePolicy {
  public:
   explicit HedgePolicy(JobContext& job);
 
-  /// `attempt` is the oldest attempt of a task that has succeeded.
-  void record_finished_task(const Attempt& attempt, bool is_hedged);
+  /// `execution` is the oldest execution of a task that has succeeded.
+  void record_finished_task(const Execution& execution, bool is_hedged);
 
-  /// Returns the route of a second attempt if one is due. `has_demand` tells whether a node would
+  /// Returns the route of a second execution if one is due. `has_demand` tells whether a node would
   /// accept one more task of the job.
   [[nodiscard]] std::optional<Route> find_hedge_route(const HedgeCandidate& candidate,
                                                       const Router::NodePredicate& has_demand);
@@ -36,12 +36,12 @@ class HedgePolicy {
   [[nodiscard]] std::optional<Route> find_small_task_route(const HedgeCandidate& candidate);
   [[nodiscard]] std::optional<Route> find_large_task_route(const HedgeCandidate& candidate,
                                                            const Router::NodePredicate& has_demand);
-  void record_latency(const Attempt& attempt, bool is_hedged);
-  void record_duration(const Attempt& attempt);
+  void record_latency(const Execution& execution, bool is_hedged);
+  void record_duration(const Execution& execution);
   /// Returns the CPU time that the filters declare for the task.
-  [[nodiscard]] Time get_declared_duration(const Attempt& attempt) const;
+  [[nodiscard]] Time get_declared_duration(const Execution& execution) const;
   /// Returns the time for which `node` would run the task, judging by the job's finished tasks.
-  [[nodiscard]] Time get_expected_duration(const Attempt& attempt, const Session& node) const;
+  [[nodiscard]] Time get_expected_duration(const Execution& execution, const Session& node) const;
 
   JobContext& job_;
   const SchedulerTuning& tuning_;

@@ -1,21 +1,21 @@
 #pragma once
 
-#include "schedule/coordinator/attempt_table.h"
+#include "schedule/coordinator/execution_table.h"
 #include "schedule/coordinator/router.h"
 
 namespace nearcut::schedule {
 
 /// The parts of a coordinator that its components share.
 struct JobContext {
-  JobContext(NodeContext& node_context, JobRequest job_request, ResultPool& result_pool,
+  JobContext(SchedulerContext& scheduler_context, JobRequest job_request, ResultPool& result_pool,
              LinkQueue& link_queue)
-      : node(node_context),
+      : node(scheduler_context),
         request(std::move(job_request)),
         description(*request.description),
         sessions(node, request),
         results(node, request, sessions, result_pool),
         link(link_queue, request),
-        attempts(node, sessions, results, link),
+        executions(node, sessions, results, link),
         model(description, request.stored_ratios, node.link.get_estimate(),
               request.select_compression &&
                   request.select_compression().effort != CompressionEffort::none),
@@ -27,13 +27,13 @@ struct JobContext {
     return request.find_first_missing_frame ? request.find_first_missing_frame(segment_id) : 0;
   }
 
-  NodeContext& node;
+  SchedulerContext& node;
   const JobRequest request;
   const JobDescription& description;
   SessionTable sessions;
   ResultReceiver results;
   LinkAccount link;
-  AttemptTable attempts;
+  ExecutionTable executions;
   PlacementModel model;
   Router router;
   JobStatistics statistics;

@@ -21,16 +21,16 @@ constexpr double kMaxWindowGrowth = 64;
 constexpr Time kContentionLifetime = std::chrono::seconds(1);
 /// A gateway's tags may lead those that wait on other gateways by this part of its window.
 constexpr std::int64_t kLeadDivisor = 4;
-/// A user has no attempt to start near the end of each query, and may catch up by this much.
+/// A user has no execution to start near the end of each query, and may catch up by this much.
 constexpr std::int64_t kMaxLagWindowCount = 4;
-/// A job is slow if it has started no attempt in this multiple of the window's transfer time.
+/// A job is slow if it has started no execution in this multiple of the window's transfer time.
 constexpr double kSlowJobFactor = 2;
 /// A small query never waits for its first bytes.
 constexpr std::int64_t kInteractiveBytes = 256 * kKibibyte;
 constexpr int kTagLifetimePingCount = 4;
 
-/// Flow control keeps the rest of a large attempt off the link. Small attempts are rounded up, or
-/// they would wait in the workers' queues instead of this one.
+/// Flow control keeps the rest of a large execution off the link. Small executions are rounded up,
+/// or they would wait in the workers' queues instead of this one.
 std::int64_t get_in_flight_bytes(std::int64_t link_bytes) {
   return std::clamp<std::int64_t>(link_bytes, kMaxFrameBytes, kStreamWindowBytes);
 }
@@ -137,7 +137,7 @@ LinkAccount* LinkQueue::find_first_account(LinkAccount* candidate) const {
   const auto get_rank = [&](const LinkAccount* account) {
     return std::tuple(get_start_tag(account->user_), !account->request_.identity.is_small,
                       account->get_job_start_tag() - account->user_.job_clock,
-                      account->attempt_time_);
+                      account->execution_time_);
   };
   for (LinkAccount* account : accounts_) {
     if (account->is_waiting_ && (candidate == nullptr || get_rank(account) < get_rank(candidate))) {
@@ -158,18 +158,18 @@ bool LinkQueue::has_room(const User& user) const {
   for (const LinkAccount* account : accounts_) {
     const std::int64_t byte_count = account->is_client_limited_ ? 0 : account->in_flight_bytes_;
     total_bytes += byte_count;
-    slow_job_bytes += context_.now - account->attempt_time_ > slow_job_age ? byte_count : 0;
+    slow_job_bytes += context_.now - account->execution_time_ > slow_job_age ? byte_count : 0;
     user_bytes += &account->user_ == &user ? byte_count : 0;
   }
-  // On a slow link, the smallest window holds more attempts than one job can run. The users that do
-  // not lag must leave that surplus empty, or their attempts would outnumber those of such a job.
+  // On a slow link, the smallest window holds more executions than one job can run. The users that
+  // do not lag must leave that surplus empty, or their executions would outnumber such a job's.
   const double max_leading_bytes =
       static_cast<double>(window_bytes_) * kWindowSeconds * bytes_per_second / kMinWindowBytes;
   if (get_start_tag(user) >= clock_ &&
       static_cast<double>(user.gateway_count * user_bytes) > max_leading_bytes) {
     return false;
   }
-  // Long or hung attempts must leave each user one stream.
+  // Long or hung executions must leave each user one stream.
   const std::int64_t used_bytes = total_bytes - (user_bytes == 0 ? slow_job_bytes : 0);
   const std::int64_t min_remote_tag = get_start_tag(user) - window_bytes_ / kLeadDivisor;
   return used_bytes < window_bytes_ &&
@@ -254,7 +254,7 @@ bool LinkAccount::request_start(std::int64_t link_bytes) {
   return false;
 }
 
-void LinkAccount::add_attempt(std::int64_t link_bytes) {
+void LinkAccount::add_execution(std::int64_t link_bytes) {
   if (link_bytes == 0) {
     return;
   }
@@ -263,10 +263,10 @@ void LinkAccount::add_attempt(std::int64_t link_bytes) {
   charge_bytes(link_bytes);
   user_.unfinished_bytes += link_bytes;
   in_flight_bytes_ += get_in_flight_bytes(link_bytes);
-  attempt_time_ = queue_.context_.now;
+  execution_time_ = queue_.context_.now;
 }
 
-void LinkAccount::remove_attempt(std::int64_t link_bytes, bool was_started) {
+void LinkAccount::remove_execution(std::int64_t link_bytes, bool was_started) {
   if (link_bytes == 0) {
     return;
   }

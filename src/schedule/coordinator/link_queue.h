@@ -7,25 +7,25 @@
 #include <string>
 #include <vector>
 
-#include "schedule/node_context.h"
+#include "schedule/scheduler_context.h"
 
 namespace nearcut::schedule {
 
 class LinkAccount;
 
 /// Divides a saturated link between storage and compute nodes equally between users, by start-time
-/// fair queueing of the attempts that load it (docs/admission.md). Each node has one.
+/// fair queueing of the executions that load it (docs/admission.md). Each node has one.
 ///
 /// A tag counts bytes on a virtual clock. Gateways exchange their tags through the nodes that they
 /// ping, so the queue order holds across the cluster.
 class LinkQueue {
  public:
-  explicit LinkQueue(const NodeContext& context) : context_(context) {}
+  explicit LinkQueue(const SchedulerContext& context) : context_(context) {}
 
-  /// Returns true if users have just begun to compete, so that earlier attempts were not queued.
+  /// Returns true if users have just begun to compete, so that earlier executions were not queued.
   [[nodiscard]] bool handle_tick();
 
-  /// Returns the waiting job that may now start an attempt, if any, and ends its wait.
+  /// Returns the waiting job that may now start an execution, if any, and ends its wait.
   [[nodiscard]] std::optional<CoordinatorId> take_next_job();
 
   /// Adds the tags of this gateway to a ping.
@@ -45,7 +45,7 @@ class LinkQueue {
     std::int64_t job_clock = 0;
     std::size_t job_count = 0;
     Time last_job_end_time{};
-    /// The link bytes of the attempts that have not ended.
+    /// The link bytes of the executions that have not ended.
     std::int64_t unfinished_bytes = 0;
     /// The gateways that divide the user's share. Each byte adds this much to `finish_tag`.
     std::int64_t gateway_count = 1;
@@ -67,10 +67,10 @@ class LinkQueue {
   void update_window();
   void update_users();
 
-  const NodeContext& context_;
+  const SchedulerContext& context_;
   std::map<std::string, User> users_;
   std::vector<LinkAccount*> accounts_;
-  /// The highest start tag of an attempt on any gateway.
+  /// The highest start tag of an execution on any gateway.
   std::int64_t clock_ = 0;
   /// From pings, and from pongs.
   TagsByNode relayed_tags_;
@@ -84,7 +84,7 @@ class LinkQueue {
   bool is_contended_ = false;
 };
 
-/// One job's entry in the LinkQueue. Each `link_bytes` is an attempt's estimated load on the link.
+/// One job's entry in the LinkQueue. Each `link_bytes` is an execution's estimated link load.
 class LinkAccount {
  public:
   /// `queue` and `request` must outlive the account.
@@ -92,14 +92,14 @@ class LinkAccount {
   LinkAccount(const LinkAccount&) = delete;
   ~LinkAccount();
 
-  /// Returns true if the attempt may start. Otherwise the job waits for its client or for
+  /// Returns true if the execution may start. Otherwise the job waits for its client or for
   /// LinkQueue::take_next_job().
   [[nodiscard]] bool request_start(std::int64_t link_bytes);
   /// Charges the user. A retry may be added without request_start().
-  void add_attempt(std::int64_t link_bytes);
-  /// Refunds the charge unless the attempt `was_started`.
-  void remove_attempt(std::int64_t link_bytes, bool was_started);
-  /// Replaces the estimate in an attempt's charge by the bytes that it sends.
+  void add_execution(std::int64_t link_bytes);
+  /// Refunds the charge unless the execution `was_started`.
+  void remove_execution(std::int64_t link_bytes, bool was_started);
+  /// Replaces the estimate in an execution's charge by the bytes that it sends.
   void correct_charge(std::int64_t link_bytes, std::int64_t sent_bytes) {
     charge_bytes(sent_bytes - link_bytes);
   }
@@ -120,7 +120,7 @@ class LinkAccount {
   std::int64_t job_finish_tag_ = 0;
   std::int64_t charged_bytes_ = 0;
   std::int64_t in_flight_bytes_ = 0;
-  Time attempt_time_{};
+  Time execution_time_{};
   bool is_waiting_ = false;
   bool is_client_limited_ = false;
 };

@@ -25,16 +25,17 @@ ReadabilityCheck::ReadabilityCheck(JobContext& job,
       open_segment_ids_(open_segment_ids.begin(), open_segment_ids.end()),
       next_segment_id_(next_segment_id) {}
 
-void ReadabilityCheck::finish_probe(const Attempt& attempt, const wire::AttemptFinished& event) {
+void ReadabilityCheck::finish_probe(const Execution& execution,
+                                    const wire::ExecutionFinished& event) {
   unreadable_ids_.insert(event.unreadable_segment_ids().begin(),
                          event.unreadable_segment_ids().end());
   --probe_count_;
-  dispatcher_.finish_task(attempt.subtree.get_first_task());
+  dispatcher_.finish_task(execution.subtree.get_first_task());
 }
 
-void ReadabilityCheck::fail_probe(const Attempt& attempt, const Session* failed_node) {
+void ReadabilityCheck::fail_probe(const Execution& execution, const Session* failed_node) {
   // Probes are retried until the check's deadline.
-  std::ignore = dispatcher_.fail_attempt(attempt, failed_node);
+  std::ignore = dispatcher_.fail_execution(execution, failed_node);
 }
 
 std::optional<JobOutcome> ReadabilityCheck::advance_check() {
@@ -63,11 +64,12 @@ std::optional<JobOutcome> ReadabilityCheck::advance_check() {
   return is_finished ? std::optional(build_outcome()) : std::nullopt;
 }
 
-AttemptId ReadabilityCheck::start_task(TaskId task, const Route& route, std::uint64_t input_bytes) {
-  return job_.attempts.start_attempt({.kind = AttemptKind::probe,
-                                      .subtree = make_leaf(task),
-                                      .route = {route.node},
-                                      .input_bytes = input_bytes});
+ExecutionId ReadabilityCheck::start_task(TaskId task, const Route& route,
+                                         std::uint64_t input_bytes) {
+  return job_.executions.start_execution({.kind = ExecutionKind::probe,
+                                          .subtree = make_leaf(task),
+                                          .route = {route.node},
+                                          .input_bytes = input_bytes});
 }
 
 std::optional<TaskId> ReadabilityCheck::take_next_task() {

@@ -17,15 +17,15 @@ class ReadabilityCheck : private TaskOwner {
   ReadabilityCheck(JobContext& job, const std::vector<std::int64_t>& open_segment_ids,
                    std::int64_t next_segment_id, Error cause);
 
-  void finish_probe(const Attempt& attempt, const wire::AttemptFinished& event);
-  void fail_probe(const Attempt& attempt, const Session* failed_node);
+  void finish_probe(const Execution& execution, const wire::ExecutionFinished& event);
+  void fail_probe(const Execution& execution, const Session* failed_node);
   /// Returns the job's outcome once the check is complete.
   [[nodiscard]] std::optional<JobOutcome> advance_check();
 
   [[nodiscard]] Dispatcher& get_dispatcher() { return dispatcher_; }
 
  private:
-  AttemptId start_task(TaskId task, const Route& route, std::uint64_t input_bytes) override;
+  ExecutionId start_task(TaskId task, const Route& route, std::uint64_t input_bytes) override;
   bool reserve_hedge(TaskId /*task*/) override { return false; }
 
   [[nodiscard]] std::optional<TaskId> take_next_task();

@@ -14,7 +14,7 @@ constexpr std::size_t kInitialFrameCount = 4;
 
 }  // namespace
 
-ResultReceiver::ResultReceiver(NodeContext& context, const JobRequest& request,
+ResultReceiver::ResultReceiver(SchedulerContext& context, const JobRequest& request,
                                SessionTable& sessions, ResultPool& pool)
     : context_(context),
       request_(request),
@@ -34,7 +34,7 @@ ResultReceiver::~ResultReceiver() {
   }
 }
 
-std::uint64_t ResultReceiver::open_stream(AttemptId attempt_id, Session& sender) {
+std::uint64_t ResultReceiver::open_stream(ExecutionId execution_id, Session& sender) {
   const JobDescription& job = *request_.description;
   const double segment_bytes =
       job.get_chain_profile().result_bytes / static_cast<double>(job.get_segment_count());
@@ -47,30 +47,30 @@ std::uint64_t ResultReceiver::open_stream(AttemptId attempt_id, Session& sender)
   }
   reserve_bytes(byte_count);
   initial_bytes_ += byte_count;
-  streams_[attempt_id] = {&sender, byte_count, byte_count};
+  streams_[execution_id] = {&sender, byte_count, byte_count};
   return byte_count;
 }
 
-void ResultReceiver::close_stream(AttemptId attempt_id) {
-  if (const auto node = streams_.extract(attempt_id)) {
+void ResultReceiver::close_stream(ExecutionId execution_id) {
+  if (const auto node = streams_.extract(execution_id)) {
     const std::size_t unused_bytes = node.mapped().granted_bytes - node.mapped().received_bytes;
     release_bytes(unused_bytes);
     initial_bytes_ -= node.mapped().initial_bytes;
-    requests_.erase(requests_.lower_bound({attempt_id, 0}),
-                    requests_.lower_bound({attempt_id + 1, 0}));
+    requests_.erase(requests_.lower_bound({execution_id, 0}),
+                    requests_.lower_bound({execution_id + 1, 0}));
   }
 }
 
-void ResultReceiver::add_request(AttemptId attempt_id, std::uint64_t total_bytes) {
-  const auto stream = streams_.find(attempt_id);
+void ResultReceiver::add_request(ExecutionId execution_id, std::uint64_t total_bytes) {
+  const auto stream = streams_.find(execution_id);
   if (stream != streams_.end() && total_bytes > stream->second.granted_bytes) {
-    requests_.emplace(attempt_id, total_bytes);
+    requests_.emplace(execution_id, total_bytes);
   }
 }
 
-bool ResultReceiver::receive_frame(AttemptId attempt_id, Block frame, bool is_duplicate) {
+bool ResultReceiver::receive_frame(ExecutionId execution_id, Block frame, bool is_duplicate) {
   const std::size_t byte_count = get_credit_bytes(*request_.description, frame);
-  const auto stream = streams_.find(attempt_id);
+  const auto stream = streams_.find(execution_id);
   if (stream == streams_.end() ||
       stream->second.received_bytes + byte_count > stream->second.granted_bytes) {
     return false;
@@ -93,8 +93,8 @@ void ResultReceiver::release_frame() {
 
 void ResultReceiver::grant_credit() {
   while (!requests_.empty()) {
-    const auto [attempt_id, total_bytes] = *requests_.begin();
-    Stream& stream = streams_.at(attempt_id);
+    const auto [execution_id, total_bytes] = *requests_.begin();
+    Stream& stream = streams_.at(execution_id);
     if (!can_grant(total_bytes - stream.granted_bytes)) {
       return;
     }
@@ -103,7 +103,7 @@ void ResultReceiver::grant_credit() {
     grant_time_ = context_.now;
     requests_.erase(requests_.begin());
     wire::Credit& credit = *sessions_.add_command(*stream.sender).mutable_credit();
-    credit.set_attempt_id(attempt_id);
+    credit.set_execution_id(execution_id);
     credit.set_total_bytes(total_bytes);
     credit.set_allocated_compression(select_compression().release());
   }

@@ -24,22 +24,22 @@ struct ResultPool {
 /// backed by the result pool until the host has passed the frame to the client.
 class ResultReceiver {
  public:
-  ResultReceiver(NodeContext& context, const JobRequest& request, SessionTable& sessions,
+  ResultReceiver(SchedulerContext& context, const JobRequest& request, SessionTable& sessions,
                  ResultPool& pool);
   ResultReceiver(const ResultReceiver&) = delete;
   ~ResultReceiver();
 
   /// Returns the initial credit, which saves a small query a round trip.
-  [[nodiscard]] std::uint64_t open_stream(AttemptId attempt_id, Session& sender);
-  /// These ignore an unknown `attempt_id`.
-  void close_stream(AttemptId attempt_id);
-  void add_request(AttemptId attempt_id, std::uint64_t total_bytes);
+  [[nodiscard]] std::uint64_t open_stream(ExecutionId execution_id, Session& sender);
+  /// These ignore an unknown `execution_id`.
+  void close_stream(ExecutionId execution_id);
+  void add_request(ExecutionId execution_id, std::uint64_t total_bytes);
 
   /// Passes `frame` to the host, unless it `is_duplicate`. Returns false if it exceeds the credit.
-  [[nodiscard]] bool receive_frame(AttemptId attempt_id, Block frame, bool is_duplicate);
+  [[nodiscard]] bool receive_frame(ExecutionId execution_id, Block frame, bool is_duplicate);
   void release_frame();
 
-  /// Serves the requests of the oldest attempts first, within the job's share of the pool.
+  /// Serves the requests of the oldest executions first, within the job's share of the pool.
   void grant_credit();
 
   /// Returns the compression that the links to the client need at this moment, or null if the
@@ -74,13 +74,13 @@ class ResultReceiver {
   void reserve_bytes(std::size_t byte_count);
   void release_bytes(std::size_t byte_count);
 
-  NodeContext& context_;
+  SchedulerContext& context_;
   const JobRequest& request_;
   SessionTable& sessions_;
   ResultPool& pool_;
   std::size_t& user_job_count_;
-  std::map<AttemptId, Stream> streams_;
-  std::set<std::pair<AttemptId, std::uint64_t>> requests_;
+  std::map<ExecutionId, Stream> streams_;
+  std::set<std::pair<ExecutionId, std::uint64_t>> requests_;
   std::deque<std::size_t> delivered_frame_bytes_;
   std::uint64_t released_count_ = 0;
   std::size_t reserved_bytes_ = 0;

@@ -54,7 +54,7 @@ bool should_combine_on_gateway(const JobRequest& request, std::size_t max_partia
 
 }  // namespace
 
-Router::Router(const NodeContext& context, const JobRequest& request, SessionTable& sessions,
+Router::Router(const SchedulerContext& context, const JobRequest& request, SessionTable& sessions,
                const PlacementModel& model)
     : request_(request),
       profile_(request.description->get_chain_profile()),
@@ -87,18 +87,18 @@ std::optional<Route> Router::find_route(TaskId task, Replicas replicas,
   return preferred;
 }
 
-std::optional<Route> Router::find_hedge_route(const Attempt& attempt, Replicas replicas,
+std::optional<Route> Router::find_hedge_route(const Execution& execution, Replicas replicas,
                                               const NodePredicate& accepts, bool may_keep_host) {
-  const Route& current = attempt.route;
+  const Route& current = execution.route;
   std::vector<Session*> other_replicas;
   std::ranges::copy_if(replicas, std::back_inserter(other_replicas), [&](const Session* node) {
     return node != current.node && node != current.source && sessions_.is_usable(*node);
   });
   const auto is_other_host = [&](Session& node) { return &node != current.node && accepts(node); };
   const bool needs_other_replica = request_.identity.is_small && !other_replicas.empty();
-  const std::optional<Route> route =
-      find_route(attempt.subtree.get_first_task(), needs_other_replica ? other_replicas : replicas,
-                 std::cref(is_other_host), current.source);
+  const std::optional<Route> route = find_route(execution.subtree.get_first_task(),
+                                                needs_other_replica ? other_replicas : replicas,
+                                                std::cref(is_other_host), current.source);
   if (route || !may_keep_host || current.source == nullptr || other_replicas.empty()) {
     return route;
   }
@@ -223,7 +223,7 @@ Session* Router::select_remote_reader(bool prefers_compute) {
 Session* Router::select_least_loaded(Replicas nodes, const NodePredicate& accepts) const {
   const auto get_backlog = [](const Session* node) {
     return std::tuple(node->peer->is_late, node->queued_count, !node->peer->has_free_slot,
-                      node->attempt_count);
+                      node->execution_count);
   };
   Session* selected = nullptr;
   for (Session* node : nodes) {
@@ -247,7 +247,7 @@ std::optional<Route> Router::find_cut_route(std::size_t cut_index, Replicas repl
   std::vector<Session*> sources(replicas.begin(), replicas.end());
   std::erase_if(sources, [&](const Session* node) { return !sessions_.is_usable(*node); });
   std::ranges::stable_sort(sources, {}, [&](const Session* node) {
-    return std::tuple(node == avoided_source, node->peer->is_late, node->attempt_count);
+    return std::tuple(node == avoided_source, node->peer->is_late, node->execution_count);
   });
   for (Session* source : sources) {
     const Replicas hosts = uses_gateway_only ? Replicas(&gateway_, 1) : get_copy_hosts(*source);

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "schedule/coordinator/attempt_table.h"
+#include "schedule/coordinator/execution_table.h"
 #include "schedule/coordinator/placement_model.h"
 
 namespace nearcut::schedule {
@@ -13,11 +13,11 @@ namespace nearcut::schedule {
 /// Chooses the nodes of one job's tasks, combiners and checkpoints.
 class Router {
  public:
-  /// Tells whether a usable node may be the Route::node of one more attempt.
+  /// Tells whether a usable node may be the Route::node of one more execution.
   using NodePredicate = std::function<bool(Session&)>;
   using Replicas = std::span<Session* const>;
 
-  Router(const NodeContext& context, const JobRequest& request, SessionTable& sessions,
+  Router(const SchedulerContext& context, const JobRequest& request, SessionTable& sessions,
          const PlacementModel& model);
 
   /// Returns a route of the preferred cut, or of an overflow cut if CPUs are saturated. Among the
@@ -26,9 +26,9 @@ class Router {
   [[nodiscard]] std::optional<Route> find_route(TaskId task, Replicas replicas,
                                                 const NodePredicate& accepts,
                                                 const Session* avoided_source = nullptr);
-  /// Returns a route on another accepted node than that of `attempt`. Otherwise, with
+  /// Returns a route on another accepted node than that of `execution`. Otherwise, with
   /// `may_keep_host`, returns one from another source to the same copy host.
-  [[nodiscard]] std::optional<Route> find_hedge_route(const Attempt& attempt, Replicas replicas,
+  [[nodiscard]] std::optional<Route> find_hedge_route(const Execution& execution, Replicas replicas,
                                                       const NodePredicate& accepts,
                                                       bool may_keep_host);
   /// Returns a route whatever the load, if possible without `avoided`. If no replica is usable,

@@ -108,64 +108,65 @@ void SegmentTable::handle_scan_offer(const ScanOffer& offer) {
   }
 }
 
-bool SegmentTable::handle_result_frame(Attempt& attempt, std::int64_t frame_index, Block frame) {
-  Segment& segment = segments_.at(attempt.subtree.segment_id);
+bool SegmentTable::handle_result_frame(Execution& execution, std::int64_t frame_index,
+                                       Block frame) {
+  Segment& segment = segments_.at(execution.subtree.segment_id);
   const bool is_duplicate = frame_index < segment.next_frame_index;
   const std::size_t frame_bytes = frame.size();
   if (frame_index > segment.next_frame_index ||
-      !job_.results.receive_frame(attempt.attempt_id, std::move(frame), is_duplicate)) {
+      !job_.results.receive_frame(execution.execution_id, std::move(frame), is_duplicate)) {
     return false;
   }
-  attempt.has_output = true;
+  execution.has_output = true;
   if (!is_duplicate) {
     ++segment.next_frame_index;
     job_.statistics.result_bytes += frame_bytes;
   }
-  handle_attempt_progress(attempt);
+  handle_execution_progress(execution);
   return true;
 }
 
-void SegmentTable::handle_attempt_progress(const Attempt& attempt) {
-  if (!attempt.frame_count) {
+void SegmentTable::handle_execution_progress(const Execution& execution) {
+  if (!execution.frame_count) {
     return;
   }
-  Segment& segment = segments_.at(attempt.subtree.segment_id);
-  if (attempt.kind == AttemptKind::checkpoint) {
-    const RetainedPartial checkpoint{attempt.subtree, attempt.route.node, /*is_saved=*/true};
+  Segment& segment = segments_.at(execution.subtree.segment_id);
+  if (execution.kind == ExecutionKind::checkpoint) {
+    const RetainedPartial checkpoint{execution.subtree, execution.route.node, /*is_saved=*/true};
     directory_.add_partial(checkpoint);
     directory_.discard_subtree(checkpoint.subtree, checkpoint);
     ++job_.statistics.checkpoint_count;
-    job_.attempts.release_attempt(segment.checkpoints.extract(checkpoint.subtree).mapped(),
-                                  Urgency::deferrable);
-  } else if (attempt.writes_result && segment.next_frame_index >= *attempt.frame_count &&
-             (attempt.route.source == nullptr || attempt.is_source_finished)) {
-    if (attempt.kind == AttemptKind::finalization) {
+    job_.executions.release_execution(segment.checkpoints.extract(checkpoint.subtree).mapped(),
+                                      Urgency::deferrable);
+  } else if (execution.writes_result && segment.next_frame_index >= *execution.frame_count &&
+             (execution.route.source == nullptr || execution.is_source_finished)) {
+    if (execution.kind == ExecutionKind::finalization) {
       merged_segment_ids_.erase(segment.id);
-      job_.attempts.release_attempt(std::exchange(segment.finalization_id, 0));
+      job_.executions.release_execution(std::exchange(segment.finalization_id, 0));
     } else {
       dispatcher_.finish_task({segment.id, 0});
     }
     segment.is_delivered = true;
     ++job_.statistics.completed_segment_count;
     delivered_segments_.emplace_back(job_.results.get_delivered_count(), segment.id);
-  } else if (attempt.kind == AttemptKind::task &&
-             segment.unfinished_tasks.contains(attempt.subtree.begin)) {
-    segment.send_times_by_task.try_emplace(attempt.subtree.begin, job_.node.now);
+  } else if (execution.kind == ExecutionKind::task &&
+             segment.unfinished_tasks.contains(execution.subtree.begin)) {
+    segment.send_times_by_task.try_emplace(execution.subtree.begin, job_.node.now);
   }
 }
 
-bool SegmentTable::fail_attempt(const Attempt& attempt, const Session* failed_node) {
-  is_paused_ |= failed_node == nullptr && attempt.writes_result;
-  if (attempt.kind == AttemptKind::task) {
-    return dispatcher_.fail_attempt(attempt, failed_node);
+bool SegmentTable::fail_execution(const Execution& execution, const Session* failed_node) {
+  is_paused_ |= failed_node == nullptr && execution.writes_result;
+  if (execution.kind == ExecutionKind::task) {
+    return dispatcher_.fail_execution(execution, failed_node);
   }
-  const AttemptKind kind = attempt.kind;
-  const RetainedPartial partial{attempt.subtree, attempt.route.node, /*is_saved=*/true};
+  const ExecutionKind kind = execution.kind;
+  const RetainedPartial partial{execution.subtree, execution.route.node, /*is_saved=*/true};
   Segment& segment = segments_.at(partial.subtree.segment_id);
-  job_.attempts.release_attempt(attempt.attempt_id);
-  if (kind == AttemptKind::checkpoint) {
+  job_.executions.release_execution(execution.execution_id);
+  if (kind == ExecutionKind::checkpoint) {
     segment.checkpoints.erase(partial.subtree);
-  } else if (kind == AttemptKind::restoration) {
+  } else if (kind == ExecutionKind::restoration) {
     segment.restorations.erase(partial.subtree);
     directory_.remove_partial(partial);
     for (const auto task_index : list_tasks_inside(segment.unfinished_tasks, partial.subtree)) {
@@ -232,7 +233,7 @@ CombinerLag SegmentTable::measure_combiner_lag(const Segment& segment) const {
   CombinerLag lag{.merge = measure_merge_lag(segment.held_partials, segment.task_count, now)};
   if (segment.slot_count == 0) {
     lag.other = now - segment.open_time;
-  } else if (const Attempt* root = job_.attempts.find_attempt(segment.finalization_id);
+  } else if (const Execution* root = job_.executions.find_execution(segment.finalization_id);
              root != nullptr && !root->has_output && !job_.results.has_requests()) {
     lag.other = now - root->dispatch_time;
   }
@@ -293,13 +294,14 @@ bool SegmentTable::request_link(TaskId task, const Route& route, std::uint64_t i
   return job_.link.request_start(estimate_link_bytes(task, route, input_bytes));
 }
 
-AttemptId SegmentTable::start_task(TaskId task, const Route& route, std::uint64_t input_bytes) {
+ExecutionId SegmentTable::start_task(TaskId task, const Route& route, std::uint64_t input_bytes) {
   const Segment& segment = segments_.at(task.segment_id);
-  return job_.attempts.start_attempt({.subtree = make_leaf(task),
-                                      .route = route,
-                                      .input_bytes = input_bytes,
-                                      .link_bytes = estimate_link_bytes(task, route, input_bytes)},
-                                     segment.destination, segment.next_frame_index);
+  return job_.executions.start_execution(
+      {.subtree = make_leaf(task),
+       .route = route,
+       .input_bytes = input_bytes,
+       .link_bytes = estimate_link_bytes(task, route, input_bytes)},
+      segment.destination, segment.next_frame_index);
 }
 
 bool SegmentTable::reserve_hedge(TaskId task) {
@@ -440,7 +442,7 @@ void SegmentTable::create_tasks() {
 }
 
 void SegmentTable::create_segment_tasks(Segment& segment) {
-  // One slot stays free for a hedged attempt.
+  // One slot stays free for a hedged execution.
   const std::int64_t spare_slot_count = segment.hedged_tasks.empty() ? 1 : 0;
   while (segment.next_task_index < segment.task_count && dispatcher_.get_free_capacity() > 0) {
     const auto held = find_covering_entry(segment.held_partials,
@@ -478,15 +480,15 @@ void SegmentTable::start_restoration(Segment& segment, const RetainedPartial& pa
     dispatcher_.finish_task({segment.id, task_index});
   }
   release_restorations(segment, partial.subtree);
-  segment.restorations[partial.subtree] = job_.attempts.start_attempt(
-      {.kind = AttemptKind::restoration, .subtree = partial.subtree, .route = {partial.node}},
+  segment.restorations[partial.subtree] = job_.executions.start_execution(
+      {.kind = ExecutionKind::restoration, .subtree = partial.subtree, .route = {partial.node}},
       segment.destination);
 }
 
 void SegmentTable::release_restorations(Segment& segment, const Subtree& subtree) {
   auto entry = segment.restorations.lower_bound({segment.id, subtree.begin, 0});
   while (entry != segment.restorations.end() && subtree.contains(entry->first)) {
-    job_.attempts.release_attempt(entry->second);
+    job_.executions.release_execution(entry->second);
     entry = segment.restorations.erase(entry);
   }
 }
@@ -502,11 +504,11 @@ void SegmentTable::start_finalization(Segment& segment) {
     unfinalized_segment_ids_.insert(segment.id);
     return;
   }
-  segment.finalization_id = job_.attempts.start_attempt({.kind = AttemptKind::finalization,
-                                                         .subtree = segment.get_root(),
-                                                         .route = {combiner},
-                                                         .link_bytes = link_bytes},
-                                                        {}, segment.next_frame_index);
+  segment.finalization_id = job_.executions.start_execution({.kind = ExecutionKind::finalization,
+                                                             .subtree = segment.get_root(),
+                                                             .route = {combiner},
+                                                             .link_bytes = link_bytes},
+                                                            {}, segment.next_frame_index);
 }
 
 void SegmentTable::start_checkpoints(Segment& segment, std::int64_t min_task_count) {
@@ -525,8 +527,8 @@ void SegmentTable::start_checkpoints(Segment& segment, std::int64_t min_task_cou
     if (node == nullptr || segment.checkpoints.size() >= kMaxCheckpointsPerSegment) {
       return;
     }
-    segment.checkpoints[subtree] = job_.attempts.start_attempt(
-        {.kind = AttemptKind::checkpoint, .subtree = subtree, .route = {node, combiner}});
+    segment.checkpoints[subtree] = job_.executions.start_execution(
+        {.kind = ExecutionKind::checkpoint, .subtree = subtree, .route = {node, combiner}});
   }
 }
 
@@ -537,10 +539,10 @@ void SegmentTable::reset_segment(Segment& segment) {
     }
   }
   release_restorations(segment, segment.get_root());
-  for (const auto& [subtree, attempt_id] : segment.checkpoints) {
-    job_.attempts.release_attempt(attempt_id);
+  for (const auto& [subtree, execution_id] : segment.checkpoints) {
+    job_.executions.release_execution(execution_id);
   }
-  job_.attempts.release_attempt(segment.finalization_id);
+  job_.executions.release_execution(segment.finalization_id);
   merged_segment_ids_.erase(segment.id);
   unfinalized_segment_ids_.erase(segment.id);
   if (segment.destination.combiner != nullptr) {

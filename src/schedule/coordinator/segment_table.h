@@ -32,12 +32,13 @@ class SegmentTable : private TaskOwner {
   void handle_withdrawn_scan(const Session& node, const ScanKey& key) {
     offers_.remove_offer(node, key);
   }
-  /// Returns false if earlier frames of the attempt were lost.
-  [[nodiscard]] bool handle_result_frame(Attempt& attempt, std::int64_t frame_index, Block frame);
-  /// Completes the attempt if all its nodes have finished and all its frames have arrived.
-  void handle_attempt_progress(const Attempt& attempt);
-  /// See Dispatcher::fail_attempt().
-  [[nodiscard]] bool fail_attempt(const Attempt& attempt, const Session* failed_node);
+  /// Returns false if earlier frames of the execution were lost.
+  [[nodiscard]] bool handle_result_frame(Execution& execution, std::int64_t frame_index,
+                                         Block frame);
+  /// Completes the execution if all its nodes have finished and all its frames have arrived.
+  void handle_execution_progress(const Execution& execution);
+  /// See Dispatcher::fail_execution().
+  [[nodiscard]] bool fail_execution(const Execution& execution, const Session* failed_node);
   /// Restarts the segments that `node` combined. Requires that its session is closed.
   void handle_node_lost(const Session& node);
   void handle_tick();
@@ -71,16 +72,16 @@ class SegmentTable : private TaskOwner {
     /// 0 until the combiner has reserved memory.
     std::int64_t slot_count = 0;
     std::int64_t next_task_index = 0;
-    /// The created tasks whose partials the combiner lacks, and those with a second attempt. Each
+    /// The created tasks whose partials the combiner lacks, and those with a second execution. Each
     /// element of these two sets and of `held_partials` takes a slot.
     std::set<std::int64_t> unfinished_tasks;
     std::set<std::int64_t> hedged_tasks;
     HeldPartials held_partials;
     /// When workers finished those of `unfinished_tasks` whose partials are on their way.
     std::map<std::int64_t, Time> send_times_by_task;
-    std::map<Subtree, AttemptId> restorations;
-    std::map<Subtree, AttemptId> checkpoints;
-    AttemptId finalization_id = 0;
+    std::map<Subtree, ExecutionId> restorations;
+    std::map<Subtree, ExecutionId> checkpoints;
+    ExecutionId finalization_id = 0;
 
     [[nodiscard]] Subtree get_root() const { return {id, 0, task_count}; }
     [[nodiscard]] std::int64_t get_free_slot_count() const {
@@ -90,7 +91,7 @@ class SegmentTable : private TaskOwner {
   };
 
   bool request_link(TaskId task, const Route& route, std::uint64_t input_bytes) override;
-  AttemptId start_task(TaskId task, const Route& route, std::uint64_t input_bytes) override;
+  ExecutionId start_task(TaskId task, const Route& route, std::uint64_t input_bytes) override;
   bool reserve_hedge(TaskId task) override;
 
   [[nodiscard]] Segment* find_segment(std::int64_t segment_id, std::uint64_t segment_epoch);
@@ -110,14 +111,14 @@ class SegmentTable : private TaskOwner {
   void request_slots(Segment& segment);
   void create_tasks();
   void create_segment_tasks(Segment& segment);
-  /// Obtains the partial of an unfinished task: from a checkpoint, an orphan or a new attempt.
+  /// Obtains the partial of an unfinished task: from a checkpoint, an orphan or a new execution.
   void activate_task(Segment& segment, std::int64_t task_index);
   void start_restoration(Segment& segment, const RetainedPartial& partial);
   void release_restorations(Segment& segment, const Subtree& subtree);
   /// Leaves the segment unfinalized if it must wait in the LinkQueue.
   void start_finalization(Segment& segment);
   void start_checkpoints(Segment& segment, std::int64_t min_task_count);
-  /// Ends the segment's attempts and unassigns its combiner. Running tasks become orphans.
+  /// Ends the segment's executions and unassigns its combiner. Running tasks become orphans.
   void reset_segment(Segment& segment);
   void close_segment(Segment& segment);
 
@@ -135,7 +136,7 @@ class SegmentTable : private TaskOwner {
   std::set<std::int64_t> filling_segment_ids_;
   /// The tasks of the segments that wait for slots.
   std::int64_t expected_task_count_ = 0;
-  /// The segments with an undelivered root, and those among them without a finalization attempt.
+  /// The segments with an undelivered root, and those among them without a finalization execution.
   std::set<std::int64_t> merged_segment_ids_;
   std::set<std::int64_t> unfinalized_segment_ids_;
   /// Set when a node has evicted work that waited for the client. Nothing starts until the client

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "schedule/node_context.h"
+#include "schedule/scheduler_context.h"
 
 namespace nearcut::schedule {
 
@@ -30,9 +30,9 @@ struct Session {
   /// The tasks that `commands` starts.
   std::size_t unsent_task_count = 0;
 
-  // The state of the AttemptTable.
-  /// The attempts that use the node, and those among them that wait for one of its slots.
-  std::size_t attempt_count = 0;
+  // The state of the ExecutionTable.
+  /// The executions that use the node, and those among them that wait for one of its slots.
+  std::size_t execution_count = 0;
   std::size_t queued_count = 0;
   std::uint64_t queued_input_bytes = 0;
 
@@ -57,7 +57,7 @@ struct Session {
 /// The sessions of one coordinator. A session opens with its first command.
 class SessionTable {
  public:
-  SessionTable(NodeContext& context, const JobRequest& request)
+  SessionTable(SchedulerContext& context, const JobRequest& request)
       : context_(context), request_(request) {}
 
   /// The result stays valid. Its node is monitored from now on.
@@ -94,7 +94,7 @@ class SessionTable {
  private:
   void send_commands(Session& session);
 
-  NodeContext& context_;
+  SchedulerContext& context_;
   const JobRequest& request_;
   std::map<std::string, Session> sessions_;
   std::vector<Session*> unflushed_sessions_;

@@ -12,7 +12,7 @@ namespace nearcut::schedule {
 /// disk is still a good combiner.
 class SpeedComparison {
  public:
-  explicit SpeedComparison(NodeContext& context) : context_(context) {}
+  explicit SpeedComparison(SchedulerContext& context) : context_(context) {}
 
   void add_measurement(const Session& node, const wire::Measurement& measurement);
 
@@ -26,7 +26,7 @@ class SpeedComparison {
     std::map<const Session*, Totals> totals_by_node;
   };
 
-  NodeContext& context_;
+  SchedulerContext& context_;
   /// By Session::is_compute_node and cut index.
   std::map<std::pair<bool, std::uint32_t>, Group> groups_;
 };

@@ -4,31 +4,32 @@
 
 namespace nearcut::schedule {
 
-void CheckpointStore::start_attempt(WorkerJob& job, AttemptId attempt_id, const Subtree& subtree) {
+void CheckpointStore::start_execution(WorkerJob& job, ExecutionId execution_id,
+                                      const Subtree& subtree) {
   std::optional<Entry> entry =
       reserve_entry(subtree, get_slot_bytes(*job.description, subtree.segment_id));
   if (!entry) {
-    job.report_attempt_failure(attempt_id);
+    job.report_execution_failure(execution_id);
     return;
   }
-  jobs_[job.identity->job_id].expected[attempt_id] = *std::move(entry);
-  job.add_event().set_started_attempt_id(attempt_id);
+  jobs_[job.identity->job_id].expected[execution_id] = *std::move(entry);
+  job.add_event().set_started_execution_id(execution_id);
 }
 
-void CheckpointStore::receive_partial(WorkerJob& job, AttemptId attempt_id, Block partial) {
-  if (auto node = jobs_[job.identity->job_id].expected.extract(attempt_id)) {
+void CheckpointStore::receive_partial(WorkerJob& job, ExecutionId execution_id, Block partial) {
+  if (auto node = jobs_[job.identity->job_id].expected.extract(execution_id)) {
     insert_entry(job, std::move(node.mapped()), std::move(partial));
-    job.add_event(Urgency::deferrable).mutable_attempt_finished()->set_attempt_id(attempt_id);
+    job.add_event(Urgency::deferrable).mutable_execution_finished()->set_execution_id(execution_id);
   }
 }
 
-void CheckpointStore::release_attempt(const WorkerJob& job, AttemptId attempt_id) {
-  if (const auto node = jobs_[job.identity->job_id].expected.extract(attempt_id)) {
+void CheckpointStore::release_execution(const WorkerJob& job, ExecutionId execution_id) {
+  if (const auto node = jobs_[job.identity->job_id].expected.extract(execution_id)) {
     used_bytes_ -= node.mapped().reserved_bytes;
   }
 }
 
-void CheckpointStore::release_attempts(const WorkerJob& job) {
+void CheckpointStore::release_executions(const WorkerJob& job) {
   for (const auto& [id, entry] : std::exchange(jobs_[job.identity->job_id].expected, {})) {
     used_bytes_ -= entry.reserved_bytes;
   }

@@ -14,18 +14,18 @@ class CheckpointStore {
   explicit CheckpointStore(std::size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   /// Reserves memory for a partial that another node will send, and reports the outcome.
-  void start_attempt(WorkerJob& job, AttemptId attempt_id, const Subtree& subtree);
-  /// Ignores an unknown `attempt_id`, like release_attempt().
-  void receive_partial(WorkerJob& job, AttemptId attempt_id, Block partial);
-  void release_attempt(const WorkerJob& job, AttemptId attempt_id);
-  void release_attempts(const WorkerJob& job);
+  void start_execution(WorkerJob& job, ExecutionId execution_id, const Subtree& subtree);
+  /// Ignores an unknown `execution_id`, like release_execution().
+  void receive_partial(WorkerJob& job, ExecutionId execution_id, Block partial);
+  void release_execution(const WorkerJob& job, ExecutionId execution_id);
+  void release_executions(const WorkerJob& job);
 
   /// Returns false if the partial is dropped.
   bool save_partial(const WorkerJob& job, const Subtree& subtree, Block partial,
                     std::size_t slot_bytes);
   [[nodiscard]] const Block* find_partial(const WorkerJob& job, const Subtree& subtree) const;
   void discard_partial(const WorkerJob& job, const Subtree& subtree);
-  /// Requires that the job has no attempts.
+  /// Requires that the job has no executions.
   void discard_job(const WorkerJob& job);
   void report_partials(WorkerJob& job) const;
 
@@ -43,7 +43,7 @@ class CheckpointStore {
   };
 
   struct JobEntries {
-    std::map<AttemptId, Entry> expected;
+    std::map<ExecutionId, Entry> expected;
     std::map<Subtree, Entry> saved;
   };
 

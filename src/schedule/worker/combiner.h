@@ -17,7 +17,7 @@ namespace nearcut::schedule {
 /// without further memory from this pool.
 class Combiner {
  public:
-  explicit Combiner(NodeContext& context)
+  explicit Combiner(SchedulerContext& context)
       : context_(context), pool_(context.options.combine_pool_bytes) {}
 
   void open_segment(const std::shared_ptr<WorkerJob>& job, const wire::SegmentSlots& request);
@@ -54,7 +54,7 @@ class Combiner {
                       const Subtree& subtree, Block partial);
   void resize_reservation(WorkerJob& job, std::size_t& reserved_bytes, std::size_t byte_count);
 
-  NodeContext& context_;
+  SchedulerContext& context_;
   MemoryPool pool_;
   std::vector<WaitingSegment> waiting_segments_;
   bool may_grant_ = false;

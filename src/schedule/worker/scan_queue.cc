@@ -43,12 +43,12 @@ bool ScanQueue::Scan::close_offer(const WorkerJob& job) {
   return std::erase_if(open_offers, [&](const Offer& offer) { return offer.job == &job; }) > 0;
 }
 
-void ScanQueue::add_attempt(WorkerAttempt& attempt) {
-  const std::optional<ScanKey>& key = attempt.get_scan_key();
+void ScanQueue::add_execution(WorkerExecution& execution) {
+  const std::optional<ScanKey>& key = execution.get_scan_key();
   if (!key) {
     return;
   }
-  WorkerJob& job = attempt.get_job();
+  WorkerJob& job = execution.get_job();
   if (!job.first_scan_time) {
     add_job(job);
   }
@@ -59,24 +59,24 @@ void ScanQueue::add_attempt(WorkerAttempt& attempt) {
   }
   Scan& scan = tile.scans_by_time[key->indices[0]];
   scan.key = *key;
-  scan.members.push_back(&attempt);
+  scan.members.push_back(&execution);
   job.joins_scans_late &= !scan.close_offer(job);
-  if (attempt.get_placement_rank() > scan.placement_rank) {
-    scan.placement_rank = attempt.get_placement_rank();
+  if (execution.get_placement_rank() > scan.placement_rank) {
+    scan.placement_rank = execution.get_placement_rank();
     if (scan.placement_rank >= kMinMovedRank) {
       moved_keys_.insert(*key);
     }
   }
 }
 
-void ScanQueue::remove_attempt(const WorkerAttempt& attempt) {
-  const std::optional<ScanKey>& key = attempt.get_scan_key();
+void ScanQueue::remove_execution(const WorkerExecution& execution) {
+  const std::optional<ScanKey>& key = execution.get_scan_key();
   if (!key) {
     return;
   }
   auto& scans = tiles_.at(get_tile_key(*key)).scans_by_time;
   Scan& scan = scans.at(key->indices[0]);
-  std::erase(scan.members, &attempt);
+  std::erase(scan.members, &execution);
   if (!scan.members.empty()) {
     return;
   }
@@ -128,19 +128,20 @@ void ScanQueue::send_due_offers() {
   new_jobs_.clear();
 }
 
-WorkerAttempt* ScanQueue::select_scan() {
+WorkerExecution* ScanQueue::select_scan() {
   const std::size_t slot_count = context_.options.work_slot_count;
   std::size_t offered_count = 0;
-  WorkerAttempt* ready = nullptr;
-  WorkerAttempt* deferred = nullptr;
+  WorkerExecution* ready = nullptr;
+  WorkerExecution* deferred = nullptr;
   for (Tile* tile : sort_tiles()) {
     for (auto& [time_index, scan] : tile->scans_by_time) {
       const bool may_offer = offered_count < kOfferedScansPerSlot * slot_count;
       if (!may_offer && (ready != nullptr || !tile->is_offered())) {
         break;
       }
-      const auto member = std::ranges::find_if(
-          scan.members, [](const WorkerAttempt* entry) { return entry->get_job().may_start_scan; });
+      const auto member = std::ranges::find_if(scan.members, [](const WorkerExecution* entry) {
+        return entry->get_job().may_start_scan;
+      });
       if (member == scan.members.end()) {
         continue;
       }
@@ -165,8 +166,9 @@ WorkerAttempt* ScanQueue::select_scan() {
   return deferred != nullptr ? deferred : ready;
 }
 
-const std::vector<WorkerAttempt*>& ScanQueue::get_members(const WorkerAttempt& attempt) const {
-  const ScanKey& key = *attempt.get_scan_key();
+const std::vector<WorkerExecution*>& ScanQueue::get_members(
+    const WorkerExecution& execution) const {
+  const ScanKey& key = *execution.get_scan_key();
   return tiles_.at(get_tile_key(key)).scans_by_time.at(key.indices[0]).members;
 }
 

@@ -4,11 +4,11 @@
 #include <set>
 #include <vector>
 
-#include "schedule/worker/worker_attempt.h"
+#include "schedule/worker/worker_execution.h"
 
 namespace nearcut::schedule {
 
-/// Groups the queued attempts that have a scan key into scans, and orders those.
+/// Groups the queued executions that have a scan key into scans, and orders those.
 ///
 /// Shortly before a scan starts, it is offered to the other jobs whose box contains its segment.
 /// Their coordinators then open the result segments that need it, which takes combiner memory until
@@ -16,11 +16,11 @@ namespace nearcut::schedule {
 /// ranks tiles only by what all nodes know: the boxes, sizes and ages of the jobs.
 class ScanQueue {
  public:
-  explicit ScanQueue(const NodeContext& context) : context_(context) {}
+  explicit ScanQueue(const SchedulerContext& context) : context_(context) {}
 
-  /// Both ignore an attempt without a scan key. A job gets offers from its first such attempt on.
-  void add_attempt(WorkerAttempt& attempt);
-  void remove_attempt(const WorkerAttempt& attempt);
+  /// Both ignore an execution without a scan key. A job gets offers from its first such one on.
+  void add_execution(WorkerExecution& execution);
+  void remove_execution(const WorkerExecution& execution);
   void decline_offer(const ScanKey& key, const WorkerJob& job);
   /// Ends the offers to a job whose session closes.
   void remove_job(WorkerJob& job);
@@ -29,9 +29,10 @@ class ScanQueue {
 
   /// Offers the next scans with a member whose job has WorkerJob::may_start_scan, and returns such
   /// a member of the first that should start. Returns nullptr if all of them await answers.
-  [[nodiscard]] WorkerAttempt* select_scan();
-  /// Returns the attempts with the key of `attempt`, which must be in the queue, oldest first.
-  [[nodiscard]] const std::vector<WorkerAttempt*>& get_members(const WorkerAttempt& attempt) const;
+  [[nodiscard]] WorkerExecution* select_scan();
+  /// Returns the executions with the key of `execution`, which must be in the queue, oldest first.
+  [[nodiscard]] const std::vector<WorkerExecution*>& get_members(
+      const WorkerExecution& execution) const;
 
  private:
   struct Offer {
@@ -41,11 +42,11 @@ class ScanQueue {
 
   struct Scan {
     ScanKey key;
-    std::vector<WorkerAttempt*> members;
+    std::vector<WorkerExecution*> members;
     bool is_offered = false;
     /// The jobs that may need the segment, and have neither joined nor declined.
     std::vector<Offer> open_offers;
-    /// The highest StartAttempt::placement_rank so far.
+    /// The highest StartExecution::placement_rank so far.
     std::uint32_t placement_rank = 0;
 
     /// Returns false if `job` had no open offer.
@@ -80,7 +81,7 @@ class ScanQueue {
   [[nodiscard]] Readiness check_readiness(const Scan& scan) const;
   void offer_scan(Scan& scan, const std::vector<WorkerJob*>& jobs) const;
 
-  const NodeContext& context_;
+  const SchedulerContext& context_;
   std::map<ScanKey, Tile> tiles_;
   std::vector<WorkerJob*> jobs_;
   /// The input of send_due_offers().

@@ -24,24 +24,24 @@ void add_count(std::map<Key, int>& counts, const std::type_identity_t<Key>& key,
 
 }  // namespace
 
-void SlotTable::count_attempt(const WorkerAttempt& attempt, int change) {
-  add_count(scan_counts_by_job_, &attempt.get_job(), attempt.get_scan_key() ? change : 0);
+void SlotTable::count_execution(const WorkerExecution& execution, int change) {
+  add_count(scan_counts_by_job_, &execution.get_job(), execution.get_scan_key() ? change : 0);
 }
 
-void SlotTable::update_usage(const WorkerAttempt& attempt, const AttemptUsage& previous,
-                             const AttemptUsage& current) {
-  WorkerJob& job = attempt.get_job();
+void SlotTable::update_usage(const WorkerExecution& execution, const ExecutionUsage& previous,
+                             const ExecutionUsage& current) {
+  WorkerJob& job = execution.get_job();
   const int slot_change = int{current.has_slot} - int{previous.has_slot};
-  add_count(used_slots_[job.is_small()], attempt.get_scan_id(), slot_change);
-  if (attempt.get_scan_key() && slot_change != 0) {
-    add_count(scan_slots_, attempt.get_scan_id(), slot_change);
+  add_count(used_slots_[job.is_small()], execution.get_scan_id(), slot_change);
+  if (execution.get_scan_key() && slot_change != 0) {
+    add_count(scan_slots_, execution.get_scan_id(), slot_change);
     scan_progress_time_ = context_.now;
   }
   if (const int change = int{current.is_running} - int{previous.is_running}; change != 0) {
     running_count_ += change;
     job.running_count += change;
-    job.usage.slots.add_slots(change * attempt.get_slot_charge(), context_.now);
-    job.user_usage->slots.add_slots(change * attempt.get_slot_charge(), context_.now);
+    job.usage.slots.add_slots(change * execution.get_slot_charge(), context_.now);
+    job.user_usage->slots.add_slots(change * execution.get_slot_charge(), context_.now);
   }
 }
 

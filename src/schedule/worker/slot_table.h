@@ -3,20 +3,20 @@
 #include <array>
 #include <map>
 
-#include "schedule/worker/worker_attempt.h"
+#include "schedule/worker/worker_execution.h"
 
 namespace nearcut::schedule {
 
 /// Counts the work slots in use, and decides from the load of CPUs and disks how many are useful.
 class SlotTable {
  public:
-  explicit SlotTable(const NodeContext& context) : context_(context) {}
+  explicit SlotTable(const SchedulerContext& context) : context_(context) {}
 
-  /// `change` is 1 when `attempt` is created and -1 when it ends.
-  void count_attempt(const WorkerAttempt& attempt, int change);
-  /// Also charges the attempt's job and user.
-  void update_usage(const WorkerAttempt& attempt, const AttemptUsage& previous,
-                    const AttemptUsage& current);
+  /// `change` is 1 when `execution` is created and -1 when it ends.
+  void count_execution(const WorkerExecution& execution, int change);
+  /// Also charges the execution's job and user.
+  void update_usage(const WorkerExecution& execution, const ExecutionUsage& previous,
+                    const ExecutionUsage& current);
   void handle_tick();
 
   [[nodiscard]] std::size_t get_large_slot_count() const;
@@ -35,13 +35,13 @@ class SlotTable {
   [[nodiscard]] std::size_t get_running_count() const { return running_count_; }
 
  private:
-  const NodeContext& context_;
-  /// The attempts that have a scan key.
+  const SchedulerContext& context_;
+  /// The executions that have a scan key.
   std::map<const WorkerJob*, int> scan_counts_by_job_;
-  /// The attempts that use each slot, by WorkerAttempt::get_scan_id().
+  /// The executions that use each slot, by WorkerExecution::get_scan_id().
   /// Indexed by JobIdentity::is_small.
   std::array<std::map<WorkId, int>, 2> used_slots_;
-  /// The same for the attempts that have a scan key.
+  /// The same for the executions that have a scan key.
   std::map<WorkId, int> scan_slots_;
   std::size_t running_count_ = 0;
   /// The state at the last tick.

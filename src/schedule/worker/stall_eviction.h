@@ -2,14 +2,14 @@
 
 #include <map>
 
-#include "schedule/worker/worker_attempt.h"
+#include "schedule/worker/worker_execution.h"
 
 namespace nearcut::schedule {
 
-/// Returns the youngest of `attempts` that has held unsent output for too long while `blocked_job`
-/// lacks memory, or nullptr. journal/dispatch.md explains the limits.
-[[nodiscard]] WorkerAttempt* select_stalled_attempt(std::map<WorkId, WorkerAttempt>& attempts,
-                                                    const WorkerJob& blocked_job,
-                                                    const SchedulerOptions& options);
+/// Returns the youngest of `executions` that has held unsent output for too long while
+/// `blocked_job` lacks memory, or nullptr. journal/dispatch.md explains the limits.
+[[nodiscard]] WorkerExecution* select_stalled_execution(
+    std::map<WorkId, WorkerExecution>& executions, const WorkerJob& blocked_job,
+    const SchedulerOptions& options);
 
 }  // namespace nearcut::schedule

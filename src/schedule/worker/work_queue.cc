@@ -25,46 +25,47 @@ bool is_similar_usage(const SlotUsage& usage, const SlotUsage& next, Time now) {
          kMaxSimilarUsageRatio * next.get_average_count(now) + kSimilarUsageAllowance;
 }
 
-bool is_backlogged(const WorkerAttempt& attempt) {
-  return attempt.get_job().backlog_bytes >= kMaxBacklogBytes &&
-         attempt.get_work().output == WorkOutput::result;
+bool is_backlogged(const WorkerExecution& execution) {
+  return execution.get_job().backlog_bytes >= kMaxBacklogBytes &&
+         execution.get_work().output == WorkOutput::result;
 }
 
 }  // namespace
 
-void WorkQueue::add_attempt(WorkerAttempt& attempt) {
+void WorkQueue::add_execution(WorkerExecution& execution) {
   ++queued_count_;
-  scans_.add_attempt(attempt);
-  if (attempt.is_transfer()) {
-    transfers_.push_back(&attempt);
+  scans_.add_execution(execution);
+  if (execution.is_transfer()) {
+    transfers_.push_back(&execution);
     return;
   }
-  WorkerJob& job = attempt.get_job();
-  std::deque<WorkerAttempt*>& queue = job.queued_attempts;
+  WorkerJob& job = execution.get_job();
+  std::deque<WorkerExecution*>& queue = job.queued_executions;
   if (queue.empty()) {
     waiting_jobs_.push_back(&job);
     job.last_scan_index = started_scan_count_;
   }
   // Work for which a copy or a combiner already holds memory precedes the job's new tasks.
-  const auto get_rank = [](const WorkerAttempt* entry) {
+  const auto get_rank = [](const WorkerExecution* entry) {
     const Work& work = entry->get_work();
     return std::pair(work.output != WorkOutput::cut_stream, work.input != WorkInput::root_partial);
   };
-  queue.insert(std::ranges::upper_bound(queue, get_rank(&attempt), {}, get_rank), &attempt);
+  queue.insert(std::ranges::upper_bound(queue, get_rank(&execution), {}, get_rank), &execution);
 }
 
-void WorkQueue::remove_attempt(const WorkerAttempt& attempt) {
+void WorkQueue::remove_execution(const WorkerExecution& execution) {
   --queued_count_;
-  scans_.remove_attempt(attempt);
-  WorkerJob& job = attempt.get_job();
-  std::deque<WorkerAttempt*>& queue = attempt.is_transfer() ? transfers_ : job.queued_attempts;
-  queue.erase(std::ranges::find(queue, &attempt));
-  if (job.queued_attempts.empty()) {
+  scans_.remove_execution(execution);
+  WorkerJob& job = execution.get_job();
+  std::deque<WorkerExecution*>& queue =
+      execution.is_transfer() ? transfers_ : job.queued_executions;
+  queue.erase(std::ranges::find(queue, &execution));
+  if (job.queued_executions.empty()) {
     std::erase(waiting_jobs_, &job);
   }
 }
 
-WorkerAttempt* WorkQueue::select_attempt() {
+WorkerExecution* WorkQueue::select_execution() {
   if (!transfers_.empty()) {
     return transfers_.front();
   }
@@ -79,7 +80,7 @@ WorkerAttempt* WorkQueue::select_attempt() {
         job,
         {!job->is_small(), job->user_usage->slots.get_priority_value(context_.now),
          job->usage.slots.get_priority_value(context_.now)}};
-    if (job->queued_attempts.front()->get_scan_key() && slots_.has_concurrent_scans()) {
+    if (job->queued_executions.front()->get_scan_key() && slots_.has_concurrent_scans()) {
       scan_candidates.push_back(candidate);
     } else if (!next || candidate.priority < next->priority) {
       next = candidate;
@@ -89,35 +90,35 @@ WorkerAttempt* WorkQueue::select_attempt() {
     keep_eligible_candidates(scan_candidates);
     // The first of them may be passed over for long, so it does not represent their share.
     if (!next || scan_candidates[scan_candidates.size() / 2].priority < next->priority) {
-      if (WorkerAttempt* attempt = select_scan(scan_candidates)) {
-        return attempt;
+      if (WorkerExecution* execution = select_scan(scan_candidates)) {
+        return execution;
       }
     }
   }
-  return next ? next->job->queued_attempts.front() : nullptr;
+  return next ? next->job->queued_executions.front() : nullptr;
 }
 
-std::vector<WorkerAttempt*> WorkQueue::select_scan_members(WorkerAttempt& first,
-                                                           std::size_t available_bytes) const {
+std::vector<WorkerExecution*> WorkQueue::select_scan_members(WorkerExecution& first,
+                                                             std::size_t available_bytes) const {
   if (first.get_required_bytes() > available_bytes) {
     return {};
   }
-  std::vector<WorkerAttempt*> members = {&first};
+  std::vector<WorkerExecution*> members = {&first};
   if (!first.get_scan_key()) {
     return members;
   }
   available_bytes -= first.get_required_bytes();
-  std::vector<WorkerAttempt*> candidates = scans_.get_members(first);
-  std::erase_if(candidates, [&](const WorkerAttempt* candidate) {
+  std::vector<WorkerExecution*> candidates = scans_.get_members(first);
+  std::erase_if(candidates, [&](const WorkerExecution* candidate) {
     return candidate == &first || !can_join_scan(*candidate, first);
   });
   // Tasks of one job need different chunks, so they gain nothing from each other.
-  if (std::ranges::all_of(candidates, [&](const WorkerAttempt* candidate) {
+  if (std::ranges::all_of(candidates, [&](const WorkerExecution* candidate) {
         return &candidate->get_job() == &first.get_job();
       })) {
     return members;
   }
-  for (WorkerAttempt* candidate : candidates) {
+  for (WorkerExecution* candidate : candidates) {
     if (members.size() == kMaxScanMemberCount) {
       break;
     }
@@ -131,11 +132,11 @@ std::vector<WorkerAttempt*> WorkQueue::select_scan_members(WorkerAttempt& first,
   return members;
 }
 
-void WorkQueue::start_members(const std::vector<WorkerAttempt*>& members) {
+void WorkQueue::start_members(const std::vector<WorkerExecution*>& members) {
   started_scan_count_ += members.front()->get_scan_key() ? 1 : 0;
-  for (const WorkerAttempt* member : members) {
+  for (const WorkerExecution* member : members) {
     member->get_job().last_scan_index = started_scan_count_;
-    remove_attempt(*member);
+    remove_execution(*member);
   }
 }
 
@@ -146,8 +147,8 @@ bool WorkQueue::has_startable_work() const {
 }
 
 bool WorkQueue::can_start_work(const WorkerJob& job) const {
-  const WorkerAttempt& attempt = *job.queued_attempts.front();
-  const Work& work = attempt.get_work();
+  const WorkerExecution& execution = *job.queued_executions.front();
+  const Work& work = execution.get_work();
   // A root reads no input, so it does not wait for work that a slow disk delays.
   if (work.input != WorkInput::root_partial && !slots_.has_free_slot(job.is_small())) {
     return false;
@@ -155,9 +156,9 @@ bool WorkQueue::can_start_work(const WorkerJob& job) const {
   // Without waits for a disk, further producers would only fill the transport's queues.
   const bool lacks_permit = work.output == WorkOutput::cut_stream && !slots_.is_disk_bound() &&
                             job.producer_count >= context_.options.cpu_permit_count;
-  const bool awaits_scan = attempt.get_scan_key() && slots_.has_enough_scans();
+  const bool awaits_scan = execution.get_scan_key() && slots_.has_enough_scans();
   return !lacks_permit && !awaits_scan && !is_coordinator_unreachable(job) &&
-         !is_backlogged(attempt);
+         !is_backlogged(execution);
 }
 
 bool WorkQueue::is_coordinator_unreachable(const WorkerJob& job) const {
@@ -186,7 +187,7 @@ void WorkQueue::keep_eligible_candidates(std::vector<Candidate>& candidates) con
   });
 }
 
-WorkerAttempt* WorkQueue::select_scan(const std::vector<Candidate>& candidates) {
+WorkerExecution* WorkQueue::select_scan(const std::vector<Candidate>& candidates) {
   const auto is_starved = [&](const Candidate& candidate) {
     return started_scan_count_ - candidate.job->last_scan_index >=
            kMaxSkippedScansPerJob * waiting_jobs_.size();
@@ -198,7 +199,8 @@ WorkerAttempt* WorkQueue::select_scan(const std::vector<Candidate>& candidates) 
   return scans_.select_scan();
 }
 
-bool WorkQueue::can_join_scan(const WorkerAttempt& candidate, const WorkerAttempt& first) const {
+bool WorkQueue::can_join_scan(const WorkerExecution& candidate,
+                              const WorkerExecution& first) const {
   const WorkerJob& job = candidate.get_job();
   // With cold reads, a second read of the segment would cost every user more than a member does.
   const bool saves_disk_time =

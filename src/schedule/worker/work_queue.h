@@ -9,25 +9,25 @@
 
 namespace nearcut::schedule {
 
-/// The attempts that wait on a node, and the order in which they start.
+/// The executions that wait on a node, and the order in which they start.
 class WorkQueue {
  public:
-  WorkQueue(const NodeContext& context, const SlotTable& slots)
+  WorkQueue(const SchedulerContext& context, const SlotTable& slots)
       : context_(context), slots_(slots), scans_(context) {}
 
-  void add_attempt(WorkerAttempt& attempt);
-  void remove_attempt(const WorkerAttempt& attempt);
+  void add_execution(WorkerExecution& execution);
+  void remove_execution(const WorkerExecution& execution);
 
-  /// Returns the next attempt for which there is a slot, or nullptr: transfers first, then small
+  /// Returns the next execution for which there is a slot, or nullptr: transfers first, then small
   /// queries, then the user with the least usage, then that user's job with the least usage. Among
   /// the jobs that share scans and are within their share, the ScanQueue chooses.
-  [[nodiscard]] WorkerAttempt* select_attempt();
-  /// Returns `first` and the attempts that are to share its scan, which together need at most
+  [[nodiscard]] WorkerExecution* select_execution();
+  /// Returns `first` and the executions that are to share its scan, which together need at most
   /// `available_bytes`. Returns none if the scan should wait for more memory.
-  [[nodiscard]] std::vector<WorkerAttempt*> select_scan_members(WorkerAttempt& first,
-                                                                std::size_t available_bytes) const;
+  [[nodiscard]] std::vector<WorkerExecution*> select_scan_members(
+      WorkerExecution& first, std::size_t available_bytes) const;
   /// Removes `members`, which start together.
-  void start_members(const std::vector<WorkerAttempt*>& members);
+  void start_members(const std::vector<WorkerExecution*>& members);
 
   [[nodiscard]] ScanQueue& get_scans() { return scans_; }
   [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
@@ -48,17 +48,17 @@ class WorkQueue {
   [[nodiscard]] bool is_within_share(const SlotUsage& usage, const SlotUsage& next) const;
   /// Sorts `candidates` by priority, and removes those whose user or job exceeds its share.
   void keep_eligible_candidates(std::vector<Candidate>& candidates) const;
-  [[nodiscard]] WorkerAttempt* select_scan(const std::vector<Candidate>& candidates);
+  [[nodiscard]] WorkerExecution* select_scan(const std::vector<Candidate>& candidates);
   /// Returns true if `candidate` may join the scan that `first` starts in its user's turn.
-  [[nodiscard]] bool can_join_scan(const WorkerAttempt& candidate,
-                                   const WorkerAttempt& first) const;
+  [[nodiscard]] bool can_join_scan(const WorkerExecution& candidate,
+                                   const WorkerExecution& first) const;
 
-  const NodeContext& context_;
+  const SchedulerContext& context_;
   const SlotTable& slots_;
   /// The jobs with queued work.
   std::vector<WorkerJob*> waiting_jobs_;
   /// Copies of partials, which need memory but no slot.
-  std::deque<WorkerAttempt*> transfers_;
+  std::deque<WorkerExecution*> transfers_;
   ScanQueue scans_;
   std::size_t queued_count_ = 0;
   std::uint64_t started_scan_count_ = 0;

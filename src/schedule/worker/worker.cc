@@ -12,10 +12,10 @@ bool is_valid_command(const JobDescription& job, const wire::Command& command) {
   if (command.has_open_segment()) {
     return is_segment(command.open_segment().segment_id());
   }
-  if (!command.has_start_attempt()) {
+  if (!command.has_start_execution()) {
     return true;
   }
-  const wire::StartAttempt& start = command.start_attempt();
+  const wire::StartExecution& start = command.start_execution();
   const Subtree subtree = decode_subtree(start.subtree());
   const bool is_cut = start.input() == static_cast<unsigned>(WorkInput::cut_stream) ||
                       start.output() == static_cast<unsigned>(WorkOutput::cut_stream);
@@ -29,7 +29,7 @@ bool is_valid_command(const JobDescription& job, const wire::Command& command) {
 
 }  // namespace
 
-Worker::Worker(NodeContext& context)
+Worker::Worker(SchedulerContext& context)
     : context_(context),
       checkpoints_(context.options.checkpoint_pool_bytes),
       combiner_(context),
@@ -73,10 +73,10 @@ void Worker::handle_frame(const std::string& node_id, CoordinatorId coordinator_
   job->unreported_received_bytes += node_id == context_.options.node_id ? 0 : frame.size();
   if (header.has_partial()) {
     combiner_.receive_partial(job, header.partial(), std::move(frame));
-  } else if (job->attached_work_ids.contains(header.attempt_id())) {
+  } else if (job->attached_work_ids.contains(header.execution_id())) {
     runner_.receive_frame(*job, header, std::move(frame));
   } else {
-    checkpoints_.receive_partial(*job, header.attempt_id(), std::move(frame));
+    checkpoints_.receive_partial(*job, header.execution_id(), std::move(frame));
   }
 }
 
@@ -168,7 +168,7 @@ void Worker::discard_jobs(const std::function<bool(const JobIdentity&)>& is_sele
 
 void Worker::flush() {
   combiner_.grant_slots();
-  runner_.start_queued_attempts();
+  runner_.start_queued_executions();
   for (const CoordinatorId coordinator_id : reporting_coordinator_ids_) {
     if (const JobPointer job = find_open_job(coordinator_id); job && job->report.is_due()) {
       send_report(*job);
@@ -266,9 +266,9 @@ void Worker::close_session(WorkerJob& job, StopMode mode) {
   job.deferred_commands.clear();
   runner_.get_scans().remove_job(job);
   while (!job.attached_work_ids.empty()) {
-    runner_.detach_attempt(job, job.attached_work_ids.begin()->first);
+    runner_.detach_execution(job, job.attached_work_ids.begin()->first);
   }
-  checkpoints_.release_attempts(job);
+  checkpoints_.release_executions(job);
   combiner_.close_segments(job, mode == StopMode::keep_partials ? &checkpoints_ : nullptr);
 }
 
@@ -295,7 +295,7 @@ void Worker::erase_job(const JobPointer& job) {
 void Worker::submit_command(const JobPointer& job, const wire::Command& command) {
   if (job->description && job->deferred_commands.empty()) {
     const auto run = [&] { run_command(job, command); };
-    if (!command.has_start_attempt() && !command.has_open_segment()) {
+    if (!command.has_start_execution() && !command.has_open_segment()) {
       run();
       return;
     }
@@ -317,20 +317,20 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
     return;
   }
   switch (command.kind_case()) {
-    case wire::Command::kStartAttempt:
-      if (const auto& start = command.start_attempt();
-          start.action() == wire::StartAttempt::SAVE_PARTIAL) {
-        checkpoints_.start_attempt(*job, start.attempt_id(), decode_subtree(start.subtree()));
+    case wire::Command::kStartExecution:
+      if (const auto& start = command.start_execution();
+          start.action() == wire::StartExecution::SAVE_PARTIAL) {
+        checkpoints_.start_execution(*job, start.execution_id(), decode_subtree(start.subtree()));
       } else {
-        runner_.start_attempt(job, start);
+        runner_.start_execution(job, start);
       }
       break;
-    case wire::Command::kReleaseAttemptId:
-      runner_.release_attempt(*job, command.release_attempt_id(), checkpoints_);
-      checkpoints_.release_attempt(*job, command.release_attempt_id());
+    case wire::Command::kReleaseExecutionId:
+      runner_.release_execution(*job, command.release_execution_id(), checkpoints_);
+      checkpoints_.release_execution(*job, command.release_execution_id());
       break;
-    case wire::Command::kDetachAttemptId:
-      runner_.detach_attempt(*job, command.detach_attempt_id());
+    case wire::Command::kDetachExecutionId:
+      runner_.detach_execution(*job, command.detach_execution_id());
       break;
     case wire::Command::kCredit:
       runner_.add_credit(*job, command.credit());

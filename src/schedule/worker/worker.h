@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "schedule/worker/attempt_runner.h"
 #include "schedule/worker/checkpoint_store.h"
 #include "schedule/worker/combiner.h"
+#include "schedule/worker/execution_runner.h"
 #include "schedule/worker/worker_job.h"
 
 namespace nearcut::schedule {
@@ -18,7 +18,7 @@ namespace nearcut::schedule {
 /// only recovery path, for a broken connection as for a new coordinator.
 class Worker {
  public:
-  explicit Worker(NodeContext& context);
+  explicit Worker(SchedulerContext& context);
 
   /// `local_description` is the job's description if this node coordinates it.
   void handle_commands(const std::string& node_id, CoordinatorId coordinator_id,
@@ -37,7 +37,7 @@ class Worker {
   /// Starts what has memory, and sends the reports.
   void flush();
 
-  [[nodiscard]] AttemptRunner& get_runner() { return runner_; }
+  [[nodiscard]] ExecutionRunner& get_runner() { return runner_; }
   [[nodiscard]] Combiner& get_combiner() { return combiner_; }
   [[nodiscard]] wire::NodeLoad get_load() const;
   void add_metrics(SchedulerMetrics& metrics) const;
@@ -63,10 +63,10 @@ class Worker {
   void sample_link();
   void send_report(WorkerJob& job);
 
-  NodeContext& context_;
+  SchedulerContext& context_;
   CheckpointStore checkpoints_;
   Combiner combiner_;
-  AttemptRunner runner_;
+  ExecutionRunner runner_;
   std::map<std::string, JobPointer> jobs_;
   /// Includes superseded coordinators.
   std::map<CoordinatorId, JobPointer> jobs_by_coordinator_;

@@ -11,11 +11,11 @@
 #include <string>
 #include <vector>
 
-#include "schedule/node_context.h"
+#include "schedule/scheduler_context.h"
 
 namespace nearcut::schedule {
 
-class WorkerAttempt;
+class WorkerExecution;
 
 /// The current and recent use of a node's work slots by a user or a job.
 class SlotUsage {
@@ -119,23 +119,23 @@ struct WorkerJob {
   MessageBatch<wire::Report> report;
   std::uint64_t unreported_received_bytes = 0;
 
-  // The state of the AttemptRunner.
-  std::map<AttemptId, WorkId> attached_work_ids;
+  // The state of the ExecutionRunner.
+  std::map<ExecutionId, WorkId> attached_work_ids;
   std::multimap<Subtree, WorkId> orphan_work_ids;
   std::size_t running_count = 0;
-  /// The attempts with AttemptUsage::is_producing.
+  /// The executions with ExecutionUsage::is_producing.
   std::size_t producer_count = 0;
   /// Result frames that wait for credit.
   std::size_t backlog_bytes = 0;
 
   // The state of the WorkQueue and its ScanQueue.
-  std::deque<WorkerAttempt*> queued_attempts;
+  std::deque<WorkerExecution*> queued_executions;
   /// The number of scans that the node had started when the job was last served.
   std::uint64_t last_scan_index = 0;
   bool may_start_scan = false;
-  /// When the session's first attempt with a scan key arrived.
+  /// When the session's first execution with a scan key arrived.
   std::optional<Time> first_scan_time;
-  /// The hashes of the tiles in which the job has had such an attempt.
+  /// The hashes of the tiles in which the job has had such an execution.
   static constexpr std::size_t kTileBitCount = 8192;
   std::bitset<kTileBitCount> visited_tiles;
   /// True if the job has left an offer unanswered since it last joined a scan.
@@ -161,9 +161,9 @@ struct WorkerJob {
     encode_error(error, *add_event().mutable_job_failed());
   }
 
-  wire::AttemptFailed& report_attempt_failure(AttemptId attempt_id) {
-    wire::AttemptFailed& failure = *add_event().mutable_attempt_failed();
-    failure.set_attempt_id(attempt_id);
+  wire::ExecutionFailed& report_execution_failure(ExecutionId execution_id) {
+    wire::ExecutionFailed& failure = *add_event().mutable_execution_failed();
+    failure.set_execution_id(execution_id);
     return failure;
   }
 };

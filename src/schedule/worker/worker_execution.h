@@ -10,8 +10,8 @@ namespace nearcut::schedule {
 /// Returns what `work` and its streams reserve of a node's work pool.
 [[nodiscard]] std::size_t compute_required_bytes(const JobDescription& job, const Work& work);
 
-/// What an attempt holds of its node.
-struct AttemptUsage {
+/// What an execution holds of its node.
+struct ExecutionUsage {
   std::size_t memory_bytes = 0;
   std::size_t backlog_bytes = 0;
   bool has_slot = false;
@@ -20,30 +20,30 @@ struct AttemptUsage {
   bool is_producing = false;
 };
 
-/// One node's part of an attempt: a unit of work with the streams that enter and leave it.
-class WorkerAttempt {
+/// One node's part of an execution: a unit of work with the streams that enter and leave it.
+class WorkerExecution {
  public:
   enum class Phase : std::uint8_t { queued, running, finished };
   enum class Owner : std::uint8_t {
     coordinator,
-    /// The work continues, and its output waits for a later attempt of the same task.
+    /// The work continues, and its output waits for a later execution of the same task.
     orphan,
-    /// The attempt exists only until the host has freed its memory.
+    /// The execution exists only until the host has freed its memory.
     none,
   };
 
-  WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> job, WorkId work_id,
-                const wire::StartAttempt& command);
+  WorkerExecution(SchedulerContext& context, std::shared_ptr<WorkerJob> job, WorkId work_id,
+                  const wire::StartExecution& command);
 
   [[nodiscard]] WorkerJob& get_job() const { return *job_; }
   [[nodiscard]] WorkId get_work_id() const { return work_id_; }
-  [[nodiscard]] AttemptId get_attempt_id() const { return command_.attempt_id(); }
+  [[nodiscard]] ExecutionId get_execution_id() const { return command_.execution_id(); }
   [[nodiscard]] Subtree get_subtree() const { return decode_subtree(command_.subtree()); }
   [[nodiscard]] const Work& get_work() const { return work_; }
   [[nodiscard]] Phase get_phase() const { return phase_; }
   [[nodiscard]] Owner get_owner() const { return owner_; }
   [[nodiscard]] bool is_transfer() const {
-    return command_.action() == wire::StartAttempt::SEND_PARTIAL;
+    return command_.action() == wire::StartExecution::SEND_PARTIAL;
   }
   /// Returns nothing if the work cannot share a scan.
   [[nodiscard]] const std::optional<ScanKey>& get_scan_key() const { return scan_key_; }
@@ -55,9 +55,9 @@ class WorkerAttempt {
   [[nodiscard]] double get_slot_charge() const {
     return 3 / static_cast<double>(member_count_ + 2);
   }
-  /// Returns the memory that the attempt needs to start.
+  /// Returns the memory that the execution needs to start.
   [[nodiscard]] std::size_t get_required_bytes() const { return required_bytes_; }
-  /// Returns how long the attempt has held output without sending any.
+  /// Returns how long the execution has held output without sending any.
   [[nodiscard]] Time get_stall_time() const;
   /// Returns how long the work has run without being blocked on output, which an eviction wastes.
   [[nodiscard]] Time get_busy_time() const { return busy_time_; }
@@ -66,10 +66,10 @@ class WorkerAttempt {
   [[nodiscard]] const std::string& get_peer_node_id() const;
 
   /// Returns the previous result and the current usage.
-  [[nodiscard]] std::pair<AttemptUsage, AttemptUsage> update_usage();
+  [[nodiscard]] std::pair<ExecutionUsage, ExecutionUsage> update_usage();
   [[nodiscard]] bool is_ended() const;
 
-  /// `scan_id` identifies the slot that `member_count` attempts, this one included, take together.
+  /// `scan_id` identifies the slot that `member_count` executions, this one included, share.
   [[nodiscard]] WorkRequest start_work(WorkId scan_id, std::size_t member_count);
   void start_transfer(const Block& partial);
   /// Reports the outcome. Returns false if the work failed.
@@ -77,9 +77,9 @@ class WorkerAttempt {
 
   [[nodiscard]] bool can_become_orphan() const;
   /// `available_bytes` is the free memory of the pool.
-  [[nodiscard]] bool can_adopt(const wire::StartAttempt& command,
+  [[nodiscard]] bool can_adopt(const wire::StartExecution& command,
                                std::size_t available_bytes) const;
-  void adopt_command(const wire::StartAttempt& command);
+  void adopt_command(const wire::StartExecution& command);
   /// Cancels running work if `owner` is Owner::none.
   void set_owner(Owner owner);
 
@@ -90,13 +90,13 @@ class WorkerAttempt {
   void finish_send(std::size_t memory_bytes);
   /// Sends the frames that have credit, and resumes the work if its window has room.
   void send_frames();
-  /// Returns the partial of finished work, or an empty block. The attempt must be abandoned next.
+  /// Returns the partial of finished work, or an empty block. The execution must be abandoned next.
   [[nodiscard]] Block take_partial();
 
  private:
   [[nodiscard]] bool retains_partial() const;
   [[nodiscard]] bool is_probe() const {
-    return command_.action() == wire::StartAttempt::PROBE_INPUT;
+    return command_.action() == wire::StartExecution::PROBE_INPUT;
   }
   void request_credit(std::uint64_t total_bytes);
   void report_started();
@@ -106,10 +106,10 @@ class WorkerAttempt {
   void send_frame(Block frame);
   void watch_peer();
 
-  NodeContext& context_;
+  SchedulerContext& context_;
   std::shared_ptr<WorkerJob> job_;
   WorkId work_id_;
-  wire::StartAttempt command_;
+  wire::StartExecution command_;
   Work work_;
   std::size_t required_bytes_;
   Time creation_time_ = context_.now;
@@ -118,7 +118,7 @@ class WorkerAttempt {
   std::size_t member_count_ = 1;
   Phase phase_ = Phase::queued;
   Owner owner_ = Owner::coordinator;
-  AttemptUsage usage_;
+  ExecutionUsage usage_;
   Time usage_time_{};
   Time busy_time_{};
   std::shared_ptr<const Peer> peer_;

@@ -1,8 +1,8 @@
-#include "schedule/node_context.h"
+#include "schedule/scheduler_context.h"
 
 namespace nearcut::schedule {
 
-void NodeContext::send_envelope(const std::string& node_id, wire::Envelope envelope) {
+void SchedulerContext::send_envelope(const std::string& node_id, wire::Envelope envelope) {
   if (node_id == options.node_id) {
     local_messages.push_back({std::move(envelope)});
   } else {
@@ -10,8 +10,8 @@ void NodeContext::send_envelope(const std::string& node_id, wire::Envelope envel
   }
 }
 
-void NodeContext::send_payload(const std::string& node_id, wire::Envelope envelope, Block payload,
-                               SendToken token) {
+void SchedulerContext::send_payload(const std::string& node_id, wire::Envelope envelope,
+                                    Block payload, SendToken token) {
   if (node_id == options.node_id) {
     local_messages.push_back({std::move(envelope), std::move(payload), token});
   } else {

@@ -11,14 +11,14 @@
 
 namespace nearcut::schedule {
 
-/// The nodes of an attempt.
+/// The nodes of an execution.
 struct Route {
-  /// The node that writes the attempt's output. It is started first.
+  /// The node that writes the execution's output. It is started first.
   Session* node = nullptr;
   /// The node that sends to `node` once that has reserved its memory, or nullptr.
   Session* source = nullptr;
   std::size_t cut_index = 0;
-  /// As in wire::StartAttempt.
+  /// As in wire::StartExecution.
   std::uint32_t placement_rank = 0;
 };
 
@@ -28,7 +28,7 @@ struct PartialDestination {
   std::uint64_t segment_epoch = 0;
 };
 
-enum class AttemptKind : std::uint8_t {
+enum class ExecutionKind : std::uint8_t {
   task,
   /// Looks for the unreadable input of a task.
   probe,
@@ -40,9 +40,9 @@ enum class AttemptKind : std::uint8_t {
   restoration,
 };
 
-struct Attempt {
-  AttemptId attempt_id = 0;
-  AttemptKind kind = AttemptKind::task;
+struct Execution {
+  ExecutionId execution_id = 0;
+  ExecutionKind kind = ExecutionKind::task;
   Subtree subtree;
   Route route;
   std::uint64_t input_bytes = 0;
@@ -58,44 +58,44 @@ struct Attempt {
   bool is_source_finished = false;
   /// Set when the work on `route.node` has finished.
   std::optional<std::int64_t> frame_count;
-  std::unique_ptr<wire::StartAttempt> source_command;
+  std::unique_ptr<wire::StartExecution> source_command;
 };
 
-/// Starts and ends the attempts of one coordinator, and counts them for each node.
-class AttemptTable {
+/// Starts and ends the executions of one coordinator, and counts them for each node.
+class ExecutionTable {
  public:
-  AttemptTable(NodeContext& context, SessionTable& sessions, ResultReceiver& results,
-               LinkAccount& link)
+  ExecutionTable(SchedulerContext& context, SessionTable& sessions, ResultReceiver& results,
+                 LinkAccount& link)
       : context_(context), sessions_(sessions), results_(results), link_(link) {}
 
-  /// `attempt` needs its kind, subtree, route and byte counts. `first_frame_index` applies if it
+  /// `execution` needs its kind, subtree, route and byte counts. `first_frame_index` applies if it
   /// writes result frames.
-  AttemptId start_attempt(Attempt attempt, const PartialDestination& destination = {},
-                          std::int64_t first_frame_index = 0);
-  /// Records that the work on `attempt.route.node` runs, and starts the source.
-  void mark_started(Attempt& attempt);
+  ExecutionId start_execution(Execution execution, const PartialDestination& destination = {},
+                              std::int64_t first_frame_index = 0);
+  /// Records that the work on `execution.route.node` runs, and starts the source.
+  void mark_started(Execution& execution);
   /// Charges the link for the result frames that a storage node has really produced.
   void charge_result_frames(const wire::Measurement& measurement, const Session& sender);
-  /// Cancels and frees the attempt on its nodes. Ignores an unknown `attempt_id`.
-  void release_attempt(AttemptId attempt_id, Urgency urgency = Urgency::immediate);
-  /// Ends a task's attempt. Returns the node on which it continues as an orphan, or nullptr.
-  [[nodiscard]] Session* detach_attempt(AttemptId attempt_id);
+  /// Cancels and frees the execution on its nodes. Ignores an unknown `execution_id`.
+  void release_execution(ExecutionId execution_id, Urgency urgency = Urgency::immediate);
+  /// Ends a task's execution. Returns the node on which it continues as an orphan, or nullptr.
+  [[nodiscard]] Session* detach_execution(ExecutionId execution_id);
 
-  [[nodiscard]] Attempt* find_attempt(AttemptId attempt_id);
-  [[nodiscard]] std::vector<AttemptId> list_attempts(const Session& session) const;
+  [[nodiscard]] Execution* find_execution(ExecutionId execution_id);
+  [[nodiscard]] std::vector<ExecutionId> list_executions(const Session& session) const;
   /// Returns the sum of Session::queued_count.
   [[nodiscard]] std::int64_t get_queued_count() const { return queued_count_; }
 
  private:
-  void count_queued(const Attempt& attempt, int change);
-  void erase_attempt(const Attempt& attempt);
+  void count_queued(const Execution& execution, int change);
+  void erase_execution(const Execution& execution);
 
-  NodeContext& context_;
+  SchedulerContext& context_;
   SessionTable& sessions_;
   ResultReceiver& results_;
   LinkAccount& link_;
-  std::unordered_map<AttemptId, Attempt> attempts_;
-  AttemptId last_attempt_id_ = 0;
+  std::unordered_map<ExecutionId, Execution> executions_;
+  ExecutionId last_execution_id_ = 0;
   std::int64_t queued_count_ = 0;
 };
 

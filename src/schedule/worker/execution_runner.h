@@ -8,18 +8,18 @@
 #include "schedule/memory_pool.h"
 #include "schedule/worker/checkpoint_store.h"
 #include "schedule/worker/work_queue.h"
-#include "schedule/worker/worker_attempt.h"
+#include "schedule/worker/worker_execution.h"
 #include "schedule/worker/worker_job.h"
 
 namespace nearcut::schedule {
 
-/// Owns a node's attempts and their memory, from their command
+/// Owns a node's executions and their memory, from their command
 /// until their coordinator releases them and the host holds none of their memory.
-class AttemptRunner {
+class ExecutionRunner {
  public:
   using PartialFinder = std::function<const Block*(const WorkerJob&, const Subtree&)>;
 
-  AttemptRunner(NodeContext& context, PartialFinder find_partial)
+  ExecutionRunner(SchedulerContext& context, PartialFinder find_partial)
       : context_(context),
         find_partial_(std::move(find_partial)),
         pool_(context.options.work_pool_bytes),
@@ -27,13 +27,13 @@ class AttemptRunner {
         queue_(context, slots_) {}
 
   /// Adopts an orphan of the same task, or queues new work.
-  void start_attempt(const std::shared_ptr<WorkerJob>& job, const wire::StartAttempt& command);
-  /// These four methods ignore an unknown attempt.
+  void start_execution(const std::shared_ptr<WorkerJob>& job, const wire::StartExecution& command);
+  /// These four methods ignore an unknown execution.
   ///
   /// The partial of a finished task moves to `checkpoints` if they have free memory, so
   /// that it survives the loss of a combiner that has not been checkpointed since.
-  void release_attempt(WorkerJob& job, AttemptId attempt_id, CheckpointStore& checkpoints);
-  void detach_attempt(const WorkerJob& job, AttemptId attempt_id);
+  void release_execution(WorkerJob& job, ExecutionId execution_id, CheckpointStore& checkpoints);
+  void detach_execution(const WorkerJob& job, ExecutionId execution_id);
   void add_credit(const WorkerJob& job, const wire::Credit& credit);
   void receive_frame(const WorkerJob& job, const wire::Frame& header, Block frame);
   void discard_orphans(const WorkerJob& job, const Subtree& leaf);
@@ -44,12 +44,12 @@ class AttemptRunner {
   void handle_input_consumed(WorkId work_id);
   void handle_work_finished(WorkId work_id, const WorkOutcome& outcome);
   void handle_payload_sent(SendToken token);
-  /// Fails the attempts that exchange frames with the node.
+  /// Fails the executions that exchange frames with the node.
   void handle_disconnect(const std::string& node_id);
   void handle_tick();
 
-  /// Starts attempts in the order of the WorkQueue until one lacks a slot or memory.
-  void start_queued_attempts();
+  /// Starts executions in the order of the WorkQueue until one lacks a slot or memory.
+  void start_queued_executions();
 
   [[nodiscard]] bool has_free_slot() const;
   [[nodiscard]] ScanQueue& get_scans() { return queue_.get_scans(); }
@@ -57,29 +57,30 @@ class AttemptRunner {
   void add_metrics(SchedulerMetrics& metrics) const;
 
  private:
-  [[nodiscard]] WorkerAttempt* find_attached(const WorkerJob& job, AttemptId attempt_id);
-  [[nodiscard]] bool adopt_orphan(WorkerJob& job, const wire::StartAttempt& command);
-  void run_attempt(WorkerAttempt& attempt);
-  void run_shared_scan(const std::vector<WorkerAttempt*>& members);
-  void evict_stalled_attempt();
-  void fail_unreachable_attempts(const std::function<bool(const WorkerAttempt&)>& is_unreachable);
-  /// Removes the attempt from its job's indices.
-  void unlink_attempt(const WorkerAttempt& attempt);
+  [[nodiscard]] WorkerExecution* find_attached(const WorkerJob& job, ExecutionId execution_id);
+  [[nodiscard]] bool adopt_orphan(WorkerJob& job, const wire::StartExecution& command);
+  void run_execution(WorkerExecution& execution);
+  void run_shared_scan(const std::vector<WorkerExecution*>& members);
+  void evict_stalled_execution();
+  void fail_unreachable_executions(
+      const std::function<bool(const WorkerExecution&)>& is_unreachable);
+  /// Removes the execution from its job's indices.
+  void unlink_execution(const WorkerExecution& execution);
 
-  // These may destroy `attempt`.
-  void orphan_attempt(WorkerAttempt& attempt);
-  void evict_attempt(WorkerAttempt& attempt);
-  void abandon_attempt(WorkerAttempt& attempt);
+  // These may destroy `execution`.
+  void orphan_execution(WorkerExecution& execution);
+  void evict_execution(WorkerExecution& execution);
+  void abandon_execution(WorkerExecution& execution);
   /// Sends what the credit permits and updates the accounts.
-  void advance_attempt(WorkerAttempt& attempt);
+  void advance_execution(WorkerExecution& execution);
 
-  NodeContext& context_;
+  SchedulerContext& context_;
   PartialFinder find_partial_;
   MemoryPool pool_;
-  std::map<WorkId, WorkerAttempt> attempts_;
+  std::map<WorkId, WorkerExecution> executions_;
   SlotTable slots_;
   WorkQueue queue_;
-  /// The attempt that is next and lacks memory, or 0.
+  /// The execution that is next and lacks memory, or 0.
   WorkId memory_blocked_work_id_ = 0;
 };
 

@@ -14,12 +14,12 @@
 
 namespace nearcut::schedule {
 
-/// Identifies one execution of a task, or one transfer of a partial, within a coordinator.
-using AttemptId = std::uint64_t;
+/// Identifies one run of a task, or one transfer of a partial, within a coordinator.
+using ExecutionId = std::uint64_t;
 
 /// The most tasks of a job that are queued on one node, except for shared scans.
 inline constexpr std::size_t kMaxQueuedCount = 16;
-/// A lower StartAttempt::placement_rank is that of a task's first node.
+/// A lower StartExecution::placement_rank is that of a task's first node.
 inline constexpr std::uint32_t kMinMovedRank = 2;
 /// The frames that each end of a stream buffers at most.
 inline constexpr std::size_t kStreamWindowBytes = 3 * kMaxFrameBytes;
@@ -38,8 +38,8 @@ struct LocalMessage {
 };
 
 /// What the state machines of one node share.
-struct NodeContext {
-  NodeContext(SchedulerOptions node_options, SchedulerHost& node_host)
+struct SchedulerContext {
+  SchedulerContext(SchedulerOptions node_options, SchedulerHost& node_host)
       : options(std::move(node_options)), host(node_host), peers(options) {}
 
   void send_envelope(const std::string& node_id, wire::Envelope envelope);

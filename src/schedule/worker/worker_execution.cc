@@ -1,4 +1,4 @@
-#include "schedule/worker/worker_attempt.h"
+#include "schedule/worker/worker_execution.h"
 
 namespace nearcut::schedule {
 namespace {
@@ -21,8 +21,8 @@ std::size_t compute_required_bytes(const JobDescription& job, const Work& work) 
   return input_bytes + job.get_work_memory_bytes(work) + get_output_bytes(job, work);
 }
 
-WorkerAttempt::WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> job, WorkId work_id,
-                             const wire::StartAttempt& command)
+WorkerExecution::WorkerExecution(SchedulerContext& context, std::shared_ptr<WorkerJob> job,
+                                 WorkId work_id, const wire::StartExecution& command)
     : context_(context), job_(std::move(job)), work_id_(work_id), command_(command) {
   work_ = {get_subtree().get_first_task(), static_cast<WorkInput>(command.input()),
            static_cast<WorkOutput>(command.output())};
@@ -42,27 +42,27 @@ WorkerAttempt::WorkerAttempt(NodeContext& context, std::shared_ptr<WorkerJob> jo
                                   : compute_required_bytes(*job_->description, work_);
   const ChainProfile& profile = job_->description->get_chain_profile();
   if (profile.can_share_scans && !job_->is_small() &&
-      command.action() == wire::StartAttempt::RUN_WORK && work_.input == WorkInput::segments &&
+      command.action() == wire::StartExecution::RUN_WORK && work_.input == WorkInput::segments &&
       command.cut_index() == profile.task_stage_count) {
     scan_key_ = job_->description->get_scan_key(work_.task);
   }
 }
 
-Time WorkerAttempt::get_stall_time() const {
+Time WorkerExecution::get_stall_time() const {
   // Frames that wait for the link would be sent anyway, and then dropped.
   const bool waits_for_link = owner_ == Owner::coordinator && transport_bytes_ > 0;
   return outbox_.empty() || waits_for_link ? Time{} : context_.now - progress_time_;
 }
 
-const std::string& WorkerAttempt::get_peer_node_id() const {
+const std::string& WorkerExecution::get_peer_node_id() const {
   const bool is_receiving = work_.input == WorkInput::cut_stream && phase_ == Phase::running;
   return is_receiving ? command_.source_node_id() : command_.destination_node_id();
 }
 
-std::pair<AttemptUsage, AttemptUsage> WorkerAttempt::update_usage() {
+std::pair<ExecutionUsage, ExecutionUsage> WorkerExecution::update_usage() {
   const bool is_running = phase_ == Phase::running;
   const bool is_attached = owner_ == Owner::coordinator;
-  const AttemptUsage usage{
+  const ExecutionUsage usage{
       .memory_bytes = is_running ? required_bytes_ : outbox_bytes_ + transport_bytes_,
       .backlog_bytes = is_attached && work_.output == WorkOutput::result ? outbox_bytes_ : 0,
       .has_slot = is_running && !is_blocked_,
@@ -74,11 +74,11 @@ std::pair<AttemptUsage, AttemptUsage> WorkerAttempt::update_usage() {
   return {std::exchange(usage_, usage), usage};
 }
 
-bool WorkerAttempt::is_ended() const {
+bool WorkerExecution::is_ended() const {
   return owner_ == Owner::none && phase_ != Phase::running && transport_bytes_ == 0;
 }
 
-WorkRequest WorkerAttempt::start_work(WorkId scan_id, std::size_t member_count) {
+WorkRequest WorkerExecution::start_work(WorkId scan_id, std::size_t member_count) {
   scan_id_ = scan_id;
   member_count_ = member_count;
   phase_ = Phase::running;
@@ -89,12 +89,12 @@ WorkRequest WorkerAttempt::start_work(WorkId scan_id, std::size_t member_count) 
   return {work_id_, job_->identity, job_->description, work_, is_probe(), compression_};
 }
 
-void WorkerAttempt::start_transfer(const Block& partial) {
+void WorkerExecution::start_transfer(const Block& partial) {
   phase_ = Phase::finished;
   send_frame(copy_to_block(partial.get_bytes()));
 }
 
-bool WorkerAttempt::finish_work(const WorkOutcome& outcome) {
+bool WorkerExecution::finish_work(const WorkOutcome& outcome) {
   if (work_.input == WorkInput::cut_stream) {
     peer_.reset();
   }
@@ -108,19 +108,19 @@ bool WorkerAttempt::finish_work(const WorkOutcome& outcome) {
     report_finished(outcome.unreadable_segment_ids);
   } else if (owner_ == Owner::coordinator) {
     encode_error(outcome.statistics.error(),
-                 *job_->report_attempt_failure(get_attempt_id()).mutable_error());
+                 *job_->report_execution_failure(get_execution_id()).mutable_error());
   }
   return outcome.statistics.has_value();
 }
 
-bool WorkerAttempt::can_become_orphan() const {
-  return command_.action() == wire::StartAttempt::RUN_WORK && phase_ != Phase::queued &&
+bool WorkerExecution::can_become_orphan() const {
+  return command_.action() == wire::StartExecution::RUN_WORK && phase_ != Phase::queued &&
          work_.input == WorkInput::segments &&
          (retains_partial() || (work_.output == WorkOutput::result && sent_count_ == 0));
 }
 
-bool WorkerAttempt::can_adopt(const wire::StartAttempt& command,
-                              std::size_t available_bytes) const {
+bool WorkerExecution::can_adopt(const wire::StartExecution& command,
+                                std::size_t available_bytes) const {
   const bool needs_copy = phase_ == Phase::finished && retains_partial();
   return command.action() == command_.action() && command.input() == command_.input() &&
          command.output() == command_.output() &&
@@ -130,12 +130,12 @@ bool WorkerAttempt::can_adopt(const wire::StartAttempt& command,
          (!needs_copy || outbox_bytes_ <= available_bytes);
 }
 
-void WorkerAttempt::adopt_command(const wire::StartAttempt& command) {
+void WorkerExecution::adopt_command(const wire::StartExecution& command) {
   command_ = command;
   owner_ = Owner::coordinator;
   sent_count_ = 0;
   progress_time_ = context_.now;
-  job_->add_event().set_started_attempt_id(get_attempt_id());
+  job_->add_event().set_started_execution_id(get_execution_id());
   std::uint64_t total_bytes = 0;
   for (const Block& frame : outbox_) {
     request_credit(total_bytes += get_credit_bytes(*job_->description, frame));
@@ -149,7 +149,7 @@ void WorkerAttempt::adopt_command(const wire::StartAttempt& command) {
   }
 }
 
-void WorkerAttempt::set_owner(Owner owner) {
+void WorkerExecution::set_owner(Owner owner) {
   if (owner == Owner::none) {
     if (phase_ == Phase::running && owner_ != Owner::none) {
       context_.host.cancel_work(work_id_);
@@ -161,8 +161,8 @@ void WorkerAttempt::set_owner(Owner owner) {
   peer_.reset();
 }
 
-void WorkerAttempt::receive_frame(std::int64_t frame_index, Block frame) {
-  // After a gap, the producer fails the attempt when it learns of the broken connection.
+void WorkerExecution::receive_frame(std::int64_t frame_index, Block frame) {
+  // After a gap, the producer fails the execution when it learns of the broken connection.
   if (phase_ == Phase::running && work_.input == WorkInput::cut_stream &&
       frame_index == received_count_) {
     ++received_count_;
@@ -171,7 +171,7 @@ void WorkerAttempt::receive_frame(std::int64_t frame_index, Block frame) {
   }
 }
 
-void WorkerAttempt::consume_frame() {
+void WorkerExecution::consume_frame() {
   if (unread_frame_bytes_.empty() || owner_ != Owner::coordinator) {
     return;
   }
@@ -181,13 +181,13 @@ void WorkerAttempt::consume_frame() {
     granted_bytes_ = consumed_bytes_ + kStreamWindowBytes;
     wire::Envelope envelope;
     envelope.set_coordinator_id(job_->coordinator_id);
-    envelope.mutable_credit()->set_attempt_id(get_attempt_id());
+    envelope.mutable_credit()->set_execution_id(get_execution_id());
     envelope.mutable_credit()->set_total_bytes(granted_bytes_);
     context_.send_envelope(command_.source_node_id(), std::move(envelope));
   }
 }
 
-void WorkerAttempt::write_frame(Block frame) {
+void WorkerExecution::write_frame(Block frame) {
   is_blocked_ = !retains_partial();
   if (written_count_++ < command_.first_frame_index() || owner_ == Owner::none) {
     return;
@@ -200,19 +200,19 @@ void WorkerAttempt::write_frame(Block frame) {
   request_credit(sent_bytes_ + outbox_bytes_);
 }
 
-void WorkerAttempt::add_credit(const wire::Credit& credit) {
+void WorkerExecution::add_credit(const wire::Credit& credit) {
   command_.set_credit_bytes(std::max<std::uint64_t>(command_.credit_bytes(), credit.total_bytes()));
   if (compression_) {
     *compression_ = decode_compression(credit.compression());
   }
 }
 
-void WorkerAttempt::finish_send(std::size_t memory_bytes) {
+void WorkerExecution::finish_send(std::size_t memory_bytes) {
   transport_bytes_ -= memory_bytes;
   progress_time_ = context_.now;
 }
 
-void WorkerAttempt::send_frames() {
+void WorkerExecution::send_frames() {
   while (owner_ == Owner::coordinator && !outbox_.empty()) {
     if (retains_partial()) {
       // The copy takes the place of the finished work's memory.
@@ -236,58 +236,59 @@ void WorkerAttempt::send_frames() {
   }
 }
 
-Block WorkerAttempt::take_partial() {
+Block WorkerExecution::take_partial() {
   const bool has_partial = retains_partial() && phase_ == Phase::finished && !outbox_.empty();
   return has_partial ? std::move(outbox_.front()) : Block();
 }
 
-bool WorkerAttempt::retains_partial() const {
+bool WorkerExecution::retains_partial() const {
   // A computed partial stays until the combiner has it, so that another combiner can get it.
   return work_.output == WorkOutput::partial && !is_transfer();
 }
 
-void WorkerAttempt::request_credit(std::uint64_t total_bytes) {
+void WorkerExecution::request_credit(std::uint64_t total_bytes) {
   if (owner_ == Owner::coordinator && work_.output == WorkOutput::result &&
       total_bytes > command_.credit_bytes()) {
     wire::Credit& request = *job_->add_event().mutable_credit_request();
-    request.set_attempt_id(get_attempt_id());
+    request.set_execution_id(get_execution_id());
     request.set_total_bytes(total_bytes);
   }
 }
 
-void WorkerAttempt::report_started() {
+void WorkerExecution::report_started() {
   if (work_.output == WorkOutput::cut_stream) {
     return;
   }
   // The coordinator answers by starting the source, or by refilling the queue.
   const bool is_awaited =
-      work_.input == WorkInput::cut_stream || job_->queued_attempts.size() < kMaxQueuedCount / 2;
+      work_.input == WorkInput::cut_stream || job_->queued_executions.size() < kMaxQueuedCount / 2;
   job_->add_event(is_awaited ? Urgency::immediate : Urgency::deferrable)
-      .set_started_attempt_id(get_attempt_id());
+      .set_started_execution_id(get_execution_id());
 }
 
-Urgency WorkerAttempt::get_outcome_urgency() const {
+Urgency WorkerExecution::get_outcome_urgency() const {
   // The node's last work reports at once, so that the statistics are complete when the job ends.
-  const bool has_other_work = !job_->queued_attempts.empty() || job_->running_count > 1;
+  const bool has_other_work = !job_->queued_executions.empty() || job_->running_count > 1;
   return has_other_work && work_.output != WorkOutput::result ? Urgency::deferrable
                                                               : Urgency::immediate;
 }
 
-void WorkerAttempt::report_finished(const std::vector<std::int64_t>& unreadable_segment_ids) {
-  wire::AttemptFinished& event = *job_->add_event(get_outcome_urgency()).mutable_attempt_finished();
-  event.set_attempt_id(get_attempt_id());
+void WorkerExecution::report_finished(const std::vector<std::int64_t>& unreadable_segment_ids) {
+  wire::ExecutionFinished& event =
+      *job_->add_event(get_outcome_urgency()).mutable_execution_finished();
+  event.set_execution_id(get_execution_id());
   event.set_frame_count(written_count_);
   event.mutable_unreadable_segment_ids()->Add(unreadable_segment_ids.begin(),
                                               unreadable_segment_ids.end());
 }
 
-void WorkerAttempt::report_measurement(const WorkOutcome& outcome) {
+void WorkerExecution::report_measurement(const WorkOutcome& outcome) {
   wire::Measurement& measurement = *job_->add_event(get_outcome_urgency()).mutable_measurement();
   measurement.set_read_bytes(outcome.read_bytes);
   measurement.set_decompressed_bytes(outcome.decompressed_bytes);
   measurement.set_shared_bytes(outcome.shared_bytes);
   measurement.set_remote_read_bytes(outcome.remote_read_bytes);
-  if (!outcome.statistics || command_.action() != wire::StartAttempt::RUN_WORK) {
+  if (!outcome.statistics || command_.action() != wire::StartExecution::RUN_WORK) {
     return;
   }
   measurement.set_segment_id(work_.task.segment_id);
@@ -307,17 +308,17 @@ void WorkerAttempt::report_measurement(const WorkOutcome& outcome) {
   measurement.set_output_bytes(outcome.statistics->output_bytes);
   if (work_.output == WorkOutput::result) {
     measurement.set_saved_output_bytes(outcome.saved_output_bytes);
-    measurement.set_attempt_id(get_attempt_id());
+    measurement.set_execution_id(get_execution_id());
   }
 }
 
-void WorkerAttempt::send_frame(Block frame) {
+void WorkerExecution::send_frame(Block frame) {
   wire::Envelope envelope;
   envelope.set_coordinator_id(job_->coordinator_id);
   const bool is_result = work_.output == WorkOutput::result;
   wire::Frame& header =
       is_result ? *envelope.mutable_result_frame() : *envelope.mutable_worker_frame();
-  header.set_attempt_id(get_attempt_id());
+  header.set_execution_id(get_execution_id());
   header.set_frame_index(command_.first_frame_index() + sent_count_++);
   if (command_.segment_epoch() != 0) {
     header.mutable_partial()->set_segment_epoch(command_.segment_epoch());
@@ -334,7 +335,7 @@ void WorkerAttempt::send_frame(Block frame) {
                         {work_id_, frame_bytes, job_->is_small()});
 }
 
-void WorkerAttempt::watch_peer() {
+void WorkerExecution::watch_peer() {
   if (!peer_) {
     // A batched release arrives so late that every task would otherwise cause pings.
     const Time delay = job_->is_batched ? 2 * context_.options.tuning.heartbeat_timeout : Time{};

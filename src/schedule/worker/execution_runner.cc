@@ -1,0 +1,305 @@
+#include "schedule/worker/execution_runner.h"
+
+#include "schedule/worker/stall_eviction.h"
+
+namespace nearcut::schedule {
+namespace {
+
+using Owner = WorkerExecution::Owner;
+using Phase = WorkerExecution::Phase;
+
+/// Further partials would be those of short tasks, which the next checkpoint soon covers.
+constexpr std::size_t kRetainedPartialsPerSlot = 4;
+
+}  // namespace
+
+void ExecutionRunner::start_execution(const std::shared_ptr<WorkerJob>& job,
+                                      const wire::StartExecution& command) {
+  if (job->attached_work_ids.contains(command.execution_id()) || adopt_orphan(*job, command)) {
+    return;
+  }
+  const WorkId work_id = ++context_.last_work_id;
+  WorkerExecution& execution =
+      executions_.try_emplace(work_id, context_, job, work_id, command).first->second;
+  if (execution.get_required_bytes() > pool_.get_limit_bytes()) {
+    job->report_job_failure(
+        {ErrorCode::resource_exhausted,
+         fmt::format("a task of result segment {} needs required_bytes={}, but node '{}' has "
+                     "work_pool_bytes={}",
+                     command.subtree().segment_id(), execution.get_required_bytes(),
+                     context_.options.node_id, pool_.get_limit_bytes())});
+    executions_.erase(work_id);
+    return;
+  }
+  job->attached_work_ids[command.execution_id()] = work_id;
+  slots_.count_execution(execution, 1);
+  queue_.add_execution(execution);
+}
+
+void ExecutionRunner::release_execution(WorkerJob& job, ExecutionId execution_id,
+                                        CheckpointStore& checkpoints) {
+  WorkerExecution* execution = find_attached(job, execution_id);
+  if (execution == nullptr) {
+    return;
+  }
+  if (Block partial = execution->take_partial();
+      !partial.empty() && checkpoints.count_own_partials(job) <
+                              kRetainedPartialsPerSlot * context_.options.work_slot_count) {
+    const std::size_t byte_count = get_credit_bytes(*job.description, partial);
+    if (checkpoints.save_partial(job, execution->get_subtree(), std::move(partial), byte_count)) {
+      encode_subtree(execution->get_subtree(),
+                     *job.add_event(Urgency::deferrable).mutable_saved_partial());
+    }
+  }
+  abandon_execution(*execution);
+}
+
+void ExecutionRunner::detach_execution(const WorkerJob& job, ExecutionId execution_id) {
+  if (WorkerExecution* execution = find_attached(job, execution_id)) {
+    orphan_execution(*execution);
+  }
+}
+
+void ExecutionRunner::add_credit(const WorkerJob& job, const wire::Credit& credit) {
+  if (WorkerExecution* execution = find_attached(job, credit.execution_id())) {
+    execution->add_credit(credit);
+    advance_execution(*execution);
+  }
+}
+
+void ExecutionRunner::receive_frame(const WorkerJob& job, const wire::Frame& header, Block frame) {
+  if (WorkerExecution* execution = find_attached(job, header.execution_id())) {
+    execution->receive_frame(header.frame_index(), std::move(frame));
+  }
+}
+
+void ExecutionRunner::discard_orphans(const WorkerJob& job, const Subtree& leaf) {
+  while (job.orphan_work_ids.contains(leaf)) {
+    abandon_execution(executions_.at(job.orphan_work_ids.find(leaf)->second));
+  }
+}
+
+void ExecutionRunner::discard_stalled_orphans(const WorkerJob& job) {
+  for (auto entry = job.orphan_work_ids.begin(); entry != job.orphan_work_ids.end();) {
+    WorkerExecution& execution = executions_.at((entry++)->second);
+    if (execution.get_phase() == Phase::running &&
+        execution.get_stall_time() > context_.options.tuning.orphan_stall_timeout) {
+      abandon_execution(execution);
+    }
+  }
+}
+
+void ExecutionRunner::handle_output_frame(WorkId work_id, Block frame) {
+  WorkerExecution& execution = executions_.at(work_id);
+  execution.write_frame(std::move(frame));
+  advance_execution(execution);
+}
+
+void ExecutionRunner::handle_input_consumed(WorkId work_id) {
+  executions_.at(work_id).consume_frame();
+}
+
+void ExecutionRunner::handle_work_finished(WorkId work_id, const WorkOutcome& outcome) {
+  WorkerExecution& execution = executions_.at(work_id);
+  if (execution.finish_work(outcome)) {
+    advance_execution(execution);
+  } else {
+    abandon_execution(execution);
+  }
+}
+
+void ExecutionRunner::handle_payload_sent(SendToken token) {
+  WorkerExecution& execution = executions_.at(token.work_id);
+  execution.finish_send(token.memory_bytes);
+  advance_execution(execution);
+}
+
+void ExecutionRunner::handle_disconnect(const std::string& node_id) {
+  fail_unreachable_executions(
+      [&](const WorkerExecution& execution) { return execution.get_peer_node_id() == node_id; });
+}
+
+void ExecutionRunner::handle_tick() {
+  slots_.handle_tick();
+  if (context_.peers.get_suspected_count() > 0) {
+    // The coordinator detects a failed node sooner. What remains is a failed link.
+    const Time deadline = context_.now - context_.options.tuning.heartbeat_timeout;
+    fail_unreachable_executions([&](const WorkerExecution& execution) {
+      return execution.get_peer()->suspected_since.value_or(context_.now) < deadline;
+    });
+  }
+  if (executions_.contains(memory_blocked_work_id_)) {
+    evict_stalled_execution();
+  }
+}
+
+void ExecutionRunner::start_queued_executions() {
+  memory_blocked_work_id_ = 0;
+  queue_.get_scans().send_due_offers();
+  while (WorkerExecution* execution = queue_.select_execution()) {
+    // A transfer is brief, so it may use the memory that is reserved for small queries.
+    const std::vector<WorkerExecution*> members = queue_.select_scan_members(
+        *execution,
+        pool_.get_available_bytes(execution->get_job().is_small() || execution->is_transfer()));
+    if (members.empty()) {
+      memory_blocked_work_id_ = execution->get_work_id();
+      return;
+    }
+    members.size() > 1 ? run_shared_scan(members) : run_execution(*execution);
+  }
+}
+
+bool ExecutionRunner::has_free_slot() const {
+  return slots_.has_free_slot(/*is_small=*/false) && memory_blocked_work_id_ == 0 &&
+         !slots_.has_enough_scans() && !queue_.has_startable_work();
+}
+
+void ExecutionRunner::add_metrics(SchedulerMetrics& metrics) const {
+  metrics.work_pool_used_bytes = pool_.get_used_bytes();
+  metrics.queued_work_count = queue_.get_queued_count();
+  metrics.running_work_count = slots_.get_running_count();
+}
+
+WorkerExecution* ExecutionRunner::find_attached(const WorkerJob& job, ExecutionId execution_id) {
+  const auto entry = job.attached_work_ids.find(execution_id);
+  return entry == job.attached_work_ids.end() ? nullptr : &executions_.at(entry->second);
+}
+
+bool ExecutionRunner::adopt_orphan(WorkerJob& job, const wire::StartExecution& command) {
+  const auto entry = job.orphan_work_ids.find(decode_subtree(command.subtree()));
+  if (entry == job.orphan_work_ids.end()) {
+    return false;
+  }
+  WorkerExecution& execution = executions_.at(entry->second);
+  if (!execution.can_adopt(command, pool_.get_available_bytes(/*is_small=*/true))) {
+    abandon_execution(execution);
+    return false;
+  }
+  job.orphan_work_ids.erase(entry);
+  job.attached_work_ids[command.execution_id()] = execution.get_work_id();
+  execution.adopt_command(command);
+  advance_execution(execution);
+  return true;
+}
+
+void ExecutionRunner::run_shared_scan(const std::vector<WorkerExecution*>& members) {
+  queue_.start_members(members);
+  std::vector<WorkRequest> requests;
+  requests.reserve(members.size());
+  for (WorkerExecution* member : members) {
+    requests.push_back(member->start_work(members.front()->get_work_id(), members.size()));
+  }
+  context_.host.start_shared_scan(std::move(requests));
+  for (WorkerExecution* member : members) {
+    advance_execution(*member);
+  }
+}
+
+void ExecutionRunner::run_execution(WorkerExecution& execution) {
+  const Block* partial = nullptr;
+  if (execution.is_transfer() || execution.get_work().input == WorkInput::root_partial) {
+    partial = find_partial_(execution.get_job(), execution.get_subtree());
+    if (partial == nullptr) {
+      evict_execution(execution);
+      return;
+    }
+  }
+  queue_.start_members({&execution});
+  if (execution.is_transfer()) {
+    execution.start_transfer(*partial);
+  } else {
+    context_.host.start_work(execution.start_work(execution.get_work_id(), 1));
+    if (partial != nullptr) {
+      context_.host.push_input_frame(execution.get_work_id(), copy_to_block(partial->get_bytes()));
+    }
+  }
+  advance_execution(execution);
+}
+
+void ExecutionRunner::evict_stalled_execution() {
+  const WorkerJob& blocked_job = executions_.at(memory_blocked_work_id_).get_job();
+  WorkerExecution* youngest = select_stalled_execution(executions_, blocked_job, context_.options);
+  if (youngest == nullptr) {
+    return;
+  }
+  if (youngest->get_owner() == Owner::coordinator &&
+      youngest->get_work().output == WorkOutput::result) {
+    // The job's queued work would stall likewise.
+    const WorkerJob& job = youngest->get_job();
+    while (!job.queued_executions.empty()) {
+      evict_execution(*job.queued_executions.front());
+    }
+  }
+  evict_execution(*youngest);
+}
+
+void ExecutionRunner::evict_execution(WorkerExecution& execution) {
+  if (execution.get_owner() == Owner::coordinator) {
+    execution.get_job().report_execution_failure(execution.get_execution_id());
+  }
+  abandon_execution(execution);
+}
+
+void ExecutionRunner::fail_unreachable_executions(
+    const std::function<bool(const WorkerExecution&)>& is_unreachable) {
+  for (auto entry = executions_.begin(); entry != executions_.end();) {
+    WorkerExecution& execution = (entry++)->second;
+    if (execution.get_peer() == nullptr || !is_unreachable(execution)) {
+      continue;
+    }
+    WorkerJob& job = execution.get_job();
+    job.report_execution_failure(execution.get_execution_id())
+        .set_unreachable_node_id(execution.get_peer_node_id());
+    if (execution.can_become_orphan()) {
+      encode_subtree(execution.get_subtree(), *job.add_event().mutable_orphan());
+    }
+    orphan_execution(execution);
+  }
+}
+
+void ExecutionRunner::unlink_execution(const WorkerExecution& execution) {
+  WorkerJob& job = execution.get_job();
+  if (execution.get_owner() == Owner::coordinator) {
+    job.attached_work_ids.erase(execution.get_execution_id());
+  } else if (execution.get_owner() == Owner::orphan) {
+    std::erase_if(job.orphan_work_ids,
+                  [&](const auto& entry) { return entry.second == execution.get_work_id(); });
+  }
+  if (execution.get_phase() == Phase::queued) {
+    queue_.remove_execution(execution);
+  }
+}
+
+void ExecutionRunner::orphan_execution(WorkerExecution& execution) {
+  if (!execution.can_become_orphan()) {
+    abandon_execution(execution);
+    return;
+  }
+  unlink_execution(execution);
+  execution.get_job().orphan_work_ids.emplace(execution.get_subtree(), execution.get_work_id());
+  execution.set_owner(Owner::orphan);
+  advance_execution(execution);
+}
+
+void ExecutionRunner::abandon_execution(WorkerExecution& execution) {
+  unlink_execution(execution);
+  execution.set_owner(Owner::none);
+  advance_execution(execution);
+}
+
+void ExecutionRunner::advance_execution(WorkerExecution& execution) {
+  execution.send_frames();
+  WorkerJob& job = execution.get_job();
+  const auto [previous, current] = execution.update_usage();
+  pool_.release_bytes(previous.memory_bytes, job.is_small());
+  pool_.reserve_bytes(current.memory_bytes, job.is_small());
+  job.producer_count += int{current.is_producing} - int{previous.is_producing};
+  job.backlog_bytes += current.backlog_bytes - previous.backlog_bytes;
+  slots_.update_usage(execution, previous, current);
+  if (execution.is_ended()) {
+    slots_.count_execution(execution, -1);
+    executions_.erase(execution.get_work_id());
+  }
+}
+
+}  // namespace nearcut::schedule
