@@ -34,9 +34,10 @@ NodeConfig draw_common_config() {
   config.repair_delay = draw_seconds(1, 8);
   config.scrub_interval = draw_seconds(10, 20);
   config.garbage_collection_interval = draw_seconds(1, 6);
-  config.version_retention = draw_seconds(3, 60);
-  config.discarded_retention = draw_seconds(3, 60);
-  config.ingest_timeout = draw_seconds(10, 60);
+  const std::int64_t max_expiry_seconds = draw_choice({10, 60});
+  config.version_retention = draw_seconds(3, max_expiry_seconds);
+  config.discarded_retention = draw_seconds(3, max_expiry_seconds);
+  config.ingest_timeout = draw_seconds(10, max_expiry_seconds);
   return config;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "client/catalog_write.h"
 #include "cluster_simulation/blocking_socket.h"
@@ -174,11 +175,6 @@ void drain_node(const FaultContext& context) {
   std::ignore = write_json(connection, Role::admin, "DELETE", path, {});
 }
 
-struct FaultKind {
-  int weight;
-  void (*inject)(const FaultContext&);
-};
-
 constexpr FaultKind kFaultKinds[] = {
     {3, stop_service},      {2, cut_power},          {3, pause_service},      {1, isolate_machine},
     {5, partition_network}, {1, remove_etcd_quorum}, {1, revoke_etcd_leases}, {5, fail_disk},
@@ -203,8 +199,44 @@ Status repeat_request(const Endpoint& server, const std::string& request) {
 
 }  // namespace
 
-void inject_random_fault(const FaultContext& context) {
-  draw_weighted_element(kFaultKinds).inject(context);
+std::vector<FaultKind> draw_fault_kinds() {
+  std::vector<FaultKind> kinds(std::begin(kFaultKinds), std::end(kFaultKinds));
+  if (draw_one_in(2)) {
+    for (FaultKind& kind : kinds) {
+      kind.weight = draw_choice({0, 0, 1, 8});
+    }
+  }
+  return kinds;
+}
+
+void fork_catalog(const FaultContext& context) {
+  auto& machines = context.cluster.machines;
+  std::vector<Machine*> outdated_nodes;
+  std::set<int> hosts;
+  for (Machine& node : machines | std::views::drop(1)) {
+    if (draw_one_in(2)) {
+      outdated_nodes.push_back(&node);
+      hosts.insert(node.host);
+    }
+  }
+  const std::string_view kind = draw_choice({"stopped", "partitioned", "without etcd"});
+  count_event("fault: catalog fork", fmt::format("hosts {} are {}", hosts, kind));
+  BlockedLinks links;
+  for (Machine* node : outdated_nodes) {
+    if (kind == "stopped") {
+      node->stop_service();
+      continue;
+    }
+    for (const Machine& other : machines) {
+      if (kind == "partitioned" ? !hosts.contains(other.host) : &other == &machines.front()) {
+        links.separate_hosts(node->host, other.host);
+      }
+    }
+  }
+  context.rollback.roll_back_etcd();
+  if (kind == "stopped") {
+    std::ranges::for_each(outdated_nodes, &Machine::start_service);
+  }
 }
 
 void start_repeating_requests(std::int64_t period) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "cluster_simulation/catalog_rollback.h"
 #include "cluster_simulation/disk_damage.h"
@@ -17,8 +18,19 @@ struct FaultContext {
   bool is_single_fault = false;
 };
 
-/// Injects a random fault, and ends it before returning if it is temporary. Calls may overlap.
-void inject_random_fault(const FaultContext& context);
+struct FaultKind {
+  int weight;
+  /// Ends the fault before returning if it is temporary. Calls may overlap.
+  void (*inject)(const FaultContext&);
+};
+
+/// Returns the kinds with the weights of one seed. Half of the seeds omit some kinds and prefer
+/// others, because many bugs need several faults of a few kinds.
+[[nodiscard]] std::vector<FaultKind> draw_fault_kinds();
+
+/// Rolls etcd back after a time in which some nodes receive no write, so that they accept the old
+/// catalog and continue it while the other nodes refuse it.
+void fork_catalog(const FaultContext& context);
 
 /// Sends one in `period` HTTP write requests, to nodes and to etcd, again after a random delay.
 void start_repeating_requests(std::int64_t period);

@@ -23,6 +23,7 @@ struct Options {
   std::uint64_t first_seed = 0;
   std::uint64_t seed_count = 1;
   bool is_verbose = false;
+  bool should_fork_catalog = false;
   std::string_view mutation;
 };
 
@@ -33,6 +34,8 @@ std::optional<Options> parse_options(std::span<char*> arguments) {
   for (const std::string_view argument : arguments) {
     if (argument == "--verbose") {
       options.is_verbose = true;
+    } else if (argument == "--fork-catalog") {
+      options.should_fork_catalog = true;
     } else if (std::ranges::count(kMutationNames, argument) > 0) {
       options.mutation = argument;
     } else {
@@ -47,11 +50,11 @@ std::optional<Options> parse_options(std::span<char*> arguments) {
 }
 
 /// Runs `seed` in a child process, and returns whether it had no violation.
-bool check_seed(std::uint64_t seed, bool is_verbose) {
+bool check_seed(std::uint64_t seed, const Options& options) {
   const pid_t child = fork();
   if (child == 0) {
     setrlimit(RLIMIT_CPU, &kCpuSecondsLimit);
-    run_seed(seed, is_verbose);
+    run_seed(seed, options.is_verbose, options.should_fork_catalog);
   }
   int status = -1;
   waitpid(child, &status, 0);
@@ -65,8 +68,10 @@ bool check_seed(std::uint64_t seed, bool is_verbose) {
 int run_seeds(std::span<char*> arguments) {
   const std::optional<Options> options = parse_options(arguments);
   if (!options) {
-    fmt::print(stderr, "usage: simulate_cluster FIRST_SEED [SEED_COUNT] [--verbose] [{}]\n",
-               fmt::join(kMutationNames, "|"));
+    fmt::print(
+        stderr,
+        "usage: simulate_cluster FIRST_SEED [SEED_COUNT] [--verbose] [--fork-catalog] [{}]\n",
+        fmt::join(kMutationNames, "|"));
     return 2;
   }
   std::setvbuf(stdout, nullptr, _IONBF, 0);
@@ -75,7 +80,7 @@ int run_seeds(std::span<char*> arguments) {
   const HttpClient client;
   bool has_passed = true;
   for (std::uint64_t index = 0; index < options->seed_count; ++index) {
-    has_passed &= check_seed(options->first_seed + index, options->is_verbose);
+    has_passed &= check_seed(options->first_seed + index, *options);
   }
   return has_passed ? 0 : 1;
 }

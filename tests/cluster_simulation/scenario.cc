@@ -18,7 +18,7 @@ constexpr auto kRecoveryTimeout = 400s;
 
 class Scenario {
  public:
-  [[noreturn]] void run_phases() {
+  [[noreturn]] void run_phases(bool should_fork_catalog) {
     wait_for_recovery();
     workload_.start_clients();
     start_repeating_requests(draw_choice({0, 3, 10}));
@@ -26,10 +26,10 @@ class Scenario {
     if (draw_one_in(2)) {
       rollback_.save_old_backup();
     }
-    if (draw_one_in(4)) {
+    if (!should_fork_catalog && draw_one_in(4)) {
       inject_single_faults();
     } else {
-      inject_overlapping_faults();
+      inject_overlapping_faults(should_fork_catalog || draw_one_in(4));
     }
     record_log_line("all faults have ended");
     get_network_conditions().observe_request = {};
@@ -60,13 +60,13 @@ class Scenario {
       workload_.require_readable_datasets("unavailable during a single fault");
     };
     for (const Time end_time = get_time() + kFaultPhaseDuration; get_time() < end_time;) {
-      inject_random_fault(
-          {cluster_, damage_, rollback_, wait_during_fault, /*is_single_fault=*/true});
+      draw_weighted_element(fault_kinds_)
+          .inject({cluster_, damage_, rollback_, wait_during_fault, /*is_single_fault=*/true});
       wait_for_recovery();
     }
   }
 
-  void inject_overlapping_faults() {
+  void inject_overlapping_faults(bool should_fork_catalog) {
     NetworkConditions& network = get_network_conditions();
     network.delay_period = draw_choice({0, 200, 2000});
     network.reset_period = draw_choice({0, 200, 2000});
@@ -76,8 +76,14 @@ class Scenario {
     for (std::jthread& thread : threads) {
       thread = std::jthread([&] {
         sleep_for(draw_duration(0s, kFaultPhaseDuration));
-        inject_random_fault(context);
+        draw_weighted_element(fault_kinds_).inject(context);
       });
+    }
+    if (should_fork_catalog) {
+      sleep_for(draw_duration(0s, kFaultPhaseDuration / 2));
+      fork_catalog(context);
+      // Clients write, and records expire, before the operator reacts.
+      sleep_for(draw_duration(0s, kFaultPhaseDuration));
     }
     threads.clear();
     network.delay_period = network.reset_period = 0;
@@ -109,6 +115,7 @@ class Scenario {
     workload_.require_readable_datasets("falsely healthy");
   }
 
+  const std::vector<FaultKind> fault_kinds_ = draw_fault_kinds();
   Cluster cluster_;
   DiskDamage damage_{cluster_};
   CatalogRollback rollback_{cluster_};
@@ -117,7 +124,7 @@ class Scenario {
 
 }  // namespace
 
-void run_seed(std::uint64_t seed, bool is_verbose) {
+void run_seed(std::uint64_t seed, bool is_verbose, bool should_fork_catalog) {
   random_state = mix_bits(0, seed);
   begin_report(seed, is_verbose);
   wrapper_options.are_all_queries_large = draw_one_in(2);
@@ -126,7 +133,7 @@ void run_seed(std::uint64_t seed, bool is_verbose) {
   mount_file_system("");
   run_scheduler(
       {.switch_period = draw_choice({0, 4, 50}), .stall_period = draw_choice({0, 2000, 20'000})},
-      [] { Scenario().run_phases(); });
+      [=] { Scenario().run_phases(should_fork_catalog); });
   std::abort();
 }
 
