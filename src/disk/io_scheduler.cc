@@ -67,27 +67,27 @@ std::shared_ptr<DiskRequest> IoScheduler::add_request(std::shared_ptr<DiskReques
   }
   if (queue.requests.empty()) {
     const std::int64_t credit = is_interactive ? kInteractiveBurstCost / get_weight(*request) : 0;
-    queue.class_time = std::max(queue.class_time, class_time_ - credit);
+    class_clock_.limit_lag(queue.flow, credit);
   }
-  std::int64_t start_time = 0;
-  if (request->load.file) {
-    std::erase_if(queue.user_times,
-                  [&](const auto& entry) { return entry.second <= queue.load_time; });
-    std::int64_t& user_time = queue.user_times[request->client.user_id];
-    start_time = std::max(user_time, queue.load_time);
-    if (auto merged_request = merge_load(queue, request->load, start_time)) {
-      return merged_request;
-    }
-    user_time = start_time + get_load_cost(request->load);
+  if (!request->load.file) {
+    queue.requests.add_urgent_request(request);
+  } else if (auto merged_request = merge_load(queue, *request)) {
+    return merged_request;
+  } else {
+    queue.requests.add_request(request, request->client.user_id, get_load_cost(request->load));
   }
-  queue.requests.emplace(start_time, request);
   return request;
 }
 
 void IoScheduler::remove_request(const std::shared_ptr<DiskRequest>& request) {
-  if (!request->load.file) {
-    std::erase_if(get_queue(*request).requests,
-                  [&](const auto& entry) { return entry.second == request; });
+  if (request->load.file) {
+    return;
+  }
+  auto& requests = get_queue(*request).requests;
+  const auto match = std::ranges::find_if(
+      requests, [&](const auto& entry) { return entry.second.request == request; });
+  if (match != requests.end()) {
+    requests.remove_request(match);
   }
 }
 
@@ -108,21 +108,21 @@ std::optional<DiskOperation> IoScheduler::start_operation(Time now) {
   ClassQueue* selected = nullptr;
   for (ClassQueue& queue : queues_) {
     if (get_start_time(queue).value_or(Time::max()) <= now &&
-        (selected == nullptr || queue.class_time < selected->class_time)) {
+        (selected == nullptr || queue.flow.finish_tag < selected->flow.finish_tag)) {
       selected = &queue;
     }
   }
   if (selected == nullptr) {
     return std::nullopt;
   }
-  const auto [start_time, request] = *selected->requests.begin();
+  const std::shared_ptr<DiskRequest> request = selected->requests.front();
+  selected->requests.advance_clock(selected->requests.begin()->first);
   const IndexRange range = request->load.file ? take_load_range(*request) : IndexRange{};
   if (!has_unstarted_ranges(*request)) {
-    selected->requests.erase(selected->requests.begin());
+    selected->requests.remove_request(selected->requests.begin());
   }
-  selected->load_time = std::max(selected->load_time, start_time);
-  class_time_ = std::max(class_time_, selected->class_time);
-  selected->class_time += (kOperationCost + range.size()) / get_weight(*request);
+  class_clock_.advance_to(selected->flow.finish_tag);
+  selected->flow.finish_tag += (kOperationCost + range.size()) / get_weight(*request);
   ++request->running_operation_count;
   ++running_count_;
   controlled_count_ += is_congestion_controlled(*request) ? 1 : 0;
@@ -164,7 +164,7 @@ std::optional<IoScheduler::Time> IoScheduler::get_start_time(const ClassQueue& q
   if (queue.requests.empty() || running_count_ >= max_running_count_) {
     return std::nullopt;
   }
-  const DiskRequest& request = *queue.requests.begin()->second;
+  const DiskRequest& request = *queue.requests.front();
   if (!is_congestion_controlled(request)) {
     return Time{};
   }
@@ -174,22 +174,21 @@ std::optional<IoScheduler::Time> IoScheduler::get_start_time(const ClassQueue& q
   return request.load.file ? congestion_.get_next_load_time() : Time{};
 }
 
-std::shared_ptr<DiskRequest> IoScheduler::merge_load(ClassQueue& queue, const CacheLoad& load,
-                                                     std::int64_t start_time) {
+std::shared_ptr<DiskRequest> IoScheduler::merge_load(ClassQueue& queue,
+                                                     const DiskRequest& new_request) {
+  const CacheLoad& load = new_request.load;
   const auto match = std::ranges::find_if(queue.requests, [&](const auto& entry) {
-    return entry.second->load.file == load.file && can_include_ranges(*entry.second, load.ranges);
+    const DiskRequest& queued = *entry.second.request;
+    return queued.load.file == load.file && can_include_ranges(queued, load.ranges);
   });
   if (match == queue.requests.end()) {
     return nullptr;
   }
-  std::shared_ptr<DiskRequest> request = match->second;
+  std::shared_ptr<DiskRequest> request = match->second.request;
   ByteRanges& ranges = request->load.ranges;
   ranges.insert(ranges.end(), load.ranges.begin(), load.ranges.end());
   coalesce_ranges(ranges);
-  if (start_time < match->first) {
-    queue.requests.erase(match);
-    queue.requests.emplace(start_time, request);
-  }
+  queue.requests.promote_request(match, new_request.client.user_id);
   return request;
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <memory>
 #include <optional>
 
+#include "base/fair_queue.h"
 #include "disk/congestion_control.h"
 #include "disk/disk_request.h"
 
@@ -50,30 +50,24 @@ class IoScheduler {
   [[nodiscard]] std::size_t get_waiting_count() const;
 
  private:
-  /// Costs and virtual times are in bytes of transfer.
+  /// Costs and tags are in bytes of transfer.
   struct ClassQueue {
-    /// Ordered by virtual start time, which is 0 for a function.
-    std::multimap<std::int64_t, std::shared_ptr<DiskRequest>> requests;
-    /// The virtual finish times that exceed `load_time`.
-    std::map<std::uint32_t, std::int64_t> user_times;
-    /// The virtual start time of the last load that ran.
-    std::int64_t load_time = 1;
-    /// The cost of the class's operations over its weight.
-    std::int64_t class_time = 0;
+    /// The flows are users.
+    FairQueue<std::uint32_t, std::shared_ptr<DiskRequest>> requests;
+    /// Is charged the cost of the class's operations over its weight.
+    FairFlow flow;
   };
 
   [[nodiscard]] ClassQueue& get_queue(const DiskRequest& request);
   [[nodiscard]] std::optional<Time> get_start_time(const ClassQueue& queue) const;
   [[nodiscard]] static std::shared_ptr<DiskRequest> merge_load(ClassQueue& queue,
-                                                               const CacheLoad& load,
-                                                               std::int64_t start_time);
+                                                               const DiskRequest& new_request);
 
   const std::size_t max_running_count_;
   CongestionControl congestion_;
   std::array<ClassQueue, kIoClassCount> queues_;
   std::shared_ptr<DiskRequest> waiting_probe_;
-  /// The highest `class_time` at which an operation has started.
-  std::int64_t class_time_ = 0;
+  FairClock class_clock_;
   /// Neither counts probes.
   std::size_t running_count_ = 0;
   std::size_t controlled_count_ = 0;

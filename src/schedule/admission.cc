@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <tuple>
+#include <utility>
+
+#include "schedule/fair_share.h"
 
 namespace nearcut {
 namespace {
@@ -175,18 +177,21 @@ QueryCost AdmissionController::get_blocking_cost(const std::string& user_name) c
 }
 
 std::vector<AdmissionController::QueryId> AdmissionController::sort_waiting_queries() const {
-  std::vector<std::tuple<std::int64_t, bool, std::uint64_t, QueryId>> keys;
+  std::vector<std::pair<FairRank<std::int64_t>, QueryId>> ranks;
   for (const auto& [name, user] : users_) {
     std::int64_t running_count = user.counts.running + user.last_grant.remote_running_count;
     for (const QueryId query_id : user.waiting) {
-      keys.emplace_back(running_count++, !queries_.at(query_id).request.is_reconnect, user.turn,
-                        query_id);
+      const FairRank<std::int64_t> rank{
+          .user_usage = running_count++,
+          .has_low_secondary_priority = !queries_.at(query_id).request.is_reconnect,
+          .sequence_number = static_cast<std::int64_t>(user.turn)};
+      ranks.emplace_back(rank, query_id);
     }
   }
-  std::ranges::sort(keys);
+  std::ranges::sort(ranks);
   std::vector<QueryId> query_ids;
-  for (const auto& key : keys) {
-    query_ids.push_back(std::get<3>(key));
+  for (const auto& [rank, query_id] : ranks) {
+    query_ids.push_back(query_id);
   }
   return query_ids;
 }

@@ -31,14 +31,11 @@ class MemoryBudget::QueueEntry {
  public:
   QueueEntry(MemoryBudget& budget, std::unique_lock<std::mutex>& lock, std::string_view user_name)
       : budget_(budget), lock_(lock) {
-    std::list<Waiter>& waiters = budget.waiters_;
-    std::uint64_t round = waiters.empty() ? 0 : waiters.front().round + 1;
-    for (const Waiter& waiter : waiters) {
-      round = waiter.user_name == user_name ? waiter.round + 1 : round;
+    WaiterQueue& waiters = budget.waiters_;
+    if (!waiters.empty()) {
+      waiters.advance_clock(waiters.begin()->second.finish_tag);
     }
-    waiter_ = waiters.emplace(std::ranges::upper_bound(waiters, round, {}, &Waiter::round));
-    waiter_->user_name = user_name;
-    waiter_->round = round;
+    waiter_ = waiters.add_request(&state_changed_, std::string(user_name), /*cost=*/1);
   }
   QueueEntry(const QueueEntry&) = delete;
   QueueEntry& operator=(const QueueEntry&) = delete;
@@ -47,15 +44,15 @@ class MemoryBudget::QueueEntry {
     if (!lock_) {
       lock_.lock();
     }
-    budget_.waiters_.erase(waiter_);
+    budget_.waiters_.remove_and_refund_request(waiter_);
     if (!budget_.waiters_.empty()) {
-      budget_.waiters_.front().state_changed.notify_one();
+      budget_.waiters_.front()->notify_one();
     }
   }
 
   /// Returns whether the entry is first and `requested_bytes` are free.
   bool wait_for_turn(std::size_t requested_bytes, std::chrono::milliseconds timeout) {
-    return waiter_->state_changed.wait_for(lock_, timeout, [&] {
+    return state_changed_.wait_for(lock_, timeout, [&] {
       return waiter_ == budget_.waiters_.begin() &&
              requested_bytes <= budget_.limit_bytes_ - budget_.reserved_bytes_;
     });
@@ -64,7 +61,8 @@ class MemoryBudget::QueueEntry {
  private:
   MemoryBudget& budget_;
   std::unique_lock<std::mutex>& lock_;
-  std::list<Waiter>::iterator waiter_;
+  std::condition_variable state_changed_;
+  WaiterQueue::Iterator waiter_;
 };
 
 Result<Reservation> MemoryBudget::reserve_bytes(std::size_t requested_bytes,
@@ -117,7 +115,7 @@ void MemoryBudget::release_bytes(std::size_t byte_count) {
   const std::lock_guard lock(mutex_);
   reserved_bytes_ -= byte_count;
   if (!waiters_.empty()) {
-    waiters_.front().state_changed.notify_one();
+    waiters_.front()->notify_one();
   }
 }
 

@@ -3,14 +3,13 @@
 #include <chrono>
 #include <condition_variable>
 #include <cstddef>
-#include <cstdint>
 #include <functional>
-#include <list>
 #include <mutex>
 #include <string>
 #include <string_view>
 #include <utility>
 
+#include "base/fair_queue.h"
 #include "base/result.h"
 
 namespace nearcut {
@@ -67,12 +66,8 @@ class MemoryBudget {
  private:
   friend class Reservation;
 
-  struct Waiter {
-    std::string_view user_name;
-    /// Ascends along the queue. A user has at most one waiter in each round.
-    std::uint64_t round = 0;
-    std::condition_variable state_changed;
-  };
+  /// The flows are users, and each request costs 1.
+  using WaiterQueue = FairQueue<std::string, std::condition_variable*>;
   class QueueEntry;
 
   /// Requires the lock.
@@ -83,7 +78,7 @@ class MemoryBudget {
   const std::size_t limit_bytes_;
   mutable std::mutex mutex_;
   std::size_t reserved_bytes_ = 0;
-  std::list<Waiter> waiters_;
+  WaiterQueue waiters_;
 };
 
 }  // namespace nearcut

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "schedule/fair_share.h"
+
 namespace nearcut {
 namespace {
 
@@ -10,7 +12,7 @@ using std::chrono::milliseconds;
 using std::chrono::nanoseconds;
 
 /// The most CPU time that an account saves up while it is blocked.
-constexpr milliseconds kMaxSavedTime{50};
+constexpr nanoseconds kMaxSavedTime = milliseconds(50);
 /// The excess time, per permit, at which small queries lose their precedence.
 constexpr milliseconds kMaxSmallQueryExcessTime{500};
 /// A holder that ignores a request to yield for this many time slices is stuck in the kernel.
@@ -21,7 +23,7 @@ constexpr int kMaxIgnoredSliceCount = 40;
 CpuScheduler::Account& CpuScheduler::Account::attach_child(const std::string& name) {
   Account& child = children[name];
   if (child.reference_count++ == 0) {
-    child.used_time = child_time;
+    child_clock.limit_lag(child.flow, /*max_lag=*/0);
   }
   return child;
 }
@@ -62,13 +64,16 @@ CpuScheduler::Account& CpuScheduler::get_class_account(const CpuPermit& permit) 
 }
 
 bool CpuScheduler::has_precedence(const CpuPermit* left, const CpuPermit* right) const {
-  if (left->owner_.is_small != right->owner_.is_small) {
-    const bool prefers_small = small_query_excess_time_ <
-                               kMaxSmallQueryExcessTime * static_cast<std::int64_t>(permit_count_);
-    return left->owner_.is_small == prefers_small;
-  }
-  return std::tie(left->user_->used_time, left->query_->used_time, left->sequence_number_) <
-         std::tie(right->user_->used_time, right->query_->used_time, right->sequence_number_);
+  const bool prefers_small = small_query_excess_time_ <
+                             kMaxSmallQueryExcessTime * static_cast<std::int64_t>(permit_count_);
+  const auto get_rank = [&](const CpuPermit* permit) {
+    return FairRank<std::int64_t>{
+        .has_low_priority = permit->owner_.is_small != prefers_small,
+        .user_usage = permit->user_->flow.finish_tag,
+        .job_usage = permit->query_->flow.finish_tag,
+        .sequence_number = static_cast<std::int64_t>(permit->sequence_number_)};
+  };
+  return get_rank(left) < get_rank(right);
 }
 
 CpuPermit* CpuScheduler::find_first_waiter() const {
@@ -81,8 +86,8 @@ void CpuScheduler::charge_holder(CpuPermit& permit) {
   const auto now = clock_();
   const nanoseconds elapsed = now - permit.charged_until_;
   permit.charged_until_ = now;
-  permit.user_->used_time += elapsed;
-  permit.query_->used_time += elapsed;
+  permit.user_->flow.finish_tag += elapsed.count();
+  permit.query_->flow.finish_tag += elapsed.count();
   const auto is_large = [](const CpuPermit* other) { return !other->owner_.is_small; };
   if (is_large(&permit)) {
     small_query_excess_time_ = std::max(nanoseconds{}, small_query_excess_time_ - elapsed);
@@ -92,11 +97,8 @@ void CpuScheduler::charge_holder(CpuPermit& permit) {
 }
 
 void CpuScheduler::add_waiter(CpuPermit& permit) {
-  const auto limit_saved_time = [](Account& account, const Account& parent) {
-    account.used_time = std::max(account.used_time, parent.child_time - kMaxSavedTime);
-  };
-  limit_saved_time(*permit.user_, get_class_account(permit));
-  limit_saved_time(*permit.query_, *permit.user_);
+  get_class_account(permit).child_clock.limit_lag(permit.user_->flow, kMaxSavedTime.count());
+  permit.user_->child_clock.limit_lag(permit.query_->flow, kMaxSavedTime.count());
   waiters_.push_back(&permit);
   if (permit.is_interrupted_) {
     grant_permit(permit);
@@ -131,9 +133,8 @@ void CpuScheduler::grant_free_permits() {
     if (!permit.owner_.is_small && holders_.size() >= permit_count_) {
       return;
     }
-    Account& size_class = get_class_account(permit);
-    size_class.child_time = std::max(size_class.child_time, permit.user_->used_time);
-    permit.user_->child_time = std::max(permit.user_->child_time, permit.query_->used_time);
+    get_class_account(permit).child_clock.advance_to(permit.user_->flow.finish_tag);
+    permit.user_->child_clock.advance_to(permit.query_->flow.finish_tag);
     grant_permit(permit);
   }
 }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/blocking_scope.h"
+#include "base/fair_queue.h"
 
 namespace nearcut {
 
@@ -45,14 +46,13 @@ class CpuScheduler {
   friend class CpuPermit;
   friend class CpuSchedulerTest;
 
-  /// The CPU time of a size class, of a user within it, or of a query of that user.
+  /// The CPU nanoseconds of a size class, of a user within it, or of a query of that user.
   struct Account {
     Account& attach_child(const std::string& name);
     void detach_child(const std::string& name);
 
-    std::chrono::nanoseconds used_time{};
-    /// The highest used_time with which a child was granted a permit. New children start here.
-    std::chrono::nanoseconds child_time{};
+    FairFlow flow;
+    FairClock child_clock;
     std::size_t reference_count = 0;
     std::map<std::string, Account> children;
   };

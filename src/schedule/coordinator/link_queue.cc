@@ -1,9 +1,9 @@
 #include "schedule/coordinator/link_queue.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/hash.h"
+#include "schedule/fair_share.h"
 
 namespace nearcut::schedule {
 namespace {
@@ -57,7 +57,7 @@ bool LinkQueue::handle_tick() {
     return false;
   }
   for (auto& [name, user] : users_) {
-    user.finish_tag = clock_ + user.gateway_count * user.unfinished_bytes;
+    user.flow.finish_tag = clock_.get_tag() + user.gateway_count * user.unfinished_bytes;
   }
   return true;
 }
@@ -77,7 +77,7 @@ void LinkQueue::write_own_tags(wire::Envelope& ping) const {
   }
   ping.mutable_link_tags()->mutable_user_hashes()->Add(active_user_hashes_.begin(),
                                                        active_user_hashes_.end());
-  ping.mutable_link_tags()->set_clock(clock_);
+  ping.mutable_link_tags()->set_clock(clock_.get_tag());
   if (const LinkAccount* account = find_first_account(nullptr)) {
     ping.mutable_link_tags()->set_waiting_tag(get_start_tag(account->user_));
   }
@@ -93,7 +93,7 @@ void LinkQueue::write_relayed_tags(const std::string& node_id, wire::Envelope& p
       continue;
     }
     wire::LinkTags& message = *pong.mutable_link_tags();
-    message.set_clock(clock_);
+    message.set_clock(clock_.get_tag());
     for (const std::uint32_t user_hash : tags.user_hashes) {
       if (std::ranges::binary_search(ping->second.user_hashes, user_hash)) {
         message.add_user_hashes(user_hash);
@@ -116,7 +116,7 @@ void LinkQueue::read_tags(const std::string& node_id, const wire::Envelope& enve
   const Time ping_interval = envelope.has_pong()
                                  ? context_.peers.get_ping_interval()
                                  : std::chrono::milliseconds(envelope.ping_interval_milliseconds());
-  clock_ = std::max(clock_, message.clock());
+  clock_.advance_to(message.clock());
   std::vector<std::uint32_t> user_hashes(message.user_hashes().begin(),
                                          message.user_hashes().end());
   std::ranges::sort(user_hashes);
@@ -125,19 +125,24 @@ void LinkQueue::read_tags(const std::string& node_id, const wire::Envelope& enve
 }
 
 LinkQueue::User& LinkQueue::find_or_add_user(const std::string& name) {
-  const User new_user{.name_hash = compute_crc32c(as_byte_span(name)), .finish_tag = clock_};
+  const User new_user{.name_hash = compute_crc32c(as_byte_span(name)), .flow = {clock_.get_tag()}};
   return users_.try_emplace(name, new_user).first->second;
 }
 
+std::int64_t LinkQueue::get_max_lag() const { return kMaxLagWindowCount * window_bytes_; }
+
 std::int64_t LinkQueue::get_start_tag(const User& user) const {
-  return std::max(user.finish_tag, clock_ - kMaxLagWindowCount * window_bytes_);
+  return clock_.get_start_tag(user.flow, get_max_lag());
 }
 
 LinkAccount* LinkQueue::find_first_account(LinkAccount* candidate) const {
   const auto get_rank = [&](const LinkAccount* account) {
-    return std::tuple(get_start_tag(account->user_), !account->request_.identity.is_small,
-                      account->get_job_start_tag() - account->user_.job_clock,
-                      account->execution_time_);
+    const FairClock& job_clock = account->user_.job_clock;
+    return FairRank<std::int64_t>{
+        .user_usage = get_start_tag(account->user_),
+        .has_low_secondary_priority = !account->request_.identity.is_small,
+        .job_usage = job_clock.get_start_tag(account->job_flow_) - job_clock.get_tag(),
+        .sequence_number = account->execution_time_.count()};
   };
   for (LinkAccount* account : accounts_) {
     if (account->is_waiting_ && (candidate == nullptr || get_rank(account) < get_rank(candidate))) {
@@ -165,7 +170,7 @@ bool LinkQueue::has_room(const User& user) const {
   // do not lag must leave that surplus empty, or their executions would outnumber such a job's.
   const double max_leading_bytes =
       static_cast<double>(window_bytes_) * kWindowSeconds * bytes_per_second / kMinWindowBytes;
-  if (get_start_tag(user) >= clock_ &&
+  if (get_start_tag(user) >= clock_.get_tag() &&
       static_cast<double>(user.gateway_count * user_bytes) > max_leading_bytes) {
     return false;
   }
@@ -202,7 +207,7 @@ void LinkQueue::update_users() {
   std::erase_if(users_, [&](const auto& entry) {
     const User& user = entry.second;
     return user.job_count == 0 && context_.now - user.last_job_end_time > kContentionLifetime &&
-           (!is_contended_ || user.finish_tag <= clock_);
+           (!is_contended_ || !clock_.is_flow_ahead(user.flow));
   });
   active_user_hashes_.clear();
   for (const LinkAccount* account : accounts_) {
@@ -217,7 +222,7 @@ void LinkQueue::update_users() {
           std::max(gateway_count,
                    1 + std::ssize(std::ranges::equal_range(tags.user_hashes, user.name_hash)));
     }
-    user.finish_tag += (gateway_count - user.gateway_count) * user.unfinished_bytes;
+    user.flow.finish_tag += (gateway_count - user.gateway_count) * user.unfinished_bytes;
     user.gateway_count = gateway_count;
   }
 }
@@ -243,11 +248,11 @@ bool LinkAccount::request_start(std::int64_t link_bytes) {
   }
   const std::int64_t start_tag = queue_.get_start_tag(user_);
   if (!is_waiting_ && queue_.find_first_account(this) == this && queue_.has_room(user_)) {
-    queue_.clock_ = std::max(queue_.clock_, start_tag);
+    queue_.clock_.advance_to(start_tag);
     return true;
   }
   if (request_.identity.is_small &&
-      (start_tag <= queue_.clock_ || charged_bytes_ + link_bytes <= kInteractiveBytes)) {
+      (start_tag <= queue_.clock_.get_tag() || charged_bytes_ + link_bytes <= kInteractiveBytes)) {
     return true;
   }
   is_waiting_ = true;
@@ -258,9 +263,9 @@ void LinkAccount::add_execution(std::int64_t link_bytes) {
   if (link_bytes == 0) {
     return;
   }
-  user_.finish_tag = queue_.get_start_tag(user_);
-  user_.job_clock = job_finish_tag_ = get_job_start_tag();
-  charge_bytes(link_bytes);
+  queue_.clock_.charge_flow(user_.flow, user_.gateway_count * link_bytes, queue_.get_max_lag());
+  user_.job_clock.advance_to(user_.job_clock.charge_flow(job_flow_, link_bytes));
+  charged_bytes_ += link_bytes;
   user_.unfinished_bytes += link_bytes;
   in_flight_bytes_ += get_in_flight_bytes(link_bytes);
   execution_time_ = queue_.context_.now;
@@ -282,13 +287,9 @@ void LinkAccount::set_client_limited(bool is_client_limited) {
   is_waiting_ &= !is_client_limited;
 }
 
-std::int64_t LinkAccount::get_job_start_tag() const {
-  return std::max(job_finish_tag_, user_.job_clock);
-}
-
 void LinkAccount::charge_bytes(std::int64_t byte_count) {
-  user_.finish_tag += user_.gateway_count * byte_count;
-  job_finish_tag_ += byte_count;
+  user_.flow.finish_tag += user_.gateway_count * byte_count;
+  job_flow_.finish_tag += byte_count;
   charged_bytes_ += byte_count;
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fair_queue.h"
 #include "schedule/scheduler_context.h"
 
 namespace nearcut::schedule {
@@ -40,14 +41,14 @@ class LinkQueue {
 
   struct User {
     std::uint32_t name_hash = 0;
-    std::int64_t finish_tag = 0;
-    /// The virtual clock that orders the user's own jobs.
-    std::int64_t job_clock = 0;
+    FairFlow flow;
+    /// Orders the user's own jobs.
+    FairClock job_clock;
     std::size_t job_count = 0;
     Time last_job_end_time{};
     /// The link bytes of the executions that have not ended.
     std::int64_t unfinished_bytes = 0;
-    /// The gateways that divide the user's share. Each byte adds this much to `finish_tag`.
+    /// The gateways that divide the user's share. Each byte costs `flow` this much.
     std::int64_t gateway_count = 1;
   };
 
@@ -60,6 +61,7 @@ class LinkQueue {
   using TagsByNode = std::map<std::string, RemoteTags>;
 
   [[nodiscard]] User& find_or_add_user(const std::string& name);
+  [[nodiscard]] std::int64_t get_max_lag() const;
   [[nodiscard]] std::int64_t get_start_tag(const User& user) const;
   /// Returns the first in queue order of the waiting accounts and `candidate`, which may be null.
   [[nodiscard]] LinkAccount* find_first_account(LinkAccount* candidate) const;
@@ -71,7 +73,7 @@ class LinkQueue {
   std::map<std::string, User> users_;
   std::vector<LinkAccount*> accounts_;
   /// The highest start tag of an execution on any gateway.
-  std::int64_t clock_ = 0;
+  FairClock clock_;
   /// From pings, and from pongs.
   TagsByNode relayed_tags_;
   TagsByNode remote_tags_;
@@ -111,13 +113,12 @@ class LinkAccount {
  private:
   friend class LinkQueue;
 
-  [[nodiscard]] std::int64_t get_job_start_tag() const;
   void charge_bytes(std::int64_t byte_count);
 
   LinkQueue& queue_;
   const JobRequest& request_;
   LinkQueue::User& user_;
-  std::int64_t job_finish_tag_ = 0;
+  FairFlow job_flow_;
   std::int64_t charged_bytes_ = 0;
   std::int64_t in_flight_bytes_ = 0;
   Time execution_time_{};

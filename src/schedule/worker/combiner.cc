@@ -112,8 +112,11 @@ void Combiner::grant_slots() {
                                    pool_.get_available_bytes(waiting.job->is_small());
     };
     const auto next = std::ranges::min_element(waiting_segments_, {}, [&](const auto& waiting) {
-      return std::tuple(exceeds_share(waiting), !waiting.job->is_small(),
-                        waiting.job->user_usage->combine_bytes, waiting.job->usage.combine_bytes);
+      const WorkerJob& job = *waiting.job;
+      return std::pair(exceeds_share(waiting),
+                       FairRank<std::size_t>{.has_low_priority = !job.is_small(),
+                                             .user_usage = job.user_usage->combine_bytes,
+                                             .job_usage = job.usage.combine_bytes});
     });
     if (next == waiting_segments_.end() || exceeds_share(*next)) {
       return;

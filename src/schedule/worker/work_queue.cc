@@ -78,18 +78,19 @@ WorkerExecution* WorkQueue::select_execution() {
     }
     const Candidate candidate{
         job,
-        {!job->is_small(), job->user_usage->slots.get_priority_value(context_.now),
-         job->usage.slots.get_priority_value(context_.now)}};
+        {.has_low_priority = !job->is_small(),
+         .user_usage = job->user_usage->slots.get_priority_value(context_.now),
+         .job_usage = job->usage.slots.get_priority_value(context_.now)}};
     if (job->queued_executions.front()->get_scan_key() && slots_.has_concurrent_scans()) {
       scan_candidates.push_back(candidate);
-    } else if (!next || candidate.priority < next->priority) {
+    } else if (!next || candidate.rank < next->rank) {
       next = candidate;
     }
   }
   if (!scan_candidates.empty()) {
     keep_eligible_candidates(scan_candidates);
     // The first of them may be passed over for long, so it does not represent their share.
-    if (!next || scan_candidates[scan_candidates.size() / 2].priority < next->priority) {
+    if (!next || scan_candidates[scan_candidates.size() / 2].rank < next->rank) {
       if (WorkerExecution* execution = select_scan(scan_candidates)) {
         return execution;
       }
@@ -175,7 +176,7 @@ bool WorkQueue::is_within_share(const SlotUsage& usage, const SlotUsage& next) c
 }
 
 void WorkQueue::keep_eligible_candidates(std::vector<Candidate>& candidates) const {
-  std::ranges::stable_sort(candidates, {}, &Candidate::priority);
+  std::ranges::stable_sort(candidates, {}, &Candidate::rank);
   const SlotUsage& next_user_usage = candidates.front().job->user_usage->slots;
   std::map<const ResourceUsage*, const WorkerJob*> next_jobs_by_user;
   std::erase_if(candidates, [&](const Candidate& candidate) {

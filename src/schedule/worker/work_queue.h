@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <tuple>
 #include <vector>
 
 #include "schedule/worker/scan_queue.h"
@@ -37,8 +36,7 @@ class WorkQueue {
  private:
   struct Candidate {
     WorkerJob* job;
-    /// The lowest is served first.
-    std::tuple<bool, double, double> priority;
+    FairRank<double> rank;
   };
 
   [[nodiscard]] bool can_start_work(const WorkerJob& job) const;
@@ -46,7 +44,7 @@ class WorkQueue {
   [[nodiscard]] bool is_coordinator_unreachable(const WorkerJob& job) const;
   /// Returns true if a user or job with `usage` may start a scan before the one that is `next`.
   [[nodiscard]] bool is_within_share(const SlotUsage& usage, const SlotUsage& next) const;
-  /// Sorts `candidates` by priority, and removes those whose user or job exceeds its share.
+  /// Sorts `candidates` by rank, and removes those whose user or job exceeds its share.
   void keep_eligible_candidates(std::vector<Candidate>& candidates) const;
   [[nodiscard]] WorkerExecution* select_scan(const std::vector<Candidate>& candidates);
   /// Returns true if `candidate` may join the scan that `first` starts in its user's turn.
