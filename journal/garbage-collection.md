@@ -45,3 +45,10 @@ One seed in 100,000 corrupted both new replicas of a moved shard. They confirmed
 replica deleted the last intact copy. They now verify every checksum, and repair a shard that fails. A move
 therefore reads each moved byte twice more, as background I/O. Collection shares a thread with the replica
 checks, so a pass spends at most about 10 s on it, and the space of a large move is freed over many passes.
+
+## A corrupt file hid an intact one
+
+A disk that recovers after its repair leaves two files of a shard on one node. Reads and copies used the first with
+a valid header. In seed 15982 that one had a corrupt chunk and the other replica was lost, so the shard counted as lost
+although the node had it. Repair now first deletes a corrupt file that hides an intact one. A node that receives a corrupt
+copy also makes its source verify that file, because no scrub visits a superseded version or a former replica.

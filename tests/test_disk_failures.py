@@ -171,6 +171,29 @@ def test_replicas_of_a_failed_disk_are_restored_on_the_other_disk(own_cluster, f
                 np.testing.assert_array_equal(result["sst"], expected["sst"])
 
 
+def test_a_corrupt_duplicate_does_not_hide_the_last_intact_copy():
+    with start_cluster(2, 1) as cluster:
+        second_directory = add_data_directory(cluster, cluster.get_nodes("storage")[0])
+        cluster.run("generate", "sst", "--days", 4, "--resolution", 2, "--segment-shape", "4,45,60")
+        node, other_node = cluster.get_nodes("storage")
+        shards = read_shards(other_node)
+        cluster.stop()
+        # As after the repair and recovery of a disk. Reads find the original file first.
+        for shard, contents in shards.items():
+            for path in (Path(node["data_dir"], shard), second_directory / shard):
+                if path.exists():
+                    flip_middle_byte(path)
+                else:
+                    path.parent.mkdir(parents=True, exist_ok=True)
+                    path.write_bytes(contents)
+        shutil.rmtree(other_node["data_dir"])
+
+        cluster.start()
+
+        wait_until(lambda: read_shards(other_node) == shards, "the emptied node has all shards")
+        cluster.wait_until_healthy()
+
+
 def test_a_blocked_disk_blocks_neither_small_queries_nor_status_nor_shutdown(own_cluster, faults):
     node = own_cluster.get_nodes("storage")[0]
     gateway = list_gateway_clients(own_cluster)[0]

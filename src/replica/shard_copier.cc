@@ -15,6 +15,15 @@ constexpr std::size_t kMaxQueuedShardCount = 512;
 constexpr std::size_t kMaxShardsPerRequest = 64;
 constexpr std::chrono::seconds kFetchTimeout{10};
 
+/// Makes `source` verify and repair its file, which it sends without reading its checksums.
+void request_verification(Rpc& rpc, const NodeId& source, const ShardKey& key) {
+  ShardRequest request;
+  request.set_is_size_only(true);
+  request.set_verifies_contents(true);
+  add_shard_key(request, key);
+  rpc.call(source, {kFetchShards, request.SerializeAsString()}, kFetchTimeout, [](const auto&) {});
+}
+
 }  // namespace
 
 struct ShardCopier::Piece {
@@ -168,6 +177,7 @@ Result<bool> ShardCopier::store_shard(const NodeId& source, const QueuedShard& s
   const Status status = batch_.add_shard(std::move(staged), shard.descriptor);
   if (!status && (status.error().code == ErrorCode::data_loss ||
                   status.error().code == ErrorCode::failed_precondition)) {
+    request_verification(node_.rpc, source, shard.descriptor.key);
     return false;
   }
   NEARCUT_RETURN_IF_ERROR(status);

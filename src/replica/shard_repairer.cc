@@ -132,6 +132,9 @@ Status ShardRepairer::repair_batch(const std::vector<ShardDescriptor>& batch,
 
 Result<std::optional<CorruptShard>> ShardRepairer::examine_shard(
     const DataSnapshot& snapshot, const ShardDescriptor& shard, const std::stop_token& stop_token) {
+  const DiskClientScope disk_client({IoClass::background});
+  // Also on a node that is no replica, because the replicas may have no other source.
+  NEARCUT_RETURN_IF_ERROR(node_.store.delete_corrupt_duplicates(shard));
   const PlacementMap& map = *snapshot.placement;
   NEARCUT_ASSIGN_OR_RETURN(auto dataset, find_dataset(snapshot, shard));
   if (!dataset ||

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "base/log.h"
 #include "storage/shard_cache.h"
 #include "storage/zarr_metadata.h"
 
@@ -221,6 +222,33 @@ Status SegmentStore::visit_shards(const std::string& dataset_uuid, const std::st
   };
   return visit_variable_directories(disks_.list_healthy_disks(), dataset_uuid, generation,
                                     visit_variable);
+}
+
+Status SegmentStore::delete_corrupt_duplicates(const ShardDescriptor& shard) {
+  const ShardKey& key = shard.key;
+  NEARCUT_RETURN_IF_ERROR(validate_identifiers(key.dataset_uuid, key.generation));
+  std::vector<Disk*> disks;
+  for (std::size_t probe = 0; probe < get_disk_count(); ++probe) {
+    if (Disk& disk = get_disk(key, probe);
+        disk.is_healthy() && find_file_version(disk, get_shard_path(disk, key))) {
+      disks.push_back(&disk);
+    }
+  }
+  const auto has_intact_file = [&](Disk* disk) {
+    return cache_->open_file(*disk, get_shard_path(*disk, key))
+        .and_then([](const auto& file) { return verify_shard(file->get_input()); })
+        .and_then([&](const auto& actual) { return check_shard_identity(actual, shard); })
+        .has_value();
+  };
+  const auto intact = disks.size() > 1 ? std::ranges::find_if(disks, has_intact_file) : disks.end();
+  if (intact != disks.end()) {
+    for (Disk* disk : std::span(disks.begin(), intact)) {
+      const std::string path = get_shard_path(*disk, key);
+      log_warning("deleting the corrupt file '{}', of which another disk has an intact copy", path);
+      NEARCUT_RETURN_IF_ERROR(delete_path(*disk, path));
+    }
+  }
+  return {};
 }
 
 Status SegmentStore::delete_shard(const ShardKey& key) {

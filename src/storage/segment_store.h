@@ -92,6 +92,10 @@ class SegmentStore {
   [[nodiscard]] Status visit_shards(const std::string& dataset_uuid, const std::string& generation,
                                     const std::function<Status(const ShardKey&)>& visitor) const;
 
+  /// A disk that recovers after its repair leaves two files of a shard, and reads find only one.
+  /// Deletes the corrupt files that hide an intact one. Reads nothing unless there are several.
+  [[nodiscard]] Status delete_corrupt_duplicates(const ShardDescriptor& shard);
+
   /// Deleting what does not exist succeeds.
   [[nodiscard]] Status delete_shard(const ShardKey& key);
   [[nodiscard]] Status delete_generation(const std::string& dataset_uuid,
