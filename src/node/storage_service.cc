@@ -118,6 +118,9 @@ void StorageService::add_metrics() {
   metrics.add_gauge("nearcut_unknown_paths",
                     "Generations and blobs that are kept because the catalog does not know them",
                     [this] { return maintainer_.get_unknown_path_count(); });
+  metrics.add_counter("nearcut_garbage_collection_failures_total",
+                      "Garbage collections that failed or were not permitted to delete files",
+                      [this] { return maintainer_.get_failed_collection_count(); });
   metrics.add_gauge("nearcut_failed_disks", "Data directories that are not healthy", [this] {
     return node_.disks.get_disks().size() - node_.disks.list_healthy_disks().size();
   });

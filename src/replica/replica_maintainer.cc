@@ -119,7 +119,9 @@ Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
   }
   if (Clock::now() - collection_time_ >= node_.config.garbage_collection_interval) {
     collection_time_ = Clock::now();
-    NEARCUT_RETURN_IF_ERROR(collector_.collect_garbage(stop_token));
+    const Status collection_status = collector_.collect_garbage(stop_token);
+    failed_collection_count_ += collection_status ? 0 : 1;
+    NEARCUT_RETURN_IF_ERROR(collection_status);
   }
   return status;
 }

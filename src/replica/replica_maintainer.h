@@ -50,6 +50,9 @@ class ReplicaMaintainer {
   [[nodiscard]] bool is_checking() const { return is_checking_; }
   /// Returns the number of files that are needed here and that no other node could supply.
   [[nodiscard]] std::int64_t get_missing_file_count() const { return missing_file_count_; }
+  [[nodiscard]] std::int64_t get_failed_collection_count() const {
+    return failed_collection_count_;
+  }
   [[nodiscard]] std::int64_t get_unknown_path_count() const {
     return collector_.get_unknown_path_count();
   }
@@ -87,6 +90,7 @@ class ReplicaMaintainer {
   const DiskSet& disks_ = store_.get_disks();
   std::atomic<bool> is_checking_ = false;
   std::atomic<std::int64_t> missing_file_count_ = 0;
+  std::atomic<std::int64_t> failed_collection_count_ = 0;
   std::atomic<std::uint64_t> full_check_request_count_ = 0;
   std::atomic<std::uint64_t> caught_up_file_epoch_ = kNoEpoch;
   /// The DiskSet::get_epoch() at which the other disks had no space for the files of a failed one.
