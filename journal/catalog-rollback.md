@@ -40,3 +40,19 @@ An old backup let a version expire that a later write had restored or tagged, an
 | Restart the retention | Rejected: it only postpones the deletion |
 | Let the expiry end no files | Rejected: superseded shards of a generation that is in use are deleted without a record |
 | Tag every retired version | Chosen. The operator must untag them, and those whose files are already gone keep the cluster degraded until then. So this untagging does not restart the retention. |
+
+## Nodes that the refusing ones cannot reach
+
+A refusing node wrote nothing to etcd. So a storage node with empty disks created a new catalog in an emptied etcd,
+and `cluster status` omitted a refusing node whose record the rollback had removed.
+
+| Option | Outcome |
+|---|---|
+| An explicit command that creates the catalog | Rejected: every deployment needs a further step, and it does not help the status |
+| Refusing nodes call their former peers | Rejected: a node has no listener before it has a catalog |
+| Refusing nodes write keys below `refusals/`, outside the catalog | Chosen |
+
+A key with a lease holds the node's status. A second one has none, and names the lost identity; it is void once etcd
+has that identity or any data. It keeps empty nodes from creating a catalog. A node that was faster deletes its
+`catalog.*` files and exits. It serves an empty catalog until then: about 4 s, or for as long as no informed node runs.
+If it receives an ingest in that time, or is down until the restore, the operator must still remove those files.

@@ -9,8 +9,10 @@
 #include "base/thread.h"
 #include "catalog/catalog_files.h"
 #include "catalog/registration.h"
+#include "disk/disk_file.h"
 #include "disk/disk_set.h"
 #include "node/authenticator.h"
+#include "node/catalog_refusal.h"
 #include "node/services.h"
 #include "node/status_service.h"
 #include "node/user_service.h"
@@ -25,6 +27,9 @@ constexpr std::chrono::seconds kTlsConnectTimeout{10};
 constexpr std::chrono::minutes kIdleConnectionTimeout{15};
 constexpr std::chrono::seconds kBlockedShutdownTimeout{2};
 constexpr std::chrono::milliseconds kStartRetryDelay{100};
+constexpr std::string_view kLostCatalogMessage =
+    "etcd has lost the catalog that other nodes know; run `nearcut catalog restore`, or, to create "
+    "a new cluster, stop those nodes and empty etcd again";
 
 /// Blocks SIGTERM and SIGINT in this thread and in those that it starts.
 class ShutdownSignals {
@@ -49,6 +54,8 @@ class ShutdownSignals {
  private:
   sigset_t signals_;
 };
+
+void request_shutdown() { ::kill(::getpid(), SIGTERM); }
 
 /// Repeats `operation` while it returns ErrorCode::unavailable. Returns false after a signal.
 Result<bool> wait_for_success(const ShutdownSignals& signals,
@@ -84,6 +91,8 @@ class Node {
   ~Node();
 
   Status serve_until_signal(const ShutdownSignals& signals);
+  /// See RefusalAnnouncer.
+  bool has_false_catalog() const { return has_false_catalog_; }
 
  private:
   Status start_catalog();
@@ -95,6 +104,8 @@ class Node {
   const MemoryLayout layout_;
   const DiskSet& disks_;
   std::atomic<bool> is_stopping_ = false;
+  bool may_create_catalog_ = config_.role == NodeRole::storage;
+  std::atomic<bool> has_false_catalog_ = false;
   std::jthread exit_thread_{std::bind_front(&Node::exit_if_disk_blocks_shutdown, this)};
   NodeRecord record_;
   NodeMemory memory_{layout_};
@@ -102,9 +113,8 @@ class Node {
   EventLoop loop_{"network"};
   EtcdClient etcd_{make_etcd_options(config_)};
   /// After a restore the node stops, and its supervisor starts it again.
-  CatalogCache catalog_{etcd_, {.node_id = config_.id, .disks = &disks_, .on_restore = [] {
-                                  ::kill(::getpid(), SIGTERM);
-                                }}};
+  CatalogCache catalog_{etcd_,
+                        {.node_id = config_.id, .disks = &disks_, .on_restore = request_shutdown}};
   Membership membership_{catalog_};
   MetricsRegistry metrics_;
   std::unique_ptr<HttpServer> http_server_;
@@ -134,6 +144,10 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
   }
   NEARCUT_RETURN_IF_ERROR(start_services());
   const NodeRegistration registration(make_etcd_options(config_), catalog_, membership_, record_);
+  const RefusalAnnouncer announcer(make_etcd_options(config_), catalog_, record_, [this] {
+    has_false_catalog_ = true;
+    request_shutdown();
+  });
   log_info("node '{}' serves at {}: transport_address={} memory={} worker_threads={}", record_.id,
            record_.http_url, format_address(record_.transport_address),
            format_byte_size(record_.memory_bytes), record_.worker_threads);
@@ -142,17 +156,21 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
   return {};
 }
 
-/// Only a storage node creates a catalog. A gateway with an empty disk cannot tell a new cluster
-/// from an emptied etcd.
+/// A node with empty disks cannot tell a new cluster from an emptied etcd by itself. So only a
+/// storage node creates a catalog, and only if no other node has reported the loss of one.
 Status Node::start_catalog() {
-  const auto has_snapshot = [](const std::filesystem::path& directory) {
-    std::error_code error;
-    return std::filesystem::exists(directory / kCatalogSnapshotFile, error);
+  const auto has_snapshot = [](const std::unique_ptr<Disk>& disk) {
+    return find_file_version(*disk, disk->get_path() / kCatalogSnapshotFile).has_value();
   };
-  if (config_.role == NodeRole::compute &&
-      std::ranges::none_of(config_.data_directories, has_snapshot)) {
+  if (std::ranges::none_of(disks_.get_disks(), has_snapshot)) {
+    NEARCUT_ASSIGN_OR_RETURN(const bool is_lost, is_catalog_lost(etcd_));
+    if (is_lost) {
+      // The restore deletes that report before it writes the catalog.
+      may_create_catalog_ = false;
+      return make_error(ErrorCode::unavailable, "{}", kLostCatalogMessage);
+    }
     NEARCUT_ASSIGN_OR_RETURN(const auto identity, etcd_.get_key(kCatalogIdentityKey));
-    if (!identity) {
+    if (!identity && !may_create_catalog_) {
       return make_error(ErrorCode::unavailable,
                         "etcd is empty; start a storage node of a new cluster, or run `nearcut "
                         "catalog restore`");
@@ -266,7 +284,16 @@ Status run_node(const NodeConfig& config) {
       const DiskSet disks,
       DiskSet::open(config.data_directories, config.id,
                     DiskSet::choose_options(config.memory_bytes, config.data_directories.size())));
-  return Node(config, layout, disks).serve_until_signal(signals);
+  {
+    Node node(config, layout, disks);
+    NEARCUT_RETURN_IF_ERROR(node.serve_until_signal(signals));
+    if (!node.has_false_catalog()) {
+      return {};
+    }
+  }
+  // The next process waits for the restore, and then adopts that catalog.
+  NEARCUT_RETURN_IF_ERROR(delete_catalog_files(disks));
+  return make_error(ErrorCode::unavailable, "{}", kLostCatalogMessage);
 }
 
 }  // namespace nearcut

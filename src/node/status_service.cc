@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "net/certificate_expiry.h"
+#include "node/catalog_refusal.h"
 #include "node/etcd_monitor.h"
 
 namespace nearcut {
@@ -133,9 +134,7 @@ class StatusService final : public Service {
     const Status readiness = check_services();
     status["state"] = readiness ? "ready" : "starting";
     if (const Status conflict = context_.catalog.check_conflict(); !conflict) {
-      status.update({{"state", "failed"},
-                     {"reason", conflict.error().message},
-                     {"has_catalog_conflict", true}});
+      status.update(describe_catalog_conflict(conflict.error()));
     } else if (!readiness) {
       status["reason"] = readiness.error().message;
     } else if (!context_.catalog.is_synchronized()) {
@@ -188,9 +187,14 @@ class StatusService final : public Service {
         node.update({{"state", "unreachable"}, {"reason", status.error().message}});
       }
     }
-    for (Json& member : etcd_monitor_.describe_members()) {
-      nodes.push_back(std::move(member));
+    const Json etcd_members = etcd_monitor_.describe_members();
+    if (std::any_of(etcd_members.begin(), etcd_members.end(),
+                    [](const Json& member) { return member.value("has_leader", false); })) {
+      const Json unregistered_nodes =
+          describe_unregistered_nodes(context_.etcd, context_.membership).value_or(Json::array());
+      nodes.insert(nodes.end(), unregistered_nodes.begin(), unregistered_nodes.end());
     }
+    nodes.insert(nodes.end(), etcd_members.begin(), etcd_members.end());
     const bool is_healthy = std::all_of(
         nodes.begin(), nodes.end(), [](const Json& node) { return node.at("state") == "ready"; });
     Json cluster{{"is_healthy", is_healthy},

@@ -136,17 +136,6 @@ Status Cluster::check_health(const Connection& connection) const {
     }
   }
   NEARCUT_ASSIGN_OR_RETURN(Json status, connection.request_json("GET", "/v1/cluster"));
-  // A rollback may have removed the record of a new node, so the operator asks that node itself.
-  if (status["nodes"].size() < machines.size()) {
-    const Connection node_connection(ClientConfig{
-        .endpoints = {fmt::format("http://{}:{}", format_host(storage_nodes.back()->host),
-                                  config_.http_address.port)},
-        .token = std::string(kRootToken)});
-    if (const auto node = node_connection.request_json("GET", "/v1/node");
-        node && node->value("has_catalog_conflict", false)) {
-      return make_error(ErrorCode::failed_precondition, "{}", format_json(*node));
-    }
-  }
   Json node_reasons;
   for (Json& node : status["nodes"]) {
     if (node["has_catalog_conflict"] == true) {
