@@ -36,7 +36,9 @@ HTTP for each case; three runs of each build, alternately. Times are millisecond
 | Slowest query while the etcd leader is paused | 478 to 995 | 10 to 17 |
 | Median of 20 `PUT /v1/users/NAME` | 21 to 25 | 29 to 36 |
 
-## Why it is safe
+## Why it is safe without a rollback of etcd
+
+The [last section](#publications-form-a-chain) has the current rules and the argument with rollbacks.
 
 A write is published by putting an empty key after it. A cache is a prefix of etcd's history, so one that
 has this revision has the write, also if that was a deletion. The **version** of a cache is the newest revision
@@ -107,3 +109,81 @@ from their logs; a changed build cannot replay them. These rules replace the two
 
 The price: four witnesses acknowledge no write while two are down, and a gateway that starts, or loses its
 watch, while most witnesses are down answers `unavailable`. Two racks get two witnesses each for that reason.
+
+## Publications form a chain
+
+Two more runs of 100,000 seeds each had stale reads after a rollback. In seeds 21804 and 56477, a write was on
+witnesses A and B, and C had missed it. etcd was rolled back, and B lost its disk. B counted as recovered because
+it had loaded etcd, and etcd counted as current because B and C agreed with it. The operator then restored the
+history of that majority, although A and both gateways had the write.
+
+Instead of another patch, I wrote down the argument below and checked the code against each step. Five more
+steps did not hold; no whole-cluster seed is known to have shown them.
+
+### Argument
+
+The catalog's states form a tree: a rollback moves etcd to an ancestor and restarts it. A **publication** appends
+a random id to a list in the catalog. It is **stored** once a write quorum of the current and the former
+witnesses has it twice in the same incarnations. It is **complete** once, after that, its writer has been confirmed
+like a reader and has then found it in etcd. A write is acknowledged only after a later publication is complete.
+
+**Invariant: a confirmed cache has every publication that was complete when the confirmation began.**
+
+1. A running cache never loses a publication. Loads, watch events and copies from peers are all checked
+   for that under the lock that applies them.
+2. A recovered member of a publication's write quorum has it. Either it has not restarted (1), or it recovered by
+   a confirmation that began after the publication was stored (3, by induction over time).
+3. Recovered witnesses that intersect every write quorum therefore give a reader every stored publication. The reader
+   looks for their last ids in its own list, which needs no etcd. If another branch replaced the reader's witnesses, a
+   quorum of them stored that replacement, and the reader does not list it.
+4. A rollback that loses a complete publication follows its storage, by the writer's last step. So a session that
+   began after that rollback is approved only for a cache that has the publication (3). In an earlier session, etcd still has it.
+5. Hence all complete publications lie on one branch: a writer on a new branch is confirmed after the rollback,
+   which fails if its branch lacks one.
+6. The list drops its older half only after its last element is complete. By 5, no other branch has a complete
+   publication with a dropped index, so a node that far behind needs no comparison. A branch that completes nothing stops at 128 elements.
+7. A holder uses its lease only if a complete publication lists it. By 5, each later writer notifies it or waits.
+8. Writers record each completion in etcd. If etcd's branch has one after the fork, no other branch has (5); otherwise
+   only the other branch can. So `catalog restore` selects the branch, which the operator used to guess. Garbage
+   collection completes a publication before it deletes, so it acts only on that branch.
+
+If most witnesses restart, none can recover by 3. A node then asks all witnesses and holders, waits for all answers,
+and fails if any has a publication that it cannot obtain. It needs all witnesses, or etcd and all nodes but one.
+
+| May one node be missing? | Outcome |
+|---|---|
+| No | Not built. Exact while a witness has a copy, but one dead node keeps a cluster down after a power loss. |
+| Yes, and only witnesses are asked | The failure of the two seeds remains if A is unreachable |
+| Yes, and holders are asked too | Chosen. Wrong only if etcd was rolled back and the only remaining copy is on the missing node, which no protocol can tell from that power loss. |
+
+If all witnesses answer, any number of holders may be missing, so a write is also missed if every witness that
+stored it has lost its disk and no reachable holder has it.
+
+The argument assumes that a rollback does not go back before the first lease record, and that an id determines its state.
+An id includes its revision, and its transaction requires the last write of the writer's cache. So two states share
+one only if both transactions are repeated after a rollback, and the second gets its former revision. Step 8
+assumes one rollback before the restore.
+
+### What each rule gains
+
+`lease_simulation_test.cc` runs the real protocol with nested operations, partitions, restarts, lost disks,
+reconfigurations and a rollback: 3,000 seeds in about 3 s. 93,000 seeds had no violation. Each rule was then removed
+alone. Each removal also fails a test in `lease_protocol_test.cc`.
+
+| Removed rule | Was missing before | First failing seed |
+|---|---|---|
+| etcd does not recover a witness (2) | Yes: the two seeds | 14 |
+| Ids are compared, not revisions (3) | Yes, if neither node reached etcd | 9 |
+| The writer is confirmed (5) | Yes: any witness counted | 82 |
+| The writer finds the publication in etcd, and records that (4, 8) | Yes | 96 |
+| A new holder waits (7) | Yes | 514 |
+| Holders are asked after a restart | New | 127 |
+| Former witnesses are asked | No | 522 |
+| One witness is not enough | No | 3 |
+| All answers are awaited; a full list is completed first; the incarnations are compared | | None; only the directed tests fail |
+
+The sixth gap was outside the protocol: if etcd lost a write between its commit and the cache's refresh, the writer published a state without
+it. `commit_write` now reads its receipt again after the refresh.
+
+The write ids in the witnesses' responses, and the request with which a witness compared histories for a reader,
+are gone. A write costs three more etcd reads, one more put and one more poll.

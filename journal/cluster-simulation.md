@@ -77,7 +77,7 @@ which proves nothing, since their causes were not changed.
 | Seeds | Violation |
 |---|---|
 | 8037, 10656 | Lost write: a segment is unreadable after the faults, which include a rollback and a drain |
-| 21804, 56477 | Stale read: an acknowledged append is absent |
+| 21804, 56477 | Stale read: an acknowledged append is absent. Since fixed: see [catalog-freshness.md](catalog-freshness.md#publications-form-a-chain). |
 | 15982 | No recovery, as above |
 
 ## Wrong guesses

@@ -5,6 +5,7 @@
 
 #include "catalog/data_catalog.h"
 #include "catalog/membership.h"
+#include "catalog/publication.h"
 #include "catalog/snapshot.h"
 
 namespace nearcut {
@@ -16,7 +17,8 @@ constexpr std::chrono::milliseconds kPollInterval{200};
 
 /// Returns whether the key is valid only in the etcd that holds it.
 bool is_transient(const KeyValue& entry) {
-  return entry.lease_id != 0 || entry.key.starts_with(kCatalogHistoryPrefix);
+  return entry.lease_id != 0 || entry.key.starts_with(kCatalogHistoryPrefix) ||
+         entry.key.starts_with(kCompletionPrefix);
 }
 
 /// A write that the backup lacks may have restored or tagged a retired version, so it must not
@@ -62,19 +64,30 @@ Status back_up_catalog(EtcdClient& etcd, const std::filesystem::path& path) {
 }
 
 Result<std::filesystem::path> select_latest_backup(
-    const std::vector<std::filesystem::path>& paths) {
+    EtcdClient& etcd, const std::vector<std::filesystem::path>& paths) {
+  NEARCUT_ASSIGN_OR_RETURN(RangeResult range, etcd.get_prefix(kCatalogPrefix));
+  const PublicationChain etcd_chain = PublicationChain::find_in_entries(range.entries);
+  const CatalogLabel etcd_label = make_catalog_label({range.revision, std::move(range.entries)});
+  NEARCUT_ASSIGN_OR_RETURN(const auto completions,
+                           etcd.get_prefix(kCompletionPrefix).and_then(parse_completions));
+  std::pair<int, std::int64_t> latest_rank;
   std::filesystem::path latest_path;
   CatalogLabel latest;
   for (const std::filesystem::path& path : paths) {
     NEARCUT_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot, read_catalog_snapshot(path));
     CatalogLabel label = make_catalog_label(snapshot);
-    label.revision = snapshot.revision;
     if (!latest_path.empty() && label.identity != latest.identity) {
       return make_error(ErrorCode::invalid_argument, "'{}' and '{}' belong to different catalogs",
                         latest_path.string(), path.string());
     }
+    std::pair rank{0, snapshot.revision};
+    if (label.identity == etcd_label.identity && label.epoch == etcd_label.epoch) {
+      rank.first =
+          rank_branch(PublicationChain::find_in_entries(snapshot.entries), etcd_chain, completions);
+    }
     if (is_later_epoch(label.epoch, latest.epoch) ||
-        (label.epoch == latest.epoch && label.revision > latest.revision)) {
+        (label.epoch == latest.epoch && rank > latest_rank)) {
+      latest_rank = rank;
       latest = std::move(label);
       latest_path = path;
     }

@@ -15,10 +15,11 @@ inline constexpr std::string_view kGarbageCollectionSuspendedKey =
 /// Saves all keys without a lease, at one revision.
 [[nodiscard]] Status back_up_catalog(EtcdClient& etcd, const std::filesystem::path& path);
 
-/// Returns the element of `paths` with the latest state. Each is a backup or a node's snapshot.
-/// Returns ErrorCode::invalid_argument if they belong to different catalogs.
+/// Returns the element of `paths` with the latest state. Each is a backup or a node's snapshot. If
+/// a rollback of `etcd` has forked the history, the state is on the branch that has all
+/// acknowledged writes. Returns ErrorCode::invalid_argument if they belong to different catalogs.
 [[nodiscard]] Result<std::filesystem::path> select_latest_backup(
-    const std::vector<std::filesystem::path>& paths);
+    EtcdClient& etcd, const std::vector<std::filesystem::path>& paths);
 
 /// Returns ErrorCode::failed_precondition while a node is live, or if etcd holds a catalog and
 /// `should_replace` is false. An interrupted restore can be repeated.

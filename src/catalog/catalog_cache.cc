@@ -8,6 +8,7 @@
 #include "base/thread.h"
 #include "catalog/catalog_files.h"
 #include "catalog/membership.h"
+#include "catalog/publication.h"
 #include "disk/disk_file.h"
 
 namespace nearcut {
@@ -32,6 +33,34 @@ tl::unexpected<Error> make_conflict_error(std::string_view cause) {
       "etcd does not hold the catalog that this node knows: {}; check etcd_endpoints, "
       "or run `nearcut catalog restore` with the nodes' files {}",
       cause, kCatalogSnapshotFile);
+}
+
+using EntryMap = std::map<std::string, CatalogCache::Entry, std::less<>>;
+
+bool covers_publications(const PublicationChain& offered, const EntryMap& entries) {
+  const auto position = entries.find(kPublicationKey);
+  return position == entries.end() ||
+         offered.covers_publication(
+             PublicationChain::parse_entry(position->second.get()).get_last());
+}
+
+/// Returns whether `offered` may replace `entries`, whose revision is `revision`. It must keep
+/// their publications, and `entries` must have each of its records that is not newer.
+bool continues_entries(const CatalogSnapshot& offered, const EntryMap& entries,
+                       std::int64_t revision) {
+  const auto is_outdated = [&](const KeyValue& entry) {
+    const auto position = entries.find(entry.key);
+    return entry.mod_revision <= revision &&
+           (position == entries.end() || *position->second != entry);
+  };
+  return covers_publications(PublicationChain::find_in_entries(offered.entries), entries) &&
+         std::ranges::none_of(offered.entries, is_outdated);
+}
+
+tl::unexpected<Error> make_fork_error(const CatalogSnapshot& offered) {
+  return make_error(ErrorCode::unavailable,
+                    "the catalog at revision {} lacks writes that this node knows",
+                    offered.revision);
 }
 
 }  // namespace
@@ -179,6 +208,10 @@ Status CatalogCache::adopt_snapshot(CatalogSnapshot snapshot) {
   if (offered.identity == known.identity && offered.epoch == known.epoch &&
       snapshot.revision > get_revision()) {
     NEARCUT_RETURN_IF_ERROR(check_conflict());
+    if (const std::lock_guard entries_lock(mutex_);
+        !continues_entries(snapshot, entries_, revision_)) {
+      return make_fork_error(snapshot);
+    }
     replace_entries(std::move(snapshot));
   }
   return {};
@@ -356,15 +389,10 @@ Status CatalogCache::compare_catalog(const CatalogLabel& known, std::int64_t kno
     return make_error(ErrorCode::failed_precondition,
                       "the catalog was restored; this node adopts it when it restarts");
   }
-  // Covers the changes without a write id: the copy must have each record that is not newer.
-  const auto is_outdated = [&](const KeyValue& entry) {
-    const auto position = entries_.find(entry.key);
-    return entry.mod_revision <= revision_ &&
-           (position == entries_.end() || *position->second != entry);
-  };
+  // Covers the changes without a write id.
   lock.lock();
   if (offered.revision < known_revision ||
-      (offered.revision >= revision_ && std::ranges::any_of(offered.entries, is_outdated))) {
+      (offered.revision >= revision_ && !continues_entries(offered, entries_, revision_))) {
     return make_conflict_error(
         fmt::format("it was rolled back to before revision {}", known_revision));
   }
@@ -391,6 +419,11 @@ Status CatalogCache::reload_entries(std::optional<milliseconds> timeout) {
   const std::lock_guard update_lock(update_mutex_);
   // The revisions of a restored catalog may be lower.
   if (offered.revision >= get_revision() || !is_started_) {
+    // The copy may have changed since it was compared.
+    if (const std::lock_guard lock(mutex_);
+        is_started_ && !continues_entries(offered, entries_, revision_)) {
+      return make_fork_error(offered);
+    }
     replace_entries(std::move(offered));
   }
   const std::lock_guard lock(mutex_);
@@ -453,36 +486,40 @@ void CatalogCache::apply_events(std::vector<WatchEvent> events, std::int64_t rev
 
 void CatalogCache::watch_changes(const std::stop_token& stop_token) {
   set_thread_name("catalog-watch");
-  bool is_watch_refused = false;
+  enum class WatchState : std::uint8_t { open, outdated, refused };
+  WatchState state = WatchState::open;
   std::int64_t watch_revision = 0;
-  const auto verify_watch = [&](const std::string& write_id) {
-    is_watching_ = has_write({}, write_id, {}).value_or(false);
-    if (!is_watching_) {
-      is_watch_refused = true;
-      is_synchronized_ = false;
-    }
+  const auto refuse_watch = [&] {
+    state = WatchState::refused;
+    is_watching_ = is_synchronized_ = false;
+  };
+  const auto drops_publication = [this](const WatchEvent& event) {
+    const std::lock_guard lock(mutex_);
+    return event.entry.key == kPublicationKey &&
+           !covers_publications(PublicationChain::parse_entry(&event.entry), entries_);
   };
   const auto apply_new_events = [&](std::vector<WatchEvent> events) {
-    const auto head = std::find_if(events.rbegin(), events.rend(), [](const WatchEvent& event) {
-      return event.entry.key == kCatalogHeadKey;
-    });
     if (events.empty()) {
       // etcd may have been rolled back since the keys were loaded.
-      verify_watch(get_label().write_id);
-    } else if (is_watching_ && head != events.rend() && watch_revision != get_revision()) {
-      // Delayed events may precede a rollback, and the keys that were loaded meanwhile follow it.
-      verify_watch(head->entry.value);
-    }
-    if (events.empty() || !is_watching_) {
+      is_watching_ = has_write({}, get_label().write_id, {}).value_or(false);
+      if (!is_watching_) {
+        refuse_watch();
+      }
       return;
     }
     const std::lock_guard lock(update_mutex_);
-    const std::int64_t known_revision = get_revision();
-    watch_revision = events.back().entry.mod_revision;
-    std::erase_if(events, [&](const WatchEvent& event) {
-      return event.entry.mod_revision <= known_revision;
-    });
-    apply_events(std::move(events), std::max(known_revision, watch_revision));
+    if (state != WatchState::open) {
+      return;
+    }
+    if (watch_revision != get_revision()) {
+      // Keys from another source may belong to another history than the events.
+      state = WatchState::outdated;
+    } else if (std::ranges::any_of(events, drops_publication)) {
+      refuse_watch();
+    } else {
+      watch_revision = events.back().entry.mod_revision;
+      apply_events(std::move(events), watch_revision);
+    }
   };
   const auto draw_reload_delay = [this] {
     const std::lock_guard lock(mutex_);
@@ -492,12 +529,14 @@ void CatalogCache::watch_changes(const std::stop_token& stop_token) {
   do {
     // Loading all keys advances the revision, which etcd may have compacted meanwhile.
     if (record_contact(reload_entries({}))) {
-      watch_revision = get_revision();
-      std::ignore = etcd_.watch_prefix(kCatalogPrefix, watch_revision + 1, apply_new_events, [&] {
-        return stop_token.stop_requested() || is_watch_refused || !is_synchronized_;
-      });
-      is_watch_refused = false;
-      is_watching_ = false;
+      do {
+        state = WatchState::open;
+        watch_revision = get_revision();
+        std::ignore = etcd_.watch_prefix(kCatalogPrefix, watch_revision + 1, apply_new_events, [&] {
+          return stop_token.stop_requested() || state != WatchState::open || !is_synchronized_;
+        });
+        is_watching_ = false;
+      } while (state == WatchState::outdated);
     }
   } while (sleep_unless_stopped(stop_token, draw_reload_delay()));
 }

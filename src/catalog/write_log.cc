@@ -136,7 +136,14 @@ Result<std::string> commit_write(EtcdClient& etcd, CatalogCache& cache, const st
     }
     NEARCUT_RETURN_IF_ERROR(cache.refresh());
     if (result.is_committed) {
-      return std::move(write.response);
+      // A rollback of etcd before the refresh removes the write without the cache noticing it.
+      NEARCUT_ASSIGN_OR_RETURN(const KeyValue new_log, read_write_log(etcd, log_key));
+      NEARCUT_ASSIGN_OR_RETURN(auto response, find_write_response(new_log, token.write_id));
+      if (!response) {
+        return make_error(ErrorCode::unavailable, "'{}' no longer has write_id={}", log_key,
+                          token.write_id);
+      }
+      return *std::move(response);
     }
   }
   return make_error(ErrorCode::unavailable, "'{}' changed during each of {} transactions", log_key,

@@ -35,7 +35,8 @@ Status run_backup(EtcdClient& etcd, const Arguments& arguments) {
 
 Status run_restore(EtcdClient& etcd, const Arguments& arguments) {
   const std::vector<std::string> paths = arguments.get_texts("BACKUP");
-  NEARCUT_ASSIGN_OR_RETURN(const auto path, select_latest_backup({paths.begin(), paths.end()}));
+  NEARCUT_ASSIGN_OR_RETURN(const auto path,
+                           select_latest_backup(etcd, {paths.begin(), paths.end()}));
   NEARCUT_RETURN_IF_ERROR(restore_catalog(etcd, path, arguments.has_value("--replace")));
   fmt::print(
       "Restored '{}'. Storage nodes delete no file until `nearcut catalog resume-gc`.\n"

@@ -125,7 +125,7 @@ Json list_catalog_problems(const Json& nodes) {
     }
   }
   if (latest_refusing_node != nullptr) {
-    problems.insert(fmt::format("node '{}' has the latest copy of the catalog, and reports: {}",
+    problems.insert(fmt::format("node '{}' has the latest catalog of those that report: {}",
                                 latest_refusing_node->value("id", ""),
                                 latest_refusing_node->value("reason", "")));
   }

@@ -80,7 +80,7 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
                       "`nearcut catalog resume-gc` resumes it");
   }
   // A rolled-back etcd may end files that an acknowledged write needs.
-  NEARCUT_RETURN_IF_ERROR(node_.lease.confirm_with_witnesses());
+  NEARCUT_RETURN_IF_ERROR(node_.lease.publish_cache());
   const auto held_groups = find_held_groups(*snapshot->placement, node_.node_id);
   const bool have_disks_changed = std::exchange(disk_epoch_, disk_epoch) != disk_epoch;
   if (std::exchange(held_groups_, held_groups) != held_groups || have_disks_changed) {

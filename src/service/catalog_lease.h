@@ -16,17 +16,15 @@ class CatalogLease {
   /// ErrorCode::unavailable if the cache may be outdated.
   [[nodiscard]] virtual Status confirm_catalog() = 0;
 
-  /// Like confirm_catalog(), but needs a majority of the witnesses. Call this before deleting
-  /// files: after a rollback of etcd, an operator may abandon a history that only half of them
-  /// share.
-  [[nodiscard]] virtual Status confirm_with_witnesses() = 0;
-
-  /// Call this between committing a write to etcd and acknowledging it, also if an earlier request
-  /// committed it. After success, confirm_catalog() on any node covers every write that etcd had
-  /// committed before the call. Needs etcd, and blocks for a few seconds if a node does not answer.
-  /// After ErrorCode::unavailable, the write must not be acknowledged, and the call can be
-  /// repeated.
+  /// Call this between commit_write() and acknowledging the write, also if an earlier request
+  /// committed it. After success, confirm_catalog() on any node covers every write that the cache
+  /// had before the call. Needs etcd, and blocks for a few seconds if a node does not answer. After
+  /// ErrorCode::unavailable, the write must not be acknowledged, and the call can be repeated.
   [[nodiscard]] virtual Status publish_writes() = 0;
+
+  /// Call this before deleting files. After success, every write that the cache had before the call
+  /// survives a rollback of etcd and the restore. Only reads etcd if they are already published.
+  [[nodiscard]] virtual Status publish_cache() = 0;
 };
 
 }  // namespace nearcut

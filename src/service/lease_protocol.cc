@@ -4,6 +4,8 @@
 #include <map>
 
 #include "base/text.h"
+#include "catalog/catalog_label.h"
+#include "catalog/data_catalog.h"
 #include "service/lease_configuration.h"
 
 namespace nearcut {
@@ -43,51 +45,17 @@ std::size_t count_common_ids(const NodeIds& ids, const NodeIds& other_ids) {
   return std::ranges::count_if(ids, [&](const NodeId& id) { return other_ids.contains(id); });
 }
 
-/// Returns whether the witnesses of `view` confirm the cache, which first obtains their versions.
-/// If `has_read_etcd`, they only have to rule out that etcd was rolled back. One that refuses etcd
-/// resets `approved_session_id`.
-bool poll_witnesses(LeaseEnvironment& environment, const LeaseView& view, bool has_read_etcd,
-                    std::atomic<std::uint64_t>& approved_session_id) {
-  const NodeIds current_ids = merge_ids(view.record.current().witness_ids());
-  const NodeIds former_ids = merge_ids(view.record.former().witness_ids());
-  NodeIds approving_ids;
-  NodeIds recovered_ids;
-  NodeIds pending_ids = current_ids;
-  for (const NodeId& id : former_ids) {
-    if (!current_ids.contains(id)) {
-      (environment.is_member(id) ? pending_ids : approving_ids).insert(id);
-    }
-  }
-  bool has_refusal = false;
-  const auto is_read_quorum = [&](const NodeIds& approving, const NodeIds& recovered) {
-    const std::size_t approval_count = count_common_ids(current_ids, approving);
-    // A rolled-back etcd may have replaced the witnesses that have the writes that it lacks.
-    return 2 * count_common_ids(former_ids, approving) >= former_ids.size() &&
-           (2 * count_common_ids(current_ids, recovered) > current_ids.size() ||
-            approval_count == current_ids.size() ||
-            (has_read_etcd && !has_refusal && 2 * approval_count >= current_ids.size()));
+Publication get_publication(const CatalogVersion& version) {
+  return {version.publication_index(), version.publication_id()};
+}
+
+/// A rollback may undo a configuration until its publication is complete, so a new holder waits.
+bool is_holder(const LeaseRecord& record, const NodeId& id) {
+  const auto lists_holder = [&](const LeaseConfiguration& configuration) {
+    return std::binary_search(configuration.holder_ids().begin(), configuration.holder_ids().end(),
+                              id);
   };
-  const auto count_response = [&](const NodeId& id, const Result<LeaseResponse>& response) {
-    pending_ids.erase(id);
-    if (response && response->refuses_etcd() && !environment.refuses_etcd()) {
-      // The two caches may have different histories, whose revisions are not comparable.
-      has_refusal = true;
-      approved_session_id = 0;
-    } else if (response && environment.fetch_catalog(id, response->version())) {
-      approving_ids.insert(id);
-      if (response->has_recovered()) {
-        recovered_ids.insert(id);
-      }
-    }
-    return is_read_quorum(approving_ids, recovered_ids) ||
-           !is_read_quorum(merge_ids(approving_ids, pending_ids),
-                           merge_ids(recovered_ids, pending_ids));
-  };
-  if (current_ids.empty()) {
-    return has_read_etcd;
-  }
-  environment.call_peers(NodeIds(pending_ids), {}, kPollTimeout, count_response);
-  return is_read_quorum(approving_ids, recovered_ids);
+  return lists_holder(record.current()) && (!record.has_former() || lists_holder(record.former()));
 }
 
 }  // namespace
@@ -98,8 +66,36 @@ bool is_write_quorum(std::size_t stored_count, std::size_t witness_count) {
                                                        : 2 * stored_count > witness_count;
 }
 
-bool includes_version(const CatalogVersion& version, const CatalogVersion& other) {
-  return version.history_id() == other.history_id() && version.revision() >= other.revision();
+LeaseView read_lease_view(
+    const std::function<std::shared_ptr<const KeyValue>(std::string_view)>& find_entry) {
+  const auto publication = find_entry(kPublicationKey);
+  LeaseView view{.publications = PublicationChain::parse_entry(publication.get())};
+  view.version.set_publication_index(view.publications.get_last().index);
+  view.version.set_publication_id(view.publications.get_last().id);
+  for (const std::string_view key : {kCatalogIdentityKey, kCatalogEpochKey}) {
+    if (const auto entry = find_entry(key)) {
+      *view.version.mutable_history_id() += entry->value;
+    }
+  }
+  const auto record = find_entry(kLeaseRecordKey);
+  for (const auto& entry : {record, publication, find_entry(get_placement_key())}) {
+    if (entry) {
+      view.version.set_revision(std::max(view.version.revision(), entry->mod_revision));
+    }
+  }
+  if (record) {
+    view.record_revision = record->mod_revision;
+    if (!view.record.ParseFromString(record->value)) {
+      view.record.Clear();
+    }
+  }
+  return view;
+}
+
+bool includes_version(const LeaseView& view, const CatalogVersion& version) {
+  return view.version.history_id() == version.history_id() &&
+         view.version.revision() >= version.revision() &&
+         view.publications.covers_publication(get_publication(version));
 }
 
 bool LeaseProtocol::is_confirmed_at(nanoseconds time) {
@@ -108,32 +104,44 @@ bool LeaseProtocol::is_confirmed_at(nanoseconds time) {
     return true;
   }
   const auto view = environment_.get_view();
-  return time < confirmation_time_ + kLeaseDuration && is_holder(*view) &&
-         view->version.revision() >= required_revision_;
+  return time < confirmation_time_ + kLeaseDuration && is_holder(view->record, node_id_) &&
+         view->publications.covers_publication(required_publication_);
 }
 
 Status LeaseProtocol::renew_lease() {
-  const bool prefers_etcd = have_witnesses_failed_;
-  if (prefers_etcd && try_confirm_with_etcd()) {
+  if (!have_witnesses_failed_ && try_confirm_with_witnesses()) {
     return {};
   }
-  Status status = confirm_with_witnesses();
-  if (!status && !prefers_etcd && try_confirm_with_etcd()) {
+  const nanoseconds start_time = environment_.get_time();
+  // A session that is approved later may have begun after etcd was read.
+  const std::uint64_t session_id = approved_session_id_;
+  const bool has_read_etcd = try_catch_up_with_etcd();
+  if (has_read_etcd && environment_.is_etcd_session_alive(session_id)) {
+    record_confirmation(start_time);
     return {};
   }
-  return status;
+  const PollKind kind = has_read_etcd ? PollKind::all_nodes_after_etcd : PollKind::all_nodes;
+  return try_confirm_cache(start_time, kind) ? Status{} : make_unconfirmed_error();
 }
 
 Status LeaseProtocol::renew_in_background() {
   const auto view = environment_.get_view();
-  const bool is_needed = !has_recovered() || is_holder(*view) || have_witnesses_failed_;
-  return is_needed && view->record_revision != 0 ? confirm_with_witnesses() : Status{};
+  if (view->record_revision == 0) {
+    return {};
+  }
+  if (!has_recovered_) {
+    // A failure is normal while the cluster starts. Only the witnesses poll all nodes for it.
+    std::ignore = is_witness() ? renew_lease().has_value() : try_confirm_with_witnesses();
+    return {};
+  }
+  const bool is_needed = is_holder(view->record, node_id_) || have_witnesses_failed_;
+  return !is_needed || try_confirm_with_witnesses() ? Status{} : make_unconfirmed_error();
 }
 
 Status LeaseProtocol::publish_writes() {
   NEARCUT_RETURN_IF_ERROR(commit_publication());
   const auto view = environment_.get_view();
-  NEARCUT_RETURN_IF_ERROR(store_on_witnesses(*view));
+  NEARCUT_RETURN_IF_ERROR(complete_publication(*view));
   notify_holders(*view);
   if (view->record.has_former()) {
     LeaseRecord record = view->record;
@@ -144,6 +152,12 @@ Status LeaseProtocol::publish_writes() {
                                                    .puts = {{key, record.SerializeAsString()}}});
   }
   return {};
+}
+
+bool LeaseProtocol::is_witness() {
+  const auto view = environment_.get_view();
+  return merge_ids(view->record.current().witness_ids(), view->record.former().witness_ids())
+      .contains(node_id_);
 }
 
 bool LeaseProtocol::needs_reconfiguration() {
@@ -165,27 +179,16 @@ Result<LeaseResponse> LeaseProtocol::handle_request(const NodeId& sender_id,
       return make_error(ErrorCode::unavailable, "nodes '{}' and '{}' have different catalogs",
                         node_id_, sender_id);
     }
-    required_revision_ = std::max(required_revision_, request.version().revision());
+    required_publication_ = std::ranges::max(
+        required_publication_, get_publication(request.version()), {}, &Publication::index);
   }
   LeaseResponse response;
   response.set_incarnation(incarnation_);
   response.set_refuses_etcd(environment_.refuses_etcd());
   // In this order, the version is not older than the recovery.
-  response.set_has_recovered(has_recovered());
+  response.set_has_recovered(has_recovered_);
   *response.mutable_version() = environment_.get_view()->version;
   return response;
-}
-
-bool LeaseProtocol::is_holder(const LeaseView& view) const {
-  const auto& ids = view.record.current().holder_ids();
-  return std::binary_search(ids.begin(), ids.end(), node_id_);
-}
-
-bool LeaseProtocol::has_recovered() {
-  if (environment_.is_synchronized()) {
-    has_recovered_ = true;
-  }
-  return has_recovered_;
 }
 
 void LeaseProtocol::record_confirmation(nanoseconds start_time) {
@@ -194,19 +197,96 @@ void LeaseProtocol::record_confirmation(nanoseconds start_time) {
   has_recovered_ = true;
 }
 
-bool LeaseProtocol::try_confirm_cache(nanoseconds start_time, bool has_read_etcd) {
+Status LeaseProtocol::make_unconfirmed_error() {
+  const auto view = environment_.get_view();
+  return make_error(ErrorCode::unavailable,
+                    "too few of the storage nodes [{}] confirm that the catalog of node '{}' is "
+                    "current; retry at another gateway, or start or remove the nodes that are down",
+                    format_ids(merge_ids(view->record.current().witness_ids(),
+                                         view->record.former().witness_ids())),
+                    node_id_);
+}
+
+/// Returns whether the cache has the last publication that etcd had during the call.
+bool LeaseProtocol::try_catch_up_with_etcd() {
+  const auto refresh = [this] { return environment_.refresh_catalog(/*is_quick=*/true); };
+  const Result<PublicationChain> chain =
+      refresh().and_then([this] { return environment_.read_publications(/*is_quick=*/true); });
+  const auto is_covered = [&] {
+    return environment_.get_view()->publications.covers_publication(chain->get_last());
+  };
+  return chain && (is_covered() || (refresh() && is_covered()));
+}
+
+/// Returns whether the nodes of `view` confirm the cache, which first obtains their versions.
+bool LeaseProtocol::poll_nodes(const LeaseView& view, PollKind kind) {
+  const LeaseRecord& record = view.record;
+  const NodeIds current_ids = merge_ids(record.current().witness_ids());
+  const NodeIds former_ids = merge_ids(record.former().witness_ids());
+  const bool has_read_etcd = kind == PollKind::all_nodes_after_etcd;
+  if (current_ids.empty()) {
+    return has_read_etcd;
+  }
+  NodeIds polled_ids = merge_ids(current_ids, former_ids);
+  if (kind != PollKind::witnesses) {
+    polled_ids.merge(merge_ids(record.current().holder_ids(), record.former().holder_ids()));
+  }
+  NodeIds pending_ids;
+  NodeIds approving_ids;
+  NodeIds recovered_ids;
+  for (const NodeId& id : polled_ids) {
+    (has_read_etcd && !environment_.is_member(id) ? approving_ids : pending_ids).insert(id);
+  }
+  bool needs_recovered_witnesses = kind == PollKind::witnesses;
+  const auto is_read_quorum = [&](const NodeIds& approving, const NodeIds& recovered) {
+    const auto has_quorum = [&](const NodeIds& ids) {
+      if (ids.empty() ||
+          !is_write_quorum(ids.size() - count_common_ids(ids, recovered), ids.size())) {
+        return true;
+      }
+      // A cluster must start although one node does not.
+      const bool is_one_missing = has_read_etcd && approving.size() + 1 >= polled_ids.size();
+      return !needs_recovered_witnesses && count_common_ids(ids, approving) >=
+                                               (is_one_missing ? (ids.size() + 1) / 2 : ids.size());
+    };
+    // A rolled-back etcd may have replaced the witnesses that have the writes that it lacks.
+    return has_quorum(current_ids) && has_quorum(former_ids);
+  };
+  const auto count_response = [&](const NodeId& id, const Result<LeaseResponse>& response) {
+    pending_ids.erase(id);
+    // A node that has not yet adopted a restored catalog counts as unreachable.
+    if (response && response->version().history_id() >= view.version.history_id()) {
+      const bool has_found_rollback = response->refuses_etcd() && !environment_.refuses_etcd();
+      if (has_found_rollback) {
+        approved_session_id_ = 0;
+      }
+      if (has_found_rollback || !environment_.fetch_catalog(id, response->version())) {
+        needs_recovered_witnesses = true;
+      } else {
+        approving_ids.insert(id);
+        if (response->has_recovered()) {
+          recovered_ids.insert(id);
+        }
+      }
+    }
+    return is_read_quorum(pending_ids.empty() ? approving_ids : NodeIds(), recovered_ids) ||
+           !is_read_quorum(merge_ids(approving_ids, pending_ids),
+                           merge_ids(recovered_ids, pending_ids));
+  };
+  environment_.call_peers(NodeIds(pending_ids), {}, kPollTimeout, count_response);
+  return is_read_quorum(approving_ids, recovered_ids);
+}
+
+bool LeaseProtocol::try_confirm_cache(nanoseconds start_time, PollKind kind) {
   const std::uint64_t session_id = environment_.get_etcd_session_id();
   auto view = environment_.get_view();
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    const bool is_confirmed =
-        poll_witnesses(environment_, *view, has_read_etcd, approved_session_id_);
+    const bool is_confirmed = poll_nodes(*view, kind);
     const auto polled_view = std::exchange(view, environment_.get_view());
     // Witnesses that have been replaced do not know the later writes.
     if (view->record_revision == polled_view->record_revision) {
-      if (is_confirmed && !has_read_etcd) {
-        approved_session_id_ = session_id;
-      }
       if (is_confirmed) {
+        approved_session_id_ = session_id;
         record_confirmation(start_time);
       }
       return is_confirmed;
@@ -215,31 +295,10 @@ bool LeaseProtocol::try_confirm_cache(nanoseconds start_time, bool has_read_etcd
   return false;
 }
 
-Status LeaseProtocol::confirm_with_witnesses() {
-  const bool is_confirmed = try_confirm_cache(environment_.get_time(), /*has_read_etcd=*/false);
+bool LeaseProtocol::try_confirm_with_witnesses() {
+  const bool is_confirmed = try_confirm_cache(environment_.get_time(), PollKind::witnesses);
   have_witnesses_failed_ = !is_confirmed;
-  if (is_confirmed) {
-    return {};
-  }
-  const auto view = environment_.get_view();
-  return make_error(ErrorCode::unavailable,
-                    "too few of the storage nodes [{}] confirm that the catalog of node '{}' is "
-                    "current; retry at another gateway, or start them",
-                    format_ids(merge_ids(view->record.current().witness_ids(),
-                                         view->record.former().witness_ids())),
-                    node_id_);
-}
-
-bool LeaseProtocol::try_confirm_with_etcd() {
-  const nanoseconds start_time = environment_.get_time();
-  if (!environment_.refresh_catalog(/*is_quick=*/true)) {
-    return false;
-  }
-  if (environment_.is_etcd_session_alive(approved_session_id_)) {
-    record_confirmation(start_time);
-    return true;
-  }
-  return try_confirm_cache(start_time, /*has_read_etcd=*/true);
+  return is_confirmed;
 }
 
 std::optional<LeaseRecord> LeaseProtocol::propose_record(const LeaseView& view) {
@@ -258,24 +317,46 @@ std::optional<LeaseRecord> LeaseProtocol::propose_record(const LeaseView& view) 
   return record;
 }
 
-/// After success, the cache has the publication.
+/// After success, the cache has a further publication, of this writer or a concurrent one.
 Status LeaseProtocol::commit_publication() {
+  const std::int64_t known_index = environment_.get_view()->version.publication_index();
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const auto view = environment_.get_view();
-    Transaction transaction{.puts = {{std::string(kPublicationKey), ""}}};
+    if (view->publications.is_full()) {
+      NEARCUT_RETURN_IF_ERROR(complete_publication(*view));
+    }
+    Transaction transaction = view->publications.append_publication();
     if (const std::optional<LeaseRecord> record = propose_record(*view)) {
       const std::string key(kLeaseRecordKey);
       transaction.conditions.push_back({key, view->record_revision});
       transaction.puts.push_back({key, record->SerializeAsString()});
     }
-    NEARCUT_ASSIGN_OR_RETURN(const auto result, environment_.commit_transaction(transaction));
+    NEARCUT_RETURN_IF_ERROR(environment_.commit_transaction(transaction));
     NEARCUT_RETURN_IF_ERROR(environment_.refresh_catalog(/*is_quick=*/false));
-    if (result.is_committed) {
+    if (environment_.get_view()->version.publication_index() > known_index) {
       return {};
     }
   }
   return make_error(ErrorCode::unavailable, "'{}' changed during each of {} transactions",
                     kLeaseRecordKey, kMaxAttemptCount);
+}
+
+Status LeaseProtocol::complete_publication(const LeaseView& view) {
+  NEARCUT_RETURN_IF_ERROR(store_on_witnesses(view));
+  // Witnesses that have lost their disks also store a history that lacks acknowledged writes.
+  NEARCUT_RETURN_IF_ERROR(renew_lease());
+  // A rollback that loses the publication must follow its storage, or readers may not notice it.
+  const Publication publication = view.publications.get_last();
+  NEARCUT_ASSIGN_OR_RETURN(const PublicationChain chain,
+                           environment_.read_publications(/*is_quick=*/false));
+  if (!chain.lists_publication(publication)) {
+    return make_error(ErrorCode::unavailable,
+                      "etcd no longer lists the catalog's publication {}; repeat the command",
+                      publication.index);
+  }
+  NEARCUT_RETURN_IF_ERROR(
+      environment_.commit_transaction(make_completion_transaction(publication)));
+  return {};
 }
 
 Status LeaseProtocol::store_on_witnesses(const LeaseView& view) {

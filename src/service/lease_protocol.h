@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "catalog/etcd_client.h"
+#include "catalog/publication.h"
 #include "net/message.h"
 #include "service/lease.pb.h"
 
@@ -19,20 +20,23 @@ namespace nearcut {
 inline constexpr std::chrono::milliseconds kLeaseDuration{1000};
 /// Holds a LeaseRecord.
 inline constexpr std::string_view kLeaseRecordKey = "catalog/lease/v1/configuration";
-/// Has no value. A cache that has some revision of this key has every earlier write.
-inline constexpr std::string_view kPublicationKey = "catalog/lease/v1/publication";
 
 /// What the protocol needs of a node's cached catalog, at one revision.
 struct LeaseView {
   /// Its `history_id` is constant in a process.
   CatalogVersion version;
+  PublicationChain publications;
   LeaseRecord record;
   /// 0 until the first publication.
   std::int64_t record_revision = 0;
 };
 
-/// Returns whether a catalog with `version` has every write of one with `other`.
-[[nodiscard]] bool includes_version(const CatalogVersion& version, const CatalogVersion& other);
+/// `find_entry` returns null for an absent key.
+[[nodiscard]] LeaseView read_lease_view(
+    const std::function<std::shared_ptr<const KeyValue>(std::string_view)>& find_entry);
+
+/// Returns whether `view` has every acknowledged write of a catalog with `version`.
+[[nodiscard]] bool includes_version(const LeaseView& view, const CatalogVersion& version);
 
 /// Returns whether a write that `stored_count` witnesses have stored may be acknowledged.
 [[nodiscard]] bool is_write_quorum(std::size_t stored_count, std::size_t witness_count);
@@ -49,10 +53,8 @@ class LeaseEnvironment {
   [[nodiscard]] virtual std::chrono::nanoseconds get_time() = 0;
   virtual void sleep_for(std::chrono::nanoseconds duration) = 0;
 
-  /// These six never block.
+  /// These five never block.
   [[nodiscard]] virtual std::shared_ptr<const LeaseView> get_view() = 0;
-  /// See CatalogCache::is_synchronized().
-  [[nodiscard]] virtual bool is_synchronized() = 0;
   /// See CatalogCache::check_conflict().
   [[nodiscard]] virtual bool refuses_etcd() = 0;
   [[nodiscard]] virtual bool is_member(const NodeId& id) = 0;
@@ -64,6 +66,8 @@ class LeaseEnvironment {
 
   /// Loads every committed write from etcd. If `is_quick`, it does not wait for an election.
   [[nodiscard]] virtual Status refresh_catalog(bool is_quick) = 0;
+  /// Reads etcd, not the cache.
+  [[nodiscard]] virtual Result<PublicationChain> read_publications(bool is_quick) = 0;
   [[nodiscard]] virtual bool is_etcd_session_alive(std::uint64_t id) = 0;
   /// After success the cache includes `version`, which `peer_id` has.
   [[nodiscard]] virtual Status fetch_catalog(const NodeId& peer_id,
@@ -83,10 +87,13 @@ class LeaseEnvironment {
 /// The logic of CatalogLease, without I/O of its own. Thread-safe. The safety argument is in
 /// journal/catalog-freshness.md.
 ///
-/// A writer stores its catalog version on a write quorum of the witnesses. It then notifies each
-/// holder, or waits until that holder's lease has expired. A reader is confirmed by a majority of
-/// the witnesses that have recovered or by all of them, and copies a newer catalog from a witness.
-/// etcd confirms it together with half of them, or alone in a session that they have approved.
+/// A publication is complete once a write quorum of the witnesses has stored it, the writer has
+/// been confirmed like a reader, and etcd still has it. The writer then notifies each holder, or
+/// waits until that holder's lease has expired. A reader is confirmed by one of:
+/// - recovered witnesses that intersect every write quorum;
+/// - etcd, in a session that began before an earlier confirmation;
+/// - a poll of all witnesses and holders, if too few witnesses have recovered.
+/// A node has recovered once it has been confirmed.
 class LeaseProtocol {
  public:
   /// `environment` must outlive the protocol. `incarnation` differs for each start of the process.
@@ -102,14 +109,14 @@ class LeaseProtocol {
   /// After success, the cache has every write that was acknowledged before the call.
   [[nodiscard]] Status renew_lease();
 
-  /// Like renew_lease(), but without the help of etcd.
-  [[nodiscard]] Status confirm_with_witnesses();
-
-  /// Call this several times per kLeaseDuration. It sends etcd no request.
+  /// Call this several times per kLeaseDuration. Only a recovering witness sends etcd requests.
   [[nodiscard]] Status renew_in_background();
 
   /// See CatalogLease::publish_writes(). Also adapts the configuration to the members.
   [[nodiscard]] Status publish_writes();
+
+  /// Includes a former witness whose replacement is not complete.
+  [[nodiscard]] bool is_witness();
 
   /// Returns whether publish_writes() would change the LeaseRecord.
   [[nodiscard]] bool needs_reconfiguration();
@@ -119,14 +126,18 @@ class LeaseProtocol {
                                                      const LeaseRequest& request);
 
  private:
-  [[nodiscard]] bool is_holder(const LeaseView& view) const;
-  [[nodiscard]] bool has_recovered();
+  enum class PollKind : std::uint8_t { witnesses, all_nodes, all_nodes_after_etcd };
+
   void record_confirmation(std::chrono::nanoseconds start_time);
-  [[nodiscard]] bool try_confirm_with_etcd();
-  [[nodiscard]] bool try_confirm_cache(std::chrono::nanoseconds start_time, bool has_read_etcd);
+  [[nodiscard]] Status make_unconfirmed_error();
+  [[nodiscard]] bool try_catch_up_with_etcd();
+  [[nodiscard]] bool poll_nodes(const LeaseView& view, PollKind kind);
+  [[nodiscard]] bool try_confirm_cache(std::chrono::nanoseconds start_time, PollKind kind);
+  [[nodiscard]] bool try_confirm_with_witnesses();
 
   [[nodiscard]] std::optional<LeaseRecord> propose_record(const LeaseView& view);
   [[nodiscard]] Status commit_publication();
+  [[nodiscard]] Status complete_publication(const LeaseView& view);
   [[nodiscard]] Status store_on_witnesses(const LeaseView& view);
   void notify_holders(const LeaseView& view);
 
@@ -135,13 +146,13 @@ class LeaseProtocol {
   const std::string incarnation_;
   std::atomic<bool> has_recovered_ = false;
   std::atomic<bool> have_witnesses_failed_ = false;
-  /// The session that was open before the witnesses alone last confirmed the cache, or 0.
+  /// The session that was open before a poll last confirmed the cache, or 0.
   std::atomic<std::uint64_t> approved_session_id_ = 0;
 
   std::mutex mutex_;
   /// When the last successful confirmation began, so that a pause cannot extend the lease.
   std::chrono::nanoseconds confirmation_time_ = std::chrono::nanoseconds::min();
-  std::int64_t required_revision_ = 0;
+  Publication required_publication_;
 };
 
 }  // namespace nearcut

@@ -21,13 +21,12 @@ constexpr MessageType kLeaseRequest{Channel::node, 10};
 /// The request's header is the sender's CatalogLabel::write_id. The response's payload is a
 /// serialized CatalogSnapshot.
 constexpr MessageType kGetCatalog{Channel::node, 11};
-/// Like kGetCatalog, but the response is empty.
-constexpr MessageType kCheckHistory{Channel::node, 12};
 
 constexpr milliseconds kRenewalInterval = kLeaseDuration / 4;
 constexpr milliseconds kMaintenanceInterval{250};
 constexpr milliseconds kMaintenanceRetryDelay{5000};
 constexpr milliseconds kFetchTimeout{2000};
+constexpr milliseconds kQuickReadTimeout{1000};
 /// A change usually arrives through etcd's watch, which costs less than a copy of the catalog.
 constexpr milliseconds kWatchTimeout{50};
 constexpr milliseconds kWatchPollInterval{1};
@@ -44,29 +43,6 @@ Status check_history(CatalogCache& catalog, const std::string& write_id) {
   return catalog.shares_history(write_id).value_or(true) ? Status{} : make_diverged_error(write_id);
 }
 
-LeaseView read_view(const CatalogCache& catalog) {
-  LeaseView view;
-  for (const std::string_view key : {kCatalogIdentityKey, kCatalogEpochKey}) {
-    if (const CatalogCache::Entry entry = catalog.find_entry(key)) {
-      *view.version.mutable_history_id() += entry->value;
-    }
-  }
-  const CatalogCache::Entry record = catalog.find_entry(kLeaseRecordKey);
-  for (const CatalogCache::Entry& entry :
-       {record, catalog.find_entry(kPublicationKey), catalog.find_entry(get_placement_key())}) {
-    if (entry) {
-      view.version.set_revision(std::max(view.version.revision(), entry->mod_revision));
-    }
-  }
-  if (record) {
-    view.record_revision = record->mod_revision;
-    if (!view.record.ParseFromString(record->value)) {
-      view.record.Clear();
-    }
-  }
-  return view;
-}
-
 }  // namespace
 
 NodeCatalogLease::NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient& etcd,
@@ -81,9 +57,6 @@ NodeCatalogLease::NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient&
   rpc.set_handler(kLeaseRequest, std::bind_front(&NodeCatalogLease::serve_request, this));
   set_blocking_handler(rpc, kGetCatalog, serving_thread_, [this](const IncomingMessage& request) {
     return serve_catalog(request.header);
-  });
-  set_blocking_handler(rpc, kCheckHistory, serving_thread_, [this](const IncomingMessage& request) {
-    return check_history(catalog_, request.header).map([] { return RpcResponse{}; });
   });
 }
 
@@ -123,15 +96,29 @@ Status NodeCatalogLease::confirm_catalog() {
   return renewal_status_;
 }
 
-Status NodeCatalogLease::confirm_with_witnesses() {
-  return get_view()->record.current().witness_ids().empty() ? confirm_catalog()
-                                                            : protocol_.confirm_with_witnesses();
+Status NodeCatalogLease::publish_writes() {
+  const std::string write_id = catalog_.get_label().write_id;
+  NEARCUT_RETURN_IF_ERROR(protocol_.publish_writes());
+  if (write_id.empty()) {
+    return {};
+  }
+  // After a rollback, a copy from another node may have replaced the cache's unpublished writes.
+  NEARCUT_ASSIGN_OR_RETURN(const auto entry,
+                           etcd_.get_key(std::string(kCatalogHistoryPrefix) + write_id));
+  return entry ? Status{} : make_diverged_error(write_id);
 }
 
-bool NodeCatalogLease::is_witness() {
-  const auto view = get_view();
-  return std::ranges::count(view->record.current().witness_ids(), node_id_) > 0 ||
-         std::ranges::count(view->record.former().witness_ids(), node_id_) > 0;
+Status NodeCatalogLease::publish_cache() {
+  const std::int64_t write_revision = catalog_.get_label().revision;
+  if (const auto view = get_view(); view->publications.get_revision() >= write_revision) {
+    const Transaction completion = make_completion_transaction(view->publications.get_last());
+    NEARCUT_ASSIGN_OR_RETURN(const auto entry, etcd_.get_key(completion.puts.front().key));
+    if (entry && entry->value == completion.puts.front().value) {
+      // etcd may have been rolled back to that publication.
+      return confirm_catalog();
+    }
+  }
+  return publish_writes();
 }
 
 nanoseconds NodeCatalogLease::get_time() {
@@ -147,7 +134,8 @@ std::shared_ptr<const LeaseView> NodeCatalogLease::get_view() {
   // The loop ends when no change has arrived while the keys were read.
   for (std::int64_t revision = catalog_.get_revision(); revision != view_revision_;
        revision = catalog_.get_revision()) {
-    view_ = std::make_shared<LeaseView>(read_view(catalog_));
+    view_ = std::make_shared<LeaseView>(
+        read_lease_view(std::bind_front(&CatalogCache::find_entry, &catalog_)));
     view_revision_ = revision;
   }
   return view_;
@@ -165,8 +153,14 @@ Status NodeCatalogLease::refresh_catalog(bool is_quick) {
   return is_quick ? catalog_.refresh_quickly(kCatalogPrefix) : catalog_.refresh();
 }
 
+Result<PublicationChain> NodeCatalogLease::read_publications(bool is_quick) {
+  const RangeOptions options{.timeout = is_quick ? std::optional(kQuickReadTimeout) : std::nullopt};
+  NEARCUT_ASSIGN_OR_RETURN(const RangeResult range, etcd_.get_prefix(kPublicationKey, options));
+  return PublicationChain::find_in_entries(range.entries);
+}
+
 Status NodeCatalogLease::fetch_catalog(const NodeId& peer_id, const CatalogVersion& version) {
-  const auto has_version = [&] { return includes_version(get_view()->version, version); };
+  const auto has_version = [&] { return includes_version(*get_view(), version); };
   const nanoseconds watch_deadline = get_time() + kWatchTimeout;
   while (!has_version() && catalog_.is_synchronized() && get_time() < watch_deadline) {
     sleep_for(kWatchPollInterval);
@@ -215,32 +209,11 @@ void NodeCatalogLease::call_peers(const std::set<NodeId>& peer_ids, const LeaseR
               });
   }
   for (std::future<Arrival>& future : futures) {
-    auto [id, response] = future.get();
-    if (response && !is_history_shared(id, request.kind(), *response)) {
-      response = make_diverged_error(response->write_id());
-    }
+    const auto [id, response] = future.get();
     if (on_response(id, response)) {
       return;
     }
   }
-}
-
-/// After a rollback of etcd, a higher revision need not include a lower one. A writer needs proof
-/// that the witness is in etcd's history. A reader without etcd lets the witness compare instead.
-bool NodeCatalogLease::is_history_shared(const NodeId& peer_id, LeaseRequest::Kind kind,
-                                         const LeaseResponse& response) {
-  if (kind == LeaseRequest::REQUIRE_VERSION) {
-    return true;
-  }
-  const Result<bool> is_shared = catalog_.shares_history(response.write_id());
-  if (is_shared || kind == LeaseRequest::STORE_VERSION) {
-    return is_shared.value_or(false);
-  }
-  if (refuses_etcd()) {
-    return response.refuses_etcd();
-  }
-  return rpc_.call_and_wait(peer_id, {kCheckHistory, catalog_.get_label().write_id}, kFetchTimeout)
-      .has_value();
 }
 
 void NodeCatalogLease::serve_request(const IncomingMessage& message,
@@ -251,8 +224,7 @@ void NodeCatalogLease::serve_request(const IncomingMessage& message,
     return;
   }
   const auto send_response = [this, sender_id = message.sender, request = *request, respond] {
-    respond(protocol_.handle_request(sender_id, request).map([this](LeaseResponse response) {
-      response.set_write_id(catalog_.get_label().write_id);
+    respond(protocol_.handle_request(sender_id, request).map([](const LeaseResponse& response) {
       return RpcResponse{response.SerializeAsString()};
     }));
   };

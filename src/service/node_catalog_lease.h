@@ -27,11 +27,10 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   void stop();
 
   [[nodiscard]] Status confirm_catalog() override;
-  [[nodiscard]] Status confirm_with_witnesses() override;
-  [[nodiscard]] Status publish_writes() override { return protocol_.publish_writes(); }
+  [[nodiscard]] Status publish_writes() override;
+  [[nodiscard]] Status publish_cache() override;
 
-  /// Includes a former witness whose replacement is not complete.
-  [[nodiscard]] bool is_witness();
+  [[nodiscard]] bool is_witness() { return protocol_.is_witness(); }
 
   /// Counts the calls of confirm_catalog() that failed.
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
@@ -40,21 +39,19 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   std::chrono::nanoseconds get_time() override;
   void sleep_for(std::chrono::nanoseconds duration) override;
   std::shared_ptr<const LeaseView> get_view() override;
-  bool is_synchronized() override { return catalog_.is_synchronized(); }
   bool refuses_etcd() override { return !catalog_.check_conflict(); }
   bool is_member(const NodeId& id) override { return membership_.find_member(id) != nullptr; }
   LeaseConfiguration select_configuration(const LeaseConfiguration& current) override;
   std::uint64_t get_etcd_session_id() override { return etcd_session_.get_id(); }
   bool is_etcd_session_alive(std::uint64_t id) override { return etcd_session_.is_alive(id); }
   Status refresh_catalog(bool is_quick) override;
+  Result<PublicationChain> read_publications(bool is_quick) override;
   Status fetch_catalog(const NodeId& peer_id, const CatalogVersion& version) override;
   Status save_catalog() override { return catalog_.save_snapshot(); }
   Result<TransactionResult> commit_transaction(const Transaction& transaction) override;
   void call_peers(const std::set<NodeId>& peer_ids, const LeaseRequest& request,
                   std::chrono::milliseconds timeout, const ResponseHandler& on_response) override;
 
-  bool is_history_shared(const NodeId& peer_id, LeaseRequest::Kind kind,
-                         const LeaseResponse& response);
   void serve_request(const IncomingMessage& message, const Rpc::Responder& respond);
   Result<RpcResponse> serve_catalog(const std::string& peer_write_id);
   Status maintain_configuration();

@@ -1,23 +1,20 @@
 #include "cluster_simulation/catalog_rollback.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <ranges>
 
-#include "base/base64.h"
 #include "catalog/backup.h"
 #include "catalog/catalog_files.h"
 #include "cluster_simulation/os/network.h"
 #include "cluster_simulation/os/random.h"
 #include "cluster_simulation/report.h"
-#include "service/lease_protocol.h"
 
 namespace nearcut::cluster_simulation {
 namespace {
 
 constexpr const char* kOldBackupPath = "/backups/old";
 constexpr const char* kCurrentBackupPath = "/backups/current";
-constexpr auto kLeaseExpiryTime = 7s;
+constexpr auto kOperatorDelay = 7s;
 
 void require_success(const Status& status) {
   if (!status) {
@@ -43,16 +40,7 @@ void CatalogRollback::roll_back_etcd() {
   identity_ = cluster_.etcd.store.get_value(std::string(kCatalogIdentityKey));
   cluster_.machines.front().stop_service();
   cluster_.etcd.store = snapshot;
-  rollback_revision_ = snapshot.get_revision();
   cluster_.machines.front().start_service();
-}
-
-void CatalogRollback::record_acknowledgement() {
-  const Json write_logs = {{"key", encode_base64("writes/")},
-                           {"range_end", encode_base64("writes0")}};
-  has_new_acknowledged_write_ |=
-      rollback_revision_ > 0 &&
-      cluster_.etcd.store.list_events(write_logs, rollback_revision_ + 1).contains("events");
 }
 
 void CatalogRollback::resolve_conflict() {
@@ -60,22 +48,16 @@ void CatalogRollback::resolve_conflict() {
     report_violation("no recovery", "a node refuses a catalog that was not rolled back");
   }
   count_event("catalog restore", "from the nodes' snapshots");
-  // Only the nodes that accept etcd's catalog keep their leases.
-  sleep_for(kLeaseExpiryTime);
+  sleep_for(kOperatorDelay);
   stop_nodes();
-  std::vector<std::filesystem::path> accepting_paths;
-  std::vector<std::filesystem::path> refusing_paths;
-  const auto is_live = [this](const Machine* node) {
-    return cluster_.etcd.store.contains_key(get_node_liveness_key(node->name));
-  };
+  std::vector<std::filesystem::path> paths;
   for (const Machine& machine : cluster_.machines) {
     for (const FileSystem* disk : machine.disks) {
       const std::filesystem::path directory = fmt::format("/{}/{}", disk->name, kDataDirectoryName);
       const auto snapshot = read_catalog_snapshot(directory / kCatalogSnapshotFile);
       const auto label = read_catalog_label(directory / kCatalogLabelFile);
       if (snapshot && make_catalog_label(*snapshot).identity == identity_) {
-        (is_live(&machine) ? accepting_paths : refusing_paths)
-            .push_back(directory / kCatalogSnapshotFile);
+        paths.push_back(directory / kCatalogSnapshotFile);
       } else if (snapshot || (label && label->identity != identity_)) {
         // The node has only ever known a wrong catalog.
         std::filesystem::remove(directory / kCatalogSnapshotFile);
@@ -83,21 +65,7 @@ void CatalogRollback::resolve_conflict() {
       }
     }
   }
-  LeaseRecord record;
-  if (const std::string key(kLeaseRecordKey); cluster_.etcd.store.contains_key(key)) {
-    record.ParseFromString(cluster_.etcd.store.get_value(key));
-  }
-  const auto& witness_ids =
-      (record.has_former() ? record.former() : record.current()).witness_ids();
-  const auto accepting_count =
-      std::ranges::count_if(cluster_.storage_nodes, [&](const Machine* node) {
-        return is_live(node) && std::ranges::count(witness_ids, node->name) > 0;
-      });
-  const bool is_accepted =
-      2 * accepting_count > witness_ids.size() ||
-      (has_new_acknowledged_write_ && is_write_quorum(accepting_count, witness_ids.size())) ||
-      refusing_paths.empty() || std::ranges::all_of(cluster_.storage_nodes, is_live);
-  restore_latest_backup(is_accepted && !accepting_paths.empty() ? accepting_paths : refusing_paths);
+  restore_latest_backup(paths);
 }
 
 void CatalogRollback::save_old_backup() {
@@ -131,9 +99,9 @@ void CatalogRollback::restore_latest_backup(const std::vector<std::filesystem::p
     return restore_catalog(etcd_, path, /*should_replace=*/true);
   };
   // A delayed renewal can keep a lease alive for longer than a restore waits.
-  if (!select_latest_backup(paths).and_then(restore)) {
+  if (!select_latest_backup(etcd_, paths).and_then(restore)) {
     sleep_for(get_network_conditions().max_delay);
-    require_success(select_latest_backup(paths).and_then(restore));
+    require_success(select_latest_backup(etcd_, paths).and_then(restore));
   }
   std::ranges::for_each(cluster_.machines | std::views::drop(1), &Machine::start_service);
   require_success(resume_garbage_collection(etcd_));

@@ -14,11 +14,7 @@ class CatalogRollback {
   /// Restarts etcd with an empty state, or with that of some seconds earlier. Once per seed.
   void roll_back_etcd();
 
-  /// Call this whenever a client's write has succeeded.
-  void record_acknowledgement();
-
-  /// Restores the latest snapshot of the nodes that refuse etcd's catalog, or of those that accept
-  /// it if most witnesses do, or if one of two does and a write has succeeded since.
+  /// Restores the catalog from the snapshots of all nodes.
   void resolve_conflict();
 
   /// Saves the backup for restore_old_backup_temporarily(), unless etcd is unavailable.
@@ -38,8 +34,6 @@ class CatalogRollback {
   /// The catalog's identity before the rollback.
   std::string identity_;
   bool has_rolled_back_ = false;
-  std::int64_t rollback_revision_ = 0;
-  bool has_new_acknowledged_write_ = false;
   bool has_old_backup_ = false;
 };
 

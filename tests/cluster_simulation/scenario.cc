@@ -119,7 +119,7 @@ class Scenario {
   Cluster cluster_;
   DiskDamage damage_{cluster_};
   CatalogRollback rollback_{cluster_};
-  Workload workload_{cluster_, [this] { rollback_.record_acknowledgement(); }};
+  Workload workload_{cluster_};
 };
 
 }  // namespace

@@ -108,10 +108,8 @@ void Workload::start_writer(Resource& resource,
                             std::span<const WriteOperation<Resource>> operations) {
   start_client(resource.name, [this, &resource, operations](const Connection& connection) {
     const WriteOperation<Resource>& operation = draw_weighted_element(operations);
-    if (run_operation(operation.name,
-                      [&] { return operation.run(connection, resource, ++last_write_id_); })) {
-      on_acknowledgement_();
-    }
+    std::ignore = run_operation(
+        operation.name, [&] { return operation.run(connection, resource, ++last_write_id_); });
   });
 }
 

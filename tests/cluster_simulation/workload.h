@@ -12,8 +12,7 @@ namespace nearcut::cluster_simulation {
 /// Clients that write and read concurrently: one writer per resource, and several readers.
 class Workload {
  public:
-  Workload(const Cluster& cluster, std::function<void()> on_acknowledgement)
-      : cluster_(cluster), on_acknowledgement_(std::move(on_acknowledgement)) {}
+  explicit Workload(const Cluster& cluster) : cluster_(cluster) {}
 
   void start_clients();
 
@@ -33,7 +32,6 @@ class Workload {
   void run_queries(const Connection& connection);
 
   const Cluster& cluster_;
-  const std::function<void()> on_acknowledgement_;
   std::array<DatasetModel, 2> datasets_{{{"first"}, {"second"}}};
   UserModel user_{"analyst"};
   WriteId last_write_id_ = 0;

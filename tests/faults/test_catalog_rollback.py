@@ -1,5 +1,6 @@
 """Nodes refuse an etcd whose catalog is older than theirs, or another one."""
 
+import base64
 import contextlib
 import json
 import shutil
@@ -141,8 +142,10 @@ def test_gateway_with_an_empty_disk_serves_no_rolled_back_catalog(cluster, do_wi
     assert_start_is_refused(cluster)
     # The rolled-back catalog passes the revision of the witnesses.
     member = cluster.get_nodes("metadata")[0]
+    key = b"catalog/lease/v1/configuration"
+    value = base64.b64decode(call_etcd_member(member, "kv/range", key=key)["kvs"][0]["value"])
     for _ in range(100):
-        response = call_etcd_member(member, "kv/put", key=b"catalog/lease/v1/publication")
+        response = call_etcd_member(member, "kv/put", key=key, value=value)
 
     def has_gateway_caught_up():
         with contextlib.suppress(ConnectionError):
@@ -161,6 +164,42 @@ def test_gateway_with_an_empty_disk_serves_no_rolled_back_catalog(cluster, do_wi
     cluster.start()
     assert cluster.query(QUERY).equals(expected)
     assert revoked_client.send_request("GET", "/v1/datasets").status == 401
+
+
+def test_witnesses_that_lost_their_catalogs_do_not_outvote_the_one_that_kept_a_write():
+    with start_cluster(3, 1) as cluster:
+        revoked_client = add_user(cluster, "alice")[0]
+        save_etcd_disks(cluster)
+        cluster.run("user", "revoke", "alice")
+        cluster.stop()
+        roll_back_etcd(cluster)
+        for node in cluster.get_nodes("storage", "compute")[1:]:
+            for path in Path(node["data_dir"]).glob("catalog.*"):
+                path.unlink()
+        assert_start_is_refused(cluster)
+        # The copies of the rolled-back catalog get the highest revision.
+        for index in range(100):
+            value = f"marker-{index}".encode()
+            call_etcd_member(
+                cluster.get_nodes("metadata")[0], "kv/put", key=b"catalog/x", value=value
+            )
+        nodes = cluster.get_nodes("storage", "compute")
+        path = Path(nodes[1]["data_dir"], "catalog.snapshot")
+        wait_until(lambda: path.exists() and value in path.read_bytes(), "the catalog is saved")
+
+        def get_status():
+            with contextlib.suppress(ConnectionError):
+                return revoked_client.send_request("GET", "/v1/datasets").status
+
+        assert wait_until(get_status, "the gateway serves") == 503
+        gateway = list_gateway_clients(cluster)[0]
+        assert gateway.send_request("PUT", "/v1/users/bob", {"roles": ["read"]}).status == 503
+
+        for node in nodes:
+            cluster.kill_node(node)
+        restore_from_snapshots(cluster, nodes)
+        cluster.start()
+        assert get_status() == 401
 
 
 @pytest.mark.parametrize("has_labels", [True, False])
