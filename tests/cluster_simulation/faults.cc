@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "client/catalog_write.h"
 #include "cluster_simulation/blocking_socket.h"
@@ -138,6 +137,31 @@ void roll_back_etcd(const FaultContext& context) {
   }
 }
 
+void roll_back_etcd_without_nodes(const FaultContext& context,
+                                  const std::vector<Machine*>& outdated_nodes) {
+  const auto& machines = context.cluster.machines;
+  std::set<int> hosts;
+  std::ranges::transform(outdated_nodes, std::inserter(hosts, hosts.end()), &Machine::host);
+  const std::string_view kind = draw_choice({"stopped", "partitioned", "without etcd"});
+  count_event("fault: catalog fork", fmt::format("hosts {} are {}", hosts, kind));
+  BlockedLinks links;
+  for (Machine* node : outdated_nodes) {
+    if (kind == "stopped") {
+      node->stop_service();
+      continue;
+    }
+    for (const Machine& other : machines) {
+      if (kind == "partitioned" ? !hosts.contains(other.host) : &other == &machines.front()) {
+        links.separate_hosts(node->host, other.host);
+      }
+    }
+  }
+  context.rollback.roll_back_etcd();
+  if (kind == "stopped") {
+    std::ranges::for_each(outdated_nodes, &Machine::start_service);
+  }
+}
+
 void fail_disk(const FaultContext& context) {
   static constexpr std::pair<DiskFault, const char*> kDiskFaults[] = {
       {DiskFault::io_error, "EIO"},        {DiskFault::sporadic_io_error, "sporadic EIO"},
@@ -165,8 +189,7 @@ void add_storage_node(const FaultContext& context) {
 }
 
 /// Either request may fail, so the node may stay drained.
-void drain_node(const FaultContext& context) {
-  const std::string& id = draw_element(context.cluster.storage_nodes)->name;
+void drain_node(const FaultContext& context, const std::string& id) {
   count_event("fault: drain", id);
   const Connection connection = context.cluster.connect_client();
   const std::string path = "/v1/replication/draining/" + id;
@@ -175,11 +198,15 @@ void drain_node(const FaultContext& context) {
   std::ignore = write_json(connection, Role::admin, "DELETE", path, {});
 }
 
+void drain_random_node(const FaultContext& context) {
+  drain_node(context, draw_element(context.cluster.storage_nodes)->name);
+}
+
 constexpr FaultKind kFaultKinds[] = {
     {3, stop_service},      {2, cut_power},          {3, pause_service},      {1, isolate_machine},
     {5, partition_network}, {1, remove_etcd_quorum}, {1, revoke_etcd_leases}, {5, fail_disk},
     {2, empty_disk},        {1, revert_disk},        {1, corrupt_files},      {1, add_storage_node},
-    {2, drain_node},        {1, roll_back_etcd}};
+    {2, drain_random_node}, {1, roll_back_etcd}};
 
 bool is_write_request(std::string_view request) {
   return std::ranges::any_of(std::array{"PUT /", "PATCH /", "DELETE /", "POST /v1/datasets",
@@ -210,32 +237,25 @@ std::vector<FaultKind> draw_fault_kinds() {
 }
 
 void fork_catalog(const FaultContext& context) {
-  auto& machines = context.cluster.machines;
+  // Neither history has a majority of the witnesses if half of them are outdated.
+  const bool is_even_split = draw_one_in(2);
   std::vector<Machine*> outdated_nodes;
-  std::set<int> hosts;
-  for (Machine& node : machines | std::views::drop(1)) {
-    if (draw_one_in(2)) {
-      outdated_nodes.push_back(&node);
-      hosts.insert(node.host);
-    }
+  std::ranges::copy_if(context.cluster.gateways, std::back_inserter(outdated_nodes),
+                       [&](const Machine*) { return is_even_split || draw_one_in(2); });
+  std::vector<Machine*> current_nodes = context.cluster.storage_nodes;
+  const std::int64_t node_count = std::ssize(current_nodes);
+  for (auto count = is_even_split ? node_count / 2 : draw_integer(0, node_count - 1); count > 0;
+       --count) {
+    outdated_nodes.push_back(draw_element(current_nodes));
+    std::erase(current_nodes, outdated_nodes.back());
   }
-  const std::string_view kind = draw_choice({"stopped", "partitioned", "without etcd"});
-  count_event("fault: catalog fork", fmt::format("hosts {} are {}", hosts, kind));
-  BlockedLinks links;
-  for (Machine* node : outdated_nodes) {
-    if (kind == "stopped") {
-      node->stop_service();
-      continue;
-    }
-    for (const Machine& other : machines) {
-      if (kind == "partitioned" ? !hosts.contains(other.host) : &other == &machines.front()) {
-        links.separate_hosts(node->host, other.host);
-      }
-    }
+  roll_back_etcd_without_nodes(context, outdated_nodes);
+  // An operator may take a refusing node for a failed one, and replace it.
+  if (draw_one_in(3)) {
+    add_storage_node(context);
   }
-  context.rollback.roll_back_etcd();
-  if (kind == "stopped") {
-    std::ranges::for_each(outdated_nodes, &Machine::start_service);
+  if (!draw_one_in(3)) {
+    drain_node(context, draw_element(current_nodes)->name);
   }
 }
 

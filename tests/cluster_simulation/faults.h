@@ -29,7 +29,7 @@ struct FaultKind {
 [[nodiscard]] std::vector<FaultKind> draw_fault_kinds();
 
 /// Rolls etcd back after a time in which some nodes receive no write, so that they accept the old
-/// catalog and continue it while the other nodes refuse it.
+/// catalog and continue it while the other nodes refuse it. Then often changes the witnesses.
 void fork_catalog(const FaultContext& context);
 
 /// Sends one in `period` HTTP write requests, to nodes and to etcd, again after a random delay.
