@@ -4,27 +4,115 @@ import contextlib
 import json
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 
 from harness.cluster import has_exited, start_cluster, wait_until
 from harness.etcd import call_etcd_member
+from harness.gateway import GatewayClient, list_gateway_clients
 from harness.replicas import count_replicas
 
 from .test_catalog_rollback import (
     QUERY,
+    assert_start_is_refused,
     generate_dataset,
     restore_from_snapshots,
     roll_back_etcd,
     save_etcd_disks,
 )
 
+SETTINGS = {"garbage_collection_interval_seconds": 1, "repair_delay_seconds": 600}
 LOSS_MESSAGE = "etcd has lost the catalog"
+
+
+def read_metric(cluster, node, name):
+    client = GatewayClient(node["http_url"], cluster.read_config()["token"])
+    text = client.send_request("GET", "/metrics").read().decode()
+    return float(re.search(rf"^{name} (\S+)$", text, re.MULTILINE)[1])
 
 
 def get_node_statuses(cluster):
     output = cluster.run("cluster", "status", "--json", check=False).stdout
     return {node["id"]: node for node in json.loads(output)["nodes"]} if output else {}
+
+
+def send_unacknowledged_write(cluster, method, path):
+    gateway = list_gateway_clients(cluster)[0]
+
+    def is_stored():
+        response = gateway.send_request(method, path)
+        assert response.status == 503
+        return b"the change is stored" in response.read()
+
+    wait_until(is_stored, f"etcd has committed {method} {path}")
+
+
+def assert_unacknowledged_purge_deletes_nothing(cluster, collecting_nodes):
+    replicas = count_replicas(collecting_nodes)
+
+    def count_failures(node):
+        return read_metric(cluster, node, "nearcut_garbage_collection_failures_total")
+
+    send_unacknowledged_write(cluster, "DELETE", "/v1/datasets/sst?purge=true")
+
+    # The first of two collections may have begun before the purge.
+    expected_counts = [count_failures(node) + 2 for node in collecting_nodes]
+
+    def have_collections_failed():
+        counts = list(map(count_failures, collecting_nodes))
+        assert not replicas - count_replicas(collecting_nodes)
+        return all(map(float.__ge__, counts, expected_counts))
+
+    wait_until(have_collections_failed, "each node has tried to collect garbage")
+
+
+def test_half_of_the_witnesses_delete_nothing_after_a_drain_gives_them_a_majority():
+    with start_cluster(4, 1, settings=SETTINGS) as cluster:
+        expected, _ = generate_dataset(cluster)
+        save_etcd_disks(cluster)
+        cluster.run("user", "add", "alice")
+        cluster.stop()
+        roll_back_etcd(cluster)
+        for node in cluster.get_nodes("storage")[:2] + cluster.get_nodes("compute"):
+            for path in Path(node["data_dir"]).glob("catalog.*"):
+                path.unlink()
+        assert_start_is_refused(cluster)
+        nodes = cluster.get_nodes("storage")
+
+        def is_catalog_forked():
+            statuses = get_node_statuses(cluster)
+            states = [statuses.get(node["id"], {}).get("state") for node in nodes]
+            return states == ["ready", "ready", "failed", "failed"]
+
+        wait_until(is_catalog_forked, "two nodes accept the old catalog, and two refuse it")
+        send_unacknowledged_write(cluster, "PUT", f"/v1/replication/draining/{nodes[3]['id']}")
+
+        assert_unacknowledged_purge_deletes_nothing(cluster, nodes[:2])
+
+        for node in cluster.get_nodes("storage", "compute"):
+            cluster.kill_node(node)
+        restore_from_snapshots(cluster, nodes)
+        cluster.start()
+        assert cluster.query(QUERY).equals(expected)
+
+
+def test_no_file_is_deleted_before_most_witnesses_have_saved_the_reason():
+    with start_cluster(3, 1, settings=SETTINGS) as cluster:
+        generate_dataset(cluster)
+        nodes = cluster.get_nodes("storage")
+        snapshot_paths = [Path(node["data_dir"], "catalog.snapshot") for node in nodes[1:]]
+        # No file can be renamed over a directory.
+        for node, path in zip(nodes[1:], snapshot_paths, strict=True):
+            with cluster.pause_node(node):
+                path.unlink()
+                path.mkdir()
+
+        assert_unacknowledged_purge_deletes_nothing(cluster, nodes[:1])
+
+        for path in snapshot_paths:
+            path.rmdir()
+        wait_until(lambda: not count_replicas(nodes), "the purged shards are deleted")
 
 
 def test_status_lists_a_node_whose_record_was_rolled_back():
