@@ -32,7 +32,12 @@ one position, which Raft takes for equal. etcd reports no term without a leader,
 Before a start without a quorum, it now appends a state record to the log, whose term is the time in
 milliseconds. A fixed increment would repeat if the same old disk were restored twice.
 
-Still open: a member with an empty disk, or a torn last record, that starts without a quorum keeps its term.
+A member with an empty disk or a torn last record at first kept its term. The guard now writes the state over a
+record that etcd would discard as torn. For an empty disk it creates a log that has only the ids, which a running peer
+supplies, and the term. Two such members caught up from a leader with a compacted log. Waiting for a quorum instead
+would have needed an operator whenever another member is down.
+
+Still open: an empty member that starts as a founder, because no peer runs and the operator admits it, starts in term 1.
 
 ### Nodes of release ab8f75c could run beside new ones
 

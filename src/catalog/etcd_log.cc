@@ -21,6 +21,7 @@ constexpr std::uint64_t kMaxRecordBytes = 10 * kMebibyte;
 constexpr std::size_t kMaxWriteIdCount = 1024;
 /// The last file has no entry yet just after etcd has created it.
 constexpr std::size_t kScannedFileCount = 2;
+constexpr std::streamoff kSectorBytes = 512;
 
 /// A record follows its size, which takes the low 56 of 64 bits, and is padded to 8 bytes.
 bool read_record(std::istream& stream, EtcdLogRecord& record) {
@@ -84,7 +85,26 @@ struct LogEnd {
   std::uint32_t checksum = 0;
 };
 
-/// Returns nothing if it stops at a damaged record.
+/// Returns whether etcd ends the log at `offset`, where no valid record begins: the file or its
+/// written part ends there, or a record of the last file has a sector that was not written.
+bool is_log_end(std::istream& stream, std::streamoff offset, bool is_last_file) {
+  std::uint64_t header = 0;
+  stream.clear();
+  stream.seekg(offset).read(reinterpret_cast<char*>(&header), sizeof(header));
+  offset += sizeof(header);
+  for (const auto end_offset = offset + static_cast<std::streamoff>(header << 8 >> 8);
+       is_last_file && offset < end_offset;) {
+    std::string bytes(std::min(kSectorBytes - offset % kSectorBytes, end_offset - offset), '\0');
+    if (!stream.read(bytes.data(), std::ssize(bytes)) ||
+        bytes.find_first_not_of('\0') == std::string::npos) {
+      return true;
+    }
+    offset += std::ssize(bytes);
+  }
+  return header == 0;
+}
+
+/// Returns nothing if it stops at a record that makes etcd refuse the log.
 std::optional<LogEnd> visit_records(const fs::path& data_directory,
                                     const std::function<void(const EtcdLogRecord&)>& visit) {
   std::set<fs::path> paths;
@@ -104,18 +124,14 @@ std::optional<LogEnd> visit_records(const fs::path& data_directory,
     for (EtcdLogRecord record; read_record(stream, record);) {
       if (record.type() != EtcdLogRecord::CHECKSUM &&
           record.checksum() != compute_crc32c(as_byte_span(record.payload()), end->checksum)) {
-        return std::nullopt;
+        break;
       }
       visit(record);
       end->offset = stream.tellg();
       end->checksum = record.checksum();
     }
-    // An intact file ends here, or continues with preallocated zeros.
-    std::uint64_t header = 0;
-    stream.clear();
-    stream.seekg(end->offset).read(reinterpret_cast<char*>(&header), sizeof(header));
-    if (header != 0) {
-      end.reset();
+    if (!is_log_end(stream, end->offset, /*is_last_file=*/path == *paths.rbegin())) {
+      return std::nullopt;
     }
   }
   return end;
@@ -149,6 +165,32 @@ Status raise_etcd_term(const fs::path& data_directory, std::uint64_t term) {
   NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(end->path, O_WRONLY));
   NEARCUT_RETURN_IF_ERROR(file.write_at(end->offset, as_byte_span(bytes)));
   return file.sync();
+}
+
+Status create_etcd_log(const fs::path& data_directory, std::uint64_t cluster_id,
+                       std::uint64_t member_id, std::uint64_t term) {
+  EtcdLogRecord::Metadata metadata;
+  metadata.set_cluster_id(cluster_id);
+  metadata.set_member_id(member_id);
+  EtcdLogRecord::State state;
+  state.set_term(term);
+  const std::pair<EtcdLogRecord::Type, std::string> payloads[] = {
+      {EtcdLogRecord::CHECKSUM, ""},
+      {EtcdLogRecord::METADATA, metadata.SerializeAsString()},
+      {EtcdLogRecord::SNAPSHOT, ""},
+      {EtcdLogRecord::STATE, state.SerializeAsString()}};
+  std::string bytes;
+  EtcdLogRecord record;
+  for (const auto& [type, payload] : payloads) {
+    record.set_type(type);
+    record.set_payload(payload);
+    record.set_checksum(compute_crc32c(as_byte_span(payload), record.checksum()));
+    bytes += format_record(record);
+  }
+  const fs::path directory = data_directory / "member" / "wal";
+  NEARCUT_RETURN_IF_ERROR(create_private_directories(directory));
+  return write_file_atomically(directory / fmt::format("{0:016x}-{0:016x}.wal", 0), bytes,
+                               kOwnerOnlyMode);
 }
 
 }  // namespace nearcut

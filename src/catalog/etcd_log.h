@@ -30,8 +30,14 @@ struct EtcdLog {
 [[nodiscard]] EtcdLog read_etcd_log(const std::filesystem::path& data_directory);
 
 /// Makes a stopped member start in a term of at least `term`, so that it votes in no earlier one.
-/// Does not change a log that is empty or ends with a damaged record.
+/// Discards a torn last write, as etcd does. Does not change a log that is empty, or so damaged
+/// that etcd refuses it.
 [[nodiscard]] Status raise_etcd_term(const std::filesystem::path& data_directory,
+                                     std::uint64_t term);
+
+/// Gives a member with an empty disk a log without entries, with which it starts in `term`.
+[[nodiscard]] Status create_etcd_log(const std::filesystem::path& data_directory,
+                                     std::uint64_t cluster_id, std::uint64_t member_id,
                                      std::uint64_t term);
 
 }  // namespace nearcut

@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import json
+import os
 import re
 import shutil
 import ssl
@@ -73,6 +74,12 @@ def lose_writes(cluster, member, disk_state):
         copy.rename(directory)
     if disk_state == "damaged":
         (directory / "member/snap/db").write_bytes(b"x" * MEBIBYTE)
+    if disk_state == "torn":
+        with max(directory.glob("member/wal/*.wal")).open("r+b") as log:
+            while size := int.from_bytes(log.read(8)[:7], "little"):
+                log.seek((size + 7) // 8 * 8, os.SEEK_CUR)
+            log.seek(-8, os.SEEK_CUR)
+            log.write((4096).to_bytes(8, "little") + b"x" * 1000)
 
 
 @pytest.mark.parametrize("disk_state", ["stale", "empty"])
@@ -113,7 +120,7 @@ def test_member_catches_up_without_an_operator(cluster, disk_state):
     assert list_user_names(cluster) == ["alice", "bob"]
 
 
-@pytest.mark.parametrize("disk_state", ["current", "empty"])
+@pytest.mark.parametrize("disk_state", ["current", "empty", "torn"])
 def test_storage_nodes_admit_a_member_while_another_is_down(cluster, disk_state):
     survivor, member, failed_member = list_members_with_leader_first(cluster)
     cluster.kill_node(failed_member)
@@ -123,13 +130,18 @@ def test_storage_nodes_admit_a_member_while_another_is_down(cluster, disk_state)
         cluster.run("user", "add", "alice")
     restarted_members = [survivor, member] if disk_state == "current" else [member]
 
+    restart_milliseconds = time.time() * 1000
     for restart_step in (cluster.kill_node, cluster.start_unit):
         for node in restarted_members:
             restart_step(node)
 
     wait_until(lambda: get_status(cluster, member)["state"] == "ready", "the member votes")
+    # The member has voted in no term in which it may have voted before.
+    assert int(call_etcd_member(member, "maintenance/status")["raftTerm"]) > restart_milliseconds
     cluster.run("user", "add", "bob")
     assert list_user_names(cluster) == ["alice", "bob"]
+    cluster.start_unit(failed_member)
+    cluster.wait_until_healthy()
 
 
 def test_member_with_a_stale_disk_does_not_vote_twice_in_a_term(cluster):

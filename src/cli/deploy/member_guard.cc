@@ -76,6 +76,12 @@ Json make_join_settings(const EtcdMember& self, const std::vector<EtcdMember>& m
   return {{"initial-cluster", list}, {"initial-cluster-state", "existing"}};
 }
 
+/// An old or empty disk may lack a vote, which the member must not cast again. Elections take more
+/// than a millisecond, so the time in milliseconds exceeds every earlier term.
+std::uint64_t make_new_term() {
+  return std::chrono::system_clock::now().time_since_epoch() / milliseconds(1);
+}
+
 class MemberGuard {
  public:
   explicit MemberGuard(const MemberConfig& config)
@@ -253,19 +259,30 @@ class MemberGuard {
         std::ranges::any_of(peers, &MemberObservation::awaits_first_start)) {
       return founder_settings;
     }
-    // Without a quorum the members cannot change, so this one keeps its id.
-    std::vector<EtcdMember> members = config_.peers;
-    members.push_back(config_.self);
-    NEARCUT_RETURN_IF_ERROR(rename_member_directory());
-    return make_join_settings(config_.self, members);
+    const auto peer = std::ranges::find(peers, MemberState::running, &MemberObservation::state);
+    return start_empty_in_new_term(config_.peers[peer - peers.begin()]);
   }
 
-  /// An old disk may lack a vote, which the member must not cast again. Elections take more than a
-  /// millisecond, so the time in milliseconds exceeds every earlier term.
   Result<Json> start_in_new_term() const {
-    const auto time = std::chrono::system_clock::now().time_since_epoch();
-    NEARCUT_RETURN_IF_ERROR(raise_etcd_term(config_.data_directory, time / milliseconds(1)));
+    NEARCUT_RETURN_IF_ERROR(raise_etcd_term(config_.data_directory, make_new_term()));
     return Json::object();
+  }
+
+  /// Without a quorum the members cannot change, so this one keeps the id that `peer` lists.
+  Result<Json> start_empty_in_new_term(const EtcdMember& peer) {
+    const Result<HttpResponse> response = http_client_.send_request(
+        {.url = peer.peer_url + "/members", .stall_timeout = kProbeTimeout});
+    for (const Json& member : response.and_then(parse_json_response).value_or(Json::array())) {
+      if (member.at("peerURLs").at(0) == config_.self.peer_url) {
+        const std::uint64_t cluster_id =
+            std::stoull(response->headers.at("x-etcd-cluster-id"), nullptr, 16);
+        NEARCUT_RETURN_IF_ERROR(rename_member_directory());
+        NEARCUT_RETURN_IF_ERROR(
+            create_etcd_log(config_.data_directory, cluster_id, member.at("id"), make_new_term()));
+        return Json::object();
+      }
+    }
+    return make_error(ErrorCode::unavailable, "the member '{}' does not list it", peer.name);
   }
 
   Result<Json> join_quorum(const std::vector<EtcdMember>& members) {
