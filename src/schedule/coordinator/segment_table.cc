@@ -11,22 +11,9 @@ constexpr std::int64_t kSlotsPerWaitingTask = 8;
 /// Tiny results that wait for a slow client would otherwise be bounded only by the workers' memory.
 constexpr std::int64_t kOpenSegmentsPerWaitingTask = 4;
 constexpr std::int64_t kMinOpenSegmentLimit = 1024;
-/// Bounds the number of ranges in the client's cursor.
-constexpr std::size_t kMaxEarlySegmentCount = 2048;
 constexpr Time kMinMoveDelay = std::chrono::milliseconds(500);
 constexpr int kMaxFinalizationFailureCount = 8;
-/// A lost combiner costs the work of one checkpoint interval, which is this fraction of the job's
-/// age.
-constexpr int kCheckpointsPerJobAge = 100;
-constexpr Time kMinCheckpointInterval = std::chrono::milliseconds(100);
-constexpr Time kMaxCheckpointInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxCheckpointsPerSegment = 32;
-/// A checkpoint covers at least one task for this many storage nodes, or is a root. The cluster
-/// repeats smaller subtrees in a fraction of a task's time, and their nodes keep their leaves.
-constexpr std::int64_t kStorageNodesPerCheckpointedTask = 16;
-/// It also covers this fraction of one interval's tasks, or else kSufficientTaskCount.
-constexpr std::int64_t kCheckpointedTaskDivisor = 16;
-constexpr std::int64_t kSufficientTaskCount = 8;
 
 std::vector<std::int64_t> list_tasks_inside(const std::set<std::int64_t>& task_indices,
                                             const Subtree& subtree) {
@@ -57,7 +44,7 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
     segment->unfinished_tasks.erase(task_index);
     segment->hedged_tasks.erase(task_index);
     segment->send_times_by_task.erase(task_index);
-    ++recent_task_count_;
+    checkpoint_policy_.count_task();
     dispatcher_.finish_task({segment->id, task_index});
   }
   set_move_times(*segment);
@@ -73,8 +60,8 @@ void SegmentTable::handle_retained_partial(const RetainedPartial& partial) {
   const Subtree& subtree = partial.subtree;
   const auto entry = segments_.find(subtree.segment_id);
   if (entry == segments_.end() || !is_tree_node(subtree, entry->second.task_count)) {
-    is_unopened(subtree.segment_id) ? directory_.add_partial(partial)
-                                    : directory_.discard_partial(partial);
+    opened_.has_segment(subtree.segment_id) ? directory_.discard_partial(partial)
+                                            : directory_.add_partial(partial);
     return;
   }
   Segment& segment = entry->second;
@@ -96,7 +83,7 @@ void SegmentTable::handle_scan_offer(const ScanOffer& offer) {
   const auto lacks_tasks = [&](std::int64_t segment_id) {
     const auto entry = segments_.find(segment_id);
     return entry == segments_.end()
-               ? is_unopened(segment_id) && early_segment_ids_.size() < kMaxEarlySegmentCount
+               ? !opened_.has_segment(segment_id) && opened_.can_add_early_segment()
                : !entry->second.is_delivered &&
                      entry->second.next_task_index < entry->second.task_count;
   };
@@ -194,21 +181,12 @@ void SegmentTable::handle_node_lost(const Session& node) {
 
 void SegmentTable::handle_tick() {
   dispatcher_.handle_tick();
-  const Time now = job_.node.now;
-  const Time interval = std::clamp((now - start_time_) / kCheckpointsPerJobAge,
-                                   kMinCheckpointInterval, kMaxCheckpointInterval);
-  if (job_.request.identity.is_small || now - checkpoint_time_ < interval) {
+  if (!checkpoint_policy_.begin_round(job_.node.now)) {
     return;
   }
-  checkpoint_time_ = now;
-  const std::int64_t min_task_count =
-      std::max(std::ssize(job_.request.storage_node_ids) / kStorageNodesPerCheckpointedTask,
-               std::min(std::exchange(recent_task_count_, 0) / kCheckpointedTaskDivisor,
-                        kSufficientTaskCount));
   for (auto& [segment_id, segment] : segments_) {
-    if (!segment.held_partials.empty() && !segment.is_delivered &&
-        now - segment.open_time >= interval) {
-      start_checkpoints(segment, min_task_count);
+    if (!segment.held_partials.empty() && !segment.is_delivered) {
+      start_checkpoints(segment);
     }
   }
 }
@@ -332,7 +310,7 @@ std::int64_t SegmentTable::estimate_link_bytes(TaskId task, const Route& route,
 
 bool SegmentTable::can_open_segment() const {
   // Roots that wait for a slow client hold combiner memory, so their number is bounded too.
-  return next_segment_id_ < job_.description.get_segment_count() &&
+  return opened_.get_next_id() < job_.description.get_segment_count() &&
          std::ssize(segments_) < std::max(kMinOpenSegmentLimit, kOpenSegmentsPerWaitingTask *
                                                                     dispatcher_.get_capacity()) &&
          unassigned_segment_ids_.empty() &&
@@ -340,21 +318,17 @@ bool SegmentTable::can_open_segment() const {
          std::ssize(merged_segment_ids_) < dispatcher_.get_capacity() / 2;
 }
 
-bool SegmentTable::is_unopened(std::int64_t segment_id) const {
-  return segment_id >= next_segment_id_ && !early_segment_ids_.contains(segment_id);
-}
-
 std::optional<std::int64_t> SegmentTable::select_next_segment() const {
   if (!can_open_segment()) {
     return std::nullopt;
   }
-  const std::optional<std::int64_t> offered_id =
-      offers_.select_segment([this](std::int64_t segment_id) { return is_unopened(segment_id); });
-  if (offered_id && early_segment_ids_.size() < kMaxEarlySegmentCount) {
+  const std::optional<std::int64_t> offered_id = offers_.select_segment(
+      [this](std::int64_t segment_id) { return !opened_.has_segment(segment_id); });
+  if (offered_id && opened_.can_add_early_segment()) {
     return offered_id;
   }
   return dispatcher_.get_unoffered_capacity() > expected_task_count_
-             ? std::optional(next_segment_id_)
+             ? std::optional(opened_.get_next_id())
              : std::nullopt;
 }
 
@@ -365,10 +339,7 @@ void SegmentTable::answer_offers(std::int64_t segment_id) {
 }
 
 void SegmentTable::open_segment(std::int64_t segment_id) {
-  early_segment_ids_.insert(segment_id);
-  while (early_segment_ids_.erase(next_segment_id_) > 0) {
-    ++next_segment_id_;
-  }
+  opened_.add_segment(segment_id);
   const std::optional<std::int64_t> first_frame_index = job_.find_first_missing_frame(segment_id);
   if (!first_frame_index) {
     ++job_.statistics.completed_segment_count;
@@ -437,7 +408,7 @@ void SegmentTable::create_tasks() {
   while (const std::optional<std::int64_t> segment_id = select_next_segment()) {
     open_segment(*segment_id);
   }
-  dispatcher_.set_has_all_tasks(next_segment_id_ == job_.description.get_segment_count() &&
+  dispatcher_.set_has_all_tasks(opened_.get_next_id() == job_.description.get_segment_count() &&
                                 filling_segment_ids_.empty() && expected_task_count_ == 0);
 }
 
@@ -511,18 +482,14 @@ void SegmentTable::start_finalization(Segment& segment) {
                                                             {}, segment.next_frame_index);
 }
 
-void SegmentTable::start_checkpoints(Segment& segment, std::int64_t min_task_count) {
+void SegmentTable::start_checkpoints(Segment& segment) {
   Session* combiner = segment.destination.combiner;
-  min_task_count = std::min(min_task_count, segment.task_count);
-  std::vector<Subtree> unsaved;
-  for (const auto& [subtree, unused] : segment.held_partials) {
-    if (subtree.get_task_count() >= min_task_count && !segment.checkpoints.contains(subtree) &&
-        !directory_.has_checkpoint(subtree, *combiner)) {
-      unsaved.push_back(subtree);
-    }
-  }
-  std::ranges::stable_sort(unsaved, std::greater(), &Subtree::get_task_count);
-  for (const Subtree& subtree : unsaved) {
+  const auto has_checkpoint = [&](const Subtree& subtree) {
+    return segment.checkpoints.contains(subtree) || directory_.has_checkpoint(subtree, *combiner);
+  };
+  for (const Subtree& subtree :
+       checkpoint_policy_.select_subtrees(segment.held_partials, segment.task_count,
+                                          segment.open_time, std::cref(has_checkpoint))) {
     Session* node = job_.router.select_checkpoint_node(*combiner, segment.id);
     if (node == nullptr || segment.checkpoints.size() >= kMaxCheckpointsPerSegment) {
       return;

@@ -6,8 +6,10 @@
 #include <utility>
 #include <vector>
 
+#include "schedule/coordinator/checkpoint_policy.h"
 #include "schedule/coordinator/combiner_lag.h"
 #include "schedule/coordinator/dispatcher.h"
+#include "schedule/coordinator/opened_segments.h"
 #include "schedule/coordinator/partial_directory.h"
 
 namespace nearcut::schedule {
@@ -22,7 +24,7 @@ class SegmentTable : private TaskOwner {
         dispatcher_(job, *this),
         directory_(job.sessions),
         offers_(job.description),
-        start_time_(job.node.now) {}
+        checkpoint_policy_(job.request, job.node.now) {}
 
   void handle_segment_opened(const wire::SegmentSlots& grant);
   void handle_held_partial(const wire::HeldPartial& event);
@@ -51,7 +53,7 @@ class SegmentTable : private TaskOwner {
 
   [[nodiscard]] Dispatcher& get_dispatcher() { return dispatcher_; }
   /// Returns the first segment that has not been opened.
-  [[nodiscard]] std::int64_t get_next_segment_id() const { return next_segment_id_; }
+  [[nodiscard]] std::int64_t get_next_segment_id() const { return opened_.get_next_id(); }
   /// Returns the sum of the merged fractions of the undelivered segments.
   [[nodiscard]] double get_partial_progress() const;
 
@@ -99,7 +101,6 @@ class SegmentTable : private TaskOwner {
                                                  std::uint64_t input_bytes) const;
   [[nodiscard]] CombinerLag measure_combiner_lag(const Segment& segment) const;
   [[nodiscard]] bool can_open_segment() const;
-  [[nodiscard]] bool is_unopened(std::int64_t segment_id) const;
   [[nodiscard]] std::optional<std::int64_t> select_next_segment() const;
   void open_segment(std::int64_t segment_id);
   /// Requires that all tasks of the segment have been created.
@@ -117,7 +118,7 @@ class SegmentTable : private TaskOwner {
   void release_restorations(Segment& segment, const Subtree& subtree);
   /// Leaves the segment unfinalized if it must wait in the LinkQueue.
   void start_finalization(Segment& segment);
-  void start_checkpoints(Segment& segment, std::int64_t min_task_count);
+  void start_checkpoints(Segment& segment);
   /// Ends the segment's executions and unassigns its combiner. Running tasks become orphans.
   void reset_segment(Segment& segment);
   void close_segment(Segment& segment);
@@ -127,9 +128,7 @@ class SegmentTable : private TaskOwner {
   PartialDirectory directory_;
   ScanOffers offers_;
   std::map<std::int64_t, Segment> segments_;
-  std::int64_t next_segment_id_ = 0;
-  /// The segments beyond `next_segment_id_` that have been opened for an offer.
-  std::set<std::int64_t> early_segment_ids_;
+  OpenedSegments opened_;
   std::uint64_t last_segment_epoch_ = 0;
   /// The segments that lack a combiner, and those with slots and uncreated tasks.
   std::set<std::int64_t> unassigned_segment_ids_;
@@ -145,11 +144,8 @@ class SegmentTable : private TaskOwner {
   /// Delivered segments, each with the number of frames that the host must release before the
   /// segment's partials are freed.
   std::deque<std::pair<std::uint64_t, std::int64_t>> delivered_segments_;
-  Time start_time_;
+  CheckpointPolicy checkpoint_policy_;
   CombinerReplacement replacement_{job_.node, job_.request.identity.is_small};
-  Time checkpoint_time_{};
-  /// The tasks whose partials have reached a combiner since `checkpoint_time_`.
-  std::int64_t recent_task_count_ = 0;
 };
 
 }  // namespace nearcut::schedule
