@@ -91,6 +91,25 @@ TEST(SchedulerTest, FinishesOneTaskQueryInOneRoundTrip) {
   EXPECT_LT(client.get_elapsed_time(), 25ms);
 }
 
+TEST(SchedulerTest, StatisticsCoverEveryTaskAlthoughReportsAreReordered) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    World world({.jitter = 20ms}, seed);
+    const JobShape job{.is_small = seed % 2 == 0,
+                       .tasks_per_segment = 8,
+                       .task_input_bytes = 1'000'000,
+                       .partial_bytes = kKibibyte,
+                       .cut_index = 2 * (seed % 3)};
+    const Client& client = world.add_client(job);
+
+    world.run_clients(kDeadline);
+
+    ASSERT_EQ(world.get_violation(), std::nullopt);
+    for (const JobStageStatistics& stage : client.get_outcome()->statistics.stages) {
+      ASSERT_GE(stage.storage_work_count + stage.compute_work_count, 8) << "seed " << seed;
+    }
+  }
+}
+
 TEST(SchedulerTest, FreesEverythingWithinOneSecondOfCancellation) {
   World world(make_small_memory_cluster(), kSeed);
   JobShape cut_job = make_time_mean(1000);

@@ -106,6 +106,7 @@ void Coordinator::handle_tick() {
     }
   }
   job_.sessions.handle_tick();
+  job_.pending_measurements.remove_expired_tasks(job_.node.now);
   job_.link.set_client_limited(job_.results.is_client_limited());
   if (phase_ == Phase::checking_readability) {
     readability_check_->get_dispatcher().handle_tick();
@@ -147,7 +148,7 @@ void Coordinator::advance_job() {
     if (!is_complete()) {
       segments_.advance_segments();
     }
-    if (is_complete()) {
+    if (is_complete() && !job_.pending_measurements.has_tasks()) {
       finish_job({});
     }
   } else if (phase_ == Phase::checking_readability) {
@@ -194,6 +195,7 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
     case wire::Event::kMeasurement:
       add_to_statistics(job_.description.get_chain_profile(), event.measurement(), session.node_id,
                         session.is_compute_node, job_.statistics);
+      job_.pending_measurements.add_measurement(event.measurement());
       speeds_.add_measurement(session, event.measurement());
       job_.model.add_measurement(event.measurement(), session.is_compute_node);
       job_.executions.charge_result_frames(event.measurement(), session);

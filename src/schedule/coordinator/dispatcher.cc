@@ -140,6 +140,24 @@ void Dispatcher::set_move_time(TaskId task_id, Time time) {
   }
 }
 
+void Dispatcher::await_measurements(TaskId task_id) {
+  const auto entry = tasks_.find(task_id);
+  // An orphan may have reported to an earlier coordinator.
+  if (entry == tasks_.end() || entry->second.execution_ids.empty() || entry->second.is_adopted) {
+    return;
+  }
+  PendingMeasurements::Stages stages;
+  for (const ExecutionId execution_id : entry->second.execution_ids) {
+    const Execution& execution = *job_.executions.find_execution(execution_id);
+    const bool is_finished = execution.frame_count.has_value();
+    stages.is_first_measured |=
+        execution.route.source == nullptr ? is_finished : execution.is_source_finished;
+    stages.is_last_measured |= is_finished;
+  }
+  job_.pending_measurements.add_task(task_id, stages,
+                                     job_.node.now + job_.node.options.tuning.heartbeat_timeout);
+}
+
 void Dispatcher::finish_task(TaskId task_id) {
   const auto entry = tasks_.find(task_id);
   if (entry == tasks_.end()) {

@@ -53,6 +53,8 @@ class Dispatcher {
   void set_move_time(TaskId task_id, Time time);
   /// Removes a task that succeeded or is no longer needed. Ignores an unknown one.
   void finish_task(TaskId task_id);
+  /// Adds a task whose partial has arrived to the PendingMeasurements. Precedes finish_task().
+  void await_measurements(TaskId task_id);
   /// Removes a task, if known, and returns the nodes on which it continues as an orphan.
   [[nodiscard]] std::vector<Session*> detach_task(TaskId task_id);
 

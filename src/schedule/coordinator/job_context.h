@@ -1,6 +1,7 @@
 #pragma once
 
 #include "schedule/coordinator/execution_table.h"
+#include "schedule/coordinator/pending_measurements.h"
 #include "schedule/coordinator/router.h"
 
 namespace nearcut::schedule {
@@ -37,6 +38,7 @@ struct JobContext {
   PlacementModel model;
   Router router;
   JobStatistics statistics;
+  PendingMeasurements pending_measurements;
 };
 
 }  // namespace nearcut::schedule

@@ -45,6 +45,7 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
     segment->hedged_tasks.erase(task_index);
     segment->send_times_by_task.erase(task_index);
     checkpoint_policy_.count_task();
+    dispatcher_.await_measurements({segment->id, task_index});
     dispatcher_.finish_task({segment->id, task_index});
   }
   set_move_times(*segment);
