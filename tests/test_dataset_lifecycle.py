@@ -191,6 +191,39 @@ def test_compaction_replaces_a_damaged_tail_and_expired_tails_are_collected(tmp_
             assert_dataset_holds(cluster, paths)
 
 
+def get_payloads(buffers):
+    return sorted((item.segment_id, item.sequence_number, item.data.tobytes()) for item in buffers)
+
+
+def test_cursors_continue_after_the_tails_of_their_version_are_compacted(tmp_path):
+    lat, lon = np.arange(-89.75, 90, 0.5), np.arange(0.25, 180, 0.5)
+    paths = write_random_series(tmp_path, 1, lat, lon, file_count=6, steps_per_file=3)
+    mask = {"name": "mask", "keep": "quality_level >= 2"}
+    regrid = {"name": "regrid", "resolution": 1}
+    moments = {"name": "reduce_time", "statistics": ["mean", "std"]}
+    settings = {**SHORT_INTERVALS, "version_retention_seconds": 0}
+    with (
+        start_cluster(2, 1, settings=settings) as cluster,
+        nearcut.connect(cluster.config_path) as client,
+    ):
+        chains = ([], [mask, regrid], [moments], [mask, regrid, moments])
+        queries = [client.query(QUERY | {"filters": chain}) for chain in chains]
+        cluster.run("ingest", "sst", paths[0], "--segment-shape", "16,360,360")
+        runs = []
+        for appended_paths in (paths[1:2], paths[2:5], paths[5:]):
+            runs += [(query, list(query.stream())) for query in queries]
+            tail_shards = set(count_replicas(cluster.get_nodes("storage")))
+            cluster.run("ingest", "sst", *appended_paths, "--append")
+        wait_until(
+            lambda: tail_shards.isdisjoint(count_replicas(cluster.get_nodes("storage"))),
+            "the tails are deleted",
+        )
+
+        assert any(json.loads(buffers[0].cursor)["partial_segments"] for _, buffers in runs)
+        for query, (first_buffer, *later_buffers) in runs:
+            assert get_payloads(query.stream(first_buffer.cursor)) == get_payloads(later_buffers)
+
+
 def test_an_expired_ingest_and_a_purged_dataset_are_collected(tmp_path):
     paths = write_series(tmp_path, file_count=3, steps_per_file=4)
     settings = {**SHORT_INTERVALS, "ingest_timeout_seconds": 4}

@@ -217,6 +217,13 @@ std::string encode_page(const Dataset& dataset, IndexRange time) {
     encode_extent(extent, time.contains(extent.time.begin) ? *page.add_extents()
                                                            : *page.mutable_preceding_extent());
   }
+  for (auto stamp = std::ranges::upper_bound(dataset.version_stamps, time.begin, {},
+                                             &VersionStamp::step_count);
+       stamp != dataset.version_stamps.end() && stamp->step_count <= time.end; ++stamp) {
+    stored::VersionStamp& encoded = *page.add_version_stamps();
+    encoded.set_step_count(stamp->step_count);
+    encoded.set_generation_hash(stamp->generation_hash);
+  }
   if (time.end >= get_step_count(dataset) && !dataset.extents.empty()) {
     page.set_truncated_step_count(
         std::max<std::int64_t>(dataset.extents.back().time.end - get_step_count(dataset), 0));
@@ -251,6 +258,9 @@ Status append_page(stored::TimePage page, Dataset& dataset, Axis& time) {
   append_cells(page.cells(), time);
   for (const stored::ExtentStart& extent : page.extents()) {
     NEARCUT_RETURN_IF_ERROR(append_extent(extent, dataset));
+  }
+  for (const stored::VersionStamp& stamp : page.version_stamps()) {
+    dataset.version_stamps.push_back({stamp.step_count(), stamp.generation_hash()});
   }
   for (const auto* packings : {&page.preceding_packings(), &page.packings()}) {
     for (const stored::Packing& packing : *packings) {

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/hash.h"
 #include "grid/step_copying.h"
 #include "grid/time_segments.h"
 #include "storage/shard_descriptor.h"
@@ -54,6 +55,7 @@ class Splicer {
     divide_segments();
     result_.upload_time = shift_range({0, source_steps_.size()}, choose_upload_begin());
     build_dataset();
+    add_version_stamp();
     return std::move(result_);
   }
 
@@ -311,6 +313,14 @@ class Splicer {
     }
   }
 
+  void add_version_stamp() {
+    const std::int64_t step_count = get_step_count(result_.dataset);
+    std::vector<VersionStamp>& stamps = result_.dataset.version_stamps = base_.version_stamps;
+    std::erase_if(stamps,
+                  [&](const VersionStamp& stamp) { return stamp.step_count >= step_count; });
+    stamps.push_back({step_count, compute_crc32c(as_byte_span(generation_))});
+  }
+
   const Dataset& base_;
   const Dataset& source_;
   const IndexRange source_steps_;
@@ -381,6 +391,8 @@ void truncate_dataset(Dataset& dataset, std::int64_t step_count) {
     std::erase_if(variable.packings,
                   [&](const Packing& packing) { return packing.time_begin >= step_count; });
   }
+  std::erase_if(dataset.version_stamps,
+                [&](const VersionStamp& stamp) { return stamp.step_count > step_count; });
   dataset.grid.time = std::make_shared<Axis>(
       truncate_axis(*dataset.grid.time, step_count - dataset.omitted_step_count));
 }

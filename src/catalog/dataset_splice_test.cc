@@ -149,6 +149,21 @@ TEST(DatasetSpliceTest, EverySixtyFourthAppendCompactsALongSegment) {
   model.check_contents();
 }
 
+TEST(DatasetSpliceTest, APrefixKeepsTheStampOfItsVersionAcrossPagesAndCompactions) {
+  SpliceModel model(kTimeStepsPerPage - 6, 4);
+  std::vector<VersionStamp> stamps;
+  for (int count = 0; count < 12; ++count) {
+    model.apply_change(make_append(model.dataset, 1));
+    stamps.push_back(model.dataset.version_stamps.back());
+  }
+
+  EXPECT_NE(stamps[0].generation_hash, stamps[1].generation_hash);
+  for (; !stamps.empty(); stamps.pop_back()) {
+    EXPECT_EQ(model.dataset.version_stamps, stamps);
+    model.truncate_steps(get_step_count(model.dataset) - 1);
+  }
+}
+
 TEST(DatasetSpliceTest, UsesTheUploadsOfWholeSegments) {
   SpliceModel model(16, 4);
 

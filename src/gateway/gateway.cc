@@ -216,7 +216,7 @@ class QueryRun {
 
   void start_coordinator() {
     // Clients choose job ids, so the suffix keeps the partials of users and computations apart.
-    const std::string scope = job_->get_plan().computation_id + user_.name;
+    const std::string scope = format_plan_identity(job_->get_plan()) + user_.name;
     const Membership& membership = gateway_.context.membership;
     JobRequest request{
         .coordinator_id = std::stoull(generate_random_hex(sizeof(CoordinatorId)), nullptr, 16) | 1U,

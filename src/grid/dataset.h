@@ -83,6 +83,16 @@ struct TimeExtent {
   bool operator==(const TimeExtent&) const = default;
 };
 
+/// Identifies the change that produced a version of `step_count` time steps. Unlike the extent that
+/// the change wrote, it survives compaction.
+struct VersionStamp {
+  std::int64_t step_count = 0;
+  /// The CRC-32C of the change's generation.
+  std::uint32_t generation_hash = 0;
+
+  bool operator==(const VersionStamp&) const = default;
+};
+
 /// One immutable version of a dataset.
 struct Dataset {
   std::string name;
@@ -101,6 +111,8 @@ struct Dataset {
   /// Segment positions from this one on are free for appends. It is 0 as long as every extent has
   /// the default `stored_offset`, `segment_depth` and `stored_types`.
   std::int64_t free_segment_time = 0;
+  /// Sorted by `step_count`. Empty until the dataset is changed. A suffix has only its own steps'.
+  std::vector<VersionStamp> version_stamps;
 };
 
 [[nodiscard]] inline bool has_translated_extents(const Dataset& dataset) {

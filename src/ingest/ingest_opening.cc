@@ -56,6 +56,7 @@ Result<IngestOpener::Planner> IngestOpener::prepare_creation(
   }
   dataset.version = record.last_version() + 1;
   dataset.free_segment_time = 0;
+  dataset.version_stamps.clear();
   return [dataset = std::move(dataset), has_all_variables = request.has_all_variables()](
              const std::string& uuid, const std::string& generation) mutable {
     dataset.uuid = uuid;

@@ -392,11 +392,11 @@ class Planner {
         fmt::format("{} {} {} {}", kKernelVersion, kBufferCellCount, kMaxFrameBytes,
                     erased_count == 0 ? plan_.query_text : format_json(document));
     for (const auto& dataset : plan_.datasets) {
-      identity += fmt::format(" {}@{}", dataset->uuid, dataset->version);
       // After a catalog restore, a version number can denote other data.
-      if (!dataset->extents.empty()) {
-        identity += " " + dataset->extents.back().generation;
-      }
+      const auto& stamps = dataset->version_stamps;
+      identity +=
+          fmt::format(" {}@{} {} {}", dataset->uuid, dataset->version, get_step_count(*dataset),
+                      stamps.empty() ? 0 : stamps.back().generation_hash);
     }
     for (const FilterRequest& filter : filters_) {
       identity += filter.definition.code_hash;

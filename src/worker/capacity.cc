@@ -300,7 +300,8 @@ std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {
   // The factor 2 covers the heap allocation of each element.
   std::size_t byte_count = get_axis_bytes(dataset.grid) +
                            get_attribute_bytes(dataset.attributes, kStoredCosts) +
-                           2 * sizeof(TimeExtent) * dataset.extents.size();
+                           2 * sizeof(TimeExtent) * dataset.extents.size() +
+                           2 * sizeof(VersionStamp) * dataset.version_stamps.size();
   for (const DatasetVariable& variable : dataset.variables) {
     byte_count +=
         get_variable_bytes(variable.attributes) + 2 * sizeof(Packing) * variable.packings.size();

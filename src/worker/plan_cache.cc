@@ -102,6 +102,14 @@ std::shared_ptr<const Dataset> PlanCache::add_dataset(Dataset dataset, Reservati
   return datasets_.emplace_front(owner, &owner->second);
 }
 
+std::string format_plan_identity(const QueryPlan& plan) {
+  std::string identity = plan.computation_id;
+  for (const auto& dataset : plan.datasets) {
+    identity += get_last_generation(*dataset) + " ";
+  }
+  return identity;
+}
+
 std::string get_last_generation(const Dataset& dataset) {
   return dataset.extents.empty() ? "" : dataset.extents.back().generation;
 }

@@ -31,6 +31,9 @@ struct PreparedJob : PlannedJob {
 /// Distinguishes the stored forms of one version. Empty if `dataset` has no extents.
 [[nodiscard]] std::string get_last_generation(const Dataset& dataset);
 
+/// Identifies the computation and the files that it reads, which a compaction changes.
+[[nodiscard]] std::string format_plan_identity(const QueryPlan& plan);
+
 /// The plans that jobs on this node use, and the dataset versions fetched for recent ones. Must
 /// outlive both. Thread-safe.
 class PlanCache {

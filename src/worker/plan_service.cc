@@ -25,7 +25,8 @@ constexpr std::chrono::milliseconds kRequestMemoryTimeout{2000};
 query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
   query_wire::PlanSpecification specification;
   // The computation id ignores placement, which the text includes.
-  specification.set_plan_key(compute_sha256(as_byte_span(plan.computation_id + plan.query_text)));
+  specification.set_plan_key(
+      compute_sha256(as_byte_span(format_plan_identity(plan) + plan.query_text)));
   specification.set_computation_id(plan.computation_id);
   if (plan.query_text.size() <= kMaxInlineQueryBytes) {
     specification.set_query_text(plan.query_text);
