@@ -124,3 +124,15 @@ def test_mismatched_datasets_are_refused(cluster, tmp_path, first, changes, mess
 
     with pytest.raises(nearcut.InvalidQueryError, match=message):
         first.select().difference(f"{mismatched.dataset}:sst").explain()
+
+
+def test_coordinate_tolerance_follows_the_cell_width(cluster, tmp_path):
+    cell_width = 1e-4
+    original, noisy, shifted = (
+        ingest_random_values(cluster, tmp_path, 7, DAYS[:2], (LAT / 10 + shift) * cell_width, LON)
+        for shift in (0, 0.005, 0.5)
+    )
+
+    original.select().difference(f"{noisy.dataset}:sst").explain()
+    with pytest.raises(nearcut.InvalidQueryError, match="index 0 of axis 'lat'"):
+        original.select().difference(f"{shifted.dataset}:sst").explain()

@@ -7,6 +7,7 @@
 #include "filters/common/quantity.h"
 #include "filters/time/periods.h"
 #include "filters/time/time_axis.h"
+#include "grid/axis_factory.h"
 #include "grid/time_segments.h"
 
 namespace nearcut {
@@ -162,12 +163,12 @@ Status check_same_axis(const Axis& expected, const Axis& actual, const auto& is_
 }
 
 Status check_same_coordinates(const Axis& expected, const Axis& actual) {
-  // Above the rounding error of a float32 longitude, and below any real spacing.
-  constexpr double kTolerance = 1e-4;
+  const double tolerance =
+      std::max(get_coordinate_tolerance(expected), get_coordinate_tolerance(actual));
   return check_same_axis(
       expected, actual,
       [&](std::int64_t index) {
-        return std::abs(expected.values[index] - actual.values[index]) <= kTolerance;
+        return std::abs(expected.values[index] - actual.values[index]) <= tolerance;
       },
       std::identity());
 }
