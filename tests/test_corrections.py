@@ -1,6 +1,11 @@
 """Updates, late files, removed steps, tags, and products that change."""
 
+import itertools
+import json
+from unittest import mock
+
 import numpy as np
+import pytest
 import xarray as xr
 from ingest_support import (
     TIME_UNITS,
@@ -13,6 +18,8 @@ from ingest_support import (
 )
 
 import nearcut
+from harness.cluster import start_cluster
+from harness.gateway import list_gateway_clients
 from harness.replicas import list_shards
 
 SEGMENT_SHAPE = ["--segment-shape", "4,7,9"]
@@ -61,6 +68,70 @@ def test_daily_job_takes_late_files_and_survives_a_misdated_one(cluster, dataset
     assert "every time step" in cluster.run(*removal, "2020", check=False).stderr
     assert cluster.run(*removal, "2020-01-03:2020-01-01", check=False).returncode == 1
     assert_dataset_equals(cluster, dataset_name, *(sources[day] for day in range(4)))
+
+
+def test_python_removes_steps(cluster, dataset_name):
+    source = make_source(range(10))
+    ingest_source(cluster, dataset_name, source, *SEGMENT_SHAPE)
+
+    with nearcut.connect(cluster.config_path) as client:
+        dataset = client.dataset(dataset_name)
+        responses = [
+            dataset.remove_steps(time)
+            for time in ("2020-01-02", slice("2020-01-08", None), "2020-01-02")
+        ]
+        for time, cause in (
+            (2020, "every time step"),
+            (("2020-01-03", "2020-01-01"), "follows the last date"),
+            (None, "expected a date"),
+        ):
+            with pytest.raises(nearcut.InvalidQueryError, match=cause):
+                dataset.remove_steps(time)
+        with pytest.raises(nearcut.InvalidQueryError, match="omit version=1"):
+            client.dataset(dataset_name, 1).remove_steps("2020-01-01")
+        with pytest.raises(nearcut.NotFoundError):
+            client.dataset("absent").remove_steps("2020")
+
+    assert [(item["version"], item["is_changed"]) for item in responses] == [
+        (2, True),
+        (3, True),
+        (3, False),
+    ]
+    assert_dataset_equals(cluster, dataset_name, source.isel(time=[0, *range(2, 7)]))
+    assert_dataset_equals(cluster, dataset_name, source, version=1)
+
+
+def test_late_repetition_of_a_removal_keeps_the_steps_of_a_later_update(cluster, dataset_name):
+    source = make_source(range(3))
+    ingest_source(cluster, dataset_name, source)
+    with nearcut.connect(cluster.config_path) as client:
+        connection = client._connection
+        with mock.patch.object(
+            connection, "_request_bytes", wraps=connection._request_bytes
+        ) as spy:
+            response = client.dataset(dataset_name).remove_steps("2020-01-02")
+        ingest_source(cluster, dataset_name, source, "--update")
+
+        assert json.loads(connection._request_bytes(*spy.call_args.args)) == response
+
+    assert_dataset_equals(cluster, dataset_name, source)
+
+
+def test_long_removal_continues_through_another_gateway():
+    with start_cluster(2, 2, settings={"disk_read_bytes_per_second": 200_000}) as cluster:
+        cluster.run(
+            "generate", "sst", "--days", 16, "--resolution", 1, "--segment-shape", "16,60,60"
+        )
+        gateways = itertools.cycle(list_gateway_clients(cluster))
+        request = ("POST", "/v1/datasets/sst/remove-steps", {"time": "2020-01-05"})
+
+        running_count = 0
+        while (response := next(gateways).request_json(*request)).get("is_running"):
+            running_count += 1
+
+        assert running_count > 0
+        assert response == {"name": "sst", "version": 2, "is_changed": True}
+        assert cluster.run_json("dataset", "show", "sst")["shape"]["time"] == 15
 
 
 def test_update_in_parts_commits_with_the_last_one(cluster, dataset_name, tmp_path):
@@ -177,6 +248,11 @@ def test_only_the_owner_replaces_or_removes_steps_and_tags(cluster, dataset_name
             ["ingest", dataset_name, paths[1], "--update"],
         )
     ]
+    with (
+        nearcut.connect(tmp_path / "config") as client,
+        pytest.raises(nearcut.NearcutError, match="only its owner"),
+    ):
+        client.dataset(dataset_name).remove_steps("2020-01-01")
 
     cluster.run("user", "delete", "late-feed")
     assert ["only its owner" in result.stderr for result in results[:3]] == [True] * 3

@@ -9,7 +9,7 @@ import openapi_spec_validator
 import pytest
 import yaml
 
-from harness.cluster import start_cluster
+from harness.cluster import start_cluster, wait_until
 from harness.gateway import list_gateway_clients
 from harness.registered_filters import EXAMPLE_SOURCES, compile_filter
 
@@ -133,6 +133,12 @@ def call_dataset_operations(call_operation):
     assert call_operation("getDataset", dataset="sst", version="paper")["tags"] == {"paper": 2}
     call_operation("removeTag", dataset="sst", tag="paper")
     assert len(call_operation("listVersions", dataset="sst")["versions"]) == 2
+    wait_until(
+        lambda: call_operation("removeSteps", {"time": "2020-01-02"}, dataset="sst").get(
+            "is_changed"
+        ),
+        "the removal is committed",
+    )
     assert call_operation("deleteDataset", dataset="sst", purge=True)["is_purged"]
 
 

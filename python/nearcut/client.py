@@ -8,7 +8,7 @@ from urllib.parse import quote, urlencode
 from nearcut.config import ClientConfig, PathLike, load_config
 from nearcut.connection import Connection
 from nearcut.display import render_section
-from nearcut.errors import ConfigurationError, JsonObject
+from nearcut.errors import ConfigurationError, InvalidQueryError, JsonObject
 from nearcut.query import Query
 from nearcut.query_values import (
     Bounds,
@@ -26,6 +26,7 @@ class Dataset:
         self.name = name
         self.version = version
         self._connection = connection
+        self._path = f"/v1/datasets/{quote(name, safe='')}"
 
     def select(
         self,
@@ -53,9 +54,19 @@ class Dataset:
     def describe(self, coordinates: bool = False) -> JsonObject:
         """Returns the axes, variables and layout, and with `coordinates` every axis value."""
         parameters = urlencode(omit_absent_values(coordinates=coordinates, version=self.version))
-        return self._connection.request_json(
-            "GET", f"/v1/datasets/{quote(self.name, safe='')}?{parameters}"
-        )
+        return self._connection.request_json("GET", f"{self._path}?{parameters}")
+
+    def remove_steps(self, time: Bounds) -> JsonObject:
+        """Publishes a version without the time steps that `select(time=time)` selects.
+
+        Returns that `version`, and `is_changed`, which is false if there were no such steps.
+        """
+        if self.version is not None:
+            raise InvalidQueryError(
+                f"remove_steps changes the latest version; omit version={self.version!r}"
+            )
+        body = {"time": convert_bounds("time", time)}
+        return self._connection.write_dataset("POST", f"{self._path}/remove-steps", body)
 
     def __repr__(self) -> str:
         return f"nearcut.Dataset({self.name!r}, version={self.version})"

@@ -93,6 +93,19 @@ class Connection:
         return next_index
 
     def request_json(self, method: str, path: str, body: Any = None) -> Any:
+        return json.loads(self._request_bytes(method, path, body) or "null")
+
+    def write_dataset(self, method: str, path: str, body: Any) -> Any:
+        """Repeats a write while it is running. Its token makes it take effect at most once."""
+        token = self._request_bytes("GET", "/v1/write-tokens/ingest").decode()
+        while True:
+            response = json.loads(self._request_bytes(method, path, body, token))
+            if not response.get("is_running"):
+                return response
+
+    def _request_bytes(
+        self, method: str, path: str, body: Any = None, write_token: str = ""
+    ) -> bytes:
         """Sends an idempotent request to one gateway after another, until one answers."""
         policy = ReconnectPolicy(len(self.config.endpoints), JSON_STALL_TIMEOUT_SECONDS)
         gateway_index = self.gateway_index
@@ -100,15 +113,21 @@ class Connection:
             try_progress = TryProgress()
             try:
                 with self.open_response(
-                    gateway_index, method, path, body, policy.stall_timeout_seconds
+                    gateway_index, method, path, body, policy.stall_timeout_seconds, write_token
                 ) as response:
-                    return json.loads(response.read() or "null")
+                    return response.read()
             except REQUEST_ERRORS as error:
                 gateway_index = self.leave_gateway(gateway_index, error, policy, try_progress)
 
     @contextlib.contextmanager
     def open_response(
-        self, gateway_index: int, method: str, path: str, body: Any, timeout_seconds: float
+        self,
+        gateway_index: int,
+        method: str,
+        path: str,
+        body: Any,
+        timeout_seconds: float,
+        write_token: str = "",
     ) -> Iterator[HTTPResponse]:
         """Sends one request. The connection is reused if the response is read to its end."""
         http_connection = self._acquire_connection(gateway_index, timeout_seconds)
@@ -118,7 +137,7 @@ class Connection:
             detector = self._create_detector(gateway_index, timeout_seconds)
             http_connection.response_class = functools.partial(MonitoredResponse, detector)  # type: ignore[assignment]
             response = cleanup.enter_context(
-                self._send_request(http_connection, detector, method, target, body)
+                self._send_request(http_connection, detector, method, target, body, write_token)
             )
             check_response(response)
             yield response
@@ -176,12 +195,15 @@ class Connection:
         method: str,
         target: str,
         body: Any,
+        write_token: str,
     ) -> HTTPResponse:
         headers = {
             "Authorization": f"Bearer {self.config.token}",
             "Content-Type": "application/json",
             **make_compression_headers(),
         }
+        if write_token:
+            headers["Nearcut-Write-Token"] = write_token
         payload = None if body is None else json.dumps(body, separators=(",", ":")).encode()
         is_reused = http_connection.sock is not None
         try:
@@ -198,7 +220,7 @@ class Connection:
                 raise
         # The server closed the idle connection.
         http_connection.close()
-        return self._send_request(http_connection, detector, method, target, body)
+        return self._send_request(http_connection, detector, method, target, body, write_token)
 
 
 def connect_in_background(http_connection: HTTPConnection, detector: SilenceDetector) -> None:

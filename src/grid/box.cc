@@ -197,6 +197,18 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
 
 }  // namespace
 
+Result<IndexRange> select_time_steps(const Grid& grid, const std::array<std::string, 2>& bounds) {
+  if (!grid.time->is_dimension) {
+    return make_error(ErrorCode::invalid_argument, "the dataset has no time axis");
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const TimePeriod period, parse_time_bounds(grid.calendar, bounds));
+  if (period.inclusive_min >= period.exclusive_max) {
+    return make_error(ErrorCode::invalid_argument, "the first date '{}' follows the last date '{}'",
+                      bounds[0], bounds[1]);
+  }
+  return find_time_range(grid, bounds);
+}
+
 Result<Selection> select_box(const Grid& grid, const Box& box) {
   const auto find_times = [&](const auto& bounds) { return find_time_range(grid, bounds); };
   const auto find_levels = [&](Bounds bounds) {

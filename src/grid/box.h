@@ -32,4 +32,9 @@ struct Selection {
 /// Returns ErrorCode::invalid_argument, stating the extent of `grid`, for an empty selection.
 [[nodiscard]] Result<Selection> select_box(const Grid& grid, const Box& box);
 
+/// Returns the time indices that select_box() selects for `bounds`, or an empty range if there are
+/// none. Reversed bounds are ErrorCode::invalid_argument.
+[[nodiscard]] Result<IndexRange> select_time_steps(const Grid& grid,
+                                                   const std::array<std::string, 2>& bounds);
+
 }  // namespace nearcut

@@ -3,6 +3,7 @@
 #include "base/periodic_task.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_write_routes.h"
+#include "gateway/step_removal_route.h"
 #include "ingest/ingest_routes.h"
 #include "ingest/segment_synthesis.h"
 #include "node/storage_service.h"
@@ -114,6 +115,7 @@ class NodeDataService final : public DataService {
         IngestOpener(catalog_, node.membership, resolver_, blobs_, config.ingest_timeout),
         IngestCommitter(catalog_, node.catalog_lease, poller)};
     ingest_routes.add_routes(server);
+    StepRemovalRoute{ingest_routes, resolver_, node.catalog_lease}.add_route(server);
     const DatasetWriteRoutes dataset_routes{
         node.etcd,          node.catalog, catalog_,
         node.catalog_lease, resolver_,    {config.version_retention, config.discarded_retention}};

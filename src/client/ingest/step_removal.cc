@@ -2,7 +2,6 @@
 
 #include "client/ingest/ingest_session.h"
 #include "grid/box.h"
-#include "grid/coordinates.h"
 
 namespace nearcut {
 
@@ -12,17 +11,10 @@ Result<StepRemoval> remove_time_steps(const Connection& connection, const std::s
   NEARCUT_ASSIGN_OR_RETURN(const Dataset suffix, fetch_dataset_suffix(connection, dataset_name));
   NEARCUT_ASSIGN_OR_RETURN(const Dataset dataset,
                            fetch_dataset(connection, dataset_name, suffix.version));
-  NEARCUT_ASSIGN_OR_RETURN(const TimePeriod period, parse_time_bounds(dataset.grid.calendar, time));
-  if (period.inclusive_min >= period.exclusive_max) {
-    return make_error(ErrorCode::invalid_argument,
-                      "--time: the first date '{}' follows the last date '{}'", time[0], time[1]);
-  }
-  const Result<Selection> selection = select_box(dataset.grid, {.time = time});
-  if (!selection && selection.error().message.starts_with("empty selection")) {
+  NEARCUT_ASSIGN_OR_RETURN(const IndexRange steps, select_time_steps(dataset.grid, time));
+  if (steps.empty()) {
     return StepRemoval{dataset.version};
   }
-  NEARCUT_RETURN_IF_ERROR(selection);
-  const IndexRange steps = selection->time;
   NEARCUT_ASSIGN_OR_RETURN(const auto session,
                            IngestSession::begin(connection, {.dataset = suffix,
                                                              .is_change = true,

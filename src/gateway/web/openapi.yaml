@@ -210,6 +210,34 @@ paths:
             application/json:
               schema: {type: object, properties: {name: *text, version: *count, restored_version: *count}}
         default: *error
+  /v1/datasets/{dataset}/remove-steps:
+    post:
+      operationId: removeSteps
+      tags: [Datasets]
+      summary: Publish a version without the time steps that a query with the same `time` selects
+      x-role: ingest
+      parameters: [*dataset, *write_token]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [time]
+              properties:
+                time: {description: A date or a pair of dates, type: [string, integer, array]}
+      responses:
+        "200":
+          description: The version without those steps; `is_changed` is false if there were none
+          content:
+            application/json:
+              schema: {type: object, properties: {name: *text, version: *count, is_changed: *flag}}
+        "202":
+          description: Segments are being rewritten. Repeat the request, or nothing is published.
+          content:
+            application/json:
+              schema: {type: object, properties: {name: *text, is_running: *flag}}
+        default: *error
   /v1/datasets/{dataset}/tags/{tag}:
     parameters: [*dataset, {name: tag, in: path, required: true, schema: *text}]
     put:

@@ -1,0 +1,124 @@
+#include "gateway/step_removal_route.h"
+
+#include <nlohmann/json.hpp>
+
+#include "catalog/dataset_codec.h"
+#include "catalog/dataset_validation.h"
+#include "filters/time/time_axis.h"
+#include "grid/box.h"
+#include "ingest/ingest_attempt.h"
+#include "service/write_requests.h"
+#include "worker/capacity.h"
+
+namespace nearcut {
+namespace {
+
+constexpr std::size_t kMaxBodyBytes = 4 * kKibibyte;
+/// The request, the changed dataset and its blobs.
+constexpr std::size_t kMetadataCopyCount = 3;
+constexpr int kAcceptedStatus = 202;
+
+Result<DateBounds> read_time_bounds(HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const Json body, exchange.read_json(kMaxBodyBytes));
+  JsonObjectReader reader(body, "the removal request");
+  const std::optional<DateBounds> bounds = read_date_bounds(reader, "time");
+  if (!bounds) {
+    reader.record_error("'time' is missing; expected a date or a pair of dates");
+  }
+  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  return *bounds;
+}
+
+struct OpenedRemoval {
+  std::int64_t base_version = 0;
+  /// That of the attempt. Absent if there is no step to remove.
+  std::optional<std::string> generation;
+};
+
+/// Opens or joins the attempt that removes the steps within `bounds` from the latest version.
+Result<OpenedRemoval> open_removal(const StepRemovalRoute& route, HttpExchange& exchange,
+                                   const DateBounds& bounds, const WriteToken& token) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  const User& user = exchange.get_user();
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, route.ingest.catalog.read_snapshot());
+  const DatasetRecord& record = snapshot->get_dataset(name);
+  NEARCUT_RETURN_IF_ERROR(check_ingest_permission(*snapshot, name, /*discards_data=*/true, user));
+  if (!record.has_latest()) {
+    return make_unknown_dataset_error(*snapshot, name);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, route.resolver.load_version(record.latest()));
+  NEARCUT_ASSIGN_OR_RETURN(const IndexRange steps, select_time_steps(dataset->grid, bounds));
+  if (steps.empty()) {
+    return OpenedRemoval{dataset->version};
+  }
+  NEARCUT_RETURN_IF_ERROR(
+      exchange.reserve_memory(kMetadataCopyCount * estimate_metadata_memory_bytes(*dataset)));
+  NEARCUT_ASSIGN_OR_RETURN(const auto suffix, route.resolver.load_suffix(record.latest()));
+  BeginIngestRequest request;
+  request.set_dataset(serialize_dataset(*suffix));
+  request.set_is_change(true);
+  request.set_may_discard_data(true);
+  request.set_removed_time_begin(steps.begin);
+  request.set_removed_time_end(steps.end);
+  NEARCUT_ASSIGN_OR_RETURN(const IngestState state,
+                           route.ingest.opener.open_attempt(std::move(request), user, token));
+  return OpenedRemoval{dataset->version, state.generation()};
+}
+
+Status commit_removal(const StepRemovalRoute& route, HttpExchange& exchange,
+                      const std::string& generation) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  const CommitRequest request{generation, /*commit_id=*/generation, name, exchange.get_user()};
+  NEARCUT_ASSIGN_OR_RETURN(const CommitProgress progress,
+                           route.ingest.committer.advance_commit(request));
+  if (progress.is_running()) {
+    // If the attempt expires, the next request fails.
+    std::ignore = route.ingest.opener.renew_attempt(generation, request.user);
+    return exchange.send_json({{"name", name}, {"is_running", true}}, kAcceptedStatus);
+  }
+  if (progress.committed_version() == 0) {
+    return make_error(
+        ErrorCode::data_loss,
+        "no step of dataset '{}' was removed, because the commit has missing_replica_count={}",
+        name, progress.missing_replica_count());
+  }
+  return exchange.send_json(
+      {{"name", name}, {"version", progress.committed_version()}, {"is_changed", true}});
+}
+
+Status remove_steps(const StepRemovalRoute& route, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
+  NEARCUT_ASSIGN_OR_RETURN(const DateBounds bounds, read_time_bounds(exchange));
+  NEARCUT_ASSIGN_OR_RETURN(
+      const WriteToken token,
+      read_write_token(exchange, route.ingest.etcd, "remove steps " + format_json(bounds)));
+  const Result<OpenedRemoval> removal = open_removal(route, exchange, bounds, token);
+  if (removal && removal->generation) {
+    return commit_removal(route, exchange, *removal->generation);
+  }
+  if (!removal && removal.error().code != ErrorCode::failed_precondition) {
+    return tl::make_unexpected(removal.error());
+  }
+  // An earlier request with this token may have committed the removal.
+  NEARCUT_ASSIGN_OR_RETURN(const std::optional<std::string> generation,
+                           route.ingest.catalog.read_write_response(
+                               get_write_log_key(ResourceKind::dataset, name), token.write_id));
+  if (generation) {
+    return commit_removal(route, exchange, *generation);
+  }
+  NEARCUT_RETURN_IF_ERROR(removal);
+  // A request with another token may have removed the steps, and failed before it published that.
+  NEARCUT_RETURN_IF_ERROR(route.lease.publish_writes());
+  return exchange.send_json(
+      {{"name", name}, {"version", removal->base_version}, {"is_changed", false}});
+}
+
+}  // namespace
+
+void StepRemovalRoute::add_route(HttpServer& server) const {
+  server.add_route("POST", "/v1/datasets/{dataset}/remove-steps", Role::ingest,
+                   std::bind_front(remove_steps, *this));
+}
+
+}  // namespace nearcut
