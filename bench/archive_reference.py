@@ -8,7 +8,7 @@ import numpy as np
 import xarray as xr
 
 import nearcut
-from bench.common import get_day_slice, log_progress, make_main_job
+from bench.common import get_day_slice, get_min_quality, log_progress, make_main_job
 from bench.sampled_verification import assert_cell_matches, average_cells, read_cells
 from harness.cluster import JsonObject
 from nearcut.xarray_result import load_result
@@ -18,10 +18,6 @@ CELLS_PER_DEGREE = 10
 CORNERS = list(itertools.product(range(-80, 90, 16), range(-170, 180, 20)))
 RESOLUTIONS = (0.1, 0.25, 0.5, 1, 2)
 MIN_QUALITIES = (3, 4, 5)
-
-
-def get_min_quality(query: JsonObject) -> int:
-    return int(query["filters"][1]["keep"].split()[-1])
 
 
 def check_cell(

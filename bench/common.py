@@ -78,6 +78,12 @@ def get_day_slice(query: JsonObject) -> slice:
     return slice(first, last + 1)
 
 
+def get_min_quality(query: JsonObject) -> int:
+    """Returns the threshold of the mask in a query of make_main_job."""
+    (mask,) = (step for step in query["filters"] if step["name"] == "mask")
+    return int(mask["keep"].split()[-1])
+
+
 def measure_seconds(function: Callable[[], object]) -> float:
     start_time = time.perf_counter()
     function()

@@ -10,7 +10,7 @@ import numpy as np
 import xarray as xr
 
 import nearcut
-from bench.common import get_day_slice
+from bench.common import get_day_slice, get_min_quality
 from bench.verification import compute_digest
 from harness.cluster import JsonObject
 
@@ -61,9 +61,9 @@ def assert_cell_matches(mean: float, count: int, daily_means: np.ndarray, descri
 def compute_daily_means(
     client: nearcut.Client, query: JsonObject, south: float, west: float
 ) -> np.ndarray:
-    _, mask, regrid, _ = query["filters"]
+    _, _, regrid, _ = query["filters"]
     cells = read_cells(client, query["dataset"], south, west, regrid["resolution"])
-    return average_cells(cells, regrid["resolution"], int(mask["keep"].split()[-1]))
+    return average_cells(cells, regrid["resolution"], get_min_quality(query))
 
 
 def verify_sampled_cells(client: nearcut.Client, answers: Sequence[tuple[JsonObject, int]]) -> None:

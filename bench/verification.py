@@ -15,7 +15,7 @@ import numba
 import numpy as np
 
 import nearcut
-from bench.common import CORE_COUNT, FIRST_DATE, get_day_slice, log_progress
+from bench.common import CORE_COUNT, FIRST_DATE, get_day_slice, get_min_quality, log_progress
 from harness.cluster import JsonObject
 from harness.reference import Axis, assert_values_match, compute_overlaps
 
@@ -111,7 +111,7 @@ class MainJobReference:
         """`query` is one of bench.common.make_main_job with any placement, or ends at its mask."""
         if query["filters"][-1]["name"] == "mask":
             return self._compute_masked_subset(query)
-        box, (_, mask, regrid, _) = query["box"], query["filters"]
+        box, (_, _, regrid, _) = query["box"], query["filters"]
         west, east = box["lon"]
         overlaps = []
         for axis_index, bounds in ((1, box["lat"]), (2, [west, east + 360 * (east < west)])):
@@ -120,7 +120,7 @@ class MainJobReference:
             stored_indices = indices[weights.indices] % self.codes.shape[axis_index]
             overlaps.append((weights.indptr, stored_indices.astype(np.uint32), weights.data))
         days = get_day_slice(query)
-        min_quality = int(mask["keep"].split()[-1])
+        min_quality = get_min_quality(query)
         mean, count = compute_mean_and_count(
             self.codes[days], self.quality[days], self.kelvin_by_code, min_quality, *overlaps
         )
@@ -132,7 +132,7 @@ class MainJobReference:
             for first_edge, axis in ((-90, "lat"), (-180, "lon"))
         )
         index = (get_day_slice(query), rows[:, np.newaxis], columns)
-        min_quality = int(query["filters"][-1]["keep"].split()[-1])
+        min_quality = get_min_quality(query)
         is_valid = (self.quality[index] >= min_quality) & (self.codes[index] != MISSING_CODE)
         return {"sst": np.where(is_valid, self.kelvin_by_code[self.codes[index]], np.nan)}
 

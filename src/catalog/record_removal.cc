@@ -107,10 +107,6 @@ Status validate_discarded_path(const std::string& path) {
 
 }  // namespace
 
-bool RemovalFilter::selects_records(const DataSnapshot& snapshot) const {
-  return !list_selected_uuids(snapshot, *this).empty();
-}
-
 std::string format_generation_path(std::string_view uuid, std::string_view generation) {
   return fmt::format("shards/{}/{}", uuid, generation);
 }

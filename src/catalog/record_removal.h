@@ -22,8 +22,6 @@ inline constexpr std::string_view kRemovalPrefix = "removals/v1/";
 struct RemovalFilter {
   std::function<bool(const IngestRecord&)> is_aborted;
   std::function<bool(const VersionRecord&)> is_expired;
-
-  [[nodiscard]] bool selects_records(const DataSnapshot& snapshot) const;
 };
 
 using VersionLoader = std::function<Result<std::shared_ptr<const Dataset>>(const VersionRecord&)>;

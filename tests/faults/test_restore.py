@@ -12,6 +12,17 @@ from harness.replicas import count_replicas, wait_until_stored_twice
 from .workload import APPENDED_QUERY
 
 
+def restore_lost_catalog(cluster, backup_path, config):
+    cluster.stop()
+    for member in cluster.get_nodes("metadata"):
+        shutil.rmtree(member["data_dir"])
+    with pytest.raises(RuntimeError, match="etcd does not hold the catalog"):
+        cluster.start()
+
+    cluster.run("catalog", "restore", backup_path, *config)
+    cluster.start()
+
+
 def test_restore_of_an_old_backup_keeps_newer_files_and_refuses_their_cursors(sources, tmp_path):
     with start_cluster(2, 1, settings={"garbage_collection_interval_seconds": 1}) as cluster:
         nodes = cluster.get_nodes("storage")
@@ -24,14 +35,8 @@ def test_restore_of_an_old_backup_keeps_newer_files_and_refuses_their_cursors(so
         shards = set(count_replicas(nodes))
         with nearcut.connect(cluster.config_path) as client:
             first_buffer, *_ = client.query(APPENDED_QUERY).stream()
-        cluster.stop()
-        for member in cluster.get_nodes("metadata"):
-            shutil.rmtree(member["data_dir"])
-        with pytest.raises(RuntimeError, match="etcd does not hold the catalog"):
-            cluster.start()
 
-        cluster.run("catalog", "restore", tmp_path / "backup", *config)
-        cluster.start()
+        restore_lost_catalog(cluster, tmp_path / "backup", config)
 
         wait_until(
             lambda: all("is suspended" in Path(node["log_path"]).read_text() for node in nodes),
@@ -71,14 +76,8 @@ def test_old_backup_does_not_expire_a_version_that_was_restored_after_it(sources
         cluster.run("dataset", "delete", "appended", "--yes")
         cluster.run("catalog", "backup", tmp_path / "backup", *config)
         cluster.run("dataset", "restore", "appended", "--version", 1)
-        cluster.stop()
-        for member in cluster.get_nodes("metadata"):
-            shutil.rmtree(member["data_dir"])
-        with pytest.raises(RuntimeError, match="etcd does not hold the catalog"):
-            cluster.start()
 
-        cluster.run("catalog", "restore", tmp_path / "backup", *config)
-        cluster.start()
+        restore_lost_catalog(cluster, tmp_path / "backup", config)
 
         assert cluster.query({**APPENDED_QUERY, "version": "catalog-restore-1"}).equals(expected)
         cluster.run("dataset", "untag", "appended", "catalog-restore-1")

@@ -48,7 +48,6 @@ class WorkerExecution {
   /// Returns nothing if the work cannot share a scan.
   [[nodiscard]] const std::optional<ScanKey>& get_scan_key() const { return scan_key_; }
   [[nodiscard]] std::uint32_t get_placement_rank() const { return command_.placement_rank(); }
-  [[nodiscard]] Time get_creation_time() const { return creation_time_; }
   [[nodiscard]] WorkId get_scan_id() const { return scan_id_; }
   /// Returns the slots that its user is charged while the work runs. Reading is about 2/3 of the
   /// work, so with this weight a byte costs the same in a shared scan of any size.
@@ -112,7 +111,6 @@ class WorkerExecution {
   wire::StartExecution command_;
   Work work_;
   std::size_t required_bytes_;
-  Time creation_time_ = context_.now;
   std::optional<ScanKey> scan_key_;
   WorkId scan_id_ = 0;
   std::size_t member_count_ = 1;
