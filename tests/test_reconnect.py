@@ -53,7 +53,7 @@ def read_request_lines(listener):
 
 
 @pytest.mark.parametrize("first_client", ["cli", "python"])
-def test_both_clients_avoid_a_gateway_that_one_found_silent(
+def test_both_clients_avoid_a_gateway_that_one_found_stalled(
     cluster, tiled_dataset, first_client, tmp_path, monkeypatch
 ):
     # The latencies of earlier tests in this process can delay the probe beyond the stall timeout.
@@ -74,13 +74,13 @@ def test_both_clients_avoid_a_gateway_that_one_found_silent(
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         listener.setblocking(False)
-        silent_endpoint = f"http://127.0.0.1:{listener.getsockname()[1]}"
-        endpoints = [silent_endpoint, config["endpoints"][0]]
+        stalled_endpoint = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        endpoints = [stalled_endpoint, config["endpoints"][0]]
         config_path.write_text(json.dumps({"endpoints": endpoints, "token": config["token"]}))
 
         assert any(count_reconnections(first_client) for _ in range(MAX_CLIENT_COUNT))
 
         assert "GET /health HTTP/1.1" in read_request_lines(listener)
-        assert has_failed_recently(silent_endpoint)
+        assert has_failed_recently(stalled_endpoint)
         for client_name in ("cli", "python") * 6:
             assert count_reconnections(client_name) == 0

@@ -19,7 +19,7 @@ from nearcut.config import ClientConfig, make_compression_headers
 from nearcut.errors import ConfigurationError, UnavailableError, parse_server_error
 from nearcut.gateway_monitor import (
     MonitoredResponse,
-    SilenceDetector,
+    StallDetector,
     has_failed_recently,
     record_gateway_failure,
     run_in_background,
@@ -166,13 +166,13 @@ class Connection:
                 return http_connection
         return self._create_connection(self.config.endpoints[gateway_index], timeout_seconds)
 
-    def _create_detector(self, gateway_index: int, timeout_seconds: float) -> SilenceDetector:
+    def _create_detector(self, gateway_index: int, timeout_seconds: float) -> StallDetector:
         endpoints, order = self.config.endpoints, self._gateway_order
         position = order.index(gateway_index)
         other_endpoints = [endpoints[index] for index in order[position + 1 :] + order[:position]]
         if timeout_seconds > MAX_MONITORED_TIMEOUT_SECONDS:
             other_endpoints.clear()
-        return SilenceDetector(
+        return StallDetector(
             endpoints[gateway_index], other_endpoints, self._send_probe, timeout_seconds
         )
 
@@ -191,7 +191,7 @@ class Connection:
     def _send_request(
         self,
         http_connection: HTTPConnection,
-        detector: SilenceDetector,
+        detector: StallDetector,
         method: str,
         target: str,
         body: Any,
@@ -223,7 +223,7 @@ class Connection:
         return self._send_request(http_connection, detector, method, target, body, write_token)
 
 
-def connect_in_background(http_connection: HTTPConnection, detector: SilenceDetector) -> None:
+def connect_in_background(http_connection: HTTPConnection, detector: StallDetector) -> None:
     future = run_in_background(http_connection.connect)
     try:
         detector.wait_for_future(future)

@@ -1,4 +1,4 @@
-"""Detects a silent gateway long before the stall timeout, as docs/result-stream.md specifies."""
+"""Detects a stalled gateway long before the stall timeout, as docs/result-stream.md specifies."""
 
 import collections
 import contextlib
@@ -19,10 +19,10 @@ INITIAL_PROBE_DELAY_SECONDS = 0.06
 MIN_PROBE_DELAY_SECONDS = 0.03
 MIN_LATENCY_COUNT = 16
 MAX_LATENCY_COUNT = 128
-# A request has more to lose with age, so it tolerates a silence of this multiple of its age.
-SILENCE_PER_AGE = 2
-# A gateway is silent if its probe takes this multiple of the time of another gateway's.
-SILENT_PROBE_FACTOR = 3
+# A request has more to lose with age, so it tolerates an idle time of this multiple of its age.
+IDLE_TIME_PER_AGE = 2
+# A gateway is stalled if its probe takes this multiple of the time of another gateway's.
+STALLED_PROBE_FACTOR = 3
 COMPARED_GATEWAY_COUNT = 2
 POLL_SECONDS = 0.005
 AVOIDANCE_SECONDS = 60
@@ -120,7 +120,7 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=MONITOR.reset_state)
 
 
-class SilenceDetector:
+class StallDetector:
     """Watches one request. It hedges with health checks, because a query must not run twice."""
 
     def __init__(
@@ -146,10 +146,10 @@ class SilenceDetector:
             self._has_response = True
             MONITOR.record_first_byte(now - self._start_time)
 
-    def check_silence(self, wait_time: float) -> float:
+    def check_stall(self, wait_time: float) -> float:
         """Returns the seconds until the next check of a wait that began at `wait_time`.
 
-        Raises TimeoutError if the gateway is silent.
+        Raises TimeoutError if the gateway is stalled.
         """
         now = time.monotonic()
         remaining_seconds = wait_time + self._timeout_seconds - now
@@ -164,15 +164,15 @@ class SilenceDetector:
         wait_time = time.monotonic()
         delay_seconds = self.get_first_delay(wait_time)
         while not wait([future], delay_seconds).done:
-            delay_seconds = self.check_silence(wait_time)
+            delay_seconds = self.check_stall(wait_time)
         future.result()
 
     def _get_due_time(self, wait_time: float) -> float:
         if not self._other_endpoints:
             return float("inf")
-        silence_time = max(wait_time, self._state.response_time)
-        age_seconds = silence_time - self._start_time
-        return silence_time + max(MONITOR.probe_delay_seconds, SILENCE_PER_AGE * age_seconds)
+        idle_start_time = max(wait_time, self._state.response_time)
+        age_seconds = idle_start_time - self._start_time
+        return idle_start_time + max(MONITOR.probe_delay_seconds, IDLE_TIME_PER_AGE * age_seconds)
 
     def _compare_gateways(self, wait_time: float, now: float) -> bool:
         """Returns True once another gateway has answered a probe much faster than this one."""
@@ -189,7 +189,7 @@ class SilenceDetector:
                 MONITOR.start_probe(endpoint, self._send_probe)
         return any(
             state.probe_end_time > self._probe_time
-            and now - self._probe_time > SILENT_PROBE_FACTOR * state.probe_seconds
+            and now - self._probe_time > STALLED_PROBE_FACTOR * state.probe_seconds
             for state in map(MONITOR.get_state, self._other_endpoints)
         )
 
@@ -197,7 +197,7 @@ class SilenceDetector:
 class MonitoredReader(io.RawIOBase):
     """Unlike the file of a socket, this one can continue after a timeout."""
 
-    def __init__(self, sock: socket.socket, detector: SilenceDetector) -> None:
+    def __init__(self, sock: socket.socket, detector: StallDetector) -> None:
         self._socket = sock
         # The socket stays open, also if the connection closes it, until its files are closed.
         self._file = sock.makefile("rb", buffering=0)
@@ -219,14 +219,14 @@ class MonitoredReader(io.RawIOBase):
             try:
                 byte_count = self._socket.recv_into(buffer)
             except TimeoutError:
-                delay_seconds = self._detector.check_silence(wait_time)
+                delay_seconds = self._detector.check_stall(wait_time)
             else:
                 self._detector.record_response()
                 return byte_count
 
 
 class MonitoredResponse(HTTPResponse):
-    def __init__(self, detector: SilenceDetector, sock: socket.socket, **options: Any) -> None:
+    def __init__(self, detector: StallDetector, sock: socket.socket, **options: Any) -> None:
         super().__init__(sock, **options)
         with self.fp:
             self.fp = io.BufferedReader(MonitoredReader(sock, detector))

@@ -22,7 +22,7 @@ REQUEST_ERRORS = (OSError, HTTPException, NearcutError)
 class Cause(enum.Enum):
     # The connection was refused, reset or closed.
     DISCONNECTED = "disconnected"
-    # The gateway was silent.
+    # The gateway sent nothing in time.
     STALLED = "stalled"
     # The gateway answered that it cannot serve now.
     UNAVAILABLE = "unavailable"

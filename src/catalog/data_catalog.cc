@@ -12,7 +12,7 @@ constexpr std::string_view kDatasetKind = "datasets";
 constexpr std::string_view kRetiredVersionKind = "retired";
 constexpr std::string_view kIngestKind = "ingests";
 constexpr std::string_view kPinnedBlobKind = "blobs";
-constexpr int kMaxTransactionAttempts = 32;
+constexpr int kMaxTransactionTryCount = 32;
 
 std::string make_key(std::string_view kind, std::string_view name) {
   return fmt::format("{}{}/{}", kDataPrefix, kind, name);
@@ -150,7 +150,7 @@ Result<std::shared_ptr<const DataSnapshot>> DataCatalog::read_snapshot() {
 
 Result<std::shared_ptr<const DataSnapshot>> DataCatalog::update_records(
     const TransactionBuilder& build) {
-  for (int attempt = 0; attempt < kMaxTransactionAttempts; ++attempt) {
+  for (int try_index = 0; try_index < kMaxTransactionTryCount; ++try_index) {
     NEARCUT_ASSIGN_OR_RETURN(auto snapshot, read_snapshot());
     NEARCUT_ASSIGN_OR_RETURN(const Transaction transaction, build(*snapshot));
     if (transaction.puts.empty() && transaction.deleted_keys.empty()) {
@@ -162,7 +162,7 @@ Result<std::shared_ptr<const DataSnapshot>> DataCatalog::update_records(
     }
   }
   return make_error(ErrorCode::unavailable, "the catalog changed during each of {} transactions",
-                    kMaxTransactionAttempts);
+                    kMaxTransactionTryCount);
 }
 
 Result<std::string> DataCatalog::commit_write(const std::string& log_key, const WriteToken& token,

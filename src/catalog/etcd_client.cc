@@ -13,13 +13,13 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
-/// A member that does not answer a first attempt within these times is skipped. They double with
+/// A member that does not answer a first try within these times is skipped. They double with
 /// each round over the members.
-constexpr milliseconds kReadAttemptTimeout{350};
-constexpr milliseconds kWriteAttemptTimeout{1500};
+constexpr milliseconds kReadTryTimeout{350};
+constexpr milliseconds kWriteTryTimeout{1500};
 constexpr milliseconds kRoundDelay{50};
 /// Bounds the memory of the TLS connections.
-constexpr int kMaxRunningAttemptCount = 8;
+constexpr int kMaxRunningTryCount = 8;
 /// Longer than the interval of the members' progress notifications.
 constexpr milliseconds kWatchStallTimeout{5000};
 constexpr int kMaxPageKeyCount = 2048;
@@ -77,7 +77,7 @@ Result<Json> parse_response(int http_status, std::string_view body) {
     return std::move(response->contains("result") ? response->at("result") : *response);
   }
   if (body.find("database space exceeded") != std::string_view::npos) {
-    return make_error(ErrorCode::failed_precondition, "{}", kNoSpaceRemedy);
+    return make_error(ErrorCode::failed_precondition, "{}", kNoSpaceMessage);
   }
   const Error error = parse_error_body(http_status, body);
   return make_error(error.code == ErrorCode::internal ? ErrorCode::unavailable : error.code,
@@ -264,12 +264,12 @@ Result<Json> EtcdClient::call_method(std::string_view method, const Json& reques
                                      std::optional<milliseconds> timeout) {
   const milliseconds total_timeout = timeout.value_or(options_.timeout);
   const Clock::time_point deadline = Clock::now() + total_timeout;
-  milliseconds attempt_timeout = method == "kv/range" ? kReadAttemptTimeout : kWriteAttemptTimeout;
-  for (std::size_t attempt_count = 1;; ++attempt_count) {
+  milliseconds try_timeout = method == "kv/range" ? kReadTryTimeout : kWriteTryTimeout;
+  for (std::size_t try_count = 1;; ++try_count) {
     const std::size_t index = endpoint_index_;
     const auto remaining_time = std::chrono::ceil<milliseconds>(deadline - Clock::now());
     Result<Json> response = call_member(options_.endpoints[index], method, request,
-                                        std::clamp(remaining_time, kRoundDelay, attempt_timeout));
+                                        std::clamp(remaining_time, kRoundDelay, try_timeout));
     if (!response && is_stopped_) {
       return make_error(ErrorCode::unavailable, "this node is stopping");
     }
@@ -281,8 +281,8 @@ Result<Json> EtcdClient::call_method(std::string_view method, const Json& reques
       return make_error(ErrorCode::unavailable, "the catalog (etcd) was unavailable for {} ms: {}",
                         total_timeout.count(), response.error().message);
     }
-    if (attempt_count % options_.endpoints.size() == 0) {
-      attempt_timeout = std::min(2 * attempt_timeout, options_.timeout / 2);
+    if (try_count % options_.endpoints.size() == 0) {
+      try_timeout = std::min(2 * try_timeout, options_.timeout / 2);
       std::this_thread::sleep_for(kRoundDelay);
     }
   }
@@ -293,27 +293,26 @@ Result<Json> EtcdClient::call_member(const std::string& endpoint, std::string_vi
   const std::string body = format_json(request);
   HttpRequest http_request = make_request(endpoint, method, body, timeout);
   http_request.is_cancelled = [this] { return is_stopped_.load(); };
-  const Result<HttpResponse> response = send_attempt(http_request);
+  const Result<HttpResponse> response = send_within_limit(http_request);
   if (!response) {
     return make_error(ErrorCode::unavailable, "{}", response.error().message);
   }
   return parse_response(response->status, response->body);
 }
 
-Result<HttpResponse> EtcdClient::send_attempt(const HttpRequest& request) {
+Result<HttpResponse> EtcdClient::send_within_limit(const HttpRequest& request) {
   std::unique_lock lock(mutex_);
-  if (!attempt_finished_.wait_for(lock, request.stall_timeout, [this] {
-        return running_attempt_count_ < kMaxRunningAttemptCount;
-      })) {
+  if (!try_finished_.wait_for(lock, request.stall_timeout,
+                              [this] { return running_try_count_ < kMaxRunningTryCount; })) {
     return make_error(ErrorCode::unavailable, "{} earlier requests are still waiting",
-                      running_attempt_count_);
+                      running_try_count_);
   }
-  ++running_attempt_count_;
+  ++running_try_count_;
   lock.unlock();
   Result<HttpResponse> response = http_client_.send_request(request);
   lock.lock();
-  --running_attempt_count_;
-  attempt_finished_.notify_one();
+  --running_try_count_;
+  try_finished_.notify_one();
   return response;
 }
 

@@ -76,7 +76,7 @@ struct WatchEvent {
   bool is_deleted = false;
 };
 
-inline constexpr std::string_view kNoSpaceRemedy =
+inline constexpr std::string_view kNoSpaceMessage =
     "etcd refuses writes, because its database has reached its quota (alarm NOSPACE); run `nearcut "
     "catalog reclaim-space`";
 
@@ -84,7 +84,7 @@ struct EtcdOptions {
   /// The client URLs of the members.
   std::vector<std::string> endpoints;
   TlsFiles tls;
-  /// Bounds one call over all its attempts. The default outlasts a leader election.
+  /// Bounds one call over all its tries. The default outlasts a leader election.
   std::chrono::milliseconds timeout{8000};
   /// The source IP address of connections, if it is set.
   std::string source_host;
@@ -93,8 +93,8 @@ struct EtcdOptions {
 /// A blocking client of etcd's JSON gateway. Reads are linearizable. A call tries the members in
 /// turn and returns ErrorCode::unavailable after the timeout. Thread-safe.
 ///
-/// An attempt that timed out may have been applied. The conditions of a transaction can therefore
-/// fail because of its own earlier attempt: read the keys again to find out.
+/// A try that timed out may have been applied. The conditions of a transaction can therefore
+/// fail because of its own earlier try: read the keys again to find out.
 class EtcdClient {
  public:
   explicit EtcdClient(EtcdOptions options);
@@ -128,7 +128,7 @@ class EtcdClient {
   [[nodiscard]] Result<Json> call_method(std::string_view method, const Json& request,
                                          std::optional<std::chrono::milliseconds> timeout = {});
 
-  /// Makes one attempt at the member whose client URL is `endpoint`. A refused certificate is
+  /// Makes one try at the member whose client URL is `endpoint`. A refused certificate is
   /// ErrorCode::unavailable, like any other failure to reach the member.
   [[nodiscard]] Result<Json> call_member(const std::string& endpoint, std::string_view method,
                                          const Json& request, std::chrono::milliseconds timeout);
@@ -138,7 +138,7 @@ class EtcdClient {
 
  private:
   Result<Json> read_page(Json& request, std::optional<std::chrono::milliseconds> timeout);
-  Result<HttpResponse> send_attempt(const HttpRequest& request);
+  Result<HttpResponse> send_within_limit(const HttpRequest& request);
   void skip_endpoint(std::size_t failed_index);
 
   const EtcdOptions options_;
@@ -147,8 +147,8 @@ class EtcdClient {
   std::atomic<std::size_t> endpoint_index_;
   std::atomic<bool> is_stopped_ = false;
   std::mutex mutex_;
-  std::condition_variable attempt_finished_;
-  int running_attempt_count_ = 0;
+  std::condition_variable try_finished_;
+  int running_try_count_ = 0;
 };
 
 }  // namespace nearcut

@@ -35,7 +35,7 @@ std::vector<EtcdMember> parse_members(const Json& response) {
   return members;
 }
 
-/// Ignores the error `repetition_code`, which means that an earlier attempt was applied.
+/// Ignores the error `repetition_code`, which means that an earlier try was applied.
 Status change_members(EtcdClient& etcd, std::string_view method, const Json& request,
                       ErrorCode repetition_code) {
   const Result<Json> response = etcd.call_method(method, request, kChangeTimeout);
@@ -65,7 +65,7 @@ Json describe_member_status(const Json& status) {
       description["state"] = "failed";
       description["reason"] =
           alarm == "NOSPACE"
-              ? std::string(kNoSpaceRemedy)
+              ? std::string(kNoSpaceMessage)
               : fmt::format(
                     "etcd refuses requests ({}); stop that member, empty its data directory and "
                     "start it, then run `nearcut catalog clear-alarms`",

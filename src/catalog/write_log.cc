@@ -16,7 +16,7 @@ namespace {
 constexpr std::string_view kWriteLogPrefix = "writes/v1/";
 constexpr std::array kResourceKindNames{"dataset", "access-list", "user", "filter", "node"};
 constexpr int kMaxReceiptCount = 32;
-constexpr int kMaxWriteAttempts = 32;
+constexpr int kMaxWriteTryCount = 32;
 constexpr std::size_t kWriteIdBytes = 12;
 
 Result<WriteLogRecord> parse_write_log(const KeyValue& log) {
@@ -115,7 +115,7 @@ Result<std::string> commit_write(EtcdClient& etcd, CatalogCache& cache, const st
                                  const WriteToken& token,
                                  const std::function<Result<PlannedWrite>()>& plan_write) {
   NEARCUT_RETURN_IF_ERROR(cache.refresh());
-  for (int attempt = 0; attempt < kMaxWriteAttempts; ++attempt) {
+  for (int try_index = 0; try_index < kMaxWriteTryCount; ++try_index) {
     if (const auto epoch = cache.find_entry(kCatalogEpochKey);
         token.revision && (epoch ? epoch->value : "") != token.catalog_epoch) {
       return make_error(ErrorCode::failed_precondition,
@@ -124,7 +124,7 @@ Result<std::string> commit_write(EtcdClient& etcd, CatalogCache& cache, const st
     }
     Result<PlannedWrite> planned = plan_write();
     NEARCUT_ASSIGN_OR_RETURN(const KeyValue log, read_write_log(etcd, log_key));
-    if (attempt == 0 && log.mod_revision > token.revision.value_or(log.mod_revision)) {
+    if (try_index == 0 && log.mod_revision > token.revision.value_or(log.mod_revision)) {
       // The plan may lack the logged write, such as an attempt that this request could join.
       NEARCUT_RETURN_IF_ERROR(cache.refresh());
       continue;
@@ -147,7 +147,7 @@ Result<std::string> commit_write(EtcdClient& etcd, CatalogCache& cache, const st
     }
   }
   return make_error(ErrorCode::unavailable, "'{}' changed during each of {} transactions", log_key,
-                    kMaxWriteAttempts);
+                    kMaxWriteTryCount);
 }
 
 }  // namespace nearcut

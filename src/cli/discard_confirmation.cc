@@ -33,7 +33,7 @@ std::string describe_restore(const std::string& name, std::int64_t version, cons
                      version, format_retention(retention));
 }
 
-Status ask_user(const Arguments& arguments) {
+Status prompt_for_confirmation(const Arguments& arguments) {
   if (::isatty(STDIN_FILENO) == 0 || ::isatty(STDERR_FILENO) == 0 || arguments.has_value("--yes")) {
     return {};
   }
@@ -98,7 +98,7 @@ Status confirm_discard(const Connection& connection, const Arguments& arguments,
       }
     }
   }
-  return ask_user(arguments);
+  return prompt_for_confirmation(arguments);
 }
 
 Status confirm_step_discard(const Connection& connection, const Arguments& arguments,
@@ -112,7 +112,7 @@ Status confirm_step_discard(const Connection& connection, const Arguments& argum
   fmt::print(stderr, "this {} {} of dataset '{}'; {}\n", action,
              format_count(step_count, "time step"), name,
              describe_restore(name, versions.back().at("version"), listing));
-  return ask_user(arguments);
+  return prompt_for_confirmation(arguments);
 }
 
 }  // namespace nearcut

@@ -6,7 +6,7 @@
 
 #include "base/file.h"
 #include "base/text.h"
-#include "client/silence_detector.h"
+#include "client/stall_detector.h"
 #include "net/address.h"
 
 namespace nearcut {
@@ -60,9 +60,9 @@ TryOutcome try_gateway(const Connection& connection, std::span<const std::string
       return original.on_body(bytes);
     };
   }
-  SilenceDetector detector(connection, endpoints, index, kProbeDelay);
+  StallDetector detector(connection, endpoints, index, kProbeDelay);
   request.is_cancelled = [&] {
-    outcome.is_abandoned = may_abandon && !outcome.has_delivered_body && detector.poll_silence();
+    outcome.is_abandoned = may_abandon && !outcome.has_delivered_body && detector.detect_stall();
     return outcome.is_abandoned || (original.is_cancelled && original.is_cancelled());
   };
   outcome.response = connection.send_to_node(std::move(request));

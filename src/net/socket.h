@@ -19,7 +19,7 @@ namespace nearcut {
 /// The outcome of a non-blocking read or write.
 struct Transfer {
   std::size_t byte_count = 0;
-  /// If not 0, wait for these poll(2) events before the next attempt.
+  /// If not 0, wait for these poll(2) events before the next try.
   int awaited_events = 0;
 };
 

@@ -155,8 +155,10 @@ std::vector<std::string> FailureDetector::handle_tick(Time now) {
     MonitoredPeer& peer = *entry->second;
     const bool is_watched = entry->second.use_count() > 1;
     peer.watch_time = is_watched ? now : peer.watch_time;
-    const bool owes_response = peer.suspected_since || peer.request_time || peer.is_ping_requested;
-    peer.is_monitored = is_watched || (owes_response && now - peer.watch_time <= kRetentionTime);
+    const bool is_response_pending =
+        peer.suspected_since || peer.request_time || peer.is_ping_requested;
+    peer.is_monitored =
+        is_watched || (is_response_pending && now - peer.watch_time <= kRetentionTime);
     return !peer.is_monitored;
   });
   if (MonitoredPeer* own_node = find_peer(options_.node_id)) {

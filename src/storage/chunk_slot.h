@@ -35,7 +35,7 @@ class ChunkSlot {
 
   [[nodiscard]] bool has_cells(const Region& cells) const;
   /// Constant and cropped chunks are valid only for their reader's constraints and region.
-  [[nodiscard]] bool can_lend(const Region& cells) const {
+  [[nodiscard]] bool can_share_cells(const Region& cells) const {
     return origin_ == Origin::stored && has_cells(cells);
   }
   [[nodiscard]] bool is_compressed() const { return !frame_.empty(); }

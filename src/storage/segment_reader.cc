@@ -147,7 +147,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
       const std::size_t slot_count = slots_.size() / scan_.variable_indices.size();
       for (const ChunkSlot& slot :
            std::span(slots_).subspan(*shard_index * slot_count, slot_count)) {
-        if (slot.can_lend(cells)) {
+        if (slot.can_share_cells(cells)) {
           return &slot;
         }
       }

@@ -117,7 +117,7 @@ class SegmentStore {
   [[nodiscard]] const DiskSet& get_disks() const { return disks_; }
 
  private:
-  /// Returns the disk on which attempt `probe_index` looks for the shard.
+  /// Returns the disk on which probe `probe_index` looks for the shard.
   [[nodiscard]] Disk& get_disk(const ShardKey& key, std::size_t probe_index) const;
   [[nodiscard]] std::size_t get_disk_count() const { return disks_.get_disks().size(); }
   [[nodiscard]] Result<Disk*> choose_disk(const ShardKey& key) const;

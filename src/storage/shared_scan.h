@@ -31,7 +31,7 @@ class ChunkSlot;
 class ChunkHolder {
  public:
   virtual ~ChunkHolder() = default;
-  /// Returns a slot that can lend `cells`, which lie in one chunk, or else nullptr.
+  /// Returns a slot that can share `cells`, which lie in one chunk, or else nullptr.
   [[nodiscard]] virtual const ChunkSlot* find_chunk(const Dataset& dataset,
                                                     std::size_t variable_index,
                                                     const Region& cells) const = 0;

@@ -41,7 +41,7 @@ class PlanCache {
   explicit PlanCache(std::size_t limit_bytes) : budget_("plan", limit_bytes) {}
 
   /// Evicts unused datasets if necessary. Never waits, since the caller may hold other datasets.
-  /// Returns ErrorCode::unavailable if a later attempt can succeed, and resource_exhausted
+  /// Returns ErrorCode::unavailable if a later try can succeed, and resource_exhausted
   /// otherwise.
   [[nodiscard]] Result<Reservation> reserve_bytes(std::size_t byte_count);
 

@@ -140,7 +140,7 @@ def check_changes(records):
         permitted_states = permitted_states_by_subject[record.subject]
         if not record.error:
             permitted_states.clear()
-        elif not record.is_error_excused:
+        elif not record.is_error_permitted:
             yield "change_availability", f"{label}: {record.error}"
         permitted_states.add(record.state)
         if not permitted_states.issuperset(record.observed_states):

@@ -63,7 +63,7 @@ class ChangeRecord:
     state: object
     error: str | None = None
     # Whether faults permitted the error.
-    is_error_excused: bool = False
+    is_error_permitted: bool = False
     observed_states: list = field(default_factory=list)
     read_errors: list = field(default_factory=list)
 
@@ -77,13 +77,13 @@ class History:
     peak_memory_samples: list = field(default_factory=list)
     crashed_node_ids: set = field(default_factory=set)
 
-    def excuse_failures(self):
+    def permit_failures(self):
         """Permits the failures of the registrations and changes so far, and of their reads."""
         for registration in self.registrations:
             registration.error = None
             registration.queries = [query for query in registration.queries if not query.error]
         for change in self.changes:
-            change.is_error_excused = True
+            change.is_error_permitted = True
             change.read_errors.clear()
 
 

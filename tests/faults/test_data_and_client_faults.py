@@ -54,7 +54,7 @@ def test_queries_survive_a_node_failure_while_etcd_has_no_quorum(sources, fault,
         for registration in workload.history.registrations[:registration_count]:
             registration.error = None
         for change in workload.history.changes[:change_count]:
-            change.is_error_excused = True
+            change.is_error_permitted = True
         workload.record_processes()
     check_workload(workload)
 

@@ -88,7 +88,7 @@ def test_overlapping_faults_cause_no_wrong_answer_and_no_loss(sources, seed):
         # Everything that was acknowledged is readable again, and stored twice.
         history.queries.clear()
         history.ingests.clear()
-        history.excuse_failures()
+        history.permit_failures()
         read_after_second_failure(workload, cluster.get_nodes("storage")[seed])
         with workload.run_clients(has_loops=False):
             workload.start_scans()

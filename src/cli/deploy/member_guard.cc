@@ -235,9 +235,9 @@ class MemberGuard {
   Result<Json> request_admission() {
     const MemberObservation self = observe_self();
     const std::vector<MemberObservation> peers = observe_peers(/*should_read_revisions=*/false);
-    const Json founder_settings = {{"initial-cluster-state", "new"}};
+    const Json bootstrap_settings = {{"initial-cluster-state", "new"}};
     if (is_first_start(self, peers)) {
-      return founder_settings;
+      return bootstrap_settings;
     }
     if (is_admitted_by_peers(self, peers)) {
       return start_in_new_term();
@@ -257,7 +257,7 @@ class MemberGuard {
     }
     if (std::ranges::count(peers, MemberState::running, &MemberObservation::state) == 0 ||
         std::ranges::any_of(peers, &MemberObservation::awaits_first_start)) {
-      return founder_settings;
+      return bootstrap_settings;
     }
     const auto peer = std::ranges::find(peers, MemberState::running, &MemberObservation::state);
     return start_empty_in_new_term(config_.peers[peer - peers.begin()]);

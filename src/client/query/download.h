@@ -30,7 +30,7 @@ struct DownloadOptions {
 };
 
 /// Runs a query, writes its result, and returns its statistics. The output path changes only when
-/// the result is complete and durable. After a crash, or an error that a later attempt may not
+/// the result is complete and durable. After a crash, or an error that a later try may not
 /// have, resume_download() continues the work; any other error leaves nothing behind.
 [[nodiscard]] Result<Json> download_query(const Connection& connection, std::string query_text,
                                           const DownloadOptions& options);

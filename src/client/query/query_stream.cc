@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "client/query/reconnect_policy.h"
-#include "client/silence_detector.h"
+#include "client/stall_detector.h"
 #include "formats/result/compression_offer.h"
 
 namespace nearcut {
@@ -34,14 +34,14 @@ class QueryTry final : private ResultConsumer {
         decoder_(request.cursor, *this) {}
 
   Result<ResultManifest> send_request(const Connection& connection, HttpRequest http_request,
-                                      SilenceDetector& detector) {
+                                      StallDetector& detector) {
     http_request.method = "POST";
     http_request.body = as_byte_span(body_);
     if (http_request.stall_timeout <= kMaxMonitoredTimeout) {
-      http_request.poll_interval = SilenceDetector::kPollInterval;
+      http_request.poll_interval = StallDetector::kPollInterval;
       http_request.is_cancelled = [&, is_interrupted = http_request.is_cancelled] {
-        is_silent_ = detector.poll_silence();
-        return is_silent_ || is_interrupted();
+        is_stalled_ = detector.detect_stall();
+        return is_stalled_ || is_interrupted();
       };
     }
     http_request.on_body = [&](ByteSpan bytes) {
@@ -60,7 +60,7 @@ class QueryTry final : private ResultConsumer {
     if (decoder_.get_failure()) {
       return classify_server_failure(*decoder_.get_failure());
     }
-    if (is_silent_) {
+    if (is_stalled_) {
       return classify_transfer_error(
           {ErrorCode::unavailable, "no response from " + http_request.url}, /*stall_timeout=*/{});
     }
@@ -157,7 +157,7 @@ class QueryTry final : private ResultConsumer {
   RequestFailure outcome_;
   bool has_consumer_failed_ = false;
   bool is_corrupt_ = false;
-  bool is_silent_ = false;
+  bool is_stalled_ = false;
   bool is_retryable_ = false;
 };
 
@@ -198,7 +198,7 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
     QueryTry query_try(request, consumer,
                        /*may_move=*/endpoints.size() > 1 && try_index < kMaxMoveCount);
     const std::size_t gateway_index = try_index % endpoints.size();
-    SilenceDetector detector(connection, endpoints, gateway_index, kProbeDelay);
+    StallDetector detector(connection, endpoints, gateway_index, kProbeDelay);
     const Result<ResultManifest> manifest =
         query_try.send_request(connection,
                                {.url = endpoints[gateway_index] + "/v1/query",

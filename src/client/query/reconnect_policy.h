@@ -12,7 +12,7 @@ struct RequestFailure {
   enum class Cause : std::uint8_t {
     /// The connection was refused, reset or closed.
     disconnected,
-    /// The gateway was silent.
+    /// The gateway sent nothing in time.
     stalled,
     /// The gateway answered that it cannot serve now.
     unavailable,

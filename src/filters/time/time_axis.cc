@@ -106,11 +106,11 @@ Status check_baseline_extent(const Grid& dataset_grid, const DateBounds& baselin
   NEARCUT_ASSIGN_OR_RETURN(const TimePeriod end,
                            parse_time_bounds(calendar, {baseline[1], baseline[1]}));
   // A date as long as a step must hold one. A shorter one may lie within a step's period.
-  const auto get_slack = [&](TimePeriod period) {
+  const auto get_tolerance = [&](TimePeriod period) {
     return period.exclusive_max - period.inclusive_min > 0.9 * spacing ? 0 : 1.1 * spacing;
   };
-  if (start.exclusive_max + get_slack(start) > first &&
-      end.inclusive_min - get_slack(end) <= last) {
+  if (start.exclusive_max + get_tolerance(start) > first &&
+      end.inclusive_min - get_tolerance(end) <= last) {
     return {};
   }
   return make_error(ErrorCode::invalid_argument,

@@ -326,10 +326,10 @@ std::vector<std::string> list_arrays_without_grid(const ArraySource& source,
   for (const SourceArray& array : source.arrays) {
     const auto indices = assign_dimensions(source, array).dimension_indices;
     const bool may_be_bounds = array.shape.size() == 2 && std::ranges::count(array.shape, 2) > 0;
-    const bool resembles_field = indices.lat || indices.lon || array.shape.size() > 2 ||
-                                 (std::ranges::count(array.shape, dimensions.lat.size) > 0 &&
-                                  std::ranges::count(array.shape, dimensions.lon.size) > 0);
-    if (array.shape.size() >= 2 && !may_be_bounds && resembles_field &&
+    const bool may_be_field = indices.lat || indices.lon || array.shape.size() > 2 ||
+                              (std::ranges::count(array.shape, dimensions.lat.size) > 0 &&
+                               std::ranges::count(array.shape, dimensions.lon.size) > 0);
+    if (array.shape.size() >= 2 && !may_be_bounds && may_be_field &&
         !(indices.lat && indices.lon)) {
       descriptions.push_back(format_array(array));
     }

@@ -23,11 +23,11 @@ std::size_t find_index(const std::vector<std::string>& node_ids, const std::stri
 
 /// The partials of faster nodes would accumulate on a slow combiner.
 bool is_better_combiner(const Session& node, const Session& other) {
-  const auto get_defects = [](const Session& session) {
+  const auto get_avoidance_rank = [](const Session& session) {
     return std::pair(session.has_stalled_merge, session.peer->should_avoid());
   };
-  if (get_defects(node) != get_defects(other)) {
-    return get_defects(node) < get_defects(other);
+  if (get_avoidance_rank(node) != get_avoidance_rank(other)) {
+    return get_avoidance_rank(node) < get_avoidance_rank(other);
   }
   const auto [min_duration, max_duration] =
       std::minmax(node.nanoseconds_per_byte, other.nanoseconds_per_byte);

@@ -136,15 +136,15 @@ void Worker::handle_tick() {
   expiry_check_time_ = context_.now;
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     const JobPointer job = (entry++)->second;
-    const Time silence = context_.now - job->contact_time;
+    const Time idle_time = context_.now - job->contact_time;
     if (job->is_session_open) {
-      if (silence > context_.options.tuning.session_timeout) {
+      if (idle_time > context_.options.tuning.session_timeout) {
         abort_session(*job);
       }
-    } else if (silence > context_.options.orphan_timeout ||
+    } else if (idle_time > context_.options.orphan_timeout ||
                (job->orphan_work_ids.empty() && !checkpoints_.has_partials(*job))) {
       erase_job(job);
-    } else if (silence > context_.options.tuning.plan_retention_time) {
+    } else if (idle_time > context_.options.tuning.plan_retention_time) {
       // Queued queries may wait for the plan's memory. The next session prepares the job again.
       runner_.discard_stalled_orphans(*job);
       if (job->running_count == 0) {

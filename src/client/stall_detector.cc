@@ -1,4 +1,4 @@
-#include "client/silence_detector.h"
+#include "client/stall_detector.h"
 
 #include <algorithm>
 
@@ -7,15 +7,15 @@
 namespace nearcut {
 namespace {
 
-/// A request has more to lose with age, so it tolerates a silence of this multiple of its age.
-constexpr int kSilencePerAge = 2;
-/// A gateway is silent if its probe takes this multiple of the time of another gateway's.
-constexpr int kSilentProbeFactor = 3;
+/// A request has more to lose with age, so it tolerates an idle time of this multiple of its age.
+constexpr int kIdleTimePerAge = 2;
+/// A gateway is stalled if its probe takes this multiple of the time of another gateway's.
+constexpr int kStalledProbeFactor = 3;
 constexpr std::size_t kComparedGatewayCount = 2;
 
 }  // namespace
 
-bool SilenceDetector::poll_silence() {
+bool StallDetector::detect_stall() {
   const Clock::time_point now = Clock::now();
   const auto is_answered = [](const Probe& probe) { return probe.latency.load().count() > 0; };
   if (!probes_.empty() &&
@@ -25,7 +25,7 @@ bool SilenceDetector::poll_silence() {
   }
   if (endpoints_.size() < 2 ||
       now - response_time_ <
-          std::max(probe_delay_, kSilencePerAge * (response_time_ - start_time_))) {
+          std::max(probe_delay_, kIdleTimePerAge * (response_time_ - start_time_))) {
     return false;
   }
   if (probes_.empty()) {
@@ -37,11 +37,11 @@ bool SilenceDetector::poll_silence() {
     start_probe((index_ + probes_.size()) % endpoints_.size());
   }
   return std::any_of(std::next(probes_.begin()), probes_.end(), [&](const Probe& probe) {
-    return is_answered(probe) && elapsed > kSilentProbeFactor * probe.latency.load();
+    return is_answered(probe) && elapsed > kStalledProbeFactor * probe.latency.load();
   });
 }
 
-void SilenceDetector::start_probe(std::size_t index) {
+void StallDetector::start_probe(std::size_t index) {
   Probe& probe = probes_.emplace_back();
   probe.thread = try_start_thread([this, &probe, index] {
     if (connection_.send_to_node({.url = endpoints_[index] + "/health",

@@ -12,22 +12,22 @@
 
 namespace nearcut {
 
-/// Detects long before the stall timeout that the gateway of one request is silent. It hedges with
+/// Detects long before the stall timeout that the gateway of one request is stalled. It hedges with
 /// health checks, because the request must not run twice, and compares with other gateways, because
 /// the delay may be the client's own. Not thread-safe.
-class SilenceDetector {
+class StallDetector {
  public:
-  /// The longest interval between calls of poll_silence() that does not delay the detection.
+  /// The longest interval between calls of detect_stall() that does not delay the detection.
   static constexpr std::chrono::milliseconds kPollInterval{5};
 
   /// The request goes to `endpoints[index]`. The arguments must outlive the detector.
-  SilenceDetector(const Connection& connection, std::span<const std::string> endpoints,
-                  std::size_t index, std::chrono::milliseconds probe_delay)
+  StallDetector(const Connection& connection, std::span<const std::string> endpoints,
+                std::size_t index, std::chrono::milliseconds probe_delay)
       : connection_(connection), endpoints_(endpoints), index_(index), probe_delay_(probe_delay) {}
 
   void record_response() { response_time_ = Clock::now(); }
   /// Returns true once another gateway has answered a health check much faster than this one.
-  [[nodiscard]] bool poll_silence();
+  [[nodiscard]] bool detect_stall();
 
  private:
   using Clock = std::chrono::steady_clock;
