@@ -233,6 +233,41 @@ TEST(SchedulerTest, ReadsThroughThirdNodeIfGatewayReachesNoReplica) {
   EXPECT_EQ(world.get_violation(), std::nullopt);
 }
 
+TEST(SchedulerTest, KeepsTheWorkOfACombinerThatCannotReachItsCheckpointNode) {
+  ClusterShape shape{.storage_thread_count = 1, .disk_bytes_per_second = 1e7};
+  // An overloaded host extends the timeout.
+  shape.options.tuning.heartbeat_timeout = 500ms;
+  const JobShape job{.tasks_per_segment = 256,
+                     .task_input_bytes = 1'000'000,
+                     .partial_bytes = 16 * kKibibyte,
+                     .cut_index = 4};
+  // Bit N cuts the link between the combiner and the storage node that follows it by N + 1.
+  for (unsigned link_mask = 1; link_mask < 8; ++link_mask) {
+    World world(shape, kSeed);
+    const Client& client = world.add_client(job);
+    world.events.schedule_at(1s, [&] {
+      const std::size_t combiner_index =
+          (*std::ranges::max_element(world.nodes, {}, [](const auto& node) {
+            return node->figures.merge_count;
+          }))->get_index();
+      for (unsigned bit = 0; bit < 3; ++bit) {
+        if (((link_mask >> bit) & 1U) != 0) {
+          const std::size_t peer_index = (combiner_index + bit + 1) % shape.storage_node_count;
+          world.network.block_direction(combiner_index, peer_index);
+          world.network.block_direction(peer_index, combiner_index);
+        }
+      }
+    });
+
+    world.run_clients(kDeadline);
+
+    ASSERT_EQ(world.get_violation(), std::nullopt);
+    const double read_fraction = static_cast<double>(client.get_outcome()->statistics.read_bytes) /
+                                 (job.get_input_bytes() * job.stages.front().input_bytes);
+    EXPECT_LE(read_fraction, 1.25) << "link_mask=" << link_mask;
+  }
+}
+
 TEST(SchedulerTest, ResumesSmallQueryWithoutContactingEveryNode) {
   World world({.storage_node_count = 40, .compute_node_count = 1}, kSeed);
   Client& client = world.add_client({.is_small = true});

@@ -184,12 +184,19 @@ Session* Router::find_combining_replica(std::int64_t segment_id) {
   return selected;
 }
 
-Session* Router::select_checkpoint_node(const Session& combiner, std::int64_t segment_id) {
+Session* Router::select_checkpoint_node(const Session& combiner, std::int64_t segment_id,
+                                        const NodePredicate& is_preferred) {
   constexpr std::size_t kCandidateCount = 3;
   const std::vector<std::string>& node_ids = get_node_ids(combiner.is_compute_node);
-  Session* node = sessions_.find_responsive(
-      node_ids, find_index(node_ids, combiner.node_id) + 1 + segment_id % kCandidateCount,
-      &combiner);
+  const std::size_t first_index = find_index(node_ids, combiner.node_id) + 1;
+  Session* node = nullptr;
+  for (std::size_t offset = 0; offset < kCandidateCount; ++offset) {
+    node = sessions_.find_responsive(
+        node_ids, first_index + (segment_id + offset) % kCandidateCount, &combiner);
+    if (node == nullptr || is_preferred(*node)) {
+      break;
+    }
+  }
   return node != nullptr
              ? node
              : sessions_.find_usable(get_node_ids(!combiner.is_compute_node), job_hash_);

@@ -42,7 +42,9 @@ class Router {
   /// Returns nullptr if no node is usable.
   [[nodiscard]] Session* select_combiner(std::int64_t segment_id);
   /// Returns a second node for the partials of `combiner`, on its side of the link if possible.
-  [[nodiscard]] Session* select_checkpoint_node(const Session& combiner, std::int64_t segment_id);
+  /// `is_preferred` chooses among a few candidates.
+  [[nodiscard]] Session* select_checkpoint_node(const Session& combiner, std::int64_t segment_id,
+                                                const NodePredicate& is_preferred);
 
  private:
   /// Returns a storage node that holds input of a large job's result segment with few tasks.

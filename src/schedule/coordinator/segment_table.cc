@@ -488,10 +488,20 @@ void SegmentTable::start_checkpoints(Segment& segment) {
   const auto has_checkpoint = [&](const Subtree& subtree) {
     return segment.checkpoints.contains(subtree) || directory_.has_checkpoint(subtree, *combiner);
   };
-  for (const Subtree& subtree :
-       checkpoint_policy_.select_subtrees(segment.held_partials, segment.task_count,
-                                          segment.open_time, std::cref(has_checkpoint))) {
-    Session* node = job_.router.select_checkpoint_node(*combiner, segment.id);
+  const std::vector<Subtree> subtrees = checkpoint_policy_.select_subtrees(
+      segment.held_partials, segment.task_count, segment.open_time, std::cref(has_checkpoint));
+  if (subtrees.empty()) {
+    return;
+  }
+  // A node that has not confirmed the last round may be unreachable from the combiner. All that is
+  // merged until the failure detector reports this would be lost with the combiner's exclusion.
+  Session* node =
+      job_.router.select_checkpoint_node(*combiner, segment.id, [&](Session& candidate) {
+        return std::ranges::none_of(segment.checkpoints, [&](const auto& entry) {
+          return job_.executions.find_execution(entry.second)->route.node == &candidate;
+        });
+      });
+  for (const Subtree& subtree : subtrees) {
     if (node == nullptr || segment.checkpoints.size() >= kMaxCheckpointsPerSegment) {
       return;
     }
