@@ -232,7 +232,7 @@ def test_cluster_simulator_runs_and_replays_seeds(examples, checkout_shell):
     output = checkout_shell.run_bash(examples.pop_script("sh"))
 
     *reports, replay = map(json.loads, output.splitlines())
-    assert [report["seed"] for report in reports if "violation" not in report] == list(range(100))
+    assert [report["seed"] for report in reports if "violation" not in report] == [*range(200, 210)]
     assert replay == reports[7]
 
 
