@@ -57,6 +57,29 @@ that changes the header keeps its predecessor's record instead.
 
 A tag is stored in the version's record, not the dataset's: the expiry of a record and its tagging then conflict on one key.
 
+## Cursors of a version that became a prefix
+
+The computation id included the generation of the last extent, because after a catalog restore a version number can
+denote other data. Once the version's own record had expired and its tail was compacted, that generation was the
+compaction's, and the cursor was refused although the version was readable.
+
+| Identity of a version | Objection |
+|---|---|
+| Uuid and number only | A cursor would mix the data of two catalog histories. |
+| With the catalog epoch | A restore would end the cursors of the versions that it kept. |
+| A generation for each append in the version's record | Every node holds every record, which would grow without a bound. |
+| **A `VersionStamp` for each change in its last time page** | About 10 stored bytes for each append |
+
+A prefix keeps the stamps up to its own. Pages without stamps are valid, so stored data need no migration. The plan
+cache and the job id on the workers still include the last generation: a cached plan names tail files that are deleted.
+
+## Removal over HTTP
+
+The CLI removes steps through the binary ingest protocol. A rewrite can outlast any request timeout, so
+`POST /v1/datasets/D/remove-steps` opens or joins the attempt, polls its commit once, and answers 202 while it runs.
+Separate requests to open and to poll would save planning the attempt for each poll, but `curl` would need a script
+even for a small removal.
+
 ## Found while testing
 
 - An uploaded shard can serve as a segment only if it holds no steps of another segment.

@@ -46,6 +46,31 @@ equalled the fault-free one.
 - Five of those 100,000 seeds held memory beyond their reservations. A restored subtree replaced descendants that were
   still being merged, and their slots were released at once. The subtree now waits for those merges.
 
+## A combiner that cannot reach its checkpoint node
+
+`test_combiner.py[partition_from_odd_peers]` failed once under load, with an unknown assertion. In ten runs at a load
+of 15 to 20 on 8 cores it passed, but the large query reread up to 0.14 of its input (limit 0.25), the others at most
+0.02. All checkpoints of a segment went to one node. If that link was cut, the combiner merged without checkpoints
+until the failure detector reported a second link, and its exclusion lost that work. Load lengthens the detection.
+
+A round of checkpoints now goes to the first of three candidates that has confirmed its earlier ones. Simulated reread
+fractions, with 4 storage nodes, 256 tasks in about 2 s, and a `heartbeat_timeout` of 500 ms:
+
+| Cut links of the combiner | Before | After |
+|---|---|---|
+| Checkpoint node | 0.125 | 0.117 |
+| Checkpoint node and one more | 0.326, 0.319 | 0.111, 0.102 |
+| All storage nodes | 0.223 | 0.223 |
+
+Restoring from the excluded combiner would lose nothing, but costs another detection time whenever its successor cannot
+reach it either. It was not built. That this defect caused the one failure is likely, not proven.
+
+## Measurements that arrive after the result
+
+A task's measurement goes straight to the coordinator, and the report of its partial through the combiner. Under load
+the second path won, and the statistics lacked the task. The job now waits for the measurements of its finished tasks,
+each for at most `heartbeat_timeout`. Waiting for every started execution would wait for those that lost to a hedge.
+
 ## Combiner memory
 
 Partials could wait on their producers until a combiner pulls them. Then the producers' pools can fill with
