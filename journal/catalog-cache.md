@@ -34,3 +34,23 @@ With 120 nodes of 64 MiB on one loaded 8-core machine, `cluster up` took 3.5 s a
 0.2 s. Each node had 19 MiB resident, of which 3 MiB were private. Idle, the three etcd members used
 0.38 cores for lease renewals every 1.5 s and watch notifications every 2 s, and the nodes 0.29 cores,
 over half of it in the watch's 50 ms cancellation poll.
+
+## Memory
+
+The cache had no share of the budget. Peak resident memory of the largest of three idle nodes of 512 MiB, over a restart
+and one small write, in one run each:
+
+| Catalog | Peak |
+|---|---|
+| One dataset (without the restart) | 27 MiB |
+| 4,000 dataset records of 243 bytes | 64 MiB |
+| 40 records of 50 KB, with long access lists | 70 MiB |
+
+That is at most 4 KiB per record and 24 times its size. The shares of etcd's JSON, the parsed `DataSnapshot`s, the
+saved copy and free heap pages were not measured.
+
+| Option | Outcome |
+|---|---|
+| Reserve it in a pool | Rejected: admission assumes the pools' full sizes, so accepted work could wait for ever |
+| Refuse new records at a limit | Not built: default nodes would refuse ingests at about 2,500 records, which work today |
+| Subtract it from the block cache | Chosen. It covers 27 MiB of a default node, and a larger catalog is still outside the budget. Unfinished plans count against the same share. |

@@ -91,6 +91,7 @@ which proves nothing, since their causes were not changed.
 - The bug of an unnoticed emptied disk was found in 0 of 314 seeds, because reads and the short scrub interval
   repaired the files. With a disk emptied after the clients have stopped, it is found in 3 of 60. The others
   are found in 64 of 313 (late writes), about 36 of 147 (collection of unknown files) and 2 of 312 (one witness).
+  The last once needed 863 seeds; with varied fault weights it is found in 3 of 400, and the test tries 2,000.
 - After a rollback, restoring the highest revision lost writes, and so did always restoring the refusing nodes'
   copy, or that of the majority. The manual now has the rule that the simulation follows.
 - All draws come from one generator, so any change of the code changes what a seed does. A seed that passes

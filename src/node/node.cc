@@ -16,6 +16,7 @@
 #include "node/services.h"
 #include "node/status_service.h"
 #include "node/user_service.h"
+#include "service/catalog_memory.h"
 #include "service/node_catalog_lease.h"
 
 namespace nearcut {
@@ -210,6 +211,7 @@ Status Node::open_listeners() {
 }
 
 Status Node::start_services() {
+  reserve_catalog_memory(catalog_, layout_.block_cache_bytes);
   rpc_.emplace(loop_, *transport_);
   catalog_lease_.emplace(record_, *rpc_, etcd_, catalog_, membership_);
   metrics_.add_counter("nearcut_catalog_unconfirmed_requests_total",

@@ -1,5 +1,6 @@
 """Failures of etcd members that run under the units of `nearcut cluster init`."""
 
+import base64
 import contextlib
 import http.server
 import json
@@ -19,6 +20,7 @@ from harness.cluster import start_cluster, wait_until
 from harness.deployment import start_networked_cluster
 from harness.etcd import call_etcd_member
 from harness.faults import find_etcd_leader
+from harness.gateway import list_gateway_clients
 
 from .scenario import requires_partitions
 
@@ -335,6 +337,29 @@ def test_late_registration_does_not_replace_that_of_a_restarted_node():
         response = call_etcd_member(member, "kv/txn", **delayed_requests[0])
 
         assert "error" not in response and not response.get("succeeded")
+
+
+def test_write_that_etcd_loses_before_any_node_has_seen_it_is_not_acknowledged():
+    with start_cluster(2, 1) as cluster:
+        member, node = cluster.get_nodes("metadata")[0], cluster.get_nodes("compute")[0]
+        cluster.kill_node(node)
+
+        def lose_write(method, request):
+            """Behaves like a rollback that directly follows the commit."""
+            puts = [write.get("request_put", {}) for write in request.get("success", [])]
+            if any(b"alice" in base64.b64decode(put.get("key", "")) for put in puts):
+                return 200, {"succeeded": True}
+            return 200, call_etcd_member(member, method, **request)
+
+        with run_node_behind_proxy(cluster, node, lose_write):
+            wait_until(
+                lambda: cluster.run("user", "list", check=False).returncode == 0,
+                "the gateway serves",
+            )
+
+            response = list_gateway_clients(cluster)[0].send_request("PUT", "/v1/users/alice", {})
+
+            assert response.status == 503 and b"no longer has write_id" in response.read()
 
 
 def test_node_loads_a_catalog_that_exceeds_the_response_limit():

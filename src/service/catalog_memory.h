@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "catalog/catalog_cache.h"
+
+namespace nearcut {
+
+/// Returns the resident memory that `entries` cause in a node, with their parsed and serialized
+/// copies. Members count as the overhead of their connections instead.
+[[nodiscard]] std::size_t estimate_catalog_bytes(const std::vector<CatalogCache::Entry>& entries);
+
+/// Until `catalog` stops, lets the block cache keep only what the catalog leaves of `shared_bytes`.
+/// A node cannot refuse a part of the catalog, and nothing waits for the block cache.
+void reserve_catalog_memory(CatalogCache& catalog, std::size_t shared_bytes);
+
+}  // namespace nearcut
