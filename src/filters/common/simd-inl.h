@@ -13,6 +13,7 @@
 #include <cstdint>
 #include <type_traits>
 
+#include "base/mask_bits-inl.h"
 #include "base/simd_target.h"
 #include "stream/buffer.h"
 
@@ -94,19 +95,6 @@ HWY_INLINE DoubleMask convert_bits_to_mask(std::uint64_t bits) {
     return hn::LoadMaskBits(kDoubles, reinterpret_cast<const std::uint8_t*>(&bits));
   }
   return hn::MaskFromVec(expand_bits_to_lanes(bits));
-}
-
-template <typename Tag>
-HWY_INLINE std::uint64_t convert_mask_to_bits(Tag tag, hn::Mask<Tag> mask) {
-#if HWY_TARGET <= HWY_AVX3
-  // GCC 12 may fuse a comparison with the widening of its mask, and then spill only the narrow
-  // mask, leaving the upper bits undefined. This barrier prevents the fusion
-  // (journal/sanitizers.md).
-  asm("" : "+k"(mask.raw));
-#endif
-  std::conditional_t<hn::MaxLanes(Tag()) <= 8, std::uint8_t, std::uint64_t> bits = 0;
-  hn::StoreMaskBits(tag, mask, reinterpret_cast<std::uint8_t*>(&bits));
-  return bits;
 }
 
 #if HWY_TARGET <= HWY_AVX3

@@ -12,6 +12,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "base/mask_bits-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace nearcut::HWY_NAMESPACE {
 namespace {
@@ -61,10 +63,9 @@ void build_validity(std::span<T> values, T missing_value, std::span<std::uint64_
   for (; index + kWordBits <= values.size(); index += kWordBits) {
     std::uint64_t missing_bits = 0;
     for (std::size_t offset = 0; offset < kWordBits; offset += hn::Lanes(tag)) {
-      std::uint64_t bits = 0;
-      hn::StoreMaskBits(tag, hn::LoadU(tag, &values[index + offset]) == hn::Set(tag, missing_value),
-                        reinterpret_cast<std::uint8_t*>(&bits));
-      missing_bits |= bits << offset;
+      const auto is_missing =
+          hn::LoadU(tag, &values[index + offset]) == hn::Set(tag, missing_value);
+      missing_bits |= convert_mask_to_bits(tag, is_missing) << offset;
     }
     validity[index / kWordBits] = ~missing_bits;
   }

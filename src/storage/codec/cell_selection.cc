@@ -12,6 +12,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "base/mask_bits-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace nearcut::HWY_NAMESPACE {
 namespace {
@@ -76,8 +78,7 @@ HWY_INLINE void test_bytes(std::span<const std::uint8_t> values, ByteRange range
     const auto vector = hn::LoadU(tag, &values[index]);
     const auto clamped =
         hn::Clamp(vector, hn::Set(tag, range.minimum), hn::Set(tag, range.maximum));
-    std::uint64_t word = 0;
-    hn::StoreMaskBits(tag, hn::Eq(vector, clamped), reinterpret_cast<std::uint8_t*>(&word));
+    const std::uint64_t word = convert_mask_to_bits(tag, hn::Eq(vector, clamped));
     bits[index / kBitsPerWord] |= word << index % kBitsPerWord;
   }
 }

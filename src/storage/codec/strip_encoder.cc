@@ -85,8 +85,8 @@ class FrameEncoder {
       std::size_t count = 0;
       std::size_t index = 0;
       for (; index + hn::Lanes(tag) <= cell_count_; index += hn::Lanes(tag)) {
-        count +=
-            hn::CountTrue(tag, hn::Eq(hn::LoadU(tag, values_ + index), hn::Set(tag, candidate)));
+        count += std::popcount(convert_mask_to_bits(
+            tag, hn::Eq(hn::LoadU(tag, values_ + index), hn::Set(tag, candidate))));
       }
       count += std::count(values_ + index, values_ + cell_count_, candidate);
       if (count > max_count) {

@@ -9,12 +9,14 @@
 #include <cstring>
 #include <vector>
 
+#include "base/mask_bits-inl.h"
 #include "storage/codec/strip_format.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearcut::strips::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
+using nearcut::HWY_NAMESPACE::convert_mask_to_bits;
 
 using Bytes = std::vector<std::uint8_t>;
 using Words = std::vector<Word>;
@@ -23,9 +25,7 @@ using StripTag = hn::CappedTag<T, kStripWidth>;
 
 template <typename Tag>
 HWY_INLINE Word get_mask_bits(Tag tag, hn::Mask<Tag> mask) {
-  std::uint64_t bits = 0;
-  hn::StoreMaskBits(tag, mask, reinterpret_cast<std::uint8_t*>(&bits));
-  return static_cast<Word>(bits);
+  return static_cast<Word>(convert_mask_to_bits(tag, mask));
 }
 
 inline void append_bytes(const void* data, std::size_t size, Bytes& output) {
