@@ -70,6 +70,21 @@ TEST_F(DiskTest, BatchPublishesFilesAtCommitAndDiscardsLaterOnes) {
   EXPECT_EQ(fs::remove_all(directory), 41U);
 }
 
+TEST_F(DiskTest, DestructionWaitsForTheThreadLocalDestructorsOfIdleThreads) {
+  const auto is_destroyed = std::make_shared<std::atomic<bool>>(false);
+  get_value(disk.run_request(DiskAccess::write, [is_destroyed] {
+    thread_local const std::shared_ptr<void> guard(nullptr, [is_destroyed](void*) {
+      std::this_thread::sleep_for(100ms);
+      *is_destroyed = true;
+    });
+    return Status{};
+  }));
+
+  disks.reset();
+
+  EXPECT_TRUE(*is_destroyed);
+}
+
 TEST_F(DiskTest, ReadsAFileOfSeveralPiecesThatIsNotCached) {
   std::string contents;
   while (contents.size() < 3 * kDiskPieceBytes + 1) {

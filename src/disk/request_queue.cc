@@ -39,8 +39,8 @@ std::int64_t run_operation(const DiskOperation& operation) {
 std::shared_ptr<RequestQueue> RequestQueue::create(std::string thread_name,
                                                    std::size_t max_running_count) {
   std::shared_ptr<RequestQueue> queue(new RequestQueue(std::move(thread_name), max_running_count));
-  queue->thread_count_ = 1;
-  std::thread(&RequestQueue::run_requests, queue).detach();
+  const std::lock_guard lock(queue->mutex_);
+  queue->threads_.emplace_back([queue] { queue->run_requests(); });
   return queue;
 }
 
@@ -105,16 +105,22 @@ QueueSample RequestQueue::advance_time(std::chrono::milliseconds elapsed) {
 void RequestQueue::stop() {
   // Destroyed after the lock is released, because a destructor may submit a request.
   std::unique_ptr<IoScheduler> discarded_scheduler;
+  // Joined, because their thread-local destructors must not run while the process exits.
+  std::list<std::jthread> exited_threads;
   std::unique_lock lock(mutex_);
   discarded_scheduler.swap(scheduler_);
   request_added_.notify_all();
-  thread_exited_.wait_for(lock, kStopTimeout, [this] { return thread_count_ == 0; });
+  thread_exited_.wait_for(lock, kStopTimeout, [this] { return threads_.empty(); });
+  thread_exited_.wait(lock, [this] { return threads_.size() == running_requests_.size(); });
+  for (std::jthread& stuck_thread : threads_) {
+    stuck_thread.detach();
+  }
+  exited_threads.swap(exited_threads_);
 }
 
 void RequestQueue::try_add_thread() {
   if (auto thread = try_start_thread([queue = shared_from_this()] { queue->run_requests(); })) {
-    thread->detach();
-    ++thread_count_;
+    threads_.push_back(*std::move(thread));
   }
 }
 
@@ -156,7 +162,7 @@ void RequestQueue::run_requests() {
   while (std::optional<DiskOperation> operation = wait_for_operation(lock)) {
     running_requests_.push_back(operation->request.get());
     // A thread that a caller started would inherit that caller's background priority.
-    if (thread_count_ == running_requests_.size() && thread_count_ <= max_running_count_) {
+    if (threads_.size() == running_requests_.size() && threads_.size() <= max_running_count_) {
       try_add_thread();
     }
     if (scheduler_->get_next_start_time()) {
@@ -171,8 +177,13 @@ void RequestQueue::run_requests() {
     operation.reset();
     lock.lock();
   }
-  --thread_count_;
-  thread_exited_.notify_one();
+  // A detached thread has no id in `threads_`.
+  const auto thread =
+      std::ranges::find(threads_, std::this_thread::get_id(), &std::jthread::get_id);
+  if (thread != threads_.end()) {
+    exited_threads_.splice(exited_threads_.end(), threads_, thread);
+    thread_exited_.notify_one();
+  }
 }
 
 }  // namespace nearcut

@@ -3,10 +3,12 @@
 #include <chrono>
 #include <condition_variable>
 #include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <set>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/result.h"
@@ -37,7 +39,8 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
   /// Returns the activity since the previous call.
   [[nodiscard]] QueueSample advance_time(std::chrono::milliseconds elapsed);
 
-  /// Discards the waiting and all later requests, and waits briefly for the running ones.
+  /// Discards the waiting and all later requests, and waits briefly for the running ones. Joins all
+  /// threads but those of requests that still run then. Call it once.
   void stop();
 
  private:
@@ -64,7 +67,8 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
   /// Has a request once per running operation.
   std::vector<DiskRequest*> running_requests_;
   std::set<std::string> deduplication_keys_;
-  std::size_t thread_count_ = 0;
+  std::list<std::jthread> threads_;
+  std::list<std::jthread> exited_threads_;
   std::int64_t completion_count_ = 0;
   std::int64_t loaded_bytes_ = 0;
 };
