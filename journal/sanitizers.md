@@ -18,6 +18,36 @@ release build never showed it, but a change in register pressure could have.
 
 One leak of 98 bytes is inside libhdf5, and is suppressed.
 
+## ThreadSanitizer on the disk owner, the strip codec and result compression
+
+The first TSan build of this code was that of 6f07657. It showed two defects.
+
+**The mask defect of GCC 12 returned.** Its barrier was in a header of the filters, so result compression, the
+strip encoder and the cell selection each called `StoreMaskBits` without it. Clients refused compressed float64
+results for their checksum, and there was no race report. `compute_planes_kernel` has `kmovb %k4,0x88(%rsp)`
+followed by `mov 0x88(%rsp),%r12`. The release binary of 6f07657 spills three narrow masks to the stack, all in
+the strip encoder, and reloads each at its own width, so it is not affected. In the encoder the fault would be
+silent, because a chunk's checksum covers its encoded bytes. All kernels now use `base/mask_bits-inl.h`, and
+`./run lint` rejects `StoreMaskBits` and `CountTrue` elsewhere. A test of values cannot guard the release
+build, since the fault depends on register allocation.
+
+**Disk threads used OpenSSL's locks after they were freed** (10 reports from 4 node processes, one of them a
+use after free). The threads were detached, and `RequestQueue::stop()` waited only for a counter. OpenSSL's
+thread-local destructor then ran concurrently with its `atexit` handler, which could crash a stopping node.
+`stop()` now joins every thread that is not stuck in a request. `OPENSSL_INIT_NO_ATEXIT` would have covered only
+one library. A unit test with a slow thread-local destructor fails without the change.
+
+| Run under TSan, at a load average of about 20 on 8 cores | Binary | Passed, failed | Reports |
+|---|---|---|---|
+| `disk_test`, `storage_test`, `worker_test` | 6f07657 | 108, 0 | 0 |
+| Shared scans, disk failures, result compression, compressed outputs, corrections, freshness, cancellation | 6f07657 | 55, 2 | 10 |
+| Result compression, freshness, shard format, late writes, the blocked disk; faults of readers, overlapping faults, partitioned corrections | With both fixes | 69, 0 | 0 |
+| Busy gateway, revocation, version model | With both fixes | 17, 0 | 0 |
+
+A temporary script also ran 12 concurrent queries of mixed chains on two versions, one with removed steps, with forced
+compression, cancelled queries and SIGTERM to nodes. In four rounds, shared bytes were 19 to 31% of the selected
+bytes, every digest equalled that of the query alone, and there was no report. The other tests did not run.
+
 ## Whole commands
 
 Two commands ran side by side on 8 cores, at a load average of 25 to 83, in up to 26 GB of memory. No run gave
