@@ -66,3 +66,24 @@ are the ranges of three alternating rounds.
 Neither was built into the node. On loopback the kernel copies `MSG_ZEROCOPY` data anyway, so this
 says nothing about a network card. But on every other address a node requires TLS, which encrypts into
 OpenSSL's own buffer. Kernel TLS was not tried.
+
+## Slow links
+
+At 25 Mb/s, twelve connections get 260 kB/s each. A pong waited behind a fragment of 128 KiB and as much in the kernel, so
+healthy nodes were suspected, their tasks repeated, and polls of the catalog lease timed out. Only whole scheduler payloads
+counted as liveness. A second connection for control messages would double the TLS memory per peer, and a longer timeout
+would delay every real failover; neither was built.
+
+One query at a time, six storage and two compute nodes, single runs on a busy machine:
+
+| Version | Result frames, 10 MB | Cut streams, 18 MB |
+|---|---|---|
+| Before | 14.3 s, 43 MB on the link | Unfinished after 27 s and 82 MB |
+| Fragments and `TCP_NOTSENT_LOWAT` of 3 to 6 ms; partial transfers count as liveness; bulk gets half beside interactive | 8.6 s, 26 MB | Unfinished after 34 s and 103 MB |
+| And `poll` before each small fragment | 3.7 s, 10.9 MB | 6.1 s, 19.0 MB |
+
+The assumption that `TCP_NOTSENT_LOWAT` bounds a write was wrong: `ss` showed 25 to 123 kB unsent in the second row. Presumably
+the kernel checks it only when it starts a new buffer of 64 KiB, whereas `poll` always does. Connections with the largest
+fragments make no further system call. The constants were not swept.
+
+Left: tasks on such a link are still hedged as overdue, and a remote read still fails after 30 s.

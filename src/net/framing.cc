@@ -13,6 +13,11 @@ static_assert(std::endian::native == std::endian::little);
 constexpr std::size_t kMaxHandshakeHeaderBytes = 512;
 constexpr std::size_t kPrefixBytes = sizeof(MessageFramePrefix);
 
+constexpr auto kControlIndex = static_cast<std::uint8_t>(Lane::control);
+constexpr auto kInteractiveIndex = static_cast<std::uint8_t>(Lane::interactive);
+constexpr auto kBulkIndex = static_cast<std::uint8_t>(Lane::bulk);
+constexpr std::int64_t kInteractiveBurstFragmentCount = 32;
+
 using FrameKind = MessageFramePrefix::Kind;
 
 std::size_t get_lane_index(const OutgoingMessage& message) {
@@ -41,24 +46,49 @@ void MessageEncoder::push_message(QueuedMessage entry) {
 std::span<const ByteSpan> MessageEncoder::get_pending_bytes() {
   if (pending_parts_.empty()) {
     std::size_t batch_bytes = 0;
-    for (std::uint8_t lane_index = 0; lane_index < kLaneCount; ++lane_index) {
-      while (!lanes_[lane_index].messages.empty() && batch_bytes < kMaxFragmentBytes &&
-             batch_parts_.size() < Socket::kMaxWritePartCount) {
-        batch_bytes += append_frame(lane_index);
+    while (batch_bytes < fragment_bytes_ && batch_parts_.size() < Socket::kMaxWritePartCount) {
+      const std::optional<std::uint8_t> lane_index = select_lane();
+      if (!lane_index) {
+        break;
       }
+      batch_bytes += append_frame(*lane_index);
     }
     pending_parts_ = batch_parts_;
   }
   return pending_parts_;
 }
 
+std::int64_t MessageEncoder::get_max_lag(std::uint8_t lane_index) const {
+  return lane_index == kInteractiveIndex
+             ? kInteractiveBurstFragmentCount * static_cast<std::int64_t>(fragment_bytes_)
+             : 0;
+}
+
+std::optional<std::uint8_t> MessageEncoder::select_lane() const {
+  if (!lanes_[kControlIndex].messages.empty()) {
+    return kControlIndex;
+  }
+  const std::list<QueuedMessage>& bulk_messages = lanes_[kBulkIndex].messages;
+  if (lanes_[kInteractiveIndex].messages.empty()) {
+    return bulk_messages.empty() ? std::nullopt : std::optional(kBulkIndex);
+  }
+  const auto get_start_tag = [this](std::uint8_t lane_index) {
+    return lane_clock_.get_start_tag(lanes_[lane_index].flow, get_max_lag(lane_index));
+  };
+  const bool has_bulk_payload =
+      !bulk_messages.empty() && !bulk_messages.front().message.payload.get_bytes().empty();
+  return has_bulk_payload && get_start_tag(kBulkIndex) < get_start_tag(kInteractiveIndex)
+             ? kBulkIndex
+             : kInteractiveIndex;
+}
+
 std::size_t MessageEncoder::append_frame(std::uint8_t lane_index) {
-  auto& [messages, payload_offset] = lanes_[lane_index];
+  auto& [messages, payload_offset, flow] = lanes_[lane_index];
   const OutgoingMessage& message = messages.front().message;
   const ByteSpan payload = message.payload.get_bytes();
   const ByteSpan body =
-      payload_offset ? payload.subspan(*payload_offset, std::min(payload.size() - *payload_offset,
-                                                                 kMaxFragmentBytes))
+      payload_offset ? payload.subspan(*payload_offset,
+                                       std::min(payload.size() - *payload_offset, fragment_bytes_))
                      : as_byte_span(message.header);
   batch_prefixes_.push_back({.kind = payload_offset ? FrameKind::fragment : FrameKind::header,
                              .lane_index = lane_index,
@@ -67,6 +97,10 @@ std::size_t MessageEncoder::append_frame(std::uint8_t lane_index) {
                              .payload_size = static_cast<std::uint32_t>(payload.size())});
   batch_parts_.push_back(std::as_bytes(std::span(&batch_prefixes_.back(), 1)));
   batch_parts_.push_back(body);
+  if (lane_index != kControlIndex) {
+    lane_clock_.advance_to(
+        lane_clock_.charge_flow(flow, std::ssize(body), get_max_lag(lane_index)));
+  }
 
   payload_offset = payload_offset ? *payload_offset + body.size() : 0;
   if (payload_offset == payload.size()) {
@@ -118,6 +152,10 @@ Result<std::optional<IncomingMessage>> MessageDecoder::commit_bytes(std::size_t 
     NEARCUT_RETURN_IF_ERROR(begin_frame());
   }
   return frame_offset_ == kPrefixBytes + prefix_.body_size ? end_frame() : std::nullopt;
+}
+
+bool MessageDecoder::has_partial_message() const {
+  return std::ranges::any_of(lanes_, [](const auto& lane) { return lane.has_value(); });
 }
 
 Status MessageDecoder::begin_frame() {

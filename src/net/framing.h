@@ -4,11 +4,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <list>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "base/fair_queue.h"
 #include "base/result.h"
 #include "net/message.h"
 
@@ -16,7 +18,7 @@ namespace nearcut {
 
 inline constexpr std::size_t kLaneCount = static_cast<std::size_t>(Lane::automatic);
 
-/// Bounds how long a payload delays a control message: 1 ms at 1 Gb/s.
+/// Takes 1 ms at 1 Gb/s. Slow connections use smaller fragments; see FragmentSizer.
 inline constexpr std::size_t kMaxFragmentBytes = 128 * kKibibyte;
 
 /// The little-endian start of a frame between nodes; `body_size` bytes follow. A message is one
@@ -43,11 +45,15 @@ struct QueuedMessage {
   void report_outcome(const Status& status);
 };
 
-/// Turns messages into a byte stream, earlier lanes first. Does no I/O.
+/// Turns messages into a byte stream, with the priorities that Lane states. Does no I/O.
 class MessageEncoder {
  public:
   /// Requires sizes within kMaxMessageHeaderBytes and kMaxMessagePayloadBytes.
   void push_message(QueuedMessage entry);
+
+  /// Applies to the bytes after the pending ones.
+  void set_fragment_bytes(std::size_t byte_count) { fragment_bytes_ = byte_count; }
+  [[nodiscard]] std::size_t get_fragment_bytes() const { return fragment_bytes_; }
 
   /// Returns the next bytes of the stream, which stay the same until they are committed.
   [[nodiscard]] std::span<const ByteSpan> get_pending_bytes();
@@ -65,10 +71,16 @@ class MessageEncoder {
     std::list<QueuedMessage> messages;
     /// The framed payload bytes of the first message, once its header is framed.
     std::optional<std::size_t> payload_offset;
+    FairFlow flow{std::numeric_limits<std::int64_t>::min()};
   };
 
+  [[nodiscard]] std::int64_t get_max_lag(std::uint8_t lane_index) const;
+  [[nodiscard]] std::optional<std::uint8_t> select_lane() const;
   std::size_t append_frame(std::uint8_t lane_index);
 
+  std::size_t fragment_bytes_ = kMaxFragmentBytes;
+  /// Counts the bytes of the interactive and the bulk lane.
+  FairClock lane_clock_;
   std::array<LaneQueue, kLaneCount> lanes_;
   std::list<MessageFramePrefix> batch_prefixes_;
   std::vector<ByteSpan> batch_parts_;
@@ -89,6 +101,8 @@ class MessageDecoder {
   /// Accounts for bytes stored at get_destination(), and returns the message that they complete.
   /// The decoder is unusable after an error.
   [[nodiscard]] Result<std::optional<IncomingMessage>> commit_bytes(std::size_t byte_count);
+
+  [[nodiscard]] bool has_partial_message() const;
 
  private:
   struct PartialMessage {

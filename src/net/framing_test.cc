@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "net/fragment_sizer.h"
+
 namespace nearcut {
 namespace {
 
@@ -89,6 +91,66 @@ TEST(FramingTest, EarlierLanesOvertakeAPartlySentPayload) {
   EXPECT_EQ(messages[1].header, "interactive");
   EXPECT_EQ(messages[2].header, "bulk");
   EXPECT_LT(stream.find("control"), kMaxFragmentBytes + 100);
+}
+
+TEST(FramingTest, ControlMessageWaitsForOneFragmentOfTheCurrentSize) {
+  constexpr std::size_t kFragmentBytes = FragmentSizer::kMinFragmentBytes;
+  MessageEncoder encoder;
+  encoder.push_message(make_queued_message("bulk", std::string(3 * kMaxFragmentBytes, 'b')));
+  std::string stream = take_bytes(encoder, 1000);
+  encoder.set_fragment_bytes(kFragmentBytes);
+  stream += take_bytes(encoder, kMaxFragmentBytes);
+  encoder.push_message(make_queued_message("control", ""));
+
+  const std::string later_bytes = take_bytes(encoder);
+
+  EXPECT_LT(later_bytes.find("control"), kFragmentBytes);
+  EXPECT_EQ(decode_stream(stream + later_bytes).value().at(1).payload.size(),
+            3 * kMaxFragmentBytes);
+}
+
+TEST(FramingTest, InteractivePayloadsDoNotStarveBulkPayloads) {
+  constexpr std::size_t kFragmentBytes = FragmentSizer::kMinFragmentBytes;
+  const std::string payload(kFragmentBytes, 'p');
+  MessageEncoder encoder;
+  encoder.set_fragment_bytes(kFragmentBytes);
+  for (int index = 0; index < 43; ++index) {
+    encoder.push_message(index < 3 ? make_queued_message("B", payload)
+                                   : make_queued_message("i", payload, Lane::interactive));
+  }
+  // The transport relies on such a message to be the last.
+  encoder.push_message(make_queued_message(".", "", Lane::bulk));
+
+  const auto messages = decode_stream(take_bytes(encoder)).value();
+
+  std::string order;
+  for (const IncomingMessage& message : messages) {
+    order += message.header;
+  }
+  EXPECT_GE(order.find('B'), 31U) << order;
+  EXPECT_LT(order.rfind('B'), 39U) << order;
+  EXPECT_EQ(order.back(), '.');
+}
+
+TEST(FragmentSizerTest, FragmentsTakeAFewMillisecondsAsTheRateChanges) {
+  FragmentSizer sizer;
+  EXPECT_EQ(sizer.get_fragment_bytes(), FragmentSizer::kMinFragmentBytes);
+  for (const double bytes_per_second : {1e9, 1e5, 3e6, 1.25e8, 1e7}) {
+    SCOPED_TRACE(bytes_per_second);
+    for (int index = 0; index < 100; ++index) {
+      const std::size_t byte_count = sizer.get_fragment_bytes();
+      sizer.record_wait(
+          std::chrono::duration<double>(static_cast<double>(byte_count) / bytes_per_second));
+      sizer.record_write(byte_count);
+    }
+    const auto compute_fragment_bytes = [&](double seconds) {
+      return std::clamp(static_cast<std::size_t>(seconds * bytes_per_second),
+                        FragmentSizer::kMinFragmentBytes, kMaxFragmentBytes);
+    };
+
+    EXPECT_GE(sizer.get_fragment_bytes(), compute_fragment_bytes(0.003));
+    EXPECT_LE(sizer.get_fragment_bytes(), compute_fragment_bytes(0.007));
+  }
 }
 
 TEST(FramingTest, RejectsInvalidFrames) {

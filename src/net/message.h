@@ -30,7 +30,8 @@ struct MessageType {
 };
 
 /// Messages to one peer arrive in order within a lane. Payloads travel in fragments, between which
-/// the messages of an earlier lane overtake those of a later one.
+/// the messages of an earlier lane overtake those of a later one. After a burst of 32 fragments,
+/// however, the interactive lane leaves half of the bytes to waiting bulk payloads.
 enum class Lane : std::uint8_t {
   control,
   /// For the payloads of small queries.

@@ -1,5 +1,7 @@
 #include "net/message_socket.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -23,6 +25,7 @@ MessageSocket::MessageSocket(EventLoop& loop, Socket socket)
   watcher_.emplace(loop, socket_.get_descriptor(),
                    [this] { transfer_bytes(/*should_read=*/true); });
   watcher_->watch_events(POLLOUT);
+  update_fragment_size();
 }
 
 void MessageSocket::push_message(QueuedMessage entry) {
@@ -70,6 +73,9 @@ Result<Transfer> MessageSocket::read_and_decode() {
   NEARCUT_ASSIGN_OR_RETURN(const Transfer transfer,
                            socket_.read_some(is_direct ? decoder_.get_destination() : buffer));
   count_bytes(/*sent_bytes=*/0, transfer.byte_count);
+  if (transfer.byte_count > 0 && decoder_.has_partial_message()) {
+    handle_transfer_progress();
+  }
   if (is_direct) {
     NEARCUT_RETURN_IF_ERROR(commit_received_bytes(transfer.byte_count));
     return transfer;
@@ -95,9 +101,9 @@ Status MessageSocket::commit_received_bytes(std::size_t byte_count) {
 
 Status MessageSocket::write_messages() {
   for (std::size_t total_bytes = 0; watcher_ && !encoder_.is_empty();) {
-    NEARCUT_ASSIGN_OR_RETURN(const Transfer transfer,
-                             socket_.write_some(encoder_.get_pending_bytes()));
+    NEARCUT_ASSIGN_OR_RETURN(const Transfer transfer, write_pending_bytes());
     count_bytes(transfer.byte_count, /*received_bytes=*/0);
+    record_write(transfer);
     total_bytes += transfer.byte_count;
     for (QueuedMessage& entry : encoder_.commit_bytes(transfer.byte_count)) {
       handle_sent_message(entry);
@@ -108,6 +114,42 @@ Status MessageSocket::write_messages() {
     }
   }
   return {};
+}
+
+Result<Transfer> MessageSocket::write_pending_bytes() {
+  // A write ignores TCP_NOTSENT_LOWAT until it has filled the kernel's last buffer of 64 KiB.
+  const std::size_t fragment_bytes = encoder_.get_fragment_bytes();
+  if (fragment_bytes < kMaxFragmentBytes && unpolled_bytes_ >= fragment_bytes) {
+    if (!socket_.wait_for_events(POLLOUT, /*timeout=*/{})) {
+      return Transfer{.awaited_events = POLLOUT};
+    }
+    unpolled_bytes_ = 0;
+  }
+  return socket_.write_some(encoder_.get_pending_bytes());
+}
+
+void MessageSocket::record_write(const Transfer& transfer) {
+  if (transfer.byte_count > 0) {
+    if (const auto wait_start_time = std::exchange(blocked_since_, std::nullopt)) {
+      fragment_sizer_.record_wait(std::chrono::steady_clock::now() - *wait_start_time);
+      handle_transfer_progress();
+    }
+    unpolled_bytes_ += transfer.byte_count;
+    fragment_sizer_.record_write(transfer.byte_count);
+    update_fragment_size();
+  }
+  if (transfer.awaited_events != 0 && !blocked_since_) {
+    blocked_since_ = std::chrono::steady_clock::now();
+  }
+}
+
+void MessageSocket::update_fragment_size() {
+  const std::size_t fragment_bytes = fragment_sizer_.get_fragment_bytes();
+  if (fragment_bytes != encoder_.get_fragment_bytes()) {
+    encoder_.set_fragment_bytes(fragment_bytes);
+    // A control message cannot overtake the bytes that wait in the kernel.
+    socket_.set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(fragment_bytes));
+  }
 }
 
 }  // namespace nearcut

@@ -75,6 +75,7 @@ class SocketTransport final : public Transport {
   }
 
   std::vector<std::pair<NodeId, TcpSample>> sample_connections() override;
+  std::vector<NodeId> take_transferring_peers() override;
 
   const NodeId& get_node_id() const override { return options_.node_id; }
   Address get_listen_address() const override { return listen_address_; }
@@ -92,6 +93,8 @@ class SocketTransport final : public Transport {
     std::list<QueuedMessage> backlog;
     std::size_t queued_bytes = 0;
     bool is_redial_delayed = false;
+    /// True while the peer is in `transferring_peers_`.
+    bool is_transferring = false;
   };
 
   enum class LinkState : std::uint8_t { handshaking, open, closing, closed };
@@ -119,6 +122,11 @@ class SocketTransport final : public Transport {
       if (sent_bytes >= kMinSampledWriteBytes && peer != nullptr && !transport.is_loopback_ &&
           transport.sampled_links_.insert(this).second) {
         flow.take_sample();  // Excludes the earlier control messages.
+      }
+    }
+    void handle_transfer_progress() override {
+      if (state != LinkState::handshaking && !std::exchange(peer->is_transferring, true)) {
+        transport.transferring_peers_.push_back(peer);
       }
     }
 
@@ -171,6 +179,7 @@ class SocketTransport final : public Transport {
   std::unordered_map<Link*, std::shared_ptr<Link>> links_;
   std::unordered_set<Link*> sampled_links_;
   std::vector<Peer*> delayed_peers_;
+  std::vector<Peer*> transferring_peers_;
   std::size_t unauthenticated_count_ = 0;
   std::size_t queued_bytes_ = 0;
   Timer expiry_timer_{loop_};
@@ -218,6 +227,15 @@ std::vector<std::pair<NodeId, TcpSample>> SocketTransport::sample_connections() 
            sample.acknowledged_bytes < kMinSampledWriteBytes;
   });
   return samples;
+}
+
+std::vector<NodeId> SocketTransport::take_transferring_peers() {
+  std::vector<NodeId> peer_ids;
+  for (Peer* peer : std::exchange(transferring_peers_, {})) {
+    peer->is_transferring = false;
+    peer_ids.push_back(peer->id);
+  }
+  return peer_ids;
 }
 
 SocketTransport::Peer& SocketTransport::get_peer(const NodeId& id) {
@@ -342,8 +360,6 @@ SocketTransport::Link& SocketTransport::add_link(Socket socket, Peer* dialed_pee
   socket.set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
                     static_cast<int>(options_.stall_timeout.count()));
   socket.set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  // A control message cannot overtake the bytes that wait in the kernel.
-  socket.set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxFragmentBytes);
   const auto link = std::make_shared<Link>(*this, std::move(socket), dialed_peer);
   links_[link.get()] = link;
   connection_count_ = links_.size();

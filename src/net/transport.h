@@ -80,6 +80,10 @@ class Transport {
   /// this node listens on a loopback address. Loop thread only.
   [[nodiscard]] virtual std::vector<std::pair<NodeId, TcpSample>> sample_connections() = 0;
 
+  /// Returns the peers with which a long transfer, in either direction, has advanced since the
+  /// previous call. Their connections work, however late their answers are. Loop thread only.
+  [[nodiscard]] virtual std::vector<NodeId> take_transferring_peers() = 0;
+
   [[nodiscard]] virtual const NodeId& get_node_id() const = 0;
   [[nodiscard]] virtual Address get_listen_address() const = 0;
   [[nodiscard]] virtual TransportStatistics get_statistics() const = 0;

@@ -34,6 +34,10 @@ class Scheduler::Implementation {
     return context_.peers.observe_peer(node_id, observation, context_.now);
   }
 
+  void handle_transfer_progress(const std::string& node_id) {
+    context_.peers.record_payload(node_id, context_.now);
+  }
+
   Coordinator* find_coordinator(CoordinatorId coordinator_id) {
     const auto entry = coordinators_.find(coordinator_id);
     return entry == coordinators_.end() ? nullptr : &entry->second;
@@ -58,7 +62,7 @@ class Scheduler::Implementation {
     const CoordinatorId coordinator_id = envelope.coordinator_id();
     Coordinator* coordinator = find_coordinator(coordinator_id);
     if (!payload.empty()) {
-      context_.peers.record_payload(node_id, context_.now);
+      handle_transfer_progress(node_id);
     }
     if (envelope.has_ping_interval_milliseconds()) {
       worker_.handle_ping(node_id, milliseconds(envelope.ping_interval_milliseconds()));
@@ -252,6 +256,10 @@ void Scheduler::handle_message(const std::string& node_id, std::string_view mess
 
 void Scheduler::handle_disconnect(const std::string& node_id) {
   implementation_->begin_input().handle_disconnect(node_id);
+}
+
+void Scheduler::handle_transfer_progress(const std::string& node_id) {
+  implementation_->begin_input().handle_transfer_progress(node_id);
 }
 
 void Scheduler::handle_payload_sent(SendToken token) {

@@ -293,6 +293,8 @@ class Scheduler {
   void handle_message(const std::string& node_id, std::string_view message, Block payload);
   /// Reports that a connection to the node broke or could not be opened.
   void handle_disconnect(const std::string& node_id);
+  /// Payload of any service is moving to or from `node_id`, so pings may be waiting behind it.
+  void handle_transfer_progress(const std::string& node_id);
   void handle_payload_sent(SendToken token);
   void handle_tick();
   /// Shares the failure detector with the node's other users of peers. A peer with an overdue

@@ -116,6 +116,9 @@ SchedulerMetrics NodeScheduler::get_metrics() const {
 void NodeScheduler::handle_tick() {
   executor_.get_cpu_scheduler().end_time_slice();
   scheduler_.apply_input([this](Scheduler& scheduler) {
+    for (const NodeId& node_id : context_.transport.take_transferring_peers()) {
+      scheduler.handle_transfer_progress(node_id);
+    }
     scheduler.handle_tick();
     peer_statuses_.exchange_with_detector(std::bind_front(&Scheduler::observe_peer, &scheduler));
   });

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+#include <cmath>
+#include <cstddef>
+
+#include "net/framing.h"
+
+namespace nearcut {
+
+/// Sizes the fragments of one connection to at most 6 ms of its rate, since a control message waits
+/// for two or three of them. Only the time in which the socket is full counts, so an idle
+/// connection keeps its size. A new one starts with the smallest.
+class FragmentSizer {
+ public:
+  static constexpr std::size_t kMinFragmentBytes = 4 * kKibibyte;
+
+  void record_write(std::size_t byte_count) {
+    recent_bytes_ = std::min(recent_bytes_ + static_cast<double>(byte_count), kMaxRecentBytes);
+  }
+
+  void record_wait(std::chrono::duration<double> duration) {
+    recent_bytes_ *= std::exp(-duration / kAveragingTime);
+  }
+
+  /// Returns a power of two, which changes rarely.
+  [[nodiscard]] std::size_t get_fragment_bytes() const {
+    const auto byte_count = static_cast<std::size_t>(recent_bytes_ / kFragmentsPerAveragingTime);
+    return std::clamp(std::bit_floor(byte_count), kMinFragmentBytes, kMaxFragmentBytes);
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kAveragingTime{48};
+  static constexpr double kFragmentsPerAveragingTime = 8;
+  static constexpr double kMaxRecentBytes = 2 * kFragmentsPerAveragingTime * kMaxFragmentBytes;
+
+  double recent_bytes_ = 0;
+};
+
+}  // namespace nearcut
