@@ -119,7 +119,25 @@ Smaller stored chunks moved the queries of the 100 Mb/s fairness test behind the
 the other user filled the smallest window, 12 tasks on each gateway. A user that does not lag now gets only the part of
 the window that the link's rate justifies. That gave 2.04, and dividing it between the user's gateways 1.27 and 1.45.
 
-**Unsolved:** with compressed results, the same test gives 3.5 to 5.7 at load averages of 40 to 55, and passes in some
-runs. The first guess, that the large job lacked CPU time, was wrong: its stages were busy for 0.07 s of 8 s. The link
-was only 60% used in those runs, so it probably never counts as saturated, and the frames of small queries overtake
-those of large ones without limit. This was not confirmed.
+## Compressed results on a busy host
+
+With compressed results, the same test gave 3.5 to 5.7 at load averages of 40 to 55, and 1.2 at 15. The guess that the link
+never counted as saturated was wrong. A trace of the queue showed it as contended throughout, with correct charges, and the
+single large job far behind but never waiting in it: its tasks were slow on the storage nodes. Lack of CPU time had been
+dismissed because its stages were busy for 0.07 s of 8 s, but beside four busy loops that job needed 7.7 s even alone,
+for 1.7 s of link time. Compression makes a share of the link cost five times the CPU time, and threads at nice +10 did
+not get it, while the other user's small queries did.
+
+| Option | Assessment |
+|---|---|
+| Hold the leading user back for every lagging one | A query that is bound by its CPU or disk would leave the link idle. Not built. |
+| No nice value | It halves the latency of small queries (cpu-permits.md). |
+| Normal priority for a task that needs more time on the contended link than on a CPU | Chosen. By declared costs, all such tasks together need less than one CPU. |
+
+The test's load, with the cluster, its clients and four busy loops on one core of a busy machine, gave 4.9 and 12.2 before
+(the second with the transport's changes for slow links), and 1.41 and 1.23 after. The machine's load average was 30 to
+46 before and 23 after. The same change corrects the charges of remote reads and cut streams to their measured
+sizes, which that load does not use. Partials are still charged by their estimate.
+
+Seen in the trace and left: the window reaches its maximum when the link counts as saturated in under 76% of the ticks,
+and needs 3.5 s to shrink again.

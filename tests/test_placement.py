@@ -150,9 +150,7 @@ def test_user_with_six_queries_gets_one_share_of_client_link(cluster):
     assert 0.4 < sum(received_bytes[1:]) / received_bytes[0] < 2.5
 
 
-def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluster, monkeypatch):
-    # With compression, the shares can be unequal on a busy machine (journal/client-link.md).
-    monkeypatch.setenv("NEARCUT_RESULT_COMPRESSION", "never")
+def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluster):
     frequent_user, other_user = add_user(cluster, "frequent-user"), add_user(cluster, "other-user")
     # Queries of 8 days are small.
     downloads = [(other_user, 50)] + [(frequent_user, 8)] * 4 + [(frequent_user, 20)] * 2

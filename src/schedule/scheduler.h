@@ -108,6 +108,10 @@ struct WorkRequest {
   /// The compression of the next result frame, or null for none. A frame may be compressed only
   /// with a permit to write it, which covers the compressor's second block.
   std::shared_ptr<const std::atomic<ResultCompression>> compression;
+  /// True if users compete for the storage link, on which the work needs more time than on a CPU.
+  /// All such work of the cluster thus needs less than one CPU. It must not run at a lower
+  /// priority, or a busy host would keep its user from using a share of the link.
+  bool is_link_bound = false;
 };
 
 struct WorkOutcome {

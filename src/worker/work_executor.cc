@@ -23,7 +23,8 @@ WorkExecutor::WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, D
       filter_merge_threads_("filter-merge", config.worker_threads, ThreadPriority::background) {}
 
 void WorkExecutor::start_work(WorkRequest request) {
-  ThreadPool& threads = request.identity->is_small ? small_query_threads_ : large_query_threads_;
+  ThreadPool& threads = request.identity->is_small ? small_query_threads_
+                                                   : get_large_work_threads(request.is_link_bound);
   const WorkId work_id = request.work_id;
   RunningWork& work = add_work(work_id, *request.identity,
                                /*is_urgent=*/request.work.input == WorkInput::root_partial);
@@ -43,6 +44,8 @@ void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
   auto permit =
       std::make_unique<CpuPermit>(cpu_scheduler_, WorkOwner{identity.user, identity.job_id});
   const DiskClient client = make_query_client(identity.user, /*is_small=*/false);
+  ThreadPool& threads =
+      get_large_work_threads(std::ranges::all_of(requests, &WorkRequest::is_link_bound));
   std::vector<ScanWork> members;
   for (WorkRequest& request : requests) {
     const WorkId work_id = request.work_id;
@@ -51,11 +54,11 @@ void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
         work.make_scan_work(std::move(request), *permit,
                             std::bind_front(&WorkExecutor::report_outcome, this, work_id)));
   }
-  large_query_threads_.post(
-      [this, client, permit = std::move(permit), members = std::move(members)]() mutable {
+  threads.post(
+      [&threads, client, permit = std::move(permit), members = std::move(members)]() mutable {
         const DiskClientScope disk_client(client);
-        const auto start_thread = [this, client](std::function<void()> function) {
-          large_query_threads_.post([client, function = std::move(function)] {
+        const auto start_thread = [&threads, client](std::function<void()> function) {
+          threads.post([client, function = std::move(function)] {
             const DiskClientScope detached_client(client);
             function();
           });
@@ -66,6 +69,10 @@ void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
         }
         scan.run_members();
       });
+}
+
+ThreadPool& WorkExecutor::get_large_work_threads(bool is_link_bound) {
+  return is_link_bound ? small_query_threads_ : large_query_threads_;
 }
 
 void WorkExecutor::report_outcome(WorkId work_id, WorkOutcome outcome) {

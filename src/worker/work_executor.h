@@ -32,6 +32,7 @@ class WorkExecutor {
   /// May block.
   [[nodiscard]] static bool merges_in_filter_process(
       const std::shared_ptr<const JobDescription>& description);
+  [[nodiscard]] ThreadPool& get_large_work_threads(bool is_link_bound);
   [[nodiscard]] RunningWork& add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent);
   /// Thread-safe.
   void report_outcome(WorkId work_id, WorkOutcome outcome);

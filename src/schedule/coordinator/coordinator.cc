@@ -198,7 +198,7 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
       job_.pending_measurements.add_measurement(event.measurement());
       speeds_.add_measurement(session, event.measurement());
       job_.model.add_measurement(event.measurement(), session.is_compute_node);
-      job_.executions.charge_result_frames(event.measurement(), session);
+      job_.executions.charge_sent_bytes(event.measurement(), session);
       break;
     case wire::Event::kSegmentOpened:
       segments_.handle_segment_opened(event.segment_opened());

@@ -31,6 +31,20 @@ WorkInput get_input(const Execution& execution) {
   return is_cut ? WorkInput::cut_stream : WorkInput::segments;
 }
 
+/// Returns nothing for a partial, whose size is not measured.
+std::optional<std::uint64_t> find_link_bytes(const wire::Measurement& measurement,
+                                             bool is_compute_node) {
+  if (!is_compute_node) {
+    return static_cast<WorkOutput>(measurement.output()) == WorkOutput::result
+               ? std::optional(measurement.output_bytes() - measurement.saved_output_bytes())
+               : std::nullopt;
+  }
+  const auto cut_index = static_cast<int>(measurement.cut_index());
+  const bool has_cut_stream = cut_index > 0 && cut_index < measurement.stages_size();
+  return measurement.remote_read_bytes() +
+         (has_cut_stream ? measurement.stages(cut_index).input_bytes() : 0);
+}
+
 /// `command` has the fields that both nodes share.
 std::unique_ptr<wire::StartExecution> make_source_command(const Execution& execution,
                                                           const wire::StartExecution& command) {
@@ -68,6 +82,7 @@ ExecutionId ExecutionTable::start_execution(Execution execution,
   command.set_cut_index(route.cut_index);
   command.set_placement_rank(route.placement_rank);
   command.set_task_input_bytes(execution.input_bytes);
+  command.set_is_link_bound(link_.is_link_bound(execution.link_bytes, execution.input_bytes));
   if (route.source != nullptr) {
     sessions_.open_session(*route.source);
     ++route.source->execution_count;
@@ -105,13 +120,14 @@ void ExecutionTable::mark_started(Execution& execution) {
   }
 }
 
-void ExecutionTable::charge_result_frames(const wire::Measurement& measurement,
-                                          const Session& sender) {
+void ExecutionTable::charge_sent_bytes(const wire::Measurement& measurement,
+                                       const Session& sender) {
   const Execution* execution = find_execution(measurement.execution_id());
-  if (execution != nullptr && execution->route.node == &sender && !sender.is_compute_node) {
-    link_.correct_charge(
-        execution->link_bytes,
-        static_cast<std::int64_t>(measurement.output_bytes() - measurement.saved_output_bytes()));
+  if (execution == nullptr || execution->route.node != &sender || execution->link_bytes == 0) {
+    return;
+  }
+  if (const auto sent_bytes = find_link_bytes(measurement, sender.is_compute_node)) {
+    link_.correct_charge(execution->link_bytes, static_cast<std::int64_t>(*sent_bytes));
   }
 }
 

@@ -74,8 +74,8 @@ class ExecutionTable {
                               std::int64_t first_frame_index = 0);
   /// Records that the work on `execution.route.node` runs, and starts the source.
   void mark_started(Execution& execution);
-  /// Charges the link for the result frames that a storage node has really produced.
-  void charge_result_frames(const wire::Measurement& measurement, const Session& sender);
+  /// Charges the link for the result frames, chunks or cut stream that have really crossed it.
+  void charge_sent_bytes(const wire::Measurement& measurement, const Session& sender);
   /// Cancels and frees the execution on its nodes. Ignores an unknown `execution_id`.
   void release_execution(ExecutionId execution_id, Urgency urgency = Urgency::immediate);
   /// Ends a task's execution. Returns the node on which it continues as an orphan, or nullptr.

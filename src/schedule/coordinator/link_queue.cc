@@ -1,6 +1,7 @@
 #include "schedule/coordinator/link_queue.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/hash.h"
 #include "schedule/fair_share.h"
@@ -285,6 +286,19 @@ void LinkAccount::remove_execution(std::int64_t link_bytes, bool was_started) {
 void LinkAccount::set_client_limited(bool is_client_limited) {
   is_client_limited_ = is_client_limited;
   is_waiting_ &= !is_client_limited;
+}
+
+bool LinkAccount::is_link_bound(std::int64_t link_bytes, std::uint64_t input_bytes) const {
+  const std::optional<double> bytes_per_second =
+      queue_.context_.link.get_estimate().bytes_per_second;
+  if (!is_contended() || !bytes_per_second) {
+    return false;
+  }
+  const ChainProfile& profile = request_.description->get_chain_profile();
+  const double job_nanoseconds = std::accumulate(
+      profile.stage_nanoseconds.begin(), profile.stage_nanoseconds.end(), profile.read_nanoseconds);
+  return 1e9 * static_cast<double>(link_bytes) / *bytes_per_second >
+         job_nanoseconds * static_cast<double>(input_bytes) / profile.input_bytes;
 }
 
 void LinkAccount::charge_bytes(std::int64_t byte_count) {

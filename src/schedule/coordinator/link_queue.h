@@ -109,6 +109,8 @@ class LinkAccount {
   /// A job that waits for its client leaves the window and the queue to others.
   void set_client_limited(bool is_client_limited);
   [[nodiscard]] bool is_contended() const { return queue_.is_contended_; }
+  /// Returns WorkRequest::is_link_bound for an execution that reads `input_bytes`.
+  [[nodiscard]] bool is_link_bound(std::int64_t link_bytes, std::uint64_t input_bytes) const;
 
  private:
   friend class LinkQueue;

@@ -86,7 +86,8 @@ WorkRequest WorkerExecution::start_work(WorkId scan_id, std::size_t member_count
   if (work_.input == WorkInput::cut_stream) {
     watch_peer();
   }
-  return {work_id_, job_->identity, job_->description, work_, is_probe(), compression_};
+  return {work_id_,   job_->identity, job_->description,       work_,
+          is_probe(), compression_,   command_.is_link_bound()};
 }
 
 void WorkerExecution::start_transfer(const Block& partial) {
@@ -308,8 +309,8 @@ void WorkerExecution::report_measurement(const WorkOutcome& outcome) {
   measurement.set_output_bytes(outcome.statistics->output_bytes);
   if (work_.output == WorkOutput::result) {
     measurement.set_saved_output_bytes(outcome.saved_output_bytes);
-    measurement.set_execution_id(get_execution_id());
   }
+  measurement.set_execution_id(get_execution_id());
 }
 
 void WorkerExecution::send_frame(Block frame) {
