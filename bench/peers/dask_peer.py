@@ -2,9 +2,11 @@
 
 import contextlib
 import logging
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import dask
 import numpy as np
@@ -36,6 +38,8 @@ def prepare_dask(
         return regridded.mean("time").values * data.scale + data.offset
 
     with (
+        # Client sets MALLOC_TRIM_THRESHOLD_ in this process, which later peers would inherit.
+        mock.patch.dict(os.environ),
         Client(
             n_workers=CORE_COUNT,
             threads_per_worker=1,
@@ -43,6 +47,6 @@ def prepare_dask(
             silence_logs=logging.CRITICAL,
         )
         if scheduler == "processes"
-        else dask.config.set(scheduler="threads", num_workers=CORE_COUNT)
+        else dask.config.set(scheduler="threads", num_workers=CORE_COUNT),
     ):
         yield run_job

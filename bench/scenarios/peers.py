@@ -68,6 +68,7 @@ CDO_TOLERANCE_KELVIN = 1e-3
 @contextlib.contextmanager
 def prepare_variant(variant: Variant, data: PeerInput) -> Iterator[PeerRun]:
     with tempfile.TemporaryDirectory() as directory, variant(data, Path(directory)) as run_job:
+        os.sync()
         run_job()
         yield run_job
 
@@ -82,6 +83,31 @@ def select_fastest_variant(name: str, data: PeerInput) -> Variant:
     return min(VARIANTS[name], key=measure_variant)
 
 
+def verify_mean(name: str, mean: np.ndarray, expected: np.ndarray) -> None:
+    if name == "cdo":
+        np.testing.assert_allclose(mean, expected, rtol=0, atol=CDO_TOLERANCE_KELVIN)
+    else:
+        assert_values_match(mean, expected, 0, name)
+
+
+def time_nearcut(cluster: Cluster, query: JsonObject, expected: np.ndarray) -> float:
+    query_path, output_path = cluster.directory / "query.json", cluster.directory / "output.nc"
+    query_path.write_text(json.dumps(query))
+    seconds = measure_seconds(partial(cluster.run, "query", query_path, "-o", output_path))
+    mean = xr.load_dataset(output_path)[f"{query['variables'][0]}_mean"].values
+    verify_mean("nearcut", mean, expected)
+    output_path.unlink()
+    return seconds
+
+
+def time_peer(name: str, run_job: PeerRun, expected: np.ndarray) -> float:
+    start_time = time.perf_counter()
+    mean = run_job()
+    seconds = time.perf_counter() - start_time
+    verify_mean(name, mean, expected)
+    return seconds
+
+
 def compare_programs(
     cluster: Cluster,
     query: JsonObject,
@@ -89,36 +115,29 @@ def compare_programs(
     variants: dict[str, Variant],
     expected: np.ndarray,
 ) -> dict[str, list[float]]:
-    """Returns the GB/s of each run of each program."""
-    query_path, output_path = cluster.directory / "query.json", cluster.directory / "output.nc"
-    query_path.write_text(json.dumps(query))
-    run_nearcut = partial(cluster.run, "query", query_path, "-o", output_path)
+    """Returns the GB/s of each run of each program.
+
+    Only one peer's files exist at a time, because together they exceed the page cache of a
+    machine with 32 GiB.
+    """
     seconds: dict[str, list[float]] = {name: [] for name in ("nearcut", *variants)}
-    with contextlib.ExitStack() as stack:
-        runs = {
-            name: stack.enter_context(prepare_variant(variant, data))
-            for name, variant in variants.items()
-        }
-        os.sync()
-        cluster.query(query)
-        for _ in range(ROUND_COUNT):
-            seconds["nearcut"].append(measure_seconds(run_nearcut))
-            means = {
-                "nearcut": xr.load_dataset(output_path)[f"{query['variables'][0]}_mean"].values
-            }
-            output_path.unlink()
-            for name, run_job in runs.items():
-                start_time = time.perf_counter()
-                means[name] = run_job()
-                seconds[name].append(time.perf_counter() - start_time)
-            if "cdo" in means:
-                np.testing.assert_allclose(
-                    means.pop("cdo"), expected, rtol=0, atol=CDO_TOLERANCE_KELVIN
-                )
-            for name, mean in means.items():
-                assert_values_match(mean, expected, 0, name)
+    for name, variant in variants.items():
+        with prepare_variant(variant, data) as run_job:
+            cluster.query(query)
+            for _ in range(ROUND_COUNT):
+                seconds["nearcut"].append(time_nearcut(cluster, query, expected))
+                seconds[name].append(time_peer(name, run_job, expected))
     gigabytes = (data.sst.nbytes + data.quality.nbytes) / 1e9
     return {name: [gigabytes / value for value in values] for name, values in seconds.items()}
+
+
+def compute_speedups(rates: dict[str, list[float]], prefix: str = "") -> dict[str, float]:
+    """Divides nearcut's median rate by each peer's maximum rate."""
+    return {
+        f"{prefix}speedup_over_{name}": statistics.median(rates["nearcut"]) / max(peer_rates)
+        for name, peer_rates in rates.items()
+        if name != "nearcut"
+    }
 
 
 def load_synthetic_input(cluster: Cluster, query: JsonObject) -> tuple[PeerInput, np.ndarray]:
@@ -155,7 +174,7 @@ def compare_on_sample(cluster: Cluster, variants: dict[str, Variant]) -> dict[st
 def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--days", type=int, default=448, help="each day has 19.4 MB")
-    parser.add_argument("--peers", nargs="*", choices=VARIANTS, default=list(VARIANTS))
+    parser.add_argument("--peers", nargs="+", choices=VARIANTS, default=list(VARIANTS))
     parser.add_argument("--tune", action="store_true", help="first find each peer's best variant")
     options = parser.parse_args()
     query = make_main_job(range(options.days))
@@ -177,7 +196,8 @@ def main() -> None:
     rate = statistics.median(rates["nearcut"])
     selected_bytes = query_statistics["selected_bytes"]
     print_figures(
-        {f"speedup_over_{name}": rate / statistics.median(rates[name]) for name in variants}
+        compute_speedups(rates)
+        | compute_speedups(sample_rates, "sample_")
         | {
             "fraction_of_bare_loop": rate / bare_loop_rate,
             "skippable_fraction": 1 - query_statistics["decompressed_bytes"] / selected_bytes,
