@@ -83,3 +83,20 @@ Commit b6648b2 on 8 Zen 3 cores of an otherwise idle machine, without `--tune`. 
 
 The 24.4 of 4566a44 was not reproduced; the two commits were not timed alternately. The bare loop is measured
 once, minutes before the rounds. It gave 34 and 29 GB/s, which explains half of the last column's spread.
+
+## Why Numba was slower beside the other peers
+
+The benchmark wrote every peer's files first and then ran the peers in turn. The input arrays, the uncompressed
+chunks and CDO's files have 8.7 GB each, and three compressed copies about 3 GB each: 35 GB on a machine with 32 GiB.
+Cyclic reads of slightly more than the page cache evict each file before its next use.
+
+In a control group of 30 GiB, the processes' I/O counters confirmed it. In timed rounds 2 and 3, Numba read 2.5 and
+2.4 GB of its 3 GB from the disk, and the uncompressed variant 8.1 of 8.7 GB. That run hit a timeout before it
+printed rates, so the ratio of 3.2 itself was not reproduced.
+
+Now one peer's files exist at a time, at most 21 GB with the rest. Each peer alternates with nearcut, and each ratio
+is nearcut's median over the peer's best run. A whole default run of this version is still missing;
+[regression-runs.md](regression-runs.md) has one with the Numba peers on 96 days.
+
+A second possible cause applies only to `--tune`: Dask's process scheduler sets `MALLOC_TRIM_THRESHOLD_` in the
+benchmark's environment, which later peers inherited. The environment is now restored. Its effect was not measured.
