@@ -56,3 +56,10 @@ A key with a lease holds the node's status. A second one has none, and names the
 has that identity or any data. It keeps empty nodes from creating a catalog. A node that was faster deletes its
 `catalog.*` files and exits. It serves an empty catalog until then: about 4 s, or for as long as no informed node runs.
 If it receives an ingest in that time, or is down until the restore, the operator must still remove those files.
+
+## Placement epochs are reused too
+
+A commit job named its map by the epoch. In seeds 64834 and 7957 (`--fork-catalog`), the storage nodes had an epoch 2 that
+added a node, and a gateway wrote another epoch 2 to the rolled-back etcd. They completed the groups of their own map, the
+gateway committed a version with absent shards, and its copy was restored. The request now also has a digest of the replicas.
+Refusing jobs during a conflict would miss nodes that have not noticed it. Replica reports also carry epochs, but are fenced writes.

@@ -134,6 +134,14 @@ Status PlacementMap::visit_group_shards(
       });
 }
 
+std::string compute_replica_digest(const PlacementMap& map) {
+  PlacementMap replicas;
+  for (const PlacementGroup& group : map.groups) {
+    replicas.groups.push_back({group.replicas});
+  }
+  return compute_sha256(as_byte_span(serialize_placement_map(replicas)));
+}
+
 std::string serialize_placement_map(const PlacementMap& map) {
   PlacementRecord record;
   record.set_epoch(map.epoch);

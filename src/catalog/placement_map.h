@@ -81,6 +81,10 @@ struct PlacementMap {
   return (position.time + position.level + position.lat + position.lon) % kReplicaCount;
 }
 
+/// Identifies the replicas of all groups. An epoch does so only within one history of the catalog,
+/// because a rolled-back etcd uses it again.
+[[nodiscard]] std::string compute_replica_digest(const PlacementMap& map);
+
 [[nodiscard]] std::string serialize_placement_map(const PlacementMap& map);
 [[nodiscard]] Result<PlacementMap> parse_placement_map(std::string_view bytes);
 

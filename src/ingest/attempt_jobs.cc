@@ -56,7 +56,9 @@ Result<std::int64_t> AttemptJobs::run_job(const Runner& runner, Job& job) {
       load_ingest_attempt(catalog_, resolver_, request.generation(), request.placement_epoch());
   job.has_read_records = true;
   NEARCUT_RETURN_IF_ERROR(attempt);
-  if (attempt->snapshot->placement->epoch != request.placement_epoch()) {
+  const PlacementMap& map = *attempt->snapshot->placement;
+  if (map.epoch != request.placement_epoch() ||
+      compute_replica_digest(map) != request.replica_digest()) {
     // If etcd was rolled back, the gateway never learns of this node's map and must stop polling.
     NEARCUT_RETURN_IF_ERROR(catalog_.read_snapshot());
     return make_error(ErrorCode::cancelled, "placement_epoch={} is outdated",

@@ -63,6 +63,7 @@ Result<CommitProgress> JobPoller::poll_jobs(MessageType type, const PlacementMap
   CommitJobRequest request;
   request.set_generation(generation);
   request.set_placement_epoch(map.epoch);
+  request.set_replica_digest(compute_replica_digest(map));
   request.set_commit_id(job_id);
   const std::set<NodeId> replica_nodes = list_replica_nodes(map);
   const std::vector<NodeId> nodes(replica_nodes.begin(), replica_nodes.end());

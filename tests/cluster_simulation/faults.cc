@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "client/catalog_write.h"
 #include "cluster_simulation/blocking_socket.h"
@@ -249,6 +250,13 @@ void fork_catalog(const FaultContext& context) {
     outdated_nodes.push_back(draw_element(current_nodes));
     std::erase(current_nodes, outdated_nodes.back());
   }
+  // Both histories may then have different placement maps with the same epoch.
+  const std::jthread joining_thread([&] {
+    sleep_for(draw_duration(1ms, 1s));
+    if (draw_one_in(3)) {
+      add_storage_node(context);
+    }
+  });
   roll_back_etcd_without_nodes(context, outdated_nodes);
   // An operator may take a refusing node for a failed one, and replace it.
   if (draw_one_in(3)) {
