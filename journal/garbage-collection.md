@@ -51,4 +51,39 @@ checks, so a pass spends at most about 10 s on it, and the space of a large move
 A disk that recovers after its repair leaves two files of a shard on one node. Reads and copies used the first with
 a valid header. In seed 15982 that one had a corrupt chunk and the other replica was lost, so the shard counted as lost
 although the node had it. Repair now first deletes a corrupt file that hides an intact one. A node that receives a corrupt
-copy also makes its source verify that file, because no scrub visits a superseded version or a former replica.
+copy also makes its source verify that file, which the next scrub may do only two weeks later.
+
+## A deletion needs what an acknowledgement needs
+
+Collection asked the witnesses only for a read quorum. After a rollback that two of four witnesses accepted, a drain or a
+new node gave those two a majority of the new witnesses and half of the former ones. Their writes were never
+acknowledged, but etcd committed them, the replaced versions expired, and the operator then restored the other
+history (seeds 8037 and 10656). A read quorum also stores nothing, so a rollback could undo an expiry whose files were gone.
+Seed 47103 cannot be replayed; another seed with its symptom had the first cause.
+
+| Option | Outcome |
+|---|---|
+| Require all witnesses | Rejected: a small cluster frees no space while one node is down |
+| Keep deleted files for a day | Rejected: a purge or a move frees no space, and a slower operator still loses data |
+| Publish the catalog before each pass, as for a client's write | Chosen: one rule for both irreversible effects |
+
+| What removes or replaces a file | Why another history does not need it |
+|---|---|
+| Expiry, purge, abort, compaction, superseded shards | The file is unneeded in a published state, which every restorable history includes. A later removal record only permits this. |
+| A completed move | Also published, and both replicas have verified the file. Repair asks all live nodes, so any map finds them. |
+| A dataset's directory | Only an empty one is removed |
+| Upload, rewrite and repair | Generations are random, and a file is verified before it replaces another |
+| A gateway's copies of blobs | They are no replicas |
+| An old backup | It drops attempts and tags retired versions. Files that had been deleted before the restore stay lost. |
+
+## Files that become replicas without being read
+
+Replica checks and commits test only whether a file exists, and scrubs visited only the latest and the tagged versions. In
+seed 4962 with `--fork-catalog`, an upload was corrupt for many scrub intervals, until a restore made it part of the latest version.
+A restored version, or a group that returns to a former replica, has the same effect.
+
+| Option | Outcome |
+|---|---|
+| Verify files when they become replicas | Rejected: a restore or a commit would read up to the whole node |
+| Let the simulation wait for another scrub | Rejected: the age of a defect would stay unbounded |
+| Scrub every file, and rename an unneeded corrupt one | Chosen. It then counts as absent, and its intact chunks are kept. |

@@ -51,7 +51,8 @@ class StorageService final : public Service {
   const VersionLoader load_version_ = resolver_.get_loader();
   ShardRepairer repairer_{copying_, node_.membership, load_version_, repair_meter_,
                           std::bind_front(&StorageService::handle_defect, this)};
-  Scrubber scrubber_{{node_.config, catalog_, load_version_, blobs_, *store_, repairer_}};
+  Scrubber scrubber_{{node_.config, catalog_, load_version_, blobs_, *store_, repairer_,
+                      [this] { maintainer_.request_full_check(); }}};
   ReplicaMaintainer maintainer_{{node_.config, node_.self.incarnation, node_.etcd, node_.catalog,
                                  node_.membership, load_version_, blobs_, copying_, repair_meter_,
                                  repairer_, node_.catalog_lease}};

@@ -16,17 +16,6 @@ constexpr std::uint64_t kMaxPendingBytes = 32 * kMebibyte;
 constexpr std::chrono::seconds kMaxVerificationTime{10};
 constexpr std::chrono::seconds kConfirmationTimeout{30};
 
-void add_segment_times(const Dataset& dataset,
-                       std::map<std::string, std::set<std::int64_t>>& segment_times) {
-  for (const TimeExtent& extent : dataset.extents) {
-    const IndexRange times = get_segment_times(dataset, extent);
-    std::set<std::int64_t>& used_times = segment_times[extent.generation];
-    for (std::int64_t time = times.begin; time < times.end; ++time) {
-      used_times.insert(time);
-    }
-  }
-}
-
 bool belongs_to_open_attempt(const DataSnapshot& snapshot, const std::string& generation) {
   // The generation of compacted shards extends that of their attempt.
   return std::ranges::any_of(snapshot.ingests, [&](const auto& entry) {

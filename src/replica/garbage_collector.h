@@ -12,6 +12,7 @@
 #include "net/rpc.h"
 #include "replica/blob_store.h"
 #include "replica/removal_index.h"
+#include "replica/segment_times.h"
 #include "service/catalog_lease.h"
 #include "storage/segment_store.h"
 
@@ -47,9 +48,6 @@ class GarbageCollector {
   [[nodiscard]] std::int64_t get_unknown_path_count() const { return unknown_path_count_; }
 
  private:
-  /// For each generation of one dataset, the values of SegmentPosition::time that are in use.
-  using SegmentTimes = std::map<std::string, std::set<std::int64_t>>;
-
   struct Pass {
     std::shared_ptr<const DataSnapshot> snapshot;
     std::stop_token stop_token;

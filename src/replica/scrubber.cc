@@ -3,7 +3,7 @@
 #include <sstream>
 
 #include "base/log.h"
-#include "catalog/dataset_versions.h"
+#include "replica/segment_times.h"
 
 namespace nearcut {
 namespace {
@@ -12,6 +12,16 @@ constexpr std::string_view kProgressFile = "scrub-progress-v1";
 constexpr std::chrono::seconds kMinCheckInterval{1};
 constexpr std::chrono::seconds kMaxCheckInterval{60};
 constexpr std::chrono::milliseconds kRepairQueuePollInterval{100};
+
+Status check_running(const std::stop_token& stop_token) {
+  return stop_token.stop_requested() ? make_error(ErrorCode::cancelled, "the scrub was stopped")
+                                     : Status{};
+}
+
+bool includes_shard(const SegmentTimes& segment_times, const ShardKey& key) {
+  const auto times = segment_times.find(key.generation);
+  return times != segment_times.end() && times->second.contains(key.position.time);
+}
 
 }  // namespace
 
@@ -42,18 +52,29 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
       get_record_time() - previous_pass_time_ < node_.config.scrub_interval.count()) {
     return {};
   }
+  // Only a stop ends the pass, so that an error does not delay the other files.
+  Status last_failure;
+  const auto record_status = [&](const Status& status) {
+    last_failure = status ? last_failure : status;
+    return check_running(stop_token);
+  };
   for (auto snapshot = node_.catalog.get_snapshot();
        next_group_index_ < snapshot->placement->groups.size();
        snapshot = node_.catalog.get_snapshot()) {
     const std::size_t group_index = next_group_index_++;
     if (snapshot->placement->groups[group_index].has_replica(node_.config.id)) {
-      NEARCUT_RETURN_IF_ERROR(scrub_group(*snapshot, group_index, stop_token));
+      NEARCUT_RETURN_IF_ERROR(record_status(scrub_group(*snapshot, group_index, stop_token)));
       NEARCUT_RETURN_IF_ERROR(save_progress());
     }
   }
+  NEARCUT_ASSIGN_OR_RETURN(const auto uuids, node_.store.list_dataset_uuids());
+  for (const std::string& uuid : uuids) {
+    NEARCUT_RETURN_IF_ERROR(record_status(scrub_unassigned_shards(uuid, stop_token)));
+  }
   previous_pass_time_ = get_record_time();
   next_group_index_ = 0;
-  return save_progress();
+  NEARCUT_RETURN_IF_ERROR(save_progress());
+  return last_failure;
 }
 
 Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_index,
@@ -64,12 +85,8 @@ Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_ind
   // Lost metadata of one dataset must not keep the others from being scrubbed.
   Status metadata_status = node_.blobs.replicate_blobs(blob_ids);
   // Versions share most of their shards.
-  std::set<std::pair<std::string, std::int64_t>> scrubbed_segments;
+  SegmentTimes scrubbed_times;
   for (const VersionRecord* version : snapshot.list_versions()) {
-    if (version != &snapshot.get_dataset(version->name()).latest() &&
-        !is_version_retained(snapshot, *version)) {
-      continue;
-    }
     const auto dataset = node_.load_version(*version);
     if (!dataset) {
       metadata_status = tl::make_unexpected(dataset.error());
@@ -78,15 +95,11 @@ Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_ind
     for (const TimeExtent& extent : (*dataset)->extents) {
       NEARCUT_RETURN_IF_ERROR(
           map.visit_group_shards(group_index, **dataset, extent, [&](const ShardDescriptor& shard) {
-            return scrubbed_segments.contains({extent.generation, shard.key.position.time})
-                       ? Status{}
-                       : scrub_shard(shard, stop_token);
+            return includes_shard(scrubbed_times, shard.key) ? Status{}
+                                                             : scrub_shard(shard, stop_token);
           }));
-      const IndexRange times = get_segment_times(**dataset, extent);
-      for (std::int64_t time = times.begin; time < times.end; ++time) {
-        scrubbed_segments.emplace(extent.generation, time);
-      }
     }
+    add_segment_times(**dataset, scrubbed_times);
   }
   return metadata_status;
 }
@@ -97,10 +110,54 @@ Status Scrubber::scrub_shard(const ShardDescriptor& shard, const std::stop_token
            sleep_unless_stopped(stop_token, kRepairQueuePollInterval)) {
     }
   }
-  if (stop_token.stop_requested()) {
-    return make_error(ErrorCode::cancelled, "the scrub was stopped");
+  return check_running(stop_token);
+}
+
+Status Scrubber::scrub_unassigned_shards(const std::string& uuid,
+                                         const std::stop_token& stop_token) {
+  const DiskClientScope disk_client({IoClass::background});
+  NEARCUT_ASSIGN_OR_RETURN(auto is_assigned, load_assignment(uuid));
+  const auto scrub_file = [&](const ShardKey& key) -> Status {
+    NEARCUT_RETURN_IF_ERROR(check_running(stop_token));
+    if (is_assigned(key)) {
+      return {};
+    }
+    const auto shard = verify_local_file(node_.store, key, meter_, stop_token);
+    if (shard || shard.error().code != ErrorCode::data_loss) {
+      return {};
+    }
+    NEARCUT_ASSIGN_OR_RETURN(is_assigned, load_assignment(uuid));
+    if (is_assigned(key)) {
+      request_pass();
+      return {};
+    }
+    Status status = node_.store.quarantine_corrupt_files(key);
+    node_.on_quarantine();
+    return status;
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const auto generations, node_.store.list_generations(uuid));
+  for (const std::string& generation : generations) {
+    NEARCUT_RETURN_IF_ERROR(node_.store.visit_shards(uuid, generation, scrub_file));
   }
   return {};
+}
+
+Result<std::function<bool(const ShardKey&)>> Scrubber::load_assignment(
+    const std::string& uuid) const {
+  const auto snapshot = node_.catalog.get_snapshot();
+  std::shared_ptr<const Dataset> dataset;
+  SegmentTimes segment_times;
+  for (const VersionRecord* version : snapshot->list_versions()) {
+    if (version->uuid() == uuid) {
+      NEARCUT_ASSIGN_OR_RETURN(dataset, node_.load_version(*version));
+      add_segment_times(*dataset, segment_times);
+    }
+  }
+  return [this, map = snapshot->placement, dataset,
+          times = std::move(segment_times)](const ShardKey& key) {
+    return includes_shard(times, key) &&
+           map->groups[map->get_group_index(*dataset, key.position)].has_replica(node_.config.id);
+  };
 }
 
 Status Scrubber::save_progress() const {

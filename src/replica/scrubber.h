@@ -9,8 +9,8 @@
 
 namespace nearcut {
 
-/// Periodically verifies every byte that this node stores of the latest versions, at a limited
-/// rate, and requests repairs. A pass continues after a restart. Thread-safe.
+/// Periodically verifies every byte that this node stores, at a limited rate, and requests repairs.
+/// A pass continues after a restart. Thread-safe.
 class Scrubber {
  public:
   struct Dependencies {
@@ -20,6 +20,8 @@ class Scrubber {
     BlobService& blobs;
     SegmentStore& store;
     ShardRepairer& repairer;
+    /// Called after a file was quarantined, which a commit or a move may have counted as a replica.
+    std::function<void()> on_quarantine;
   };
 
   explicit Scrubber(Dependencies dependencies);
@@ -37,6 +39,13 @@ class Scrubber {
   [[nodiscard]] Status scrub_group(const DataSnapshot& snapshot, std::size_t group_index,
                                    const std::stop_token& stop_token);
   [[nodiscard]] Status scrub_shard(const ShardDescriptor& shard, const std::stop_token& stop_token);
+  /// Verifies the files that scrub_group() does not visit, and quarantines the corrupt ones. A
+  /// commit, a move or a restore of the catalog can make such a file a replica without reading it.
+  [[nodiscard]] Status scrub_unassigned_shards(const std::string& uuid,
+                                               const std::stop_token& stop_token);
+  /// The result tells whether scrub_group() visits a shard of the dataset `uuid`.
+  [[nodiscard]] Result<std::function<bool(const ShardKey&)>> load_assignment(
+      const std::string& uuid) const;
   [[nodiscard]] Status save_progress() const;
 
   const Dependencies node_;

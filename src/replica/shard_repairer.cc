@@ -20,17 +20,23 @@ constexpr std::chrono::seconds kMinLogInterval{10};
 
 }  // namespace
 
-Status verify_local_shard(SegmentStore& store, const ShardDescriptor& shard, ReadMeter& meter,
-                          const std::stop_token& stop_token) {
+Result<ShardDescriptor> verify_local_file(SegmentStore& store, const ShardKey& key,
+                                          ReadMeter& meter, const std::stop_token& stop_token) {
   const DiskClientScope disk_client({IoClass::background});
-  NEARCUT_ASSIGN_OR_RETURN(const auto file, store.open_shard(shard.key));
+  NEARCUT_ASSIGN_OR_RETURN(const auto file, store.open_shard(key));
   const ShardInput input = file->get_input();
   const auto read_at = [&](std::uint64_t offset, MutableByteSpan destination) {
     sleep_unless_stopped(stop_token,
                          meter.schedule_read(destination.size(), ReadMeter::Clock::now()));
     return input.read_at(offset, destination);
   };
-  NEARCUT_ASSIGN_OR_RETURN(const ShardDescriptor actual, verify_shard({file->get_size(), read_at}));
+  return verify_shard({file->get_size(), read_at});
+}
+
+Status verify_local_shard(SegmentStore& store, const ShardDescriptor& shard, ReadMeter& meter,
+                          const std::stop_token& stop_token) {
+  NEARCUT_ASSIGN_OR_RETURN(const ShardDescriptor actual,
+                           verify_local_file(store, shard.key, meter, stop_token));
   return check_shard_identity(actual, shard);
 }
 

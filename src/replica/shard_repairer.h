@@ -17,7 +17,12 @@
 
 namespace nearcut {
 
-/// Checks the identity and every checksum of a local shard, at the rate of `meter`.
+/// Checks every checksum of a local shard, at the rate of `meter`.
+[[nodiscard]] Result<ShardDescriptor> verify_local_file(SegmentStore& store, const ShardKey& key,
+                                                        ReadMeter& meter,
+                                                        const std::stop_token& stop_token);
+
+/// Also checks the shard's identity.
 [[nodiscard]] Status verify_local_shard(SegmentStore& store, const ShardDescriptor& shard,
                                         ReadMeter& meter, const std::stop_token& stop_token);
 

@@ -235,8 +235,7 @@ Status SegmentStore::delete_corrupt_duplicates(const ShardDescriptor& shard) {
     }
   }
   const auto has_intact_file = [&](Disk* disk) {
-    return cache_->open_file(*disk, get_shard_path(*disk, key))
-        .and_then([](const auto& file) { return verify_shard(file->get_input()); })
+    return verify_file(*disk, key)
         .and_then([&](const auto& actual) { return check_shard_identity(actual, shard); })
         .has_value();
   };
@@ -247,6 +246,26 @@ Status SegmentStore::delete_corrupt_duplicates(const ShardDescriptor& shard) {
       log_warning("deleting the corrupt file '{}', of which another disk has an intact copy", path);
       NEARCUT_RETURN_IF_ERROR(delete_path(*disk, path));
     }
+  }
+  return {};
+}
+
+Status SegmentStore::quarantine_corrupt_files(const ShardKey& key) {
+  NEARCUT_RETURN_IF_ERROR(validate_identifiers(key.dataset_uuid, key.generation));
+  for (Disk* disk : disks_.list_healthy_disks()) {
+    if (const auto shard = verify_file(*disk, key);
+        shard || shard.error().code != ErrorCode::data_loss) {
+      continue;
+    }
+    const fs::path path = get_shard_path(*disk, key);
+    const fs::path new_path = path.parent_path() / ("corrupt-" + path.filename().string());
+    log_warning("renaming a corrupt shard to '{}'", new_path.string());
+    disk->unwatch_files(path.native());
+    NEARCUT_RETURN_IF_ERROR(disk->run_request(DiskAccess::write, [path, new_path] {
+      return std::rename(path.c_str(), new_path.c_str()) == 0 ? Status()
+                                                              : make_errno_error("rename", path);
+    }));
+    cache_->evict_files(path.native());
   }
   return {};
 }
@@ -309,6 +328,12 @@ Result<Disk*> SegmentStore::choose_disk(const ShardKey& key) const {
     }
   }
   return emptiest_disk;
+}
+
+Result<ShardDescriptor> SegmentStore::verify_file(Disk& disk, const ShardKey& key) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto file, cache_->open_file(disk, get_shard_path(disk, key)));
+  NEARCUT_RETURN_IF_ERROR(check_shard_key(file->get_metadata().descriptor.key, key));
+  return verify_shard(file->get_input());
 }
 
 Status SegmentStore::delete_path(Disk& disk, const std::string& path) {

@@ -96,6 +96,10 @@ class SegmentStore {
   /// Deletes the corrupt files that hide an intact one. Reads nothing unless there are several.
   [[nodiscard]] Status delete_corrupt_duplicates(const ShardDescriptor& shard);
 
+  /// Adds the prefix "corrupt-" to the name of each corrupt file of the shard, so that it no longer
+  /// counts as a copy. The file stays as long as its generation.
+  [[nodiscard]] Status quarantine_corrupt_files(const ShardKey& key);
+
   /// Deleting what does not exist succeeds.
   [[nodiscard]] Status delete_shard(const ShardKey& key);
   [[nodiscard]] Status delete_generation(const std::string& dataset_uuid,
@@ -121,6 +125,7 @@ class SegmentStore {
   [[nodiscard]] Disk& get_disk(const ShardKey& key, std::size_t probe_index) const;
   [[nodiscard]] std::size_t get_disk_count() const { return disks_.get_disks().size(); }
   [[nodiscard]] Result<Disk*> choose_disk(const ShardKey& key) const;
+  [[nodiscard]] Result<ShardDescriptor> verify_file(Disk& disk, const ShardKey& key);
   [[nodiscard]] Status delete_path(Disk& disk, const std::string& path);
   /// `relative_path` is below the shard directory of every disk.
   [[nodiscard]] Status delete_on_all_disks(const std::string& relative_path);

@@ -7,11 +7,12 @@ import shutil
 from pathlib import Path
 
 import pytest
+from test_late_writes import run_through_proxy
 
 from harness.cluster import has_exited, start_cluster, wait_until
 from harness.etcd import call_etcd_member
 from harness.gateway import GatewayClient, list_gateway_clients
-from harness.replicas import count_replicas
+from harness.replicas import count_replicas, flip_middle_byte, read_shards
 
 from .test_catalog_rollback import (
     QUERY,
@@ -113,6 +114,65 @@ def test_no_file_is_deleted_before_most_witnesses_have_saved_the_reason():
         for path in snapshot_paths:
             path.rmdir()
         wait_until(lambda: not count_replicas(nodes), "the purged shards are deleted")
+
+
+def withhold_commit(cluster):
+    """Writes all shards of a new dataset, and returns the request that would commit them."""
+    arguments = ["generate", "sst", "--days", 3, "--resolution", 5]
+    return run_through_proxy(cluster, "delayed_request", arguments, "/commits/")[1][0]
+
+
+def send_commit(cluster, request):
+    """Returns whether etcd has committed the version."""
+    gateway = list_gateway_clients(cluster)[0]
+    log_path = Path(cluster.get_nodes("compute")[0]["log_path"])
+
+    def is_committed():
+        return "committed version" in log_path.read_text()
+
+    wait_until(lambda: gateway.send_request(*request).status != 200 or is_committed(), "it ends")
+    return is_committed()
+
+
+def test_nodes_with_another_map_of_the_same_epoch_confirm_no_commit():
+    with start_cluster(3, 1, settings=SETTINGS) as cluster:
+        commit_request = withhold_commit(cluster)
+        save_etcd_disks(cluster)
+        cluster.run("cluster", "drain", "storage-2")
+        cluster.stop()
+        roll_back_etcd(cluster)
+        shutil.rmtree(cluster.get_nodes("compute")[0]["data_dir"])
+        assert_start_is_refused(cluster)
+
+        def count_refusing_nodes():
+            return sum(
+                "has_catalog_conflict" in node for node in get_node_statuses(cluster).values()
+            )
+
+        wait_until(lambda: count_refusing_nodes() == 3, "only the gateway accepts the old catalog")
+        send_unacknowledged_write(cluster, "PUT", "/v1/replication/draining/storage-0")
+
+        assert not send_commit(cluster, commit_request)
+
+
+def test_shard_that_was_corrupt_during_a_scrub_does_not_become_a_replica():
+    with start_cluster(2, 1, settings={"scrub_interval_seconds": 1}) as cluster:
+        commit_request = withhold_commit(cluster)
+        # `generate` writes one replica before the commit, whereas an upload writes both.
+        other_node, node = sorted(cluster.get_nodes("storage"), key=lambda n: len(read_shards(n)))
+        shutil.copytree(
+            Path(node["data_dir"], "shards"),
+            Path(other_node["data_dir"], "shards"),
+            dirs_exist_ok=True,
+        )
+        shards = read_shards(node)
+        path = Path(node["data_dir"], min(shards))
+
+        flip_middle_byte(path)
+
+        wait_until(path.with_name(f"corrupt-{path.name}").exists, "a scrub finds the shard", 60)
+        assert send_commit(cluster, commit_request)
+        assert read_shards(node).items() >= shards.items()
 
 
 def test_status_lists_a_node_whose_record_was_rolled_back():
