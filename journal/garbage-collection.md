@@ -87,3 +87,15 @@ A restored version, or a group that returns to a former replica, has the same ef
 | Verify files when they become replicas | Rejected: a restore or a commit would read up to the whole node |
 | Let the simulation wait for another scrub | Rejected: the age of a defect would stay unbounded |
 | Scrub every file, and rename an unneeded corrupt one | Chosen. It then counts as absent, and its intact chunks are kept. |
+
+## Reaching these states in the simulation
+
+| Schedule | Wrong deletions before the fix |
+|---|---|
+| Independent faults | 2 in 100,000 seeds |
+| `--fork-catalog`: random nodes miss the lost writes; short retentions; fault weights per seed | 3 in 800 |
+| Also a drain of a random node after the fork; not kept | 1 in 240 |
+| Often exactly half of the nodes, then a new node or the drain of a refusing one | 2 in 200 |
+
+With the fix, 1,000 seeds of the last schedule had no violation. Such a seed took 1.3 to 1.8 CPU seconds on a loaded machine.
+The rates of the reused epoch and of the two causes with corrupt files were not measured; each has a test on real processes.
