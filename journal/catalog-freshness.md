@@ -129,7 +129,7 @@ like a reader and has then found it in etcd. A write is acknowledged only after 
 
 **Invariant: a confirmed cache has every publication that was complete when the confirmation began.**
 
-1. A running cache never loses a publication. Loads, watch events and copies from peers are all checked
+1. A cache always equals a state that etcd has had, and never loses a publication while it runs. Loads, watched states and copies from peers are all checked
    for that under the lock that applies them.
 2. A recovered member of a publication's write quorum has it. Either it has not restarted (1), or it recovered by
    a confirmation that began after the publication was stored (3, by induction over time).
@@ -160,9 +160,10 @@ If all witnesses answer, any number of holders may be missing, so a write is als
 stored it has lost its disk and no reachable holder has it.
 
 The argument assumes that a rollback does not go back before the first lease record, and that an id determines its state.
-An id includes its revision, and its transaction requires the last write of the writer's cache. So two states share
-one only if both transactions are repeated after a rollback, and the second gets its former revision. Step 8
-assumes one rollback before the restore.
+An id includes its revision, its transaction requires the last write of the writer's cache, and a writer relies on no
+publication that another one may have sent before its write. So the assumption fails only if two transactions are repeated
+after a rollback, and one gets its former revision. Steps 1 and 8 assume one rollback at a time. A load of several pages
+that spans a rollback is noticed only by the next watch.
 
 ### What each rule gains
 
@@ -187,3 +188,18 @@ it. `commit_write` now reads its receipt again after the refresh.
 
 The write ids in the witnesses' responses, and the request with which a witness compared histories for a reader,
 are gone. A write costs three more etcd reads, one more put and one more poll.
+
+### A wrong step
+
+The next run of 100,000 seeds refuted step 1 (seed 23718). I had checked that a watch's etcd has the cache's last write id,
+and taken that for proof that it continues the cache. But a cache's revision can exceed that of its last write. A gateway
+had loaded revision 71, etcd went back to 67 without losing a write id, and a commit reused one of those revisions. The
+watch began at 72, so the cache got the publication without the commit. The protocol's own simulation has no watch, and could not find this.
+
+| Option | Outcome |
+|---|---|
+| A digest of the state in each publication | Rejected: the writer would have to compare every key, and leases expire without a transaction |
+| Compare the previous value in each event of the head key | Rejected: etcd reads it once per event and watcher |
+| Compare the whole state | Chosen. A watch applies events only to its own copy, after etcd has returned exactly that copy for its revision. The cache takes whole states from it. |
+
+The comparison replaces the load after a broken watch. It adds a second one if that revision was compacted, or if the node had lost etcd.

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/thread.h"
 #include "catalog/catalog_files.h"
+#include "catalog/catalog_watch.h"
 #include "catalog/membership.h"
 #include "catalog/publication.h"
 #include "disk/disk_file.h"
@@ -448,6 +449,7 @@ void CatalogCache::replace_entries(CatalogSnapshot snapshot) {
       events.push_back({std::move(entry)});
     }
   }
+  was_replaced_ = true;
   apply_events(std::move(events), snapshot.revision);
 }
 
@@ -484,42 +486,44 @@ void CatalogCache::apply_events(std::vector<WatchEvent> events, std::int64_t rev
   entries_changed_.notify_all();
 }
 
+bool CatalogCache::apply_watched_state(const CatalogSnapshot& state,
+                                       std::vector<WatchEvent> events) {
+  const std::lock_guard update_lock(update_mutex_);
+  std::unique_lock lock(mutex_);
+  if (state.revision <= revision_) {
+    return true;
+  }
+  // Keys from another source may belong to another branch, so only a whole state replaces them.
+  const bool has_previous_state = !was_replaced_;
+  const bool is_restore = std::ranges::any_of(
+      events, [](const WatchEvent& event) { return event.entry.key == kCatalogIdentityKey; });
+  if (is_restore ||
+      !(has_previous_state
+            ? covers_publications(PublicationChain::find_in_entries(state.entries), entries_)
+            : continues_entries(state, entries_, revision_))) {
+    is_synchronized_ = false;
+    return false;
+  }
+  lock.unlock();
+  if (has_previous_state) {
+    apply_events(std::move(events), state.revision);
+  } else {
+    replace_entries(state);
+    was_replaced_ = false;
+  }
+  return true;
+}
+
 void CatalogCache::watch_changes(const std::stop_token& stop_token) {
   set_thread_name("catalog-watch");
-  enum class WatchState : std::uint8_t { open, outdated, refused };
-  WatchState state = WatchState::open;
-  std::int64_t watch_revision = 0;
-  const auto refuse_watch = [&] {
-    state = WatchState::refused;
-    is_watching_ = is_synchronized_ = false;
-  };
-  const auto drops_publication = [this](const WatchEvent& event) {
-    const std::lock_guard lock(mutex_);
-    return event.entry.key == kPublicationKey &&
-           !covers_publications(PublicationChain::parse_entry(&event.entry), entries_);
-  };
-  const auto apply_new_events = [&](std::vector<WatchEvent> events) {
-    if (events.empty()) {
-      // etcd may have been rolled back since the keys were loaded.
-      is_watching_ = has_write({}, get_label().write_id, {}).value_or(false);
-      if (!is_watching_) {
-        refuse_watch();
-      }
-      return;
-    }
-    const std::lock_guard lock(update_mutex_);
-    if (state != WatchState::open) {
-      return;
-    }
-    if (watch_revision != get_revision()) {
-      // Keys from another source may belong to another history than the events.
-      state = WatchState::outdated;
-    } else if (std::ranges::any_of(events, drops_publication)) {
-      refuse_watch();
-    } else {
-      watch_revision = events.back().entry.mod_revision;
-      apply_events(std::move(events), watch_revision);
-    }
+  const CatalogWatchHandlers handlers{
+      .on_verified = [this] { is_watching_ = true; },
+      .on_change = std::bind_front(&CatalogCache::apply_watched_state, this),
+      .is_cancelled = [&] { return stop_token.stop_requested() || !is_synchronized_; }};
+  const auto try_watch = [&] {
+    const bool was_verified = is_synchronized_ && watch_catalog(etcd_, copy_snapshot(), handlers);
+    is_watching_ = false;
+    return was_verified;
   };
   const auto draw_reload_delay = [this] {
     const std::lock_guard lock(mutex_);
@@ -528,15 +532,8 @@ void CatalogCache::watch_changes(const std::stop_token& stop_token) {
   };
   do {
     // Loading all keys advances the revision, which etcd may have compacted meanwhile.
-    if (record_contact(reload_entries({}))) {
-      do {
-        state = WatchState::open;
-        watch_revision = get_revision();
-        std::ignore = etcd_.watch_prefix(kCatalogPrefix, watch_revision + 1, apply_new_events, [&] {
-          return stop_token.stop_requested() || state != WatchState::open || !is_synchronized_;
-        });
-        is_watching_ = false;
-      } while (state == WatchState::outdated);
+    if (!try_watch() && record_contact(reload_entries({}))) {
+      try_watch();
     }
   } while (sleep_unless_stopped(stop_token, draw_reload_delay()));
 }

@@ -116,6 +116,7 @@ class CatalogCache {
   CatalogLabel make_label() const;
   void replace_entries(CatalogSnapshot snapshot);
   void apply_events(std::vector<WatchEvent> events, std::int64_t revision);
+  bool apply_watched_state(const CatalogSnapshot& state, std::vector<WatchEvent> events);
   void watch_changes(const std::stop_token& stop_token);
   void save_snapshots(const std::stop_token& stop_token);
   void save_labels(const std::stop_token& stop_token, Disk& disk);
@@ -130,6 +131,8 @@ class CatalogCache {
   /// Serializes changes and their notifications. Taken before `mutex_`.
   std::mutex update_mutex_;
   std::vector<Subscription> subscriptions_;
+  /// Whether the last change came from another source than the watch.
+  bool was_replaced_ = false;
 
   /// Serializes the writes of the snapshot file. Taken before `mutex_`.
   std::mutex save_mutex_;

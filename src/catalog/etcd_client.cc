@@ -127,8 +127,12 @@ Result<RangeResult> EtcdClient::get_prefix(std::string_view prefix, const RangeO
   request["keys_only"] = options.is_keys_only;
   request["min_mod_revision"] = std::to_string(options.min_mod_revision);
   request["limit"] = kMaxPageKeyCount;
+  if (options.revision != 0) {
+    request["revision"] = std::to_string(options.revision);
+  }
   NEARCUT_ASSIGN_OR_RETURN(Json response, read_page(request, options.timeout));
   NEARCUT_ASSIGN_OR_RETURN(RangeResult result, parse_range(response));
+  result.revision = options.revision != 0 ? options.revision : result.revision;
   request["revision"] = std::to_string(result.revision);
   while (response.value("more", false) && !result.entries.empty()) {
     request["key"] = encode_base64(result.entries.back().key + '\0');

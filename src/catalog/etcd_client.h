@@ -32,6 +32,8 @@ struct RangeOptions {
   bool is_keys_only = false;
   /// Omits the keys that were last changed before this revision.
   std::int64_t min_mod_revision = 0;
+  /// Reads the keys as they were at this revision, unless it is 0.
+  std::int64_t revision = 0;
   /// Overrides EtcdOptions::timeout. Applies to each page.
   std::optional<std::chrono::milliseconds> timeout;
 };

@@ -331,9 +331,11 @@ Status LeaseProtocol::commit_publication() {
       transaction.conditions.push_back({key, view->record_revision});
       transaction.puts.push_back({key, record->SerializeAsString()});
     }
-    NEARCUT_RETURN_IF_ERROR(environment_.commit_transaction(transaction));
+    NEARCUT_ASSIGN_OR_RETURN(const auto result, environment_.commit_transaction(transaction));
     NEARCUT_RETURN_IF_ERROR(environment_.refresh_catalog(/*is_quick=*/false));
-    if (environment_.get_view()->version.publication_index() > known_index) {
+    // The next publication of another writer may be a late copy of one that a rollback has lost.
+    if (environment_.get_view()->version.publication_index() >
+        known_index + (result.is_committed ? 0 : 1)) {
       return {};
     }
   }

@@ -20,7 +20,7 @@ from harness.cluster import start_cluster, wait_until
 from harness.deployment import start_networked_cluster
 from harness.etcd import call_etcd_member
 from harness.faults import find_etcd_leader
-from harness.gateway import list_gateway_clients
+from harness.gateway import add_user, list_gateway_clients
 
 from .scenario import requires_partitions
 
@@ -285,7 +285,7 @@ def test_corrupt_member_is_reported_and_replaced(cluster):
 
 
 @contextlib.contextmanager
-def run_node_behind_proxy(cluster, node, handle_call):
+def run_node_behind_proxy(cluster, node, handle_call, handle_watch=lambda request: (503, {})):
     """Yields the process. `handle_call` takes an etcd method and request, and returns a status and
     a response."""
 
@@ -293,8 +293,11 @@ def run_node_behind_proxy(cluster, node, handle_call):
         def do_POST(self):
             request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             method = self.path.removeprefix("/v3/")
-            status, response = (503, {}) if method == "watch" else handle_call(method, request)
-            body = json.dumps(response).encode()
+            status, response = (
+                handle_watch(request) if method == "watch" else handle_call(method, request)
+            )
+            messages = response if isinstance(response, list) else [response]
+            body = "".join(json.dumps(message) + "\n" for message in messages).encode()
             self.send_response(status)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
@@ -360,6 +363,49 @@ def test_write_that_etcd_loses_before_any_node_has_seen_it_is_not_acknowledged()
             response = list_gateway_clients(cluster)[0].send_request("PUT", "/v1/users/alice", {})
 
             assert response.status == 503 and b"no longer has write_id" in response.read()
+
+
+def test_watch_does_not_skip_writes_whose_revisions_a_rollback_has_reused():
+    with start_cluster(2, 2) as cluster:
+        member, node = cluster.get_nodes("metadata")[0], cluster.get_nodes("compute")[0]
+        client = add_user(cluster, "alice")[0]
+        cluster.kill_node(node)
+        catalog_range = {"key": b"catalog/", "range_end": b"catalog0"}
+        lost_state = call_etcd_member(member, "kv/range", **catalog_range)
+        cluster.run("user", "revoke", "alice")
+        entries = call_etcd_member(member, "kv/range", **catalog_range)["kvs"]
+        entries.sort(key=lambda entry: int(entry["mod_revision"]))
+        (revocation,) = (entry for entry in entries if b"alice" in base64.b64decode(entry["key"]))
+        # On the lost branch, keys outside the catalog had used the revisions up to this one.
+        lost_state["header"]["revision"] = revocation["mod_revision"]
+        has_watched, has_reloaded = threading.Event(), threading.Event()
+
+        def answer_call(method, request):
+            is_load = request.get("key") == base64.b64encode(b"catalog/").decode()
+            if is_load and not has_watched.is_set():
+                return 200, lost_state
+            if is_load and not request["keys_only"]:
+                has_reloaded.set()
+            return 200, call_etcd_member(member, method, **request)
+
+        def answer_watch(request):
+            has_watched.set()
+            start = int(request["create_request"]["start_revision"])
+            events = [{"kv": entry} for entry in entries if int(entry["mod_revision"]) >= start]
+            return 200, [{"result": {"created": True}}, {"result": {"events": events}}]
+
+        def handle_watch(request):
+            is_catalog = base64.b64decode(request["create_request"]["key"]) == b"catalog/"
+            return answer_watch(request) if is_catalog else (503, {})
+
+        def get_client_status():
+            with contextlib.suppress(ConnectionError):
+                return client.send_request("GET", "/v1/datasets").status
+
+        with run_node_behind_proxy(cluster, node, answer_call, handle_watch):
+            wait_until(has_reloaded.is_set, "the gateway has read the new branch")
+
+            assert wait_until(get_client_status, "the gateway serves") in (401, 503)
 
 
 def test_node_loads_a_catalog_that_exceeds_the_response_limit():

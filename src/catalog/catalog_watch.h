@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "catalog/etcd_client.h"
+#include "catalog/snapshot.h"
+
+namespace nearcut {
+
+struct CatalogWatchHandlers {
+  std::function<void()> on_verified;
+  /// `state` includes `events`. Returns false to end the watch.
+  std::function<bool(const CatalogSnapshot& state, std::vector<WatchEvent> events)> on_change;
+  std::function<bool()> is_cancelled;
+};
+
+/// Follows the keys below kCatalogPrefix from `state` on, until the watch ends. Each reported state
+/// is one that etcd has had: a rolled-back etcd uses revisions again, so no event is applied before
+/// etcd has returned exactly `state` for its revision. Returns whether it has.
+[[nodiscard]] bool watch_catalog(EtcdClient& etcd, CatalogSnapshot state,
+                                 const CatalogWatchHandlers& handlers);
+
+}  // namespace nearcut
