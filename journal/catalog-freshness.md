@@ -156,6 +156,10 @@ and fails if any has a publication that it cannot obtain. It needs all witnesses
 | Yes, and only witnesses are asked | The failure of the two seeds remains if A is unreachable |
 | Yes, and holders are asked too | Chosen. Wrong only if etcd was rolled back and the only remaining copy is on the missing node, which no protocol can tell from that power loss. |
 
+A witness now recovers up to 250 ms after the others have started, not at once. If another witness and etcd both failed
+in that time, a new cluster was unavailable (5 of 32 runs). Reading etcd before the poll did not help by itself (6 of 12).
+A witness now also starts its recovery when it stores a publication.
+
 If all witnesses answer, any number of holders may be missing, so a write is also missed if every witness that
 stored it has lost its disk and no reachable holder has it.
 

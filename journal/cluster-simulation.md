@@ -80,6 +80,10 @@ which proves nothing, since their causes were not changed.
 | 21804, 56477 | Stale read: an acknowledged append is absent. Since fixed: see [catalog-freshness.md](catalog-freshness.md#publications-form-a-chain). |
 | 15982 | No recovery, as above |
 
+The full queue of seed 43492 did not recur in 900 seeds that had only cut-off gateways, large queries and a queue of
+length 1. No seed had more than three refused required queries. In the three replayed ones, queries that the cut had
+delayed held the queue for up to 3.8 s, and the refusals were the documented ones. A delay of 6 s remains unexplained.
+
 ## Wrong guesses
 
 - libstdc++ skips the notification of a `std::stop_callback` while `__libc_single_threaded` is set, which

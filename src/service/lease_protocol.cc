@@ -20,8 +20,8 @@ constexpr milliseconds kPollTimeout{1000};
 constexpr milliseconds kStoreTimeout{4000};
 /// Allows the rates of two clocks to differ by 5%.
 constexpr milliseconds kLeaseExpiryDelay = kLeaseDuration * 105 / 100;
-/// Each further attempt follows a concurrent publication.
-constexpr int kMaxAttemptCount = 16;
+/// Each further try follows a concurrent publication.
+constexpr int kMaxTryCount = 16;
 
 template <typename... Lists>
 NodeIds merge_ids(const Lists&... lists) {
@@ -109,7 +109,9 @@ bool LeaseProtocol::is_confirmed_at(nanoseconds time) {
 }
 
 Status LeaseProtocol::renew_lease() {
-  if (!have_witnesses_failed_ && try_confirm_with_witnesses()) {
+  // A witness must recover before a further failure, so it does not wait for two polls in turn.
+  const bool is_recovering = !has_recovered_ && is_witness();
+  if (!have_witnesses_failed_ && !is_recovering && try_confirm_with_witnesses()) {
     return {};
   }
   const nanoseconds start_time = environment_.get_time();
@@ -280,7 +282,7 @@ bool LeaseProtocol::poll_nodes(const LeaseView& view, PollKind kind) {
 bool LeaseProtocol::try_confirm_cache(nanoseconds start_time, PollKind kind) {
   const std::uint64_t session_id = environment_.get_etcd_session_id();
   auto view = environment_.get_view();
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+  for (int try_index = 0; try_index < kMaxTryCount; ++try_index) {
     const bool is_confirmed = poll_nodes(*view, kind);
     const auto polled_view = std::exchange(view, environment_.get_view());
     // Witnesses that have been replaced do not know the later writes.
@@ -320,7 +322,7 @@ std::optional<LeaseRecord> LeaseProtocol::propose_record(const LeaseView& view) 
 /// After success, the cache has a further publication, of this writer or a concurrent one.
 Status LeaseProtocol::commit_publication() {
   const std::int64_t known_index = environment_.get_view()->version.publication_index();
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+  for (int try_index = 0; try_index < kMaxTryCount; ++try_index) {
     const auto view = environment_.get_view();
     if (view->publications.is_full()) {
       NEARCUT_RETURN_IF_ERROR(complete_publication(*view));
@@ -340,7 +342,7 @@ Status LeaseProtocol::commit_publication() {
     }
   }
   return make_error(ErrorCode::unavailable, "'{}' changed during each of {} transactions",
-                    kLeaseRecordKey, kMaxAttemptCount);
+                    kLeaseRecordKey, kMaxTryCount);
 }
 
 Status LeaseProtocol::complete_publication(const LeaseView& view) {
@@ -379,7 +381,7 @@ Status LeaseProtocol::store_on_witnesses(const LeaseView& view) {
   // A witness could store the version, lose its disk, and recover from others that store it only
   // later. So a quorum counts once a further round shows that none of its members has restarted.
   std::map<NodeId, std::string> incarnations;
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+  for (int try_index = 0; try_index < kMaxTryCount; ++try_index) {
     missing_ids = witness_ids;
     bool has_new_incarnation = false;
     environment_.call_peers(

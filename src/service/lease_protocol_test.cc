@@ -244,6 +244,15 @@ TEST_F(LeaseProtocolTest, ClusterRestartsWithoutOneWitness) {
   EXPECT_TRUE(write_catalog());
 }
 
+TEST_F(LeaseProtocolTest, WitnessRecoversAlthoughEtcdFailsDuringItsPoll) {
+  get_node("s1").restart();
+  isolate_nodes({"s0"});
+  // Two requests to etcd and their responses precede the poll.
+  cluster_.on_message = [this, count = 0]() mutable { cluster_.etcd_side = ++count > 4 ? -1 : 0; };
+
+  EXPECT_TRUE(read_catalog("s1"));
+}
+
 TEST_F(LeaseProtocolTest, HigherRevisionOfAnotherBranchIsNotConfirmedWithoutEtcd) {
   isolate_nodes({"reader"});
   ASSERT_TRUE(write_catalog());

@@ -224,7 +224,11 @@ void NodeCatalogLease::serve_request(const IncomingMessage& message,
     return;
   }
   const auto send_response = [this, sender_id = message.sender, request = *request, respond] {
-    respond(protocol_.handle_request(sender_id, request).map([](const LeaseResponse& response) {
+    respond(protocol_.handle_request(sender_id, request).map([&](const LeaseResponse& response) {
+      // The first publication of a cluster names its witnesses, which can recover only now.
+      if (request.kind() == LeaseRequest::STORE_VERSION && !response.has_recovered()) {
+        renewal_task_.request_run();
+      }
       return RpcResponse{response.SerializeAsString()};
     }));
   };
