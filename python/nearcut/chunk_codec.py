@@ -8,6 +8,8 @@ _RAW, _DIFFERENCES, _LEVELS = 16, 17, 18
 _HAS_FILL, _OMITS_ZEROS, _IS_SECOND_ORDER, _OMITS_REPEATS = 1, 2, 4, 8
 _STRIP_WIDTH = 32
 _GROUP_SIZE = 32
+_QUARTER_SIZE = 8
+_MAX_PACKED_WIDTH = 9
 _MAX_DENSE_BYTES = 8
 _HEADER = struct.Struct("<BBHHBB")
 
@@ -33,6 +35,7 @@ class _FrameReader:
     def read_cells(self) -> bytes:
         if self._kind == _RAW:
             return self._read_elements(self._row_count * self._column_count).tobytes()
+        self._read_elements(2)  # The extremes.
         if self._flags & _HAS_FILL:
             fill, validity = self._read_elements(1), self._read_bitmap()
         else:
@@ -68,34 +71,31 @@ class _FrameReader:
         return np.logical_xor.accumulate(self._read_sparse_bits(), axis=1)
 
     def _read_levels(self) -> np.ndarray:
-        minimum = self._read_elements(1)
+        base = self._read_elements(1)
         gray = np.zeros(self._shape, np.uint8)
         for plane in range(self._bit_count):
             gray |= self._read_bitmap().astype(np.uint8) << plane
-        return minimum + (gray ^ gray >> 1 ^ gray >> 2)
+        return base + (gray ^ gray >> 1 ^ gray >> 2)
 
     def _read_residuals(self) -> np.ndarray:
-        group_count, min_parameter = struct.unpack("<HB", self._read_bytes(3).tobytes())
-        nibbles = self._read_bytes((group_count + 1) // 2).astype(np.int64)
-        parameters = min_parameter + np.stack([nibbles & 15, nibbles >> 4], 1).ravel()[:group_count]
-        sizes = parameters * _GROUP_SIZE // 8
-        offsets = np.cumsum(sizes) - sizes
-        remainders = self._read_bytes(int(sizes.sum()))
-        quotients = np.diff(np.flatnonzero(_unpack_bits(self._remaining))) - 1
-        codes = quotients.astype(np.uint64).reshape(group_count, _GROUP_SIZE)
-        for parameter in np.unique(parameters).tolist():
-            groups = parameters == parameter
-            stored = remainders[offsets[groups, None] + np.arange(parameter * _GROUP_SIZE // 8)]
-            plane_count, bit_count = divmod(parameter, 8)
-            packed, planes = np.split(stored, [bit_count * _GROUP_SIZE // 8], axis=1)
-            bits = _unpack_bits(packed)
-            joined = codes[groups]
-            for bit in reversed(range(bit_count)):
-                joined = joined << 1 | bits[:, bit::bit_count]
-            for plane in range(plane_count):
-                joined = joined << 8 | planes[:, plane * _GROUP_SIZE : (plane + 1) * _GROUP_SIZE]
-            codes[groups] = joined
-        return (codes >> 1 ^ -(codes & 1)).ravel()
+        group_count, min_width = struct.unpack("<HH", self._read_bytes(4).tobytes())
+        descriptors = self._read_bytes(group_count).astype(np.int64)[:, None]
+        group_widths = min_width + (descriptors >> 4)
+        plane_counts = np.maximum(group_widths - _MAX_PACKED_WIDTH + 7, 0) // 8
+        # From here on, arrays have the axes group, quarter and residual.
+        widths = group_widths - 8 * plane_counts + (descriptors >> np.arange(4) & 1)
+        sizes = np.hstack([widths, plane_counts * _GROUP_SIZE])
+        offsets = (sizes.cumsum().reshape(sizes.shape) - sizes)[:, :, None]
+        stored = np.append(self._read_bytes(int(sizes.sum())).astype(np.int64), [0, 0])
+        byte, bit = np.divmod(8 * offsets[:, :4] + widths[:, :, None] * np.arange(_QUARTER_SIZE), 8)
+        scales = 1 << widths[:, :, None]
+        numbers = (stored[byte] | stored[byte + 1] << 8) >> bit & scales - 1
+        residuals = (numbers - (2 * numbers & scales)).reshape(group_count, _GROUP_SIZE)
+        for plane in range(plane_counts.max(initial=0)):
+            groups = plane_counts[:, 0] > plane
+            indices = offsets[groups, 4] + plane * _GROUP_SIZE + np.arange(_GROUP_SIZE)
+            residuals[groups] = residuals[groups] << 8 | stored[indices]
+        return residuals.view(np.uint64).ravel()
 
     def _read_differences(self, validity: np.ndarray) -> np.ndarray:
         presence = self._read_sparse_bits() if self._flags & _OMITS_ZEROS else validity

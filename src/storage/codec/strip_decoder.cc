@@ -75,6 +75,7 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
   const Window counted_cells{
       {0, window.get_end_strip() == 1 ? window.rows.end : header.last_row + 1},
       {0, window.columns.end}};
+  std::ignore = body.read_number<Extremes<T>>();
   T fill = 0;
   Bitmap validity;
   Bitmap changes;
@@ -91,7 +92,7 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
   }
   const std::uint8_t* strip_bases = read_array(body, header.get_strip_count() * sizeof(T));
   ResidualReader<Kernels, R> reader;
-  if (!reader.open_streams(body)) {
+  if (!reader.open_groups(body)) {
     return false;
   }
   // The words of `presence` before `word_index` have `residual_index` set bits.
@@ -153,14 +154,15 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
 /// The bitmaps of a frame of FrameKind::levels, in the strips of a window.
 struct LevelPlanes {
   std::uint8_t fill = 0;
-  std::uint8_t minimum = 0;
+  std::uint8_t base = 0;
   Bitmap validity;
   Bitmap gray_planes[kMaxPlaneCount];
 
   template <typename Kernels>
   bool read_planes(BinaryDecoder body, const FrameHeader& header, const Window& window) {
+    std::ignore = body.read_number<Extremes<std::uint8_t>>();
     bool is_valid = read_validity<Kernels>(body, header, window, fill, validity);
-    minimum = body.read_number<std::uint8_t>();
+    base = body.read_number<std::uint8_t>();
     for (int plane = 0; plane < kMaxPlaneCount && is_valid; ++plane) {
       if (plane < header.bit_count) {
         is_valid = read_bitmap<Kernels>(body, header, window, gray_planes[plane]);
@@ -177,7 +179,7 @@ struct LevelPlanes {
             {gray_planes[0].words + first_word, gray_planes[1].words + first_word,
              gray_planes[2].words + first_word},
             row_count,
-            minimum,
+            base,
             fill};
   }
 };
@@ -239,36 +241,103 @@ inline void transpose_words(const Word* source, std::size_t strip_stride, std::s
   }
 }
 
+/// Whether a cell is selected, as a function of the fewest planes that decide it.
+struct TruthTable {
+  /// A bit for each plane.
+  unsigned used_planes = 0;
+  /// Indexed by the bits of the used planes. All bits of an element are equal.
+  Word is_selected[1 << kMaxPlaneCount] = {};
+};
+
+TruthTable make_truth_table(Extremes<std::uint8_t> extremes, std::uint8_t base, int plane_count,
+                            const std::bitset<256>& selected_bytes) {
+  // These have a bit for each Gray code that may occur.
+  unsigned selected_codes = 0;
+  unsigned rejected_codes = 0;
+  for (unsigned level = 0; level < 1U << plane_count; ++level) {
+    const std::uint8_t byte = base + level;
+    if (static_cast<std::uint8_t>(byte - extremes.minimum) <=
+        static_cast<std::uint8_t>(extremes.maximum - extremes.minimum)) {
+      (selected_bytes[byte] ? selected_codes : rejected_codes) |= 1U << (level ^ level >> 1);
+    }
+  }
+  TruthTable table;
+  for (int plane = 0; plane < plane_count; ++plane) {
+    const auto clear_plane = [&](unsigned codes) {
+      constexpr std::array kCodesWithClearBit = {0x55U, 0x33U, 0x0fU};
+      return (codes | codes >> (1 << plane)) & kCodesWithClearBit[plane];
+    };
+    if ((clear_plane(selected_codes) & clear_plane(rejected_codes)) == 0) {
+      selected_codes = clear_plane(selected_codes);
+      rejected_codes = clear_plane(rejected_codes);
+    } else {
+      table.used_planes |= 1U << plane;
+    }
+  }
+  for (unsigned code = 0, index = 0; code < std::size(table.is_selected); ++code) {
+    if ((code & ~table.used_planes) == 0) {
+      table.is_selected[index++] = -(selected_codes >> code & 1);
+    }
+  }
+  return table;
+}
+
+inline Word choose_bits(Word condition, Word if_clear, Word if_set) {
+  return if_clear ^ (condition & (if_clear ^ if_set));
+}
+
+template <int kPlaneCount>
+Word look_up_bits(const Word* table, const Bitmap* planes, std::size_t index) {
+  if constexpr (kPlaneCount == 0) {
+    return *table;
+  } else {
+    constexpr int kPlane = kPlaneCount - 1;
+    return choose_bits(planes[kPlane].words[index], look_up_bits<kPlane>(table, planes, index),
+                       look_up_bits<kPlane>(table + (1 << kPlane), planes, index));
+  }
+}
+
+/// Replaces the validity in `words` of `bitmap` by the selection.
+template <int kPlaneCount = kMaxPlaneCount>
+void apply_truth_table(const TruthTable table, Word is_fill_selected, const Bitmap* planes,
+                       IndexRange words, Bitmap& bitmap) {
+  if (std::popcount(table.used_planes) == kPlaneCount) {
+#pragma omp simd
+    for (std::int64_t index = words.begin; index < words.end; ++index) {
+      bitmap.words[index] =
+          choose_bits(bitmap.words[index], is_fill_selected,
+                      look_up_bits<kPlaneCount>(table.is_selected, planes, index));
+    }
+  } else if constexpr (kPlaneCount > 0) {
+    apply_truth_table<kPlaneCount - 1>(table, is_fill_selected, planes, words, bitmap);
+  }
+}
+
 template <typename Kernels>
 bool select_level_words(BinaryDecoder body, const FrameHeader header, const Window window,
                         const std::bitset<256>& selected_bytes, Word* destination) {
-  LevelPlanes planes;
-  if (!planes.read_planes<Kernels>(body, header, window)) {
+  const auto extremes = body.read_number<Extremes<std::uint8_t>>();
+  std::uint8_t fill = 0;
+  Bitmap selection;
+  bool is_valid = read_validity<Kernels>(body, header, window, fill, selection);
+  const TruthTable table = make_truth_table(extremes, body.read_number<std::uint8_t>(),
+                                            header.bit_count, selected_bytes);
+  Bitmap planes[kMaxPlaneCount];
+  Bitmap* next_plane = planes;
+  for (unsigned is_used = table.used_planes; is_used != 0 && is_valid; is_used >>= 1) {
+    SparseBytes skipped;
+    is_valid = (is_used & 1) != 0 ? read_bitmap<Kernels>(body, header, window, *next_plane++)
+                                  : skipped.read_flags<Kernels>(body, header);
+  }
+  if (!is_valid || body.is_truncated()) {
     return false;
   }
-  Word is_selected[1 << kMaxPlaneCount];
-  for (unsigned level = 0; level < std::size(is_selected); ++level) {
-    is_selected[level ^ level >> 1] = selected_bytes[(planes.minimum + level) % 256] ? ~Word{0} : 0;
-  }
-  const Word is_fill_selected = selected_bytes[planes.fill] ? ~Word{0} : 0;
-  const auto choose_bits = [](Word condition, Word if_clear, Word if_set) {
-    return if_clear ^ (condition & (if_clear ^ if_set));
-  };
-  const std::size_t row_count = header.get_row_count();
-  const std::size_t strip_count = window.get_strip_count();
-  const LevelRows rows = planes.get_rows(window.get_first_strip() * row_count, 0);
-  Word* const words = planes.validity.words + window.get_first_strip() * row_count;
-#pragma omp simd
-  for (std::size_t index = 0; index < strip_count * row_count; ++index) {
-    const Word low = rows.gray_planes[0][index];
-    const Word middle = rows.gray_planes[1][index];
-    const Word lower_codes = choose_bits(middle, choose_bits(low, is_selected[0], is_selected[1]),
-                                         choose_bits(low, is_selected[2], is_selected[3]));
-    const Word upper_codes = choose_bits(middle, choose_bits(low, is_selected[4], is_selected[5]),
-                                         choose_bits(low, is_selected[6], is_selected[7]));
-    words[index] = choose_bits(words[index], is_fill_selected,
-                               choose_bits(rows.gray_planes[2][index], lower_codes, upper_codes));
-  }
+  const std::int64_t row_count = header.last_row + 1;
+  const auto strip_count = static_cast<std::int64_t>(window.get_strip_count());
+  const auto first_word = static_cast<std::int64_t>(window.get_first_strip()) * row_count;
+  apply_truth_table(table, selected_bytes[fill] ? ~Word{0} : 0, planes,
+                    {first_word, first_word + strip_count * row_count}, selection);
+  const Word* const words = selection.words + first_word;
   transpose_words(words + window.rows.begin, row_count, strip_count, window.rows.size(),
                   destination);
   return true;

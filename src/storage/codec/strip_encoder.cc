@@ -42,8 +42,11 @@ class FrameEncoder {
     if (!encode_few_levels(sign_bit, minimum, maximum)) {
       // As unsigned integers, the extremes of floats are zero and the most negative number.
       const auto [zero, lowest] =
-          is_float ? find_extremes(0, std::nullopt) : std::pair(minimum, minimum);
+          is_float ? find_extremes(0, std::nullopt) : Extremes<T>{minimum, minimum};
       choose_fill({lowest, zero, maximum});
+      extremes_ = is_float ? find_extremes<true>(sign_bit, fill_)
+                  : fill_  ? find_extremes(sign_bit, fill_)
+                           : Extremes<T>{minimum, maximum};
       encode_differences();
     }
     if (frame_bytes_ == raw_frame_bytes) {
@@ -61,19 +64,25 @@ class FrameEncoder {
     std::vector<std::size_t> strip_ends;
   };
 
-  /// Returns the extremes of the values other than `excluded`.
-  [[nodiscard]] std::pair<T, T> find_extremes(T sign_bit, std::optional<T> excluded) const {
+  /// Returns the extremes of the values other than `excluded`. With `kIsFloat`, they are those of
+  /// IEEE 754's total order, in which NaNs lie beyond the infinities.
+  template <bool kIsFloat = false>
+  [[nodiscard]] Extremes<T> find_extremes(T sign_bit, std::optional<T> excluded) const {
+    const auto invert_negative = [](T value) -> T {
+      const T sign_bits = static_cast<std::make_signed_t<T>>(value) >> (8 * sizeof(T) - 1);
+      return kIsFloat ? value ^ sign_bits >> 1 : value;
+    };
     T minimum = std::numeric_limits<T>::max();
     T maximum = 0;
     const T excluded_value = excluded.value_or(0);
     const T exclusion_mask = excluded ? minimum : 0;
     for (std::size_t index = 0; index < cell_count_; ++index) {
-      const T key = values_[index] ^ sign_bit;
+      const T key = invert_negative(values_[index]) ^ sign_bit;
       const T mask = exclusion_mask & -static_cast<T>(values_[index] == excluded_value);
       minimum = std::min<T>(minimum, key | mask);
       maximum = std::max<T>(maximum, key & ~mask);
     }
-    return {minimum ^ sign_bit, maximum ^ sign_bit};
+    return {invert_negative(minimum ^ sign_bit), invert_negative(maximum ^ sign_bit)};
   }
 
   /// Fill values are extremes. The choice affects only the size, so it need not know the packing.
@@ -114,7 +123,7 @@ class FrameEncoder {
     return {cells, ~is_fill & header_.get_column_mask(strip)};
   }
 
-  /// Returns the header, the fill value and the validity bitmap.
+  /// Returns the header, the extremes, the fill value and the validity bitmap.
   [[nodiscard]] Bytes start_frame(FrameKind kind, int bit_count, const Words& validity) const {
     FrameHeader header = header_;
     header.kind = kind;
@@ -122,6 +131,7 @@ class FrameEncoder {
     header.bit_count = bit_count;
     Bytes bytes(sizeof(header));
     std::memcpy(bytes.data(), &header, sizeof(header));
+    append_bytes(&extremes_, sizeof(extremes_), bytes);
     if (fill_) {
       append_bytes(&*fill_, sizeof(T), bytes);
       append_bitmap(validity, header_.get_row_count(), bytes);
@@ -133,10 +143,14 @@ class FrameEncoder {
   bool encode_few_levels(T sign_bit, T minimum, T maximum) {
     if constexpr (sizeof(T) == 1) {
       for (const std::optional<T> fill : {std::optional<T>(), {minimum}, {maximum}}) {
-        const auto [low, high] = fill ? find_extremes(sign_bit, fill) : std::pair(minimum, maximum);
+        const auto [low, high] =
+            fill ? find_extremes(sign_bit, fill) : Extremes<T>{minimum, maximum};
         if (const int plane_count = std::bit_width<T>(high - low); plane_count <= kMaxPlaneCount) {
           fill_ = fill;
-          encode_levels(low, plane_count);
+          extremes_ = {low, high};
+          // With an aligned base, a comparison with a power of two needs fewer planes.
+          const bool can_align = (low ^ high) >> plane_count == 0;
+          encode_levels(can_align ? low >> plane_count << plane_count : low, plane_count);
           return true;
         }
       }
@@ -144,7 +158,7 @@ class FrameEncoder {
     return false;
   }
 
-  void encode_levels(T minimum, int plane_count) {
+  void encode_levels(T base, int plane_count) {
     const std::size_t row_count = header_.get_row_count();
     Words validity(header_.get_word_count());
     std::vector<Words> planes(kMaxPlaneCount, validity);
@@ -159,7 +173,7 @@ class FrameEncoder {
         for (int plane = kMaxPlaneCount - 1; plane >= 0; --plane) {
           Word bits = 0;
           for (std::size_t x = 0; x < kStripWidth; x += hn::Lanes(tag)) {
-            const auto levels = hn::Sub(hn::LoadU(tag, cells + x), hn::Set(tag, minimum));
+            const auto levels = hn::Sub(hn::LoadU(tag, cells + x), hn::Set(tag, base));
             bits |= get_mask_bits(tag, hn::TestBit(levels, hn::Set(tag, 1 << plane))) << x;
           }
           // A fill cell repeats the bits above it, which costs nothing.
@@ -170,7 +184,7 @@ class FrameEncoder {
       }
     }
     Bytes bytes = start_frame(FrameKind::levels, plane_count, validity);
-    bytes.push_back(minimum);
+    bytes.push_back(base);
     for (int plane = 0; plane < plane_count; ++plane) {
       append_bitmap(planes[plane], row_count, bytes);
     }
@@ -303,8 +317,8 @@ class FrameEncoder {
     }
     std::fill(first + count, first + padded_count, 0);
     std::fill(second + count, second + padded_count, 0);
-    const RiceCode<T> first_code({first, padded_count});
-    const RiceCode<T> second_code({second, padded_count});
+    const PackedGroups<T> first_code({first, padded_count});
+    const PackedGroups<T> second_code({second, padded_count});
     // The second order decodes more slowly, so it must save 3%.
     const bool is_second_order =
         100 * second_code.get_byte_count() < 97 * first_code.get_byte_count();
@@ -324,18 +338,18 @@ class FrameEncoder {
     append_bitmap(is_stored, /*row_count=*/1, prefix);
     std::fill_n(residuals + stored_count, kGroupSize, 0);
     try_code(prefix, kIsSecondOrder | kOmitsRepeats, bases,
-             RiceCode<T>({residuals, round_up(stored_count, kGroupSize)}));
+             PackedGroups<T>({residuals, round_up(stored_count, kGroupSize)}));
   }
 
   void try_code(const Bytes& prefix, std::uint8_t flags, const std::vector<T>& bases,
-                const RiceCode<T>& code) {
+                const PackedGroups<T>& code) {
     const std::size_t code_offset = prefix.size() + bases.size() * sizeof(T);
     if (code_offset + code.get_byte_count() < frame_bytes_) {
       frame_bytes_ = code_offset + code.get_byte_count();
       std::ranges::copy(prefix, frame_);
       frame_[offsetof(FrameHeader, flags)] |= flags;
       std::memcpy(frame_ + prefix.size(), bases.data(), bases.size() * sizeof(T));
-      code.write_streams(frame_ + code_offset);
+      code.write_groups(frame_ + code_offset);
     }
   }
 
@@ -345,6 +359,7 @@ class FrameEncoder {
   std::uint8_t* const frame_;
   /// The size of the smallest frame so far.
   std::size_t frame_bytes_;
+  Extremes<T> extremes_{};
   std::optional<T> fill_;
   std::array<T, kStripWidth> last_cells_{};
 };

@@ -13,12 +13,27 @@ namespace nearcut::strips {
 inline constexpr std::size_t kStripWidth = 32;
 using Word = std::uint32_t;
 inline constexpr std::size_t kMaxWordCount = 4096;
-/// This many residuals share a Rice parameter.
+/// This many residuals share a descriptor, which gives the width of each quarter of them.
 inline constexpr std::size_t kGroupSize = 32;
-inline constexpr int kMaxParameterOffset = 15;
+inline constexpr std::size_t kQuarterSize = kGroupSize / 4;
+inline constexpr int kMaxWidthOffset = 15;
+/// The most bits of a group's width that are not in byte planes. With one more, a packed number
+/// still lies within two bytes.
+inline constexpr std::size_t kMaxPackedWidth = 9;
 inline constexpr int kMaxPlaneCount = 3;
 /// The flags of a bitmap are stored as they are once they fit in this many bytes.
 inline constexpr std::size_t kMaxDenseBytes = 8;
+
+/// Returns the number of low bytes of each residual that a group of `width` stores as planes.
+[[nodiscard]] constexpr std::size_t count_byte_planes(std::size_t width) {
+  return width <= kMaxPackedWidth ? 0 : (width - kMaxPackedWidth + 7) / 8;
+}
+
+/// Returns the bits per number of one quarter of a group, which is also the quarter's size in
+/// bytes.
+[[nodiscard]] constexpr std::size_t get_quarter_width(std::size_t descriptor, std::size_t quarter) {
+  return (descriptor >> 4) + (descriptor >> quarter & 1);
+}
 
 /// The first byte of a frame. That of a Blosc frame is 2.
 enum class FrameKind : std::uint8_t { raw = 16, differences = 17, levels = 18 };
@@ -49,5 +64,13 @@ struct FrameHeader {
   }
 };
 static_assert(sizeof(FrameHeader) == 8);
+
+/// The extremes of the cells other than the fill value. They follow the header, except in raw
+/// frames.
+template <typename T>
+struct Extremes {
+  T minimum;
+  T maximum;
+};
 
 }  // namespace nearcut::strips

@@ -5,7 +5,6 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
-#include <numeric>
 #include <type_traits>
 
 #include "storage/codec/strip_format.h"
@@ -46,7 +45,7 @@ struct LevelRows {
   const Word* validity;
   std::array<const Word*, kMaxPlaneCount> gray_planes;
   std::size_t row_count;
-  std::uint8_t minimum;
+  std::uint8_t base;
   std::uint8_t fill;
 
   [[nodiscard]] std::array<Word, kMaxPlaneCount> get_binary_planes(std::size_t row) const {
@@ -54,17 +53,6 @@ struct LevelRows {
     return {middle ^ gray_planes[0][row], middle, gray_planes[2][row]};
   }
 };
-
-/// For each byte, the indices of its set bits, one per byte.
-inline constexpr auto kSetBitIndices = [] {
-  std::array<std::uint64_t, 256> table{};
-  for (unsigned byte = 0; byte < table.size(); ++byte) {
-    for (int bit = 7; bit >= 0; --bit) {
-      table[byte] = (byte >> bit & 1) != 0 ? table[byte] << 8 | bit : table[byte];
-    }
-  }
-  return table;
-}();
 
 struct PortableKernels {
   [[nodiscard]] static std::size_t count_set_bits(const void* data, std::size_t byte_count) {
@@ -76,10 +64,6 @@ struct PortableKernels {
     }
     const std::uint64_t mask = (std::uint64_t{1} << 8 * byte_count) - 1;
     return count + std::popcount(load_unaligned<std::uint64_t>(bytes) & mask);
-  }
-
-  [[nodiscard]] static std::size_t sum_bytes(const std::uint8_t* bytes, std::size_t count) {
-    return std::accumulate(bytes, bytes + count, 0U);
   }
 
   /// Writes 8 bytes for each of `flags`: the next of `source` for a set bit, and otherwise zero.
@@ -108,44 +92,34 @@ struct PortableKernels {
     }
   }
 
-  /// Writes the indices of the set bits among 256, and returns their end.
-  static std::uint8_t* list_set_bits(const std::uint8_t* bytes, std::uint8_t* indices) {
-    constexpr std::uint64_t kEveryByte = 0x0101010101010101;
-#pragma GCC unroll 32
-    for (std::size_t index = 0; index < 32; ++index) {
-      const std::uint64_t byte = bytes[index];
-      const std::uint64_t entry = kSetBitIndices[byte] + 8 * index * kEveryByte;
-      std::memcpy(indices, &entry, sizeof(entry));
-      indices += std::popcount(byte);
+  /// Sign-extends the packed numbers of a group without byte planes, and returns their end. May
+  /// also read 16 bytes before them, which every frame has.
+  static const std::uint8_t* unpack_group(const std::uint8_t* packed, std::size_t descriptor,
+                                          std::int16_t* numbers) {
+    for (std::size_t quarter = 0; quarter < 4; ++quarter) {
+      const std::size_t width = get_quarter_width(descriptor, quarter);
+#pragma GCC unroll 8
+      for (std::size_t index = 0; index < kQuarterSize; ++index) {
+        const std::size_t bit = index * width;
+        const auto aligned = static_cast<std::int16_t>(
+            unsigned{load_unaligned<std::uint16_t>(packed + bit / 8)} << (16 - bit % 8 - width));
+        *numbers++ = static_cast<std::int16_t>(aligned >> (16 - width));
+      }
+      packed += width;
     }
-    return indices;
+    return packed;
   }
 
-  /// Joins a group's quotients, which are the gaps between `stop_indices`, with its packed numbers
-  /// of `bit_count` < 8 bits. With `kDecodesSign`, also undoes the zigzag encoding.
-  template <bool kDecodesSign>
-  static void join_group(const std::uint8_t* stop_indices, const std::uint8_t* packed,
-                         std::size_t bit_count, std::uint16_t* codes) {
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
-      const std::uint8_t quotient = stop_indices[index + 1] - stop_indices[index] - 1;
-      const std::size_t bit = index * bit_count;
-      const unsigned remainder = load_unaligned<std::uint16_t>(packed + bit / 8) >> bit % 8;
-      const unsigned code = quotient << bit_count | (remainder & ((1U << bit_count) - 1));
-      codes[index] = kDecodesSign ? code >> 1 ^ -(code & 1) : code;
-    }
-  }
-
-  /// Appends a byte of each of `plane_count` planes to a group's `high_bits`, and undoes the zigzag
-  /// encoding.
+  /// Appends a byte of each of `plane_count` planes to a group's `high_bits`.
   template <typename R>
-  static void append_bytes(const std::uint16_t* high_bits, const std::uint8_t* planes,
+  static void append_bytes(const std::int16_t* high_bits, const std::uint8_t* planes,
                            std::size_t plane_count, R* residuals) {
     for (std::size_t index = 0; index < kGroupSize; ++index) {
-      R code = high_bits[index];
+      auto residual = static_cast<R>(high_bits[index]);
       for (std::size_t plane = 0; plane < plane_count; ++plane) {
-        code = code << 8 | planes[plane * kGroupSize + index];
+        residual = residual << 8 | planes[plane * kGroupSize + index];
       }
-      residuals[index] = code >> 1 ^ -(code & 1);
+      residuals[index] = residual;
     }
   }
 
@@ -177,7 +151,7 @@ struct PortableKernels {
       const Word validity = rows.validity[row];
       for (std::size_t x = 0; x < kStripWidth; ++x) {
         const unsigned level = (low >> x & 1) + 2 * (middle >> x & 1) + 4 * (high >> x & 1);
-        destination[x] = (validity >> x & 1) != 0 ? rows.minimum + level : rows.fill;
+        destination[x] = (validity >> x & 1) != 0 ? rows.base + level : rows.fill;
       }
     }
   }

@@ -2,6 +2,8 @@
 
 #include <immintrin.h>
 
+#include <utility>
+
 #include "storage/codec/strip_kernels.h"
 
 // Vector forms of PortableKernels, which documents them. They use intrinsics because Highway 1.0
@@ -25,28 +27,46 @@ alignas(64) inline constexpr auto kExpansions = [] {
   return table;
 }();
 
-/// Moves each packed number of a group to the top of a 16-bit lane. The index is the bit count.
-struct alignas(64) Unpacking {
-  std::uint8_t byte_indices[8][2 * kGroupSize];
-  std::uint16_t multipliers[8][kGroupSize];
-  /// The bit count, and 2 to its power.
-  std::uint16_t shifts[8][kGroupSize];
-  std::uint16_t scales[8][kGroupSize];
+/// The tables of unpack_group(), which are indexed by the descriptor.
+struct alignas(64) GroupTables {
+  static constexpr std::size_t kDescriptorCount = (kMaxPackedWidth + 1) * 16;
+
+  struct Unpacking {
+    /// The two bytes of each number, within the group and within a half of an AVX2 vector.
+    std::uint8_t byte_indices[2 * kGroupSize];
+    std::uint8_t half_byte_indices[2 * kGroupSize];
+    /// These move each number to the top of its lane.
+    std::uint16_t multipliers[kGroupSize];
+    /// 2 to the power of the width.
+    std::uint16_t scales[kGroupSize];
+  };
+
+  Unpacking unpackings[kDescriptorCount];
+  std::uint8_t quarter_ends[kDescriptorCount][4];
 };
 
-inline constexpr Unpacking kUnpacking = [] {
-  Unpacking table{};
-  for (std::size_t bit_count = 0; bit_count < 8; ++bit_count) {
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
-      const std::size_t bit = index * bit_count;
-      table.byte_indices[bit_count][2 * index] = bit / 8;
-      table.byte_indices[bit_count][2 * index + 1] = bit / 8 + 1;
-      table.multipliers[bit_count][index] = 1U << (16 - bit % 8 - bit_count);
-      table.shifts[bit_count][index] = bit_count;
-      table.scales[bit_count][index] = 1U << bit_count;
+inline constexpr GroupTables kGroupTables = [] {
+  GroupTables tables{};
+  for (std::size_t descriptor = 0; descriptor < GroupTables::kDescriptorCount; ++descriptor) {
+    GroupTables::Unpacking& unpacking = tables.unpackings[descriptor];
+    std::size_t offset = 0;
+    for (std::size_t quarter = 0; quarter < 4; ++quarter) {
+      const std::size_t width = get_quarter_width(descriptor, quarter);
+      const std::size_t half_offset = quarter % 2 == 0 ? 16 - width : 0;
+      for (std::size_t index = 0; index < kQuarterSize; ++index) {
+        const std::size_t lane = quarter * kQuarterSize + index;
+        const std::size_t bit = index * width;
+        for (std::size_t byte = 0; byte < 2; ++byte) {
+          unpacking.byte_indices[2 * lane + byte] = offset + bit / 8 + byte;
+          unpacking.half_byte_indices[2 * lane + byte] = half_offset + bit / 8 + byte;
+        }
+        unpacking.multipliers[lane] = 1U << (16 - bit % 8 - width);
+        unpacking.scales[lane] = 1U << width;
+      }
+      tables.quarter_ends[descriptor][quarter] = offset += width;
     }
   }
-  return table;
+  return tables;
 }();
 
 struct Avx2Kernels : PortableKernels {
@@ -72,19 +92,6 @@ struct Avx2Kernels : PortableKernels {
 
   [[NEARCUT_AVX2]] static std::size_t sum_lanes(__m256i sums) {
     return sums[0] + sums[1] + sums[2] + sums[3];
-  }
-
-  [[NEARCUT_AVX2]] static __m256i load_quotients(const std::uint8_t* stop_indices) {
-    const __m256i gaps = _mm256_sub_epi8(load_256(stop_indices + 1), load_256(stop_indices));
-    return _mm256_subs_epu8(gaps, _mm256_set1_epi8(1));
-  }
-
-  [[NEARCUT_AVX2]] static std::size_t sum_bytes(const std::uint8_t* bytes, std::size_t count) {
-    __m256i sums = _mm256_setzero_si256();
-    for (; count >= 32; count -= 32, bytes += 32) {
-      sums += _mm256_sad_epu8(load_256(bytes), _mm256_setzero_si256());
-    }
-    return sum_lanes(sums) + PortableKernels::sum_bytes(bytes, count);
   }
 
   [[NEARCUT_AVX2]] static void expand_bytes(const std::uint8_t* flags, std::size_t flag_count,
@@ -140,67 +147,39 @@ struct Avx2Kernels : PortableKernels {
     }
   }
 
-  [[NEARCUT_AVX2]] static std::uint8_t* list_set_bits(const std::uint8_t* bytes,
-                                                      std::uint8_t* indices) {
-    alignas(16) static constexpr auto kOffsets = [] {
-      std::array<std::array<std::uint8_t, 16>, 32> offsets{};
-      for (std::size_t index = 0; index < offsets.size(); ++index) {
-        offsets[index].fill(8 * index);
-      }
-      return offsets;
-    }();
-    // Loading the offsets takes fewer instructions than the constants that GCC would build.
-    const auto* offsets = kOffsets.data();
-    asm("" : "+r"(offsets));
-#pragma GCC unroll 32
-    for (std::size_t index = 0; index < kOffsets.size(); ++index) {
-      const std::uint64_t byte = bytes[index];
-      _mm_storel_epi64(reinterpret_cast<__m128i_u*>(indices),
-                       _mm_add_epi8(load_64(&kSetBitIndices[byte]), load_128(offsets + index)));
-      indices += _mm_popcnt_u64(byte);
-    }
-    return indices;
-  }
-
-  template <bool kDecodesSign>
-  [[NEARCUT_AVX2]] static void join_group(const std::uint8_t* stop_indices,
-                                          const std::uint8_t* packed, std::size_t bit_count,
-                                          std::uint16_t* codes) {
-    const __m256i byte_indices = load_256(kUnpacking.byte_indices[bit_count]);
-    const __m256i multipliers = load_256(kUnpacking.multipliers[bit_count]);
-    const __m256i scales = load_256(kUnpacking.scales[bit_count]);
-    const __m256i gaps = load_quotients(stop_indices);
+  [[NEARCUT_AVX2]] static const std::uint8_t* unpack_group(const std::uint8_t* packed,
+                                                           std::size_t descriptor,
+                                                           std::int16_t* numbers) {
+    const GroupTables::Unpacking& unpacking = kGroupTables.unpackings[descriptor];
+    const std::uint8_t* quarter_ends = kGroupTables.quarter_ends[descriptor];
 #pragma GCC unroll 2
     for (std::size_t half = 0; half < 2; ++half) {
-      const __m256i quotients = _mm256_cvtepu8_epi16(half == 0 ? _mm256_castsi256_si128(gaps)
-                                                               : _mm256_extracti128_si256(gaps, 1));
-      const __m256i bytes = _mm256_broadcastsi128_si256(load_128(packed + 2 * half * bit_count));
+      // Two quarters meet in the middle of the vector.
+      const __m256i bytes = _mm256_shuffle_epi8(load_256(packed + quarter_ends[2 * half] - 16),
+                                                load_256(unpacking.half_byte_indices + 32 * half));
       const __m256i aligned =
-          _mm256_mullo_epi16(_mm256_shuffle_epi8(bytes, byte_indices), multipliers);
-      __m256i joined = _mm256_mullo_epi16(quotients, scales) | _mm256_mulhi_epu16(aligned, scales);
-      if constexpr (kDecodesSign) {
-        joined =
-            _mm256_srli_epi16(joined, 1) ^ _mm256_srai_epi16(_mm256_slli_epi16(joined, 15), 15);
-      }
-      store_256(joined, codes + 16 * half);
+          _mm256_mullo_epi16(bytes, load_256(unpacking.multipliers + 16 * half));
+      store_256(_mm256_mulhi_epi16(aligned, load_256(unpacking.scales + 16 * half)),
+                numbers + 16 * half);
     }
+    return packed + quarter_ends[3];
   }
 
-  /// Loads one vector of R from narrower numbers.
+  /// Loads one vector of R from unsigned bytes or signed 16-bit numbers.
   template <typename R, typename Narrow>
   [[NEARCUT_AVX2]] static __m256i load_widened(const Narrow* numbers) {
     const __m128i narrow = load_128(numbers);
     if constexpr (sizeof(R) == 2) {
       return sizeof(Narrow) == 1 ? _mm256_cvtepu8_epi16(narrow) : load_256(numbers);
     } else if constexpr (sizeof(R) == 4) {
-      return sizeof(Narrow) == 1 ? _mm256_cvtepu8_epi32(narrow) : _mm256_cvtepu16_epi32(narrow);
+      return sizeof(Narrow) == 1 ? _mm256_cvtepu8_epi32(narrow) : _mm256_cvtepi16_epi32(narrow);
     } else {
-      return sizeof(Narrow) == 1 ? _mm256_cvtepu8_epi64(narrow) : _mm256_cvtepu16_epi64(narrow);
+      return sizeof(Narrow) == 1 ? _mm256_cvtepu8_epi64(narrow) : _mm256_cvtepi16_epi64(narrow);
     }
   }
 
   template <typename R>
-  [[NEARCUT_AVX2]] static void append_bytes(const std::uint16_t* high_bits,
+  [[NEARCUT_AVX2]] static void append_bytes(const std::int16_t* high_bits,
                                             const std::uint8_t* planes, std::size_t plane_count,
                                             R* residuals) {
     using Vector [[gnu::vector_size(32)]] = R;
@@ -216,8 +195,7 @@ struct Avx2Kernels : PortableKernels {
       }
     }
     for (std::size_t index = 0; index < sizeof(R); ++index) {
-      store_256(reinterpret_cast<__m256i>(codes[index] >> 1 ^ -(codes[index] & 1)),
-                residuals + index * kLaneCount);
+      store_256(reinterpret_cast<__m256i>(codes[index]), residuals + index * kLaneCount);
     }
   }
 
@@ -226,6 +204,14 @@ struct Avx2Kernels : PortableKernels {
   [[NEARCUT_AVX2]] static __m256i load_expansion(const std::uint8_t* masks) {
     return _mm256_set_m128i(load_128(&kExpansions<2>[masks[1]]),
                             load_128(&kExpansions<2>[masks[0]]));
+  }
+
+  /// Counts the bits of `mask` in the register that held its offset in kExpansions<2>, which spares
+  /// a copy and the instruction with which GCC clears the result.
+  [[NEARCUT_AVX2]] static std::size_t count_lanes(std::size_t mask) {
+    std::size_t bits = mask * sizeof(kExpansions<2>[0]);
+    asm("popcnt %0, %0" : "+r"(bits) : : "cc");
+    return bits;
   }
 
   /// Returns a byte for each bit of `word`, with all bits set if that bit is clear.
@@ -238,39 +224,66 @@ struct Avx2Kernels : PortableKernels {
     return _mm256_cmpeq_epi8(bytes & bits, _mm256_setzero_si256());
   }
 
+  template <typename T>
+  [[NEARCUT_AVX2]] static void store_narrow_row(__m256i lower, __m256i upper, T* destination) {
+    if constexpr (sizeof(T) == 1) {
+      const __m256i low_byte = _mm256_set1_epi16(0xff);
+      store_256(
+          _mm256_permute4x64_epi64(_mm256_packus_epi16(lower & low_byte, upper & low_byte), 0xd8),
+          destination);
+    } else {
+      store_256(lower, destination);
+      store_256(upper, destination + 16);
+    }
+  }
+
   template <bool kOmitsResiduals, typename T>
   [[NEARCUT_AVX2]] static void expand_narrow_rows(const DifferenceRows<T> rows, T* destination,
                                                   std::size_t row_stride) {
     const std::uint16_t* residuals = rows.residuals;
     const auto* presence = reinterpret_cast<const std::uint8_t*>(rows.presence);
     const auto* validity = reinterpret_cast<const std::uint8_t*>(rows.validity);
-    __m256i values[] = {load_256(rows.predictions), load_256(rows.predictions + 16)};
+    const __m256i fill = _mm256_set1_epi16(static_cast<std::int16_t>(rows.fill));
+    using Lanes [[gnu::vector_size(32)]] = std::uint16_t;
+    Lanes values[] = {reinterpret_cast<Lanes>(load_256(rows.predictions)),
+                      reinterpret_cast<Lanes>(load_256(rows.predictions + 16))};
+    __m256i cells[] = {fill, fill};
+    Word last_validity = 0;
     for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
-      __m256i cells[2];
+      const Word word = rows.presence[row];
+      if constexpr (kOmitsResiduals) {
+        if ((word | (std::exchange(last_validity, rows.validity[row]) ^ rows.validity[row])) == 0) {
+          store_narrow_row(cells[0], cells[1], destination);
+          continue;
+        }
+      } else if (word == 0) {
+        store_narrow_row(fill, fill, destination);
+        continue;
+      } else if (word == ~Word{0}) {
+        values[0] += reinterpret_cast<Lanes>(load_256(residuals));
+        values[1] += reinterpret_cast<Lanes>(load_256(residuals + 16));
+        residuals += kStripWidth;
+        store_narrow_row(reinterpret_cast<__m256i>(values[0]), reinterpret_cast<__m256i>(values[1]),
+                         destination);
+        continue;
+      }
 #pragma GCC unroll 2
       for (std::size_t half = 0; half < 2; ++half) {
         const std::size_t offset = 4 * row + 2 * half;
-        const std::uint16_t* upper = residuals + _mm_popcnt_u64(presence[offset]);
-        const __m256i next = _mm256_set_m128i(load_128(upper), load_128(residuals));
-        residuals = upper + _mm_popcnt_u64(presence[offset + 1]);
         const __m256i expansion = load_expansion(presence + offset);
-        values[half] = _mm256_add_epi16(values[half], _mm256_shuffle_epi8(next, expansion));
+        const std::size_t lower_count = count_lanes(presence[offset]);
+        const __m256i next =
+            _mm256_set_m128i(load_128(residuals + lower_count), load_128(residuals));
+        residuals += lower_count + count_lanes(presence[offset + 1]);
+        values[half] += reinterpret_cast<Lanes>(_mm256_shuffle_epi8(next, expansion));
         cells[half] =
-            _mm256_blendv_epi8(values[half], _mm256_set1_epi16(rows.fill),
+            _mm256_blendv_epi8(reinterpret_cast<__m256i>(values[half]), fill,
                                kOmitsResiduals ? load_expansion(validity + offset) : expansion);
       }
-      if constexpr (sizeof(T) == 1) {
-        const __m256i low_byte = _mm256_set1_epi16(0xff);
-        store_256(_mm256_permute4x64_epi64(
-                      _mm256_packus_epi16(cells[0] & low_byte, cells[1] & low_byte), 0xd8),
-                  destination);
-      } else {
-        store_256(cells[0], destination);
-        store_256(cells[1], destination + 16);
-      }
+      store_narrow_row(cells[0], cells[1], destination);
     }
-    store_256(values[0], rows.predictions);
-    store_256(values[1], rows.predictions + 16);
+    store_256(reinterpret_cast<__m256i>(values[0]), rows.predictions);
+    store_256(reinterpret_cast<__m256i>(values[1]), rows.predictions + 16);
   }
 
   template <typename T>
@@ -324,7 +337,7 @@ struct Avx2Kernels : PortableKernels {
       __m256i levels = find_clear_bits(high);
       levels = _mm256_add_epi8(_mm256_add_epi8(levels, levels), find_clear_bits(middle));
       levels = _mm256_add_epi8(_mm256_add_epi8(levels, levels), find_clear_bits(low));
-      levels = _mm256_add_epi8(levels, _mm256_set1_epi8(static_cast<char>(rows.minimum + 7)));
+      levels = _mm256_add_epi8(levels, _mm256_set1_epi8(static_cast<char>(rows.base + 7)));
       store_256(_mm256_blendv_epi8(levels, _mm256_set1_epi8(static_cast<char>(rows.fill)),
                                    find_clear_bits(rows.validity[row])),
                 destination);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <numeric>
-
 #include "storage/codec/strip_kernels_avx2.h"
 
 #define NEARCUT_AVX512_VBMI2                                                            \
@@ -82,39 +80,15 @@ struct Avx512Kernels : Avx2Kernels {
     }
   }
 
-  [[NEARCUT_AVX512_VBMI2]] static std::uint8_t* list_set_bits(const std::uint8_t* bits,
-                                                              std::uint8_t* indices) {
-    alignas(64) static constexpr auto kBytes = [] {
-      std::array<std::uint8_t, 256> bytes{};
-      std::iota(bytes.begin(), bytes.end(), 0);
-      return bytes;
-    }();
-#pragma GCC unroll 4
-    for (std::size_t index = 0; index < 4; ++index) {
-      const auto word = load_unaligned<std::uint64_t>(bits + 8 * index);
-      const __m512i all_indices = _mm512_load_si512(&kBytes[64 * index]);
-      _mm512_storeu_si512(indices, _mm512_mask_compress_epi8(all_indices, word, all_indices));
-      indices += _mm_popcnt_u64(word);
-    }
-    return indices;
-  }
-
-  template <bool kDecodesSign>
-  [[NEARCUT_AVX512_VBMI2]] static void join_group(const std::uint8_t* stop_indices,
-                                                  const std::uint8_t* packed, std::size_t bit_count,
-                                                  std::uint16_t* codes) {
-    const __m512i quotients = _mm512_cvtepu8_epi16(load_quotients(stop_indices));
+  [[NEARCUT_AVX512_VBMI2]] static const std::uint8_t* unpack_group(const std::uint8_t* packed,
+                                                                   std::size_t descriptor,
+                                                                   std::int16_t* numbers) {
+    const GroupTables::Unpacking& unpacking = kGroupTables.unpackings[descriptor];
     const __m512i bytes = _mm512_maskz_permutexvar_epi8(
-        UINT64_MAX, _mm512_load_si512(kUnpacking.byte_indices[bit_count]),
-        _mm512_castsi256_si512(load_256(packed)));
-    const __m512i aligned =
-        _mm512_mullo_epi16(bytes, _mm512_load_si512(kUnpacking.multipliers[bit_count]));
-    __m512i joined =
-        _mm512_shldv_epi16(quotients, aligned, _mm512_load_si512(kUnpacking.shifts[bit_count]));
-    if constexpr (kDecodesSign) {
-      joined = _mm512_srli_epi16(joined, 1) ^ _mm512_srai_epi16(_mm512_slli_epi16(joined, 15), 15);
-    }
-    _mm512_storeu_si512(codes, joined);
+        UINT64_MAX, _mm512_load_si512(unpacking.byte_indices), _mm512_loadu_si512(packed));
+    const __m512i aligned = _mm512_mullo_epi16(bytes, _mm512_load_si512(unpacking.multipliers));
+    _mm512_storeu_si512(numbers, _mm512_mulhi_epi16(aligned, _mm512_load_si512(unpacking.scales)));
+    return packed + kGroupTables.quarter_ends[descriptor][3];
   }
 
   template <typename T>
@@ -198,7 +172,7 @@ struct Avx512Kernels : Avx2Kernels {
                                                     std::size_t row_stride) {
     for (std::size_t row = 0; row < rows.row_count; ++row, destination += row_stride) {
       const auto planes = rows.get_binary_planes(row);
-      __m256i levels = _mm256_set1_epi8(static_cast<char>(rows.minimum));
+      __m256i levels = _mm256_set1_epi8(static_cast<char>(rows.base));
       for (int plane = 0; plane < kMaxPlaneCount; ++plane) {
         levels = _mm256_mask_add_epi8(levels, planes[plane], levels,
                                       _mm256_set1_epi8(static_cast<char>(1 << plane)));

@@ -1,4 +1,4 @@
-// Writers of the parts of a frame: bitmaps, and Rice-coded residuals. strip_encoder.cc includes
+// Writers of the parts of a frame: bitmaps, and packed residuals. strip_encoder.cc includes
 // this file once per instruction set, so it has no include guard.
 
 #include <hwy/highway.h>
@@ -7,6 +7,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <limits>
 #include <vector>
 
 #include "base/mask_bits-inl.h"
@@ -83,138 +84,113 @@ inline void append_bitmap(const Words& words, std::size_t row_count, Bytes& outp
   append_sparse_bytes(std::move(bytes), output);
 }
 
-/// The Rice code of a sequence of residuals.
+/// The packed form of a sequence of residuals.
 template <typename T>
-class RiceCode {
+class PackedGroups {
  public:
   /// `residuals` are whole groups, and must outlive this object.
-  explicit RiceCode(std::span<const T> residuals)
-      : residuals_(residuals), parameters_(residuals.size() / kGroupSize) {
-    for (std::size_t group = 0; group < parameters_.size(); ++group) {
-      parameters_[group] = choose_parameter(get_codes(group));
+  explicit PackedGroups(std::span<const T> residuals)
+      : residuals_(residuals), descriptors_(residuals.size() / kGroupSize) {
+    Bytes widths(4 * descriptors_.size());
+    int max_width = 0;
+    for (std::size_t quarter = 0; quarter < residuals.size() / kQuarterSize; ++quarter) {
+      const int width = measure_width(&residuals[quarter * kQuarterSize]);
+      widths[quarter] = width;
+      max_width = std::max(max_width, width);
     }
-    if (!parameters_.empty()) {
-      min_parameter_ = std::max(std::ranges::max(parameters_) - kMaxParameterOffset, 0);
-    }
-    for (std::size_t group = 0; group < parameters_.size(); ++group) {
-      const int parameter = parameters_[group] = std::max(parameters_[group], min_parameter_);
-      const Group codes = get_codes(group);
-      T quotient_sum = 0;
-      for (std::size_t index = 0; index < kGroupSize; ++index) {
-        quotient_sum += codes[index] >> parameter;
+    min_width_ = std::max(max_width - 1 - kMaxWidthOffset, 0);
+    const std::uint8_t* quarters = widths.data();
+    for (std::uint8_t& descriptor : descriptors_) {
+      const int width = std::max(*std::max_element(quarters, quarters + 4) - 1, min_width_);
+      unsigned is_wider = 0;
+#pragma GCC unroll 4
+      for (int quarter = 0; quarter < 4; ++quarter) {
+        is_wider |= static_cast<unsigned>(*quarters++ > width) << quarter;
       }
-      quotient_bits_ += kGroupSize + quotient_sum;
-      remainder_bytes_ += parameter * kGroupSize / 8;
+      packed_bytes_ += 4 * width + std::popcount(is_wider);
+      descriptor = (width - min_width_) << 4 | is_wider;
     }
   }
 
   [[nodiscard]] std::size_t get_byte_count() const {
-    return 3 + (parameters_.size() + 1) / 2 + remainder_bytes_ + (quotient_bits_ + 7) / 8;
+    return 2 * sizeof(std::uint16_t) + descriptors_.size() + packed_bytes_;
   }
 
   /// Writes get_byte_count() bytes, and may overwrite 16 more.
-  void write_streams(std::uint8_t* output) const {
-    const auto group_count = static_cast<std::uint16_t>(parameters_.size());
-    std::memcpy(output, &group_count, sizeof(group_count));
-    output += sizeof(group_count);
-    *output++ = min_parameter_;
-    for (std::size_t group = 0; group < group_count; group += 2) {
-      const int next = group + 1 < group_count ? parameters_[group + 1] - min_parameter_ : 0;
-      *output++ = (parameters_[group] - min_parameter_) | next << 4;
+  void write_groups(std::uint8_t* output) const {
+    const std::array prefix = {static_cast<std::uint16_t>(descriptors_.size()),
+                               static_cast<std::uint16_t>(min_width_)};
+    std::memcpy(output, prefix.data(), sizeof(prefix));
+    output = std::ranges::copy(descriptors_, output + sizeof(prefix)).out;
+    const T* residuals = residuals_.data();
+    for (const std::uint8_t descriptor : descriptors_) {
+      output = write_group(residuals, descriptor + 16 * min_width_, output);
+      residuals += kGroupSize;
     }
-    std::uint8_t* quotients = output + remainder_bytes_;
-    std::uint64_t word = 1;
-    std::size_t stop_bit = 0;
-    for (std::size_t group = 0; group < group_count; ++group) {
-      const Group codes = get_codes(group);
-      const int parameter = parameters_[group];
-      write_remainders(codes, parameter, output);
-      output += parameter * kGroupSize / 8;
-    }
-    for (std::size_t group = 0; group < group_count; ++group) {
-      const Group codes = get_codes(group);
-      const int parameter = parameters_[group];
-#pragma GCC unroll 32
-      for (std::size_t index = 0; index < kGroupSize; ++index) {
-        stop_bit += (codes[index] >> parameter) + 1;
-        for (; HWY_UNLIKELY(stop_bit >= 64); stop_bit -= 64, quotients += 8, word = 0) {
-          std::memcpy(quotients, &word, sizeof(word));
-        }
-        word |= std::uint64_t{1} << stop_bit;
-        // Regular flushes make the branch above predictable.
-        if (index % 16 == 15) {
-          std::memcpy(quotients, &word, sizeof(word));
-          quotients += stop_bit / 8;
-          word >>= stop_bit / 8 * 8;
-          stop_bit %= 8;
-        }
-      }
-    }
-    std::memcpy(quotients, &word, sizeof(word));
   }
 
  private:
-  using Group = std::array<T, kGroupSize>;
-
-  /// Returns the zigzag codes of a group.
-  [[nodiscard]] HWY_INLINE Group get_codes(std::size_t group) const {
-    const T* residuals = &residuals_[group * kGroupSize];
-    Group codes;
-#pragma omp simd
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
-      const T doubled = residuals[index] + residuals[index];
-      codes[index] =
-          doubled ^ (static_cast<std::make_signed_t<T>>(residuals[index]) < 0 ? ~T{0} : 0);
+  /// Returns the bits that the two's complements of a quarter need, or 0 if all are zero.
+  HWY_INLINE static int measure_width(const T* residuals) {
+    std::uint64_t words[sizeof(T)];
+    std::memcpy(words, residuals, sizeof(words));
+    // The highest bit that differs from the one below it is the sign.
+    constexpr std::uint64_t kLowestBits = UINT64_MAX / std::numeric_limits<T>::max();
+    std::uint64_t changes = 0;
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < sizeof(T); ++index) {
+      changes |= words[index] ^ (words[index] << 1 & ~kLowestBits);
     }
-    return codes;
+#pragma GCC unroll 3
+    for (std::size_t shift = 32; shift >= 8 * sizeof(T); shift /= 2) {
+      changes |= changes >> shift;
+    }
+    return static_cast<int>(std::bit_width(static_cast<T>(changes)));
   }
 
-  /// Returns the least parameter that leaves quotients with a mean of about 1.5, above which one
-  /// more bit per remainder pays. Their sum is then below 255, which the decoder requires of each.
-  HWY_INLINE static int choose_parameter(const Group& codes) {
-    constexpr std::uint64_t kMaxScaledSum = 66;
-    // The sum of 64-bit codes could overflow, so it omits their low bits where that matters.
-    int omitted_bits = 0;
-    if constexpr (sizeof(T) == 8) {
-      omitted_bits = std::ranges::max(codes) >> 56 != 0 ? 8 : 0;
-    }
-    std::conditional_t<sizeof(T) <= 2, std::uint32_t, std::uint64_t> sum = 0;
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
-      sum += codes[index] >> omitted_bits;
-    }
-    return omitted_bits + static_cast<int>(std::bit_width((sum + kGroupSize / 2) / kMaxScaledSum));
-  }
-
-  HWY_INLINE static void write_remainders(const Group& codes, int parameter, std::uint8_t* output) {
-    const int bit_count = parameter % 8;
-    int shift = parameter - bit_count;
-    std::uint8_t high_bits[kGroupSize];
+  /// `descriptor` includes the least width.
+  HWY_INLINE static std::uint8_t* write_group(const T* residuals, std::size_t descriptor,
+                                              std::uint8_t* output) {
+    std::size_t shift = 8 * count_byte_planes(descriptor >> 4);
+    std::uint16_t high_bits[kGroupSize];
 #pragma omp simd
     for (std::size_t index = 0; index < kGroupSize; ++index) {
-      high_bits[index] = codes[index] >> shift & ((1 << bit_count) - 1);
+      high_bits[index] = residuals[index] >> shift;
     }
-    for (std::size_t index = 0; index < kGroupSize; index += 8, output += bit_count) {
-      std::uint64_t bits = 0;
-      std::memcpy(&bits, high_bits + index, sizeof(bits));
-      bits = (bits & 0x00ff00ff00ff00ff) | (bits & 0xff00ff00ff00ff00) >> (8 - bit_count);
-      bits = (bits & 0x0000ffff0000ffff) | (bits & 0xffff0000ffff0000) >> 2 * (8 - bit_count);
-      bits = (bits & 0x00000000ffffffff) | (bits & 0xffffffff00000000) >> 4 * (8 - bit_count);
-      std::memcpy(output, &bits, sizeof(bits));
+#pragma GCC unroll 4
+    for (std::size_t quarter = 0; quarter < 4; ++quarter) {
+      const std::size_t width = get_quarter_width(descriptor, quarter) - shift;
+      const std::uint64_t lower = pack_four_numbers(high_bits + quarter * kQuarterSize, width);
+      const std::uint64_t upper = pack_four_numbers(high_bits + quarter * kQuarterSize + 4, width);
+      const std::uint64_t rest = lower >> width / 2 * 8 | upper << width % 2 * 4;
+      std::memcpy(output, &lower, sizeof(lower));
+      std::memcpy(output + width / 2, &rest, sizeof(rest));
+      output += width;
     }
-    for (shift -= 8; shift >= 0; shift -= 8, output += kGroupSize) {
+    for (; shift > 0; output += kGroupSize) {
+      shift -= 8;
 #pragma omp simd
       for (std::size_t index = 0; index < kGroupSize; ++index) {
-        output[index] = codes[index] >> shift;
+        output[index] = residuals[index] >> shift;
       }
     }
+    return output;
+  }
+
+  HWY_INLINE static std::uint64_t pack_four_numbers(const std::uint16_t* numbers,
+                                                    std::size_t width) {
+    std::uint64_t bits = 0;
+    std::memcpy(&bits, numbers, sizeof(bits));
+    constexpr std::uint64_t kEvenLanes = 0x0000000100000001;
+    const std::uint64_t mask = (kEvenLanes << width) - kEvenLanes;
+    bits = (bits & mask) | (bits >> 16 & mask) << width;
+    return (bits & UINT32_MAX) | bits >> 32 << 2 * width;
   }
 
   std::span<const T> residuals_;
-  Bytes parameters_;
-  std::uint8_t min_parameter_ = 0;
-  std::size_t remainder_bytes_ = 0;
-  /// The quotients start with a set bit.
-  std::size_t quotient_bits_ = 1;
+  Bytes descriptors_;
+  int min_width_ = 0;
+  std::size_t packed_bytes_ = 0;
 };
 
 }  // namespace nearcut::strips::HWY_NAMESPACE

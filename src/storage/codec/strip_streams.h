@@ -7,7 +7,7 @@
 #include "storage/codec/strip_decoder.h"
 #include "storage/codec/strip_kernels.h"
 
-// Readers of the parts of a frame: bitmaps, and Rice-coded residuals.
+// Readers of the parts of a frame: bitmaps, and packed residuals.
 
 namespace nearcut::strips {
 
@@ -20,31 +20,45 @@ struct alignas(64) Bitmap {
   Word words[kMaxWordCount + kKernelPaddingBytes / sizeof(Word)];
 };
 
+/// The flags of a sparse array, and its non-zero bytes.
+struct SparseBytes {
+  /// Consumes the sparse form of a bitmap.
+  template <typename Kernels>
+  [[nodiscard]] bool read_flags(BinaryDecoder& body, const FrameHeader& header) {
+    // Level 0 is the bitmap, and each further level flags the non-zero bytes of the one before it.
+    const std::size_t last_byte = header.get_word_count() * sizeof(Word) - 1;
+    const auto get_level_bytes = [&](int level) { return (last_byte >> 3 * level) + 1; };
+    int level = 1;
+    while (get_level_bytes(level) > kMaxDenseBytes) {
+      ++level;
+    }
+    flags = read_array(body, get_level_bytes(level));
+    for (; !body.is_truncated(); --level) {
+      bytes = read_array(body, Kernels::count_set_bits(flags, get_level_bytes(level)));
+      if (level == 1 || body.is_truncated()) {
+        break;
+      }
+      Kernels::expand_bytes(flags, get_level_bytes(level), bytes, flag_levels[level % 2]);
+      flags = flag_levels[level % 2];
+    }
+    return !body.is_truncated();
+  }
+
+  const std::uint8_t* flags = nullptr;
+  const std::uint8_t* bytes = nullptr;
+  alignas(64) std::uint8_t flag_levels[2][kMaxWordCount * sizeof(Word) / 8 + kKernelPaddingBytes];
+};
+
 /// Consumes the sparse form of a bitmap, and decodes the strips of `window` up to its last row.
 template <typename Kernels>
 [[nodiscard]] bool read_sparse_words(BinaryDecoder& body, const FrameHeader& header,
                                      const Window& window, Bitmap& bitmap) {
-  // Level 0 is the bitmap, and each further level flags the non-zero bytes of the one before it.
-  const std::size_t last_byte = header.get_word_count() * sizeof(Word) - 1;
-  const auto get_level_bytes = [&](int level) { return (last_byte >> 3 * level) + 1; };
-  int level = 1;
-  while (get_level_bytes(level) > kMaxDenseBytes) {
-    ++level;
-  }
-  alignas(64) std::uint8_t flag_levels[2][kMaxWordCount * sizeof(Word) / 8 + kKernelPaddingBytes];
-  const std::uint8_t* flags = read_array(body, get_level_bytes(level));
-  const std::uint8_t* source = nullptr;
-  for (; !body.is_truncated(); --level) {
-    source = read_array(body, Kernels::count_set_bits(flags, get_level_bytes(level)));
-    if (level == 1 || body.is_truncated()) {
-      break;
-    }
-    Kernels::expand_bytes(flags, get_level_bytes(level), source, flag_levels[level % 2]);
-    flags = flag_levels[level % 2];
-  }
-  if (body.is_truncated()) {
+  SparseBytes sparse;
+  if (!sparse.read_flags<Kernels>(body, header)) {
     return false;
   }
+  const std::uint8_t* const flags = sparse.flags;
+  const std::uint8_t* source = sparse.bytes;
   const std::size_t row_count = header.get_row_count();
   std::size_t counted_flags = 0;
   // Whole strips are expanded together.
@@ -82,128 +96,82 @@ class ResidualReader {
   /// The most residuals of one read_residuals(). They stay in the L1 cache.
   static constexpr std::size_t kMaxReadCount = 8192 / sizeof(R);
 
-  /// Consumes the rest of `body`.
-  [[nodiscard]] bool open_streams(BinaryDecoder& body) {
+  [[nodiscard]] bool open_groups(BinaryDecoder& body) {
     group_count_ = body.read_number<std::uint16_t>();
-    const auto min_parameter = body.read_number<std::uint8_t>();
-    const std::uint8_t* offsets = read_array(body, (group_count_ + 1) / 2);
-    if (body.is_truncated() || group_count_ > kMaxGroupCount) {
+    min_width_ = body.read_number<std::uint16_t>();
+    descriptors_ = read_array(body, group_count_);
+    if (body.is_truncated() || min_width_ + kMaxWidthOffset >= 8 * sizeof(R)) {
       return false;
     }
-    const std::size_t offset_bytes = round_up(group_count_, 64) / 2;
-#pragma omp simd simdlen(32)
-    for (std::size_t index = 0; index < offset_bytes; ++index) {
-      parameters_[2 * index] = min_parameter + (offsets[index] & 15);
-      parameters_[2 * index + 1] = min_parameter + (offsets[index] >> 4);
-    }
-    const std::size_t parameter_sum = Kernels::sum_bytes(parameters_, group_count_);
-    remainders_ = read_array(body, parameter_sum * kBytesPerBit);
-    quotient_word_count_ = divide_rounding_up(body.get_remaining_bytes(), 8);
-    quotients_ = read_array(body, body.get_remaining_bytes());
+    packed_ = read_array(body, count_group_bytes(0, group_count_));
     return !body.is_truncated();
   }
 
   /// Returns `count` residuals from `first_index` on, which the caller may change, or nullptr if
-  /// the streams are too short.
+  /// the frame has fewer.
   [[nodiscard]] R* read_residuals(std::size_t first_index, std::size_t count) {
     if (count == 0) {
       return residuals_;
     }
     const std::size_t first_group = first_index / kGroupSize;
     const std::size_t end_group = divide_rounding_up(first_index + count, kGroupSize);
-    const std::uint8_t* stop_indices =
-        list_stop_bits(first_group * kGroupSize, end_group * kGroupSize);
-    if (stop_indices == nullptr || end_group > group_count_) {
+    if (end_group > group_count_) {
       return nullptr;
     }
-    const std::uint8_t* remainders = find_remainders(first_group);
+    // Consecutive ranges usually share a group.
+    const std::uint8_t* packed = first_group < group_index_
+                                     ? packed_ - count_group_bytes(first_group, first_group + 1)
+                                     : packed_ + count_group_bytes(group_index_, first_group);
     R* residuals = residuals_;
-#pragma GCC unroll 2
-    for (std::size_t group = first_group; group < end_group; ++group) {
-      const std::size_t parameter = parameters_[group];
-      decode_group(stop_indices, remainders, parameter, residuals);
-      stop_indices += kGroupSize;
+    for (const std::uint8_t descriptor :
+         std::span(descriptors_ + first_group, descriptors_ + end_group)) {
+      packed = decode_group(packed, descriptor, residuals);
       residuals += kGroupSize;
-      remainders += parameter * kBytesPerBit;
     }
-    remainders_ = remainders;
+    packed_ = packed;
     group_index_ = end_group;
     return residuals_ + first_index % kGroupSize;
   }
 
  private:
-  static constexpr std::size_t kBytesPerBit = kGroupSize / 8;
-  static constexpr std::size_t kMaxGroupCount = 2048;
+  [[nodiscard]] std::size_t count_group_bytes(std::size_t first_group,
+                                              std::size_t end_group) const {
+    const std::uint8_t* const descriptors = descriptors_;
+    std::size_t byte_count = 4 * min_width_ * (end_group - first_group);
+    for (std::size_t group = first_group; group < end_group; group += 8) {
+      constexpr std::uint64_t kEveryByte = 0x0101010101010101;
+      const std::uint64_t word = load_unaligned<std::uint64_t>(descriptors + group)
+                                 << 8 * (8 - std::min<std::size_t>(end_group - group, 8));
+      byte_count += 4 * ((word >> 4 & 15 * kEveryByte) * kEveryByte >> 56) +
+                    std::popcount(word & 15 * kEveryByte);
+    }
+    return byte_count;
+  }
 
-  static void decode_group(const std::uint8_t* stop_indices, const std::uint8_t* remainders,
-                           std::size_t parameter, R* residuals) {
+  /// Returns the end of the group.
+  const std::uint8_t* decode_group(const std::uint8_t* packed, std::size_t descriptor,
+                                   R* residuals) const {
     if constexpr (sizeof(R) == 2) {
-      if (parameter < 8) [[likely]] {
-        return Kernels::template join_group<true>(stop_indices, remainders, parameter, residuals);
+      // open_groups() has verified that `min_width_` is 0.
+      if (descriptor < 16 * (kMaxPackedWidth + 1)) [[likely]] {
+        return Kernels::unpack_group(packed, descriptor,
+                                     reinterpret_cast<std::int16_t*>(residuals));
       }
     }
-    alignas(64) std::uint16_t high_bits[kGroupSize + kKernelPaddingBytes / 2];
-    Kernels::template join_group<false>(stop_indices, remainders, parameter % 8, high_bits);
-    Kernels::append_bytes(high_bits, remainders + parameter % 8 * kBytesPerBit, parameter / 8,
-                          residuals);
-  }
-
-  [[nodiscard]] const std::uint8_t* find_remainders(std::size_t group) const {
-    // Consecutive ranges usually share a group.
-    if (group + 1 == group_index_) {
-      return remainders_ - parameters_[group] * kBytesPerBit;
-    }
-    return remainders_ +
-           Kernels::sum_bytes(parameters_ + group_index_, group - group_index_) * kBytesPerBit;
-  }
-
-  /// Returns the bit indices, modulo 256, of the set bits `first` to `last` of the quotients.
-  const std::uint8_t* list_stop_bits(std::size_t first, std::size_t last) {
-    const std::uint8_t* const quotients = quotients_;
-    const auto get_word = [&](std::size_t index) {
-      return load_unaligned<std::uint64_t>(quotients + 8 * index);
-    };
-    const std::size_t word_count = quotient_word_count_;
-    std::size_t index = word_index_;
-    std::size_t stop_count = stop_count_;
-    while (stop_count > first) {
-      stop_count -= std::popcount(get_word(--index));
-    }
-    // Fewer bits cannot reach `first`.
-    while (first - stop_count >= 1024 && index < word_count) {
-      const std::size_t skipped_count = std::min((first - stop_count) / 64, word_count - index);
-      stop_count += Kernels::count_set_bits(quotients + 8 * index, 8 * skipped_count);
-      index += skipped_count;
-    }
-    while (index < word_count && stop_count + std::popcount(get_word(index)) <= first) {
-      stop_count += std::popcount(get_word(index++));
-    }
-    if (index >= word_count) {
-      return nullptr;
-    }
-    const std::size_t first_listed = stop_count;
-    std::uint8_t* end = stop_indices_;
-    for (; end <= stop_indices_ + (last - first_listed) && index < word_count; index += 4) {
-      end = Kernels::list_set_bits(quotients + 8 * index, end);
-    }
-    stop_count += end - stop_indices_;
-    word_index_ = index;
-    stop_count_ = stop_count;
-    return stop_count > last ? stop_indices_ + (first - first_listed) : nullptr;
+    descriptor += 16 * min_width_;
+    const std::size_t plane_count = sizeof(R) == 2 ? 1 : count_byte_planes(descriptor >> 4);
+    alignas(64) std::int16_t high_bits[kGroupSize + kKernelPaddingBytes / 2];
+    packed = Kernels::unpack_group(packed, descriptor - (8 * plane_count << 4), high_bits);
+    Kernels::append_bytes(high_bits, packed, plane_count, residuals);
+    return packed + plane_count * kGroupSize;
   }
 
   std::size_t group_count_ = 0;
-  /// The remainders of the group `group_index_`.
-  const std::uint8_t* remainders_ = nullptr;
+  std::size_t min_width_ = 0;
+  const std::uint8_t* descriptors_ = nullptr;
+  /// The bytes of the group `group_index_`.
+  const std::uint8_t* packed_ = nullptr;
   std::size_t group_index_ = 0;
-  const std::uint8_t* quotients_ = nullptr;
-  std::size_t quotient_word_count_ = 0;
-  /// The words of the quotients before `word_index_` have `stop_count_` set bits.
-  std::size_t word_index_ = 0;
-  std::size_t stop_count_ = 0;
-  alignas(64) std::uint8_t parameters_[kMaxGroupCount + kKernelPaddingBytes];
-  alignas(64) std::uint8_t
-      stop_indices_[kMaxReadCount + 2 * kGroupSize + 256 + kKernelPaddingBytes];
   alignas(64) R residuals_[kMaxReadCount + 2 * kGroupSize + kKernelPaddingBytes / sizeof(R)];
 };
 
