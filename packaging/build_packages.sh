@@ -6,16 +6,27 @@ mkdir -p "$2"
 output_directory="$(realpath "$2")"
 repository="$(realpath "$(dirname "$0")/..")"
 version="$("$binary" --version | grep -oP '[0-9]+\.[0-9.]+')"
+# The binary loads this library on demand, so ldd and dpkg-shlibdeps do not find it.
+netcdf_library="$(pkg-config --variable libdir netcdf)/$(grep -aoP -m 1 'libnetcdf\.so\.[0-9]+' "$binary")"
+static_hdf5_library="$(pkg-config --libs-only-L hdf5 | grep -oP '(?<=^-L)\S+')/libhdf5.a"
 staging_directory="$(mktemp -d)"
 trap 'rm -rf "$staging_directory"' EXIT
 cd "$staging_directory"
 umask 022
+
+# Prints the Debian package that owns file $1.
+find_owning_package() {
+  local path
+  path="$(realpath "$1")"
+  dpkg-query --search "*${path#/usr}" | cut -d : -f 1
+}
 
 # Installs the header, manual, examples and shell completion under prefix $1.
 install_shared_files() {
   mkdir -p "$1"/share/{doc/nearcut,bash-completion/completions}
   cp -r "$repository/include" "$1"
   cp -r "$repository"/{README.md,LICENSE,docs,examples} "$1/share/doc/nearcut"
+  cp "/usr/share/doc/$(find_owning_package "$static_hdf5_library")/copyright" "$1/share/doc/nearcut/LICENSE.hdf5"
   "$binary" completion bash >"$1/share/bash-completion/completions/nearcut"
 }
 
@@ -31,7 +42,7 @@ Package: nearcut
 Version: $version
 Architecture: $(dpkg --print-architecture)
 Maintainer: nearcut maintainers
-Depends: $dependencies
+Depends: $dependencies, $(find_owning_package "$netcdf_library")
 Recommends: etcd-server
 Section: science
 Priority: optional
@@ -51,9 +62,8 @@ EOF
 
 # Copies the licence of the Debian package that owns file $1 into the archive at prefix $2.
 install_license() {
-  local path package
-  path="$(realpath "$1")"
-  package="$(dpkg-query --search "*${path#/usr}" | cut -d : -f 1)"
+  local package
+  package="$(find_owning_package "$1")"
   install -D -m 644 "/usr/share/doc/$package/copyright" "$2/share/doc/$package/copyright"
 }
 
@@ -66,7 +76,7 @@ build_archive() {
   install_shared_files "$prefix"
   cp -r /usr/share/xml/udunits "$prefix/share"
   # The C library must match the host's loader, so it is not bundled.
-  for library in $(ldd "$binary"{,-filter-host} | awk '$3 && $1 !~ /^lib(c|m|resolv)\.so/ {print $3}' | sort -u); do
+  for library in "$netcdf_library" $(ldd "$binary"{,-filter-host} "$netcdf_library" | awk '$3 && $1 !~ /^lib(c|m|resolv)\.so/ {print $3}' | sort -u); do
     install -D -m 644 -t "$prefix/lib" "$library"
     install_license "$library" "$prefix"
   done

@@ -1,9 +1,14 @@
 #include "base/hash.h"
 
+// Unlike SHA256(), the functions of OpenSSL 1.1 need no providers, whose initialization would add
+// milliseconds to each command.
+#define OPENSSL_API_COMPAT 10101
+
 #include <fmt/format.h>
 #include <isa-l/crc.h>
-#include <openssl/rand.h>
 #include <openssl/sha.h>
+#include <sys/random.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -28,15 +33,22 @@ std::uint32_t compute_crc32c(ByteSpan bytes, std::uint32_t previous_crc) {
 
 std::string compute_sha256(ByteSpan bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, bytes.data(), bytes.size());
+  SHA256_Final(digest.data(), &context);
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 std::string generate_random_hex(std::size_t byte_count) {
   std::vector<unsigned char> bytes(byte_count);
-  if (RAND_bytes(bytes.data(), static_cast<int>(byte_count)) != 1) {
-    log_error("RAND_bytes failed: byte_count={}", byte_count);
-    std::abort();
+  for (std::size_t offset = 0; offset < byte_count;) {
+    const ssize_t count = TEMP_FAILURE_RETRY(getrandom(&bytes[offset], byte_count - offset, 0));
+    if (count < 0) {
+      log_error("getrandom failed: byte_count={}, errno={}", byte_count, errno);
+      std::abort();
+    }
+    offset += count;
   }
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }

@@ -1,9 +1,9 @@
 #include "net/http.h"
 
-#include <curl/curl.h>
-
 #include <algorithm>
 #include <array>
+#include <cctype>
+#include <charconv>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -38,8 +38,6 @@ constexpr auto kStatusMappings = std::to_array<StatusMapping>({
     {ErrorCode::unavailable, 504},
 });
 
-using CurlString = std::unique_ptr<char, decltype(&curl_free)>;
-
 }  // namespace
 
 int get_http_status(ErrorCode code) {
@@ -69,22 +67,30 @@ Error parse_error_body(int http_status, std::string_view body) {
 }
 
 std::string encode_url_component(std::string_view text) {
-  if (text.empty()) {
-    return {};
+  std::string encoded;
+  for (const char character : text) {
+    const auto byte = static_cast<unsigned char>(character);
+    if (std::isalnum(byte) != 0 || std::string_view("-._~").find(character) != std::string::npos) {
+      encoded += character;
+    } else {
+      encoded += fmt::format("%{:02X}", byte);
+    }
   }
-  return CurlString(curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size())),
-                    curl_free)
-      .get();
+  return encoded;
 }
 
 std::string decode_url_component(std::string_view text) {
-  if (text.empty()) {
-    return {};
+  constexpr std::size_t kEscapeLength = 3;
+  std::string decoded;
+  while (!text.empty()) {
+    unsigned char byte = 0;
+    const bool is_escape = text.size() >= kEscapeLength && text.front() == '%' &&
+                           std::from_chars(&text[1], text.data() + kEscapeLength, byte, 16).ptr ==
+                               text.data() + kEscapeLength;
+    decoded += is_escape ? static_cast<char>(byte) : text.front();
+    text.remove_prefix(is_escape ? kEscapeLength : 1);
   }
-  int length = 0;
-  const CurlString decoded(
-      curl_easy_unescape(nullptr, text.data(), static_cast<int>(text.size()), &length), curl_free);
-  return {decoded.get(), static_cast<std::size_t>(length)};
+  return decoded;
 }
 
 Status check_response(const HttpResponse& response) {

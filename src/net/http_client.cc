@@ -1,233 +1,319 @@
 #include "net/http_client.h"
 
-#include <curl/curl.h>
+#include <poll.h>
 
 #include <array>
+#include <boost/beast/http/basic_parser.hpp>
+#include <list>
 #include <mutex>
-#include <vector>
 
 #include "base/text.h"
+#include "net/server_connection.h"
 
 namespace nearcut {
 namespace {
 
+namespace http = boost::beast::http;
 using Clock = std::chrono::steady_clock;
 
-constexpr long kTransferBufferBytes = 256 * kKibibyte;
-constexpr long kMaxConnectionsPerHandle = 16;
-constexpr std::size_t kMaxIdleHandleCount = 32;
+/// Also limits the size of a response's headers.
+constexpr std::size_t kBufferBytes = 16 * kKibibyte;
+constexpr std::size_t kStreamBufferBytes = 256 * kKibibyte;
+constexpr std::size_t kMaxIdleConnectionCount = 128;
+/// A firewall may have dropped the state of a connection that has been idle for longer.
+constexpr std::chrono::minutes kMaxIdleTime{2};
 
-/// A multi handle owns the open connections.
-using MultiHandle = std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)>;
-
-ErrorCode classify_curl_error(CURLcode code) {
-  switch (code) {
-    case CURLE_PEER_FAILED_VERIFICATION:
-    case CURLE_SSL_CACERT_BADFILE:
-    case CURLE_SSL_CERTPROBLEM:
-      return ErrorCode::failed_precondition;
-    case CURLE_UNSUPPORTED_PROTOCOL:
-    case CURLE_URL_MALFORMAT:
-      return ErrorCode::invalid_argument;
-    default:
-      return ErrorCode::unavailable;
+/// Passes the body on from the receive buffer, without a copy.
+class ResponseParser final : public http::basic_parser</*isRequest=*/false> {
+ public:
+  explicit ResponseParser(const HttpRequest& request) : request_(request) {
+    eager(true);
+    skip(request.method == "HEAD");
+    header_limit(kBufferBytes);
+    body_limit(UINT64_MAX);
   }
+
+  HttpResponse response;
+  /// The result of HttpRequest::on_body.
+  Status body_status;
+
+ private:
+  using Text = boost::beast::string_view;
+  using ParserError = boost::beast::error_code;
+
+  void on_response_impl(int status, Text, int, ParserError&) override { response.status = status; }
+
+  void on_field_impl(http::field, Text name, Text value, ParserError&) override {
+    response.headers.emplace(to_lower_case(name), value);
+  }
+
+  std::size_t on_body_impl(Text body, ParserError& error) override {
+    if (request_.on_body && response.status / 100 == 2) {
+      body_status = request_.on_body(as_byte_span(body));
+    } else {
+      response.body.append(body.data(), body.size());
+    }
+    if (!body_status) {
+      error = http::error::need_buffer;
+    }
+    return body.size();
+  }
+
+  std::size_t on_chunk_body_impl(std::uint64_t, Text body, ParserError& error) override {
+    return on_body_impl(body, error);
+  }
+
+  void on_request_impl(http::verb, Text, Text, int, ParserError&) override {}
+  void on_header_impl(ParserError&) override {}
+  void on_body_init_impl(const boost::optional<std::uint64_t>&, ParserError&) override {}
+  void on_chunk_header_impl(std::uint64_t, Text, ParserError&) override {}
+  void on_finish_impl(ParserError&) override {}
+
+  const HttpRequest& request_;
+};
+
+Result<std::string> format_request_header(const HttpRequest& request, const ServerUrl& url) {
+  HttpHeaders headers = request.headers;
+  headers.emplace("Host", url.authority);
+  if (!request.token.empty()) {
+    headers.emplace("Authorization", "Bearer " + request.token);
+  }
+  if (!request.body.empty() || request.method == "POST" || request.method == "PUT") {
+    headers.emplace("Content-Type", request.content_type);
+    headers.emplace("Content-Length", std::to_string(request.body.size()));
+  }
+  std::string text = fmt::format("{} {} HTTP/1.1\r\n", request.method, url.target);
+  for (const auto& [name, value] : headers) {
+    if (value.find_first_of("\r\n") != std::string::npos) {
+      return make_error(ErrorCode::invalid_argument, "header '{}' contains a line break", name);
+    }
+    text += fmt::format("{}: {}\r\n", name, value);
+  }
+  return text + "\r\n";
 }
 
-/// One request on a multi handle.
+Error describe_request_error(const HttpRequest& request, const Error& error) {
+  return {error.code, fmt::format("{} {}: {}", request.method, request.url, error.message)};
+}
+
+/// One request on an open connection. It reads while it sends, because a server may answer before
+/// it has read the body.
 class HttpTransfer {
  public:
-  HttpTransfer(CURLM* multi, const HttpRequest& request) : multi_(multi), request_(request) {}
-  HttpTransfer(const HttpTransfer&) = delete;
-  HttpTransfer& operator=(const HttpTransfer&) = delete;
-  ~HttpTransfer() {
-    curl_multi_remove_handle(multi_, easy_);
-    curl_easy_cleanup(easy_);
-    curl_slist_free_all(header_list_);
-  }
-
-  void configure_connection(const TlsFiles& tls, const std::string& interface) {
-    curl_easy_setopt(easy_, CURLOPT_PROTOCOLS_STR, "http,https");
-    curl_easy_setopt(easy_, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-    curl_easy_setopt(easy_, CURLOPT_PROXY, "");
-    curl_easy_setopt(easy_, CURLOPT_NOSIGNAL, 1L);
-    curl_easy_setopt(easy_, CURLOPT_CONNECTTIMEOUT_MS, long{request_.connect_timeout.count()});
-    curl_easy_setopt(easy_, CURLOPT_ERRORBUFFER, error_text_.data());
-    if (!interface.empty()) {
-      curl_easy_setopt(easy_, CURLOPT_INTERFACE, interface.c_str());
-    }
-    if (!tls.ca_file.empty()) {
-      curl_easy_setopt(easy_, CURLOPT_CAINFO, tls.ca_file.c_str());
-      curl_easy_setopt(easy_, CURLOPT_CAPATH, nullptr);
-    }
-    if (!tls.certificate_file.empty()) {
-      curl_easy_setopt(easy_, CURLOPT_SSLCERT, tls.certificate_file.c_str());
-      curl_easy_setopt(easy_, CURLOPT_SSLKEY, tls.key_file.c_str());
-    }
-  }
+  HttpTransfer(Socket& socket, const HttpRequest& request, std::string_view header)
+      : socket_(socket), request_(request), parts_{as_byte_span(header), request.body} {}
 
   Result<HttpResponse> run_transfer() {
-    NEARCUT_RETURN_IF_ERROR(configure_request());
-    curl_multi_add_handle(multi_, easy_);
-    activity_time_ = Clock::now();
-    for (int running_count = 0;
-         curl_multi_perform(multi_, &running_count) == CURLM_OK && running_count > 0;) {
-      NEARCUT_RETURN_IF_ERROR(check_progress());
-      curl_multi_poll(multi_, nullptr, 0, static_cast<int>(request_.poll_interval.count()),
-                      nullptr);
+    const Status status = exchange_bytes();
+    NEARCUT_RETURN_IF_ERROR(parser_->body_status);
+    if (!status) {
+      return tl::make_unexpected(describe_request_error(request_, status.error()));
     }
-    NEARCUT_RETURN_IF_ERROR(body_status_);
-    int message_count = 0;
-    const CURLMsg* message = curl_multi_info_read(multi_, &message_count);
-    const CURLcode code = message != nullptr ? message->data.result : CURLE_FAILED_INIT;
-    if (code != CURLE_OK) {
-      return make_request_error(classify_curl_error(code), error_text_[0] != '\0'
-                                                               ? error_text_.data()
-                                                               : curl_easy_strerror(code));
-    }
-    response_.status = get_status();
-    for (curl_header* header = nullptr;
-         (header = curl_easy_nextheader(easy_, CURLH_HEADER, -1, header)) != nullptr;) {
-      response_.headers.emplace(to_lower_case(header->name), header->value);
-    }
-    return std::move(response_);
+    return std::move(parser_->response);
+  }
+
+  /// Requires that run_transfer() has succeeded.
+  [[nodiscard]] bool can_reuse_connection() const {
+    return !is_disconnected_ && unsent_parts_.empty() && unparsed_bytes_ == 0 &&
+           parser_->keep_alive();
+  }
+
+  [[nodiscard]] bool was_closed_without_response() const {
+    return is_disconnected_ && !has_received_bytes_;
   }
 
  private:
-  Status configure_request() {
-    curl_easy_setopt(easy_, CURLOPT_URL, request_.url.c_str());
-    curl_easy_setopt(easy_, CURLOPT_PATH_AS_IS, 1L);
-    curl_easy_setopt(easy_, CURLOPT_CUSTOMREQUEST, request_.method.c_str());
-    curl_easy_setopt(easy_, CURLOPT_NOBODY, long{request_.method == "HEAD"});
-    curl_easy_setopt(easy_, CURLOPT_WRITEFUNCTION, &receive_body);
-    curl_easy_setopt(easy_, CURLOPT_WRITEDATA, this);
-    if (request_.on_body) {
-      curl_easy_setopt(easy_, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
-    }
-    HttpHeaders headers = request_.headers;
-    if (!request_.token.empty()) {
-      headers.emplace("Authorization", "Bearer " + request_.token);
-    }
-    if (!request_.body.empty() || request_.method == "POST" || request_.method == "PUT") {
-      configure_body();
-      headers.emplace("Content-Type", request_.content_type);
-      // An empty value removes the header, and with it a round trip.
-      headers.emplace("Expect", "");
-    }
-    for (const auto& [name, value] : headers) {
-      if (value.find_first_of("\r\n") != std::string::npos) {
-        return make_request_error(ErrorCode::invalid_argument,
-                                  fmt::format("header '{}' contains a line break", name));
+  Status exchange_bytes() {
+    Clock::time_point poll_time = activity_time_;
+    while (true) {
+      const int write_events = send_bytes();
+      int read_events = 0;
+      if (write_events != 0 || unsent_parts_.empty()) {
+        NEARCUT_ASSIGN_OR_RETURN(read_events, receive_bytes());
       }
-      header_list_ = curl_slist_append(header_list_, fmt::format("{}: {}", name, value).c_str());
-    }
-    curl_easy_setopt(easy_, CURLOPT_HTTPHEADER, header_list_);
-    return {};
-  }
-
-  void configure_body() {
-    const std::string_view body = as_string_view(request_.body);
-    curl_easy_setopt(easy_, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
-    curl_easy_setopt(easy_, CURLOPT_POSTFIELDS, body.empty() ? "" : body.data());
-    if (std::ssize(body) > kTransferBufferBytes) {
-      curl_easy_setopt(easy_, CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
+      if (parser_->is_done()) {
+        return {};
+      }
+      if (read_events != 0 || activity_time_ - poll_time >= request_.poll_interval) {
+        poll_time = activity_time_;
+        NEARCUT_RETURN_IF_ERROR(check_progress());
+      }
+      if (read_events != 0) {
+        std::ignore = socket_.wait_for_events(read_events | write_events, request_.poll_interval);
+      }
     }
   }
 
-  static std::size_t receive_body(char* data, std::size_t /*unit*/, std::size_t size,
-                                  void* context) {
-    auto& transfer = *static_cast<HttpTransfer*>(context);
-    if (transfer.request_.on_body && transfer.get_status() / 100 == 2) {
-      transfer.body_status_ = transfer.request_.on_body(as_byte_span({data, size}));
-    } else {
-      transfer.response_.body.append(data, size);
+  /// Returns Transfer::awaited_events.
+  int send_bytes() {
+    if (unsent_parts_.empty()) {
+      return 0;
     }
-    transfer.activity_time_ = Clock::now();
-    return transfer.body_status_ ? size : CURL_WRITEFUNC_ERROR;
-  }
-
-  Status check_progress() {
-    curl_off_t uploaded_bytes = 0;
-    curl_easy_getinfo(easy_, CURLINFO_SIZE_UPLOAD_T, &uploaded_bytes);
-    if (std::exchange(uploaded_bytes_, uploaded_bytes) != uploaded_bytes) {
+    const Result<Transfer> transfer = socket_.write_some(unsent_parts_);
+    if (!transfer) {
+      // The next reads return the server's response or an error.
+      is_disconnected_ = true;
+      unsent_parts_ = {};
+      return 0;
+    }
+    if (transfer->byte_count > 0) {
+      consume_bytes(unsent_parts_, transfer->byte_count);
       activity_time_ = Clock::now();
     }
+    return transfer->awaited_events;
+  }
+
+  /// Returns Transfer::awaited_events.
+  Result<int> receive_bytes() {
+    const Result<Transfer> transfer =
+        socket_.read_some({buffer_.get() + unparsed_bytes_, buffer_bytes_ - unparsed_bytes_});
+    if (!transfer) {
+      is_disconnected_ = true;
+      if (!parser_->is_header_done() || !parser_->need_eof()) {
+        return tl::make_unexpected(transfer.error());
+      }
+      boost::beast::error_code ignored_error;
+      parser_->put_eof(ignored_error);
+      return 0;
+    }
+    if (transfer->byte_count > 0) {
+      has_received_bytes_ = true;
+      NEARCUT_RETURN_IF_ERROR(parse_bytes({buffer_.get(), unparsed_bytes_ + transfer->byte_count}));
+      activity_time_ = Clock::now();
+    }
+    return transfer->awaited_events;
+  }
+
+  /// Moves an incomplete header at the end of `bytes` to the start of the buffer.
+  Status parse_bytes(ByteSpan bytes) {
+    boost::beast::error_code error;
+    while (!error && !bytes.empty() && !parser_->is_done()) {
+      bytes = bytes.subspan(parser_->put({bytes.data(), bytes.size()}, error));
+      if (parser_->is_done() && parser_->response.status / 100 == 1) {
+        parser_.emplace(request_);
+      }
+    }
+    NEARCUT_RETURN_IF_ERROR(parser_->body_status);
+    if (bytes.size() == buffer_bytes_) {
+      error = http::error::header_limit;
+    }
+    if (error && error != http::error::need_more) {
+      return make_error(ErrorCode::unavailable, "invalid HTTP response: {}", error.message());
+    }
+    std::memmove(buffer_.get(), bytes.data(), bytes.size());
+    unparsed_bytes_ = bytes.size();
+    return {};
+  }
+
+  [[nodiscard]] Status check_progress() const {
     if (Clock::now() - activity_time_ > request_.stall_timeout) {
-      return make_request_error(
-          ErrorCode::unavailable,
-          fmt::format("no response for {} ms", request_.stall_timeout.count()));
+      return make_error(ErrorCode::unavailable, "no response for {} ms",
+                        request_.stall_timeout.count());
     }
     if (request_.is_cancelled && request_.is_cancelled()) {
-      return make_request_error(ErrorCode::cancelled, "cancelled");
+      return make_error(ErrorCode::cancelled, "cancelled");
     }
     return {};
   }
 
-  int get_status() const {
-    long status = 0;
-    curl_easy_getinfo(easy_, CURLINFO_RESPONSE_CODE, &status);
-    return static_cast<int>(status);
-  }
-
-  tl::unexpected<Error> make_request_error(ErrorCode code, std::string_view reason) const {
-    return make_error(code, "{} {}: {}", request_.method, request_.url, reason);
-  }
-
-  CURLM* const multi_;
+  Socket& socket_;
   const HttpRequest& request_;
-  CURL* const easy_ = curl_easy_init();
-  curl_slist* header_list_ = nullptr;
-  std::array<char, CURL_ERROR_SIZE> error_text_{};
-  HttpResponse response_;
-  Status body_status_;
-  curl_off_t uploaded_bytes_ = 0;
-  Clock::time_point activity_time_;
+  std::array<ByteSpan, 2> parts_;
+  std::span<ByteSpan> unsent_parts_{parts_};
+  const std::size_t buffer_bytes_ = request_.on_body ? kStreamBufferBytes : kBufferBytes;
+  /// Uninitialized, so that the pages that a short response does not reach are not resident.
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
+  const std::unique_ptr<std::byte[]> buffer_{new std::byte[buffer_bytes_]};
+  std::size_t unparsed_bytes_ = 0;
+  std::optional<ResponseParser> parser_{std::in_place, request_};
+  bool has_received_bytes_ = false;
+  bool is_disconnected_ = false;
+  Clock::time_point activity_time_ = Clock::now();
+};
+
+/// The idle connections of a client. Thread-safe.
+class ConnectionPool {
+ public:
+  std::optional<Socket> take_connection(const ServerUrl& url) {
+    const std::scoped_lock lock(mutex_);
+    const Clock::time_point cutoff_time = Clock::now() - kMaxIdleTime;
+    entries_.remove_if([&](const Entry& entry) { return entry.release_time < cutoff_time; });
+    for (auto entry = entries_.begin(); entry != entries_.end();) {
+      if (entry->is_tls != url.is_tls || entry->authority != url.authority) {
+        ++entry;
+        continue;
+      }
+      Socket socket = std::move(entry->socket);
+      entry = entries_.erase(entry);
+      // An idle connection becomes readable when the server closes it.
+      if (!socket.wait_for_events(POLLIN, /*timeout=*/{})) {
+        return socket;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void release_connection(const ServerUrl& url, Socket socket) {
+    const std::scoped_lock lock(mutex_);
+    entries_.push_front({url.is_tls, url.authority, std::move(socket), Clock::now()});
+    if (entries_.size() > kMaxIdleConnectionCount) {
+      entries_.pop_back();
+    }
+  }
+
+ private:
+  struct Entry {
+    bool is_tls;
+    std::string authority;
+    Socket socket;
+    Clock::time_point release_time;
+  };
+
+  std::mutex mutex_;
+  /// The most recently used connection is first.
+  std::list<Entry> entries_;
 };
 
 }  // namespace
 
 struct HttpClient::State {
-  MultiHandle acquire_handle() {
-    const std::lock_guard lock(mutex);
-    if (idle_handles.empty()) {
-      idle_handles.emplace_back(curl_multi_init(), curl_multi_cleanup);
-      curl_multi_setopt(idle_handles.back().get(), CURLMOPT_MAXCONNECTS, kMaxConnectionsPerHandle);
-    }
-    MultiHandle handle = std::move(idle_handles.back());
-    idle_handles.pop_back();
-    return handle;
-  }
-
-  void release_handle(MultiHandle handle) {
-    const std::lock_guard lock(mutex);
-    if (idle_handles.size() < kMaxIdleHandleCount) {
-      idle_handles.push_back(std::move(handle));
-    }
-  }
-
   TlsFiles tls;
-  std::string interface;
-  std::mutex mutex;
-  std::vector<MultiHandle> idle_handles;
+  std::string source_host;
+  ConnectionPool connections;
 };
 
 HttpClient::HttpClient(TlsFiles tls, const std::string& source_host)
     : state_(std::make_shared<State>()) {
-  [[maybe_unused]] static const CURLcode initialization = curl_global_init(CURL_GLOBAL_DEFAULT);
   state_->tls = std::move(tls);
-  state_->interface = source_host.empty() ? "" : "host!" + source_host;
+  state_->source_host = source_host;
 }
 
 Result<HttpResponse> HttpClient::send_request(const HttpRequest& request) const {
-  MultiHandle handle = state_->acquire_handle();
-  Result<HttpResponse> response;
-  {
-    HttpTransfer transfer(handle.get(), request);
-    transfer.configure_connection(state_->tls, state_->interface);
-    response = transfer.run_transfer();
+  const auto describe_error = std::bind_front(describe_request_error, std::cref(request));
+  NEARCUT_ASSIGN_OR_RETURN(const ServerUrl url,
+                           parse_server_url(request.url).map_error(describe_error));
+  NEARCUT_ASSIGN_OR_RETURN(const std::string header,
+                           format_request_header(request, url).map_error(describe_error));
+  for (std::optional<Socket> socket = state_->connections.take_connection(url);; socket.reset()) {
+    const bool is_reused = socket.has_value();
+    if (!is_reused) {
+      const ConnectOptions options{.tls = state_->tls,
+                                   .source_host = state_->source_host,
+                                   .timeout = request.connect_timeout,
+                                   .is_cancelled = request.is_cancelled,
+                                   .poll_interval = request.poll_interval};
+      NEARCUT_ASSIGN_OR_RETURN(socket, connect_to_server(url, options).map_error(describe_error));
+    }
+    HttpTransfer transfer(*socket, request, header);
+    Result<HttpResponse> response = transfer.run_transfer();
+    if (response && transfer.can_reuse_connection()) {
+      state_->connections.release_connection(url, *std::move(socket));
+    }
+    // The server may have closed an idle connection while the request was in transit.
+    if (!is_reused || !transfer.was_closed_without_response()) {
+      return response;
+    }
   }
-  state_->release_handle(std::move(handle));
-  return response;
 }
 
 }  // namespace nearcut

@@ -2,10 +2,11 @@
 #include <poll.h>
 
 #include <future>
+#include <thread>
 
 #include "net/http_client.h"
 #include "net/http_server.h"
-#include "net/socket.h"
+#include "net/server_connection.h"
 #include "stream/memory_budget.h"
 
 namespace nearcut {
@@ -81,6 +82,91 @@ class HttpTest : public testing::Test {
   HttpClient client_;
   std::unique_ptr<HttpServer> server_;
 };
+
+/// A server that answers each request with a fixed text.
+class HttpClientTest : public testing::Test {
+ protected:
+  /// Serves one connection for each element of `connections`, and closes it after its responses.
+  void serve_responses(std::vector<std::vector<std::string>> connections) {
+    server_thread_ = std::jthread([this, connections = std::move(connections)] {
+      for (const std::vector<std::string>& responses : connections) {
+        ASSERT_TRUE(listener_.wait_for_events(POLLIN, 60s));
+        Socket socket = listener_.accept_connection(nullptr).value().value();
+        for (const std::string& response : responses) {
+          std::array<std::byte, 4096> request{};
+          ASSERT_TRUE(socket.wait_for_events(POLLIN, 60s) && socket.read_some(request));
+          // Single bytes let the client see incomplete headers.
+          for (const char& byte : response) {
+            std::ignore = socket.wait_for_events(POLLOUT, 60s) &&
+                          socket.write_some(std::array{as_byte_span({&byte, 1})});
+          }
+        }
+      }
+    });
+  }
+
+  Result<HttpResponse> send_request() const {
+    return client_.send_request(
+        {.url = fmt::format("HTTP://LocalHost:{}", listener_.get_local_address().port)});
+  }
+
+  const std::string success_response_ = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+  const Socket listener_ = Socket::listen_on({}).value();
+  const HttpClient client_;
+  std::jthread server_thread_;
+};
+
+TEST_F(HttpClientTest, ReadsEveryFramingOfABody) {
+  serve_responses({{"HTTP/1.1 100 Continue\r\n\r\n" + success_response_,
+                    "HTTP/1.1 200 OK\r\nTransfer-Encoding: "
+                    "chunked\r\n\r\n1\r\no\r\n1\r\nk\r\n0\r\nA: b\r\n\r\n",
+                    "HTTP/1.0 200 OK\r\n\r\nok"}});
+
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(send_request().value().body, "ok");
+  }
+}
+
+TEST_F(HttpClientTest, RepeatsAnUnansweredRequestOnlyAfterReusingAConnection) {
+  serve_responses({{success_response_, ""}, {success_response_, ""}, {""}});
+
+  EXPECT_EQ(send_request().value().body, "ok");
+  EXPECT_EQ(send_request().value().body, "ok");
+  EXPECT_THAT(send_request().error().message, HasSubstr("connection closed"));
+}
+
+TEST_F(HttpClientTest, RefusesTruncatedAndMalformedResponses) {
+  serve_responses({{success_response_.substr(0, success_response_.size() - 1)},
+                   {"SSH-2.0-server\r\n\r\n"},
+                   {"HTTP/1.1 200 OK\r\nA: " + std::string(17 * kKibibyte, 'b') + "\r\n\r\n"}});
+
+  for (const char* message : {"connection closed", "bad version", "header limit"}) {
+    const Result<HttpResponse> response = send_request();
+    ASSERT_FALSE(response);
+    EXPECT_EQ(response.error().code, ErrorCode::unavailable);
+    EXPECT_THAT(response.error().message, HasSubstr(message));
+  }
+}
+
+TEST(ServerUrlTest, ParsesHostPortAndTarget) {
+  const auto parse_url = [](std::string_view text) {
+    const Result<ServerUrl> url = parse_server_url(text);
+    return url ? fmt::format("{} {} {}", url->host, url->port, url->target) : "invalid";
+  };
+
+  EXPECT_EQ(parse_url("https://Gateway"), "gateway 443 /");
+  EXPECT_EQ(parse_url("http://[::1]?a=b:c#d"), "::1 80 /?a=b:c");
+  EXPECT_EQ(parse_url("https://[::1]:7/a/../b"), "::1 7 /a/../b");
+  for (const char* text :
+       {"", "gateway:1", "ftp://a", "http://", "http://a:65536", "http://a/b c"}) {
+    EXPECT_EQ(parse_url(text), "invalid") << text;
+  }
+}
+
+TEST(UrlComponentTest, KeepsIncompleteEscapes) {
+  EXPECT_EQ(encode_url_component("a-~ /é"), "a-~%20%2F%C3%A9");
+  EXPECT_EQ(decode_url_component("%c3%A9+%-1%4g%4"), "é+%-1%4g%4");
+}
 
 TEST_F(HttpTest, EchoesBodiesOverOneConnection) {
   start_server(echo_body);

@@ -140,6 +140,22 @@ Socket::~Socket() {
   }
 }
 
+Status Socket::check_connection() const {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  ::getsockopt(descriptor_, SOL_SOCKET, SO_ERROR, &error_number, &size);
+  if (error_number != 0) {
+    return make_error(ErrorCode::unavailable, "{}", std::generic_category().message(error_number));
+  }
+  return {};
+}
+
+Result<Transfer> Socket::continue_handshake() {
+  ERR_clear_error();
+  const int result = SSL_do_handshake(tls_session_.get());
+  return result == 1 ? Transfer() : convert_tls_result(result);
+}
+
 Result<Transfer> Socket::read_some(MutableByteSpan destination) {
   if (tls_session_) {
     ERR_clear_error();

@@ -46,6 +46,12 @@ class Socket {
   /// Returns nothing if no connection is waiting.
   [[nodiscard]] Result<std::optional<Socket>> accept_connection(const TlsContext& tls) const;
 
+  /// Returns the outcome of connect_to(), once POLLOUT has occurred.
+  [[nodiscard]] Status check_connection() const;
+
+  /// Requires TLS. Reads and writes also continue the handshake.
+  [[nodiscard]] Result<Transfer> continue_handshake();
+
   [[nodiscard]] Result<Transfer> read_some(MutableByteSpan destination);
 
   /// The next call must start with the bytes that this one did not write.
@@ -62,6 +68,8 @@ class Socket {
   /// Returns true if both ends of the connection are on this host.
   [[nodiscard]] bool is_peer_local() const;
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  /// Null without TLS.
+  [[nodiscard]] ssl_st* get_tls_session() const { return tls_session_.get(); }
 
  private:
   explicit Socket(int descriptor) : descriptor_(descriptor) {}

@@ -11,7 +11,6 @@
 #include "cluster_simulation/report.h"
 #include "cluster_simulation/scenario.h"
 #include "cluster_simulation/wrappers.h"
-#include "net/http_client.h"
 
 namespace nearcut::cluster_simulation {
 namespace {
@@ -76,8 +75,6 @@ int run_seeds(std::span<char*> arguments) {
   }
   std::setvbuf(stdout, nullptr, _IONBF, 0);
   wrapper_options.mutation = options->mutation;
-  // Initializes libcurl and OpenSSL once for all seeds.
-  const HttpClient client;
   bool has_passed = true;
   for (std::uint64_t index = 0; index < options->seed_count; ++index) {
     has_passed &= check_seed(options->first_seed + index, *options);

@@ -87,12 +87,13 @@ ArrayIndices choose_contiguous_chunk_shape(const ArrayIndices& shape) {
 class MetadataReader {
  public:
   explicit MetadataReader(std::filesystem::path path) : path_(std::move(path)) {}
-  ~MetadataReader() { nc_close(file_id_); }
+  ~MetadataReader() { NEARCUT_CALL_NETCDF(nc_close, file_id_); }
 
   Result<std::vector<SourceGroup>> read_all_groups() {
     NEARCUT_RETURN_IF_ERROR(open_values());
     // libnetcdf would take some relative paths for URLs.
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_open(("." / path_).c_str(), NC_NOWRITE, &file_id_)));
+    NEARCUT_RETURN_IF_ERROR(
+        check_status(NEARCUT_CALL_NETCDF(nc_open, ("." / path_).c_str(), NC_NOWRITE, &file_id_)));
     std::vector<SourceGroup> groups;
     NEARCUT_RETURN_IF_ERROR(read_groups(file_id_, "", groups));
     return groups;
@@ -132,7 +133,8 @@ class MetadataReader {
     ArraySource contents;
     NEARCUT_ASSIGN_OR_RETURN(contents.attributes, read_attributes(NC_GLOBAL));
     int variable_count = 0;
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_nvars(group_id, &variable_count)));
+    NEARCUT_RETURN_IF_ERROR(
+        check_status(NEARCUT_CALL_NETCDF(nc_inq_nvars, group_id, &variable_count)));
     for (int variable_id = 0; variable_id < variable_count; ++variable_id) {
       NEARCUT_ASSIGN_OR_RETURN(contents.arrays.emplace_back(), read_variable(variable_id));
     }
@@ -140,13 +142,16 @@ class MetadataReader {
     NEARCUT_RETURN_IF_ERROR(check_group_count(groups.size()));
 
     int subgroup_count = 0;
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grps(group_id, &subgroup_count, nullptr)));
+    NEARCUT_RETURN_IF_ERROR(
+        check_status(NEARCUT_CALL_NETCDF(nc_inq_grps, group_id, &subgroup_count, nullptr)));
     std::vector<int> subgroup_ids(subgroup_count);
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grps(group_id, nullptr, subgroup_ids.data())));
+    NEARCUT_RETURN_IF_ERROR(
+        check_status(NEARCUT_CALL_NETCDF(nc_inq_grps, group_id, nullptr, subgroup_ids.data())));
     const std::shared_ptr<const Hdf5Handle> parent = hdf5_group_;
     for (const int subgroup_id : subgroup_ids) {
       Name name{};
-      NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_grpname(subgroup_id, name.data())));
+      NEARCUT_RETURN_IF_ERROR(
+          check_status(NEARCUT_CALL_NETCDF(nc_inq_grpname, subgroup_id, name.data())));
       hdf5_group_ = open_hdf5_group(*parent, name.data());
       NEARCUT_RETURN_IF_ERROR(read_groups(subgroup_id, path + name.data() + "/", groups));
     }
@@ -157,41 +162,42 @@ class MetadataReader {
   Result<SourceAttribute> read_attribute(int variable_id, const char* name) const {
     nc_type type = NC_NAT;
     std::size_t length = 0;
-    NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_att(group_id_, variable_id, name, &type, &length)));
+    NEARCUT_RETURN_IF_ERROR(check_status(
+        NEARCUT_CALL_NETCDF(nc_inq_att, group_id_, variable_id, name, &type, &length)));
     SourceAttribute attribute{.is_floating_point = type == NC_FLOAT || type == NC_DOUBLE,
                               .is_narrow_integer = type == NC_BYTE || type == NC_UBYTE ||
                                                    type == NC_SHORT || type == NC_USHORT};
     if (type == NC_CHAR) {
       std::string characters(length, '\0');
-      NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_get_att_text(group_id_, variable_id, name, characters.data())));
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_get_att_text, group_id_, variable_id, name, characters.data())));
       attribute.text = characters.substr(0, characters.find('\0'));
     } else if (type == NC_STRING) {
       std::vector<char*> strings(length);
-      NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_get_att_string(group_id_, variable_id, name, strings.data())));
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_get_att_string, group_id_, variable_id, name, strings.data())));
       for (const char* string : strings) {
         attribute.text.append(attribute.text.empty() ? "" : " ")
             .append(string == nullptr ? "" : string);
       }
-      nc_free_string(length, strings.data());
+      NEARCUT_CALL_NETCDF(nc_free_string, length, strings.data());
     } else if (type <= NC_MAX_ATOMIC_TYPE) {
       attribute.numbers.resize(length);
-      NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_get_att_double(group_id_, variable_id, name, attribute.numbers.data())));
+      NEARCUT_RETURN_IF_ERROR(check_status(NEARCUT_CALL_NETCDF(
+          nc_get_att_double, group_id_, variable_id, name, attribute.numbers.data())));
     }
     return attribute;
   }
 
   Result<SourceAttributes> read_attributes(int variable_id) const {
     int attribute_count = 0;
-    NEARCUT_RETURN_IF_ERROR(
-        check_status(nc_inq_varnatts(group_id_, variable_id, &attribute_count)));
+    NEARCUT_RETURN_IF_ERROR(check_status(
+        NEARCUT_CALL_NETCDF(nc_inq_varnatts, group_id_, variable_id, &attribute_count)));
     SourceAttributes attributes;
     for (int index = 0; index < attribute_count; ++index) {
       Name name{};
-      NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_inq_attname(group_id_, variable_id, index, name.data())));
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_inq_attname, group_id_, variable_id, index, name.data())));
       NEARCUT_ASSIGN_OR_RETURN(attributes[name.data()], read_attribute(variable_id, name.data()));
     }
     return attributes;
@@ -199,20 +205,20 @@ class MetadataReader {
 
   Status read_shape(int variable_id, int rank, SourceArray& array) const {
     std::vector<int> dimension_ids(rank);
-    NEARCUT_RETURN_IF_ERROR(
-        check_status(nc_inq_vardimid(group_id_, variable_id, dimension_ids.data())));
+    NEARCUT_RETURN_IF_ERROR(check_status(
+        NEARCUT_CALL_NETCDF(nc_inq_vardimid, group_id_, variable_id, dimension_ids.data())));
     for (const int dimension_id : dimension_ids) {
       Name name{};
       std::size_t size = 0;
-      NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_inq_dim(group_id_, dimension_id, name.data(), &size)));
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_inq_dim, group_id_, dimension_id, name.data(), &size)));
       array.dimensions.emplace_back(name.data());
       array.shape.push_back(static_cast<std::int64_t>(std::min<std::size_t>(size, INT64_MAX)));
     }
     int storage = NC_CONTIGUOUS;
     std::vector<std::size_t> chunk_sizes(rank);
-    NEARCUT_RETURN_IF_ERROR(
-        check_status(nc_inq_var_chunking(group_id_, variable_id, &storage, chunk_sizes.data())));
+    NEARCUT_RETURN_IF_ERROR(check_status(NEARCUT_CALL_NETCDF(
+        nc_inq_var_chunking, group_id_, variable_id, &storage, chunk_sizes.data())));
     array.chunk_shape = storage == NC_CHUNKED ? ArrayIndices(chunk_sizes.begin(), chunk_sizes.end())
                                               : choose_contiguous_chunk_shape(array.shape);
     return {};
@@ -228,8 +234,8 @@ class MetadataReader {
     }
     // Reading into the type of the array applies _Unsigned to the fill value.
     return visit_data_type(array.type, [&](auto fill_value) -> Result<SourceChunkReader> {
-      NEARCUT_RETURN_IF_ERROR(
-          check_status(nc_inq_var_fill(group_id_, variable_id, nullptr, &fill_value)));
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_inq_var_fill, group_id_, variable_id, nullptr, &fill_value)));
       return make_hdf5_chunk_reader(hdf5_group_, path_, array, static_cast<double>(fill_value));
     });
   }
@@ -238,14 +244,15 @@ class MetadataReader {
     Name name{};
     nc_type type_id = NC_NAT;
     int rank = 0;
-    NEARCUT_RETURN_IF_ERROR(check_status(
-        nc_inq_var(group_id_, variable_id, name.data(), &type_id, &rank, nullptr, nullptr)));
+    NEARCUT_RETURN_IF_ERROR(check_status(NEARCUT_CALL_NETCDF(
+        nc_inq_var, group_id_, variable_id, name.data(), &type_id, &rank, nullptr, nullptr)));
     SourceArray array{.name = name.data()};
     NEARCUT_RETURN_IF_ERROR(read_shape(variable_id, rank, array));
     NEARCUT_ASSIGN_OR_RETURN(array.attributes, read_attributes(variable_id));
     const auto* type = std::ranges::find(kNetcdfTypes, type_id, &NetcdfType::id);
     if (type == kNetcdfTypes.end()) {
-      NEARCUT_RETURN_IF_ERROR(check_status(nc_inq_type(group_id_, type_id, name.data(), nullptr)));
+      NEARCUT_RETURN_IF_ERROR(
+          check_status(NEARCUT_CALL_NETCDF(nc_inq_type, group_id_, type_id, name.data(), nullptr)));
       array.chunk_reader =
           make_error(ErrorCode::invalid_argument, "variable '{}' has the unsupported type '{}'",
                      array.name, name.data());
@@ -278,6 +285,7 @@ bool has_netcdf_signature(const std::filesystem::path& path) {
 }
 
 Result<ArraySource> open_netcdf_source(const std::filesystem::path& path) {
+  NEARCUT_RETURN_IF_ERROR(load_netcdf_library());
   NEARCUT_ASSIGN_OR_RETURN(std::vector<SourceGroup> groups, MetadataReader(path).read_all_groups());
   return merge_source_groups(std::move(groups));
 }

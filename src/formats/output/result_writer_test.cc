@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "formats/netcdf_library.h"
 #include "formats/result/test_result.h"
 
 namespace nearcut {
@@ -45,17 +46,20 @@ class ResultWriterTest : public testing::Test {
     const ResultDescription description = describe_test_result(shape);
     write_result(OutputFormat::netcdf, description);
     int file_id = 0;
-    ASSERT_EQ(nc_open(path_.c_str(), NC_NOWRITE, &file_id), NC_NOERR);
+    ASSERT_TRUE(load_netcdf_library());
+    ASSERT_EQ(NEARCUT_CALL_NETCDF(nc_open, path_.c_str(), NC_NOWRITE, &file_id), NC_NOERR);
     for (const ResultVariable& variable : description.variables) {
       int variable_id = 0;
       std::vector<float> values(description.get_cell_count());
       std::vector<float> expected_values(values.size());
       std::iota(expected_values.begin(), expected_values.end(), 0);
-      EXPECT_EQ(nc_inq_varid(file_id, variable.name.c_str(), &variable_id), NC_NOERR);
-      EXPECT_EQ(nc_get_var_float(file_id, variable_id, values.data()), NC_NOERR);
+      EXPECT_EQ(NEARCUT_CALL_NETCDF(nc_inq_varid, file_id, variable.name.c_str(), &variable_id),
+                NC_NOERR);
+      EXPECT_EQ(NEARCUT_CALL_NETCDF(nc_get_var_float, file_id, variable_id, values.data()),
+                NC_NOERR);
       EXPECT_TRUE(values == expected_values) << variable.name;
     }
-    nc_close(file_id);
+    NEARCUT_CALL_NETCDF(nc_close, file_id);
   }
 
   std::vector<std::int64_t> draw_edges(std::int64_t max_extent) {

@@ -274,9 +274,6 @@ REPLACE_FUNCTION(int, socket, int family, int, int) {
              : fail_call(EAFNOSUPPORT);
 }
 
-/// libcurl needs a socket pair only for curl_multi_wakeup().
-REPLACE_FUNCTION(int, socketpair, int, int, int, int*) { return fail_call(EAFNOSUPPORT); }
-
 REPLACE_FUNCTION(int, bind, int number, const sockaddr_in* address, socklen_t) {
   return call_with_socket(number, [&](TcpSocket& socket) {
     socket.endpoint.port = convert_address(*address).port;

@@ -41,11 +41,6 @@ REPLACE_FUNCTION(int, nanosleep, const timespec* duration, timespec*) {
   return 0;
 }
 
-REPLACE_FUNCTION(int, RAND_bytes, unsigned char* bytes, int byte_count) {
-  draw_bytes({bytes, bytes + byte_count});
-  return 1;
-}
-
 REPLACE_FUNCTION(ssize_t, getrandom, unsigned char* bytes, std::size_t byte_count, unsigned) {
   draw_bytes({bytes, byte_count});
   return static_cast<ssize_t>(byte_count);
