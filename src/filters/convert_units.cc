@@ -5,6 +5,7 @@
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 #include "grid/units.h"
+#include "stream/matchable_plan.h"
 
 namespace nearcut {
 namespace {
@@ -45,10 +46,17 @@ class ConvertUnitsFilter final : public Filter {
   std::vector<Column> columns_;
 };
 
-class ConvertUnitsPlan final : public FilterPlan {
+class ConvertUnitsPlan final : public CellwisePlan<ConvertUnitsPlan> {
  public:
   ConvertUnitsPlan(Schema output_schema, std::vector<VariableConversion> conversions)
-      : FilterPlan(std::move(output_schema)), conversions_(std::move(conversions)) {}
+      : CellwisePlan(std::move(output_schema)), conversions_(std::move(conversions)) {}
+
+  bool has_equal_parameters(const ConvertUnitsPlan& other) const {
+    const auto get_members = [](const VariableConversion& entry) {
+      return std::tuple(entry.variable_index, entry.conversion.scale, entry.conversion.offset);
+    };
+    return std::ranges::equal(conversions_, other.conversions_, {}, get_members, get_members);
+  }
 
   std::unique_ptr<Filter> create_filter() const override {
     return std::make_unique<ConvertUnitsFilter>(conversions_);

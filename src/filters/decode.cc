@@ -8,6 +8,7 @@
 #include "filters/common/column_kernels.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
+#include "stream/matchable_plan.h"
 
 namespace nearcut {
 namespace {
@@ -54,10 +55,12 @@ class DecodeFilter final : public Filter {
   std::vector<Column> columns_;
 };
 
-class DecodePlan final : public FilterPlan {
+class DecodePlan final : public CellwisePlan<DecodePlan> {
  public:
   DecodePlan(const Schema& input_schema, Schema output_schema)
-      : FilterPlan(std::move(output_schema)), input_schema_(input_schema) {}
+      : CellwisePlan(std::move(output_schema)), input_schema_(input_schema) {}
+
+  bool has_equal_parameters(const DecodePlan&) const { return true; }
 
   std::unique_ptr<Filter> create_filter() const override {
     return std::make_unique<DecodeFilter>(input_schema_);

@@ -8,8 +8,10 @@
 #include "filters/expression/evaluator.h"
 #include "filters/expression/parser.h"
 #include "filters/expression/program_builder.h"
+#include "filters/expression/program_equality.h"
 #include "filters/expression/scale_kind.h"
 #include "filters/registry.h"
+#include "stream/matchable_plan.h"
 
 namespace nearcut {
 namespace {
@@ -18,6 +20,8 @@ struct Derivation {
   ExpressionProgram program;
   /// The index of the replaced variable, or the number of input variables.
   std::size_t variable_index = 0;
+
+  bool operator==(const Derivation&) const = default;
 };
 
 class DeriveFilter final : public Filter {
@@ -56,10 +60,14 @@ class DeriveFilter final : public Filter {
   std::vector<Column> columns_;
 };
 
-class DerivePlan final : public FilterPlan {
+class DerivePlan final : public CellwisePlan<DerivePlan> {
  public:
   DerivePlan(Schema output_schema, Derivation derivation)
-      : FilterPlan(std::move(output_schema)), derivation_(std::move(derivation)) {}
+      : CellwisePlan(std::move(output_schema)), derivation_(std::move(derivation)) {}
+
+  bool has_equal_parameters(const DerivePlan& other) const {
+    return derivation_ == other.derivation_;
+  }
 
   std::unique_ptr<Filter> create_filter() const override {
     return std::make_unique<DeriveFilter>(get_output_schema(), derivation_);

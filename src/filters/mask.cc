@@ -5,7 +5,9 @@
 #include "filters/expression/compiler.h"
 #include "filters/expression/evaluator.h"
 #include "filters/expression/parser.h"
+#include "filters/expression/program_equality.h"
 #include "filters/registry.h"
+#include "stream/matchable_plan.h"
 
 namespace nearcut {
 namespace {
@@ -41,10 +43,12 @@ class MaskFilter final : public Filter {
   std::vector<Column> columns_;
 };
 
-class MaskPlan final : public FilterPlan {
+class MaskPlan final : public CellwisePlan<MaskPlan> {
  public:
   MaskPlan(Schema output_schema, ExpressionProgram condition)
-      : FilterPlan(std::move(output_schema)), condition_(std::move(condition)) {}
+      : CellwisePlan(std::move(output_schema)), condition_(std::move(condition)) {}
+
+  bool has_equal_parameters(const MaskPlan& other) const { return condition_ == other.condition_; }
 
   std::unique_ptr<Filter> create_filter() const override {
     return std::make_unique<MaskFilter>(condition_, get_output_schema().variables.size());

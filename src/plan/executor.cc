@@ -6,9 +6,11 @@
 #include "grid/time_segments.h"
 #include "plan/result_encoder.h"
 #include "plan/segment_source.h"
+#include "plan/shared_work.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
 #include "storage/segment_reader.h"
+#include "storage/shared_prefix.h"
 #include "stream/cut_stream.h"
 #include "stream/materialized_region.h"
 
@@ -123,21 +125,36 @@ std::size_t get_output_memory_bytes(const QueryPlan& plan, const Work& work) {
   return memory_bytes;
 }
 
-/// Times a source, and yields the CPU before each of its buffers is processed.
+/// Times a source, yields the CPU before each of its buffers is processed, and frees it after the
+/// last region that `pipelines` request.
 class MonitoredSource : public BufferSource, private BufferSink {
  public:
-  MonitoredSource(BufferSource& source, WorkEnvironment& environment, WorkStatistics& statistics)
-      : source_(source), environment_(environment), statistics_(statistics) {}
+  MonitoredSource(std::unique_ptr<BufferSource> source, std::span<const Pipeline> pipelines,
+                  WorkEnvironment& environment, WorkStatistics& statistics)
+      : source_(std::move(source)), environment_(environment), statistics_(statistics) {
+    for (const Pipeline& pipeline : pipelines) {
+      pipeline.visit_source_regions([this](const Region&) { ++remaining_region_count_; });
+    }
+  }
 
   Status stream_region(const Region& region, BufferSink& sink) override {
     sink_ = &sink;
     start_nanoseconds_ = get_clock_nanoseconds();
-    return source_.stream_region(region, *this);
+    return finish_region(source_->stream_region(region, *this));
   }
 
-  Status skip_region(const Region& region) override { return source_.skip_region(region); }
+  Status skip_region(const Region& region) override {
+    return finish_region(source_->skip_region(region));
+  }
 
  private:
+  Status finish_region(Status status) {
+    if (--remaining_region_count_ == 0) {
+      source_.reset();
+    }
+    return status;
+  }
+
   Status write_buffer(const Buffer& buffer) override {
     statistics_.input_nanoseconds += get_clock_nanoseconds() - start_nanoseconds_;
     NEARCUT_RETURN_IF_ERROR(environment_.yield_cpu());
@@ -146,7 +163,8 @@ class MonitoredSource : public BufferSource, private BufferSink {
     return status;
   }
 
-  BufferSource& source_;
+  std::unique_ptr<BufferSource> source_;
+  std::size_t remaining_region_count_ = 0;
   WorkEnvironment& environment_;
   WorkStatistics& statistics_;
   BufferSink* sink_ = nullptr;
@@ -171,10 +189,12 @@ class TimedSink : public BufferSink {
 
 class WorkRunner {
  public:
-  WorkRunner(const QueryPlan& plan, const Work& work, WorkEnvironment& environment)
+  WorkRunner(const QueryPlan& plan, const Work& work, WorkEnvironment& environment,
+             ScanMember* member)
       : plan_(plan),
         work_(work),
         environment_(environment),
+        member_(member),
         pipelines_(get_work_pipelines(plan, work)) {
     statistics_.stages.resize(plan.stages.size());
     for (Pipeline& pipeline : pipelines_) {
@@ -204,21 +224,42 @@ class WorkRunner {
             .subspan(pipeline.stages.data() - plan_.stages.data(), pipeline.stages.size());
   }
 
-  std::unique_ptr<BufferSource> create_source() {
+  /// Other members of the scan then run this work's filters, so those must not block. A merge stage
+  /// writes nothing before its input has ended.
+  [[nodiscard]] bool can_share_prefix() const {
+    return member_ != nullptr && plan_.merge_stage_index && plan_.sources.size() == 1 &&
+           work_.output != WorkOutput::cut_stream;
+  }
+
+  /// Returns the result of `consume(BufferSource&)`, which runs `pipelines_`.
+  template <typename Consumer>
+  auto run_with_source(const Consumer& consume) {
     const std::int64_t cell_count = get_input_cells(plan_, work_, pipelines_);
-    if (work_.input == WorkInput::segments) {
-      auto source = std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_),
-                                                    cell_count, environment_);
-      // A mask behind the cut needs the values of its variables.
-      if (work_.output == WorkOutput::cut_stream &&
-          !plan_.stages[work_.cut_stream_index].plan->get_value_constraints().empty()) {
-        source->disable_selections();
-      }
-      return source;
+    if (work_.input == WorkInput::cut_stream) {
+      MonitoredSource source(std::make_unique<CutStreamReader>(
+                                 *plan_.stages[work_.cut_stream_index].input_schema, cell_count,
+                                 [this] { return environment_.read_frame(); }),
+                             pipelines_, environment_, statistics_);
+      return consume(source);
     }
-    return std::make_unique<CutStreamReader>(*plan_.stages[work_.cut_stream_index].input_schema,
-                                             cell_count,
-                                             [this] { return environment_.read_frame(); });
+    auto owned_segments = std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_),
+                                                          cell_count, environment_);
+    SegmentSource& segments = *owned_segments;
+    // A mask behind the cut needs the values of its variables.
+    if (work_.output == WorkOutput::cut_stream &&
+        !plan_.stages[work_.cut_stream_index].plan->get_value_constraints().empty()) {
+      segments.disable_selections();
+    }
+    MonitoredSource source(std::move(owned_segments), pipelines_, environment_, statistics_);
+    if (!can_share_prefix()) {
+      return consume(source);
+    }
+    const Source& input = plan_.sources.front();
+    SharedPrefix prefix(*member_, source, input.scan,
+                        std::bind_front(to_dataset_region, std::cref(input)),
+                        pipelines_.front().stages);
+    segments.set_shared_prefix(prefix);
+    return consume(prefix);
   }
 
   Status run_task_stages(BufferSink& sink) {
@@ -226,12 +267,12 @@ class WorkRunner {
       NEARCUT_ASSIGN_OR_RETURN(Block partial, environment_.read_frame());
       return pipelines_.front().finalize_partial(std::move(partial), sink);
     }
-    const std::unique_ptr<BufferSource> source = create_source();
-    MonitoredSource monitored_source(*source, environment_, statistics_);
-    for (const Pipeline& pipeline : pipelines_) {
-      NEARCUT_RETURN_IF_ERROR(pipeline.run(monitored_source, sink));
-    }
-    return {};
+    return run_with_source([&](BufferSource& source) -> Status {
+      for (const Pipeline& pipeline : pipelines_) {
+        NEARCUT_RETURN_IF_ERROR(pipeline.run(source, sink));
+      }
+      return {};
+    });
   }
 
   Status write_cut_stream() {
@@ -242,10 +283,10 @@ class WorkRunner {
   }
 
   Status write_partial() {
-    std::unique_ptr<BufferSource> source = create_source();
-    MonitoredSource monitored_source(*source, environment_, statistics_);
-    NEARCUT_ASSIGN_OR_RETURN(Block partial, pipelines_.front().compute_partial(monitored_source));
-    source.reset();
+    const auto compute_partial = [this](BufferSource& source) {
+      return pipelines_.front().compute_partial(source);
+    };
+    NEARCUT_ASSIGN_OR_RETURN(Block partial, run_with_source(compute_partial));
     return write_frame_(std::move(partial));
   }
 
@@ -260,18 +301,19 @@ class WorkRunner {
   /// The stages after the merge stage may read its output in any order, so it is held in memory.
   Status run_through_root_stages(Pipeline& root, BufferSink& sink) {
     const Stage& first_stage = root.stages.front();
-    MaterializedRegion merged(*first_stage.input_schema, first_stage.input_columns,
-                              pipelines_.front().output_region,
-                              get_source_buffer_cells({&root, 1}));
-    NEARCUT_RETURN_IF_ERROR(run_task_stages(merged));
+    auto merged = std::make_unique<MaterializedRegion>(
+        *first_stage.input_schema, first_stage.input_columns, pipelines_.front().output_region,
+        get_source_buffer_cells({&root, 1}));
+    NEARCUT_RETURN_IF_ERROR(run_task_stages(*merged));
     attach_statistics(root);
-    MonitoredSource monitored_source(merged, environment_, statistics_);
+    MonitoredSource monitored_source(std::move(merged), {&root, 1}, environment_, statistics_);
     return root.run(monitored_source, sink);
   }
 
   const QueryPlan& plan_;
   const Work& work_;
   WorkEnvironment& environment_;
+  ScanMember* const member_;
   std::vector<Pipeline> pipelines_;
   WorkStatistics statistics_;
   const FrameWriter write_frame_ = [this](Block frame) {
@@ -288,13 +330,22 @@ std::size_t get_work_memory_bytes(const QueryPlan& plan, const Work& work) {
   for (const Pipeline& pipeline : pipelines) {
     filter_bytes = std::max(filter_bytes, pipeline.get_memory_bytes());
   }
-  return pipelines.capacity() * sizeof(Pipeline) + get_input_memory_bytes(plan, work, pipelines) +
-         filter_bytes + get_output_memory_bytes(plan, work);
+  const std::size_t input_bytes = get_input_memory_bytes(plan, work, pipelines);
+  const std::size_t output_bytes = get_output_memory_bytes(plan, work);
+  // A partial is allocated after the source is freed.
+  return pipelines.capacity() * sizeof(Pipeline) + filter_bytes +
+         (work.output == WorkOutput::partial ? std::max(input_bytes, output_bytes)
+                                             : input_bytes + output_bytes);
 }
 
 Result<WorkStatistics> run_work(const QueryPlan& plan, const Work& work,
                                 WorkEnvironment& environment) {
-  return WorkRunner(plan, work, environment).run();
+  return run_shared_work(plan, work, environment, /*member=*/nullptr);
+}
+
+Result<WorkStatistics> run_shared_work(const QueryPlan& plan, const Work& work,
+                                       WorkEnvironment& environment, ScanMember* member) {
+  return WorkRunner(plan, work, environment, member).run();
 }
 
 Status merge_partials(const QueryPlan& plan, std::int64_t segment_id, MutableByteSpan left,

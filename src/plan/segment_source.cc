@@ -1,6 +1,8 @@
 #include "plan/segment_source.h"
 
 #include "plan/sources.h"
+#include "storage/shared_prefix.h"
+#include "stream/column_window.h"
 
 namespace nearcut {
 namespace {
@@ -52,8 +54,8 @@ Status SegmentSource::stream_region(const Region& region, BufferSink& sink) {
   NEARCUT_RETURN_IF_ERROR(open_readers(region));
   for (std::int64_t time_index = region.time.begin; time_index < region.time.end; ++time_index) {
     for (std::int64_t row = region.lat.begin; row < region.lat.end;) {
-      const IndexRange lat = get_band_rows(sources_.front(), region, row);
-      NEARCUT_RETURN_IF_ERROR(read_band(time_index, lat));
+      const IndexRange lat = prepare_band(time_index, get_band_rows(sources_.front(), region, row));
+      NEARCUT_RETURN_IF_ERROR(lat.empty() ? environment_.yield_cpu() : read_band(time_index, lat));
       NEARCUT_RETURN_IF_ERROR(write_band(region, time_index, lat, sink));
       row = lat.end;
     }
@@ -74,12 +76,16 @@ Status SegmentSource::open_readers(const Region& region) {
   return {};
 }
 
-Status SegmentSource::read_band(std::int64_t time_index, IndexRange lat) {
+IndexRange SegmentSource::prepare_band(std::int64_t time_index, IndexRange lat) {
   storage_.exchange_memory([&](Block& memory) {
     const Source& source = sources_.front();
     readers_.front()->prepare_rows(time_index + source.time_offset, lat.begin + source.lat_offset,
                                    memory);
   });
+  return shared_prefix_ != nullptr ? shared_prefix_->find_missing_rows(time_index, lat) : lat;
+}
+
+Status SegmentSource::read_band(std::int64_t time_index, IndexRange lat) {
   for (Column& column : storage_.columns) {
     column.validity = nullptr;
   }
@@ -106,15 +112,7 @@ Status SegmentSource::write_band(const Region& region, std::int64_t time_index, 
                         storage_.columns};
     NEARCUT_RETURN_IF_ERROR(sink.write_buffer(buffer));
     lat.begin = buffer.lat.end;
-    for (Column& column : storage_.columns) {
-      if (column.values != nullptr) {
-        column.values = static_cast<const std::byte*>(column.values) +
-                        buffer.get_padded_cell_count() * get_element_bytes(column.type);
-      }
-      if (column.validity != nullptr) {
-        column.validity += buffer.get_padded_cell_count() / kCellsPerValidityWord;
-      }
-    }
+    skip_column_cells(storage_.columns, buffer.get_padded_cell_count());
   }
   return {};
 }

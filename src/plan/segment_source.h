@@ -8,6 +8,8 @@
 
 namespace nearcut {
 
+class SharedPrefix;
+
 /// Produces stream 0 of a plan from one reader per source.
 class SegmentSource : public BufferSource {
  public:
@@ -22,11 +24,16 @@ class SegmentSource : public BufferSource {
   /// Delivers the values of every variable, despite ValueConstraint::is_only_use.
   void disable_selections() { allows_selections_ = false; }
 
+  /// Omits the rows that `prefix` receives from other members of a shared scan.
+  void set_shared_prefix(const SharedPrefix& prefix) { shared_prefix_ = &prefix; }
+
   Status stream_region(const Region& region, BufferSink& sink) override;
 
  private:
   void enable_selections(std::size_t source_index);
   [[nodiscard]] Status open_readers(const Region& region);
+  /// Lets the other members of a shared scan run, and returns the rows of `lat` that remain.
+  [[nodiscard]] IndexRange prepare_band(std::int64_t time_index, IndexRange lat);
   [[nodiscard]] Status read_band(std::int64_t time_index, IndexRange lat);
   [[nodiscard]] Status write_band(const Region& region, std::int64_t time_index, IndexRange lat,
                                   BufferSink& sink);
@@ -36,6 +43,7 @@ class SegmentSource : public BufferSource {
   WorkEnvironment& environment_;
   BufferStorage storage_;
   std::vector<std::unique_ptr<RegionReader>> readers_;
+  const SharedPrefix* shared_prefix_ = nullptr;
   bool allows_selections_ = true;
   /// The columns for which a reader writes a bitmap in place of values.
   std::vector<std::size_t> selection_columns_;

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/thread.h"
+#include "storage/shared_prefix.h"
 
 namespace nearcut {
 namespace {
@@ -32,9 +33,9 @@ void SharedScan::run_members() {
   observer_.end_blocking();
   while (!members_.empty()) {
     // Ties go to the first member, so the same memory receives the chunks of each position.
-    const auto next = std::ranges::min_element(members_, {}, [](const auto& member) {
-      return std::pair(!member->work_.is_cancelled->load(std::memory_order_relaxed),
-                       member->position_);
+    const auto next = std::ranges::min_element(members_, [](const auto& left, const auto& right) {
+      return std::tuple(right->is_cancelled(), left->position_, right->priority_) <
+             std::tuple(left->is_cancelled(), right->position_, left->priority_);
     });
     ScanMember& member = **next;
     member.resume_work(options_.read_cpu_clock);
@@ -86,6 +87,23 @@ ScanMember::ScanMember(SharedScan& scan, ScanWork work)
 
 std::chrono::nanoseconds ScanMember::get_cpu_time() const {
   return cpu_time_ + read_cpu_clock() - resume_cpu_time_;
+}
+
+void ScanMember::transfer_cpu_time(std::chrono::nanoseconds cpu_time, ScanMember& beneficiary) {
+  cpu_time_ -= cpu_time;
+  beneficiary.cpu_time_ += cpu_time;
+}
+
+std::vector<SharedPrefix*> ScanMember::list_open_prefixes() const {
+  std::vector<SharedPrefix*> prefixes;
+  if (!is_detached()) {
+    for (const auto& member : scan_->members_) {
+      if (member->open_prefix_ != nullptr) {
+        prefixes.push_back(member->open_prefix_);
+      }
+    }
+  }
+  return prefixes;
 }
 
 void ScanMember::remove_holder(ChunkHolder& holder) {
@@ -164,6 +182,9 @@ void ScanMember::begin_blocking(WaitCause cause) {
   } else if (cause == WaitCause::local_disk) {
     scan_->observer_.begin_blocking(cause);
   } else {
+    if (open_prefix_ != nullptr) {
+      open_prefix_->close_streams();
+    }
     scan_ = nullptr;
     suspend_work();
   }
@@ -203,6 +224,21 @@ void ScanMember::run_detached_work() {
   resume_work(get_thread_cpu_time);
   work_.observer->begin_blocking(WaitCause::other);
   work_.report_completion();
+}
+
+BorrowedMemory::BorrowedMemory(ScanMember& member, std::size_t min_bytes)
+    : unused_blocks_(member.scan_->unused_blocks_) {
+  const auto match = std::find_if(unused_blocks_.rbegin(), unused_blocks_.rend(),
+                                  [&](const Block& block) { return block.size() >= min_bytes; });
+  if (match != unused_blocks_.rend()) {
+    block_ = member.scan_->take_unused_block(match->size());
+  }
+}
+
+BorrowedMemory::~BorrowedMemory() {
+  if (!block_.empty()) {
+    unused_blocks_.push_back(std::move(block_));
+  }
 }
 
 }  // namespace nearcut

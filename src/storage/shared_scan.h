@@ -44,6 +44,7 @@ class ChunkHolder {
 };
 
 class ScanMember;
+class SharedPrefix;
 
 using CpuClock = std::function<std::chrono::nanoseconds()>;
 
@@ -84,6 +85,7 @@ class SharedScan {
   void run_members();
 
  private:
+  friend class BorrowedMemory;
   friend class ScanMember;
 
   [[nodiscard]] static CpuClock make_cpu_clock();
@@ -105,12 +107,24 @@ class SharedScan {
 /// The interface of a SharedScan to one ScanWork::function.
 class ScanMember final : private BlockingObserver {
  public:
+  using Priority = std::pair<std::int64_t, std::int64_t>;
+
   ScanMember(SharedScan& scan, ScanWork work);
 
   [[nodiscard]] bool is_detached() const { return scan_ == nullptr; }
   [[nodiscard]] bool has_partners() const { return !is_detached() && scan_->members_.size() > 1; }
   /// Returns the CPU time of this member on all threads.
   [[nodiscard]] std::chrono::nanoseconds get_cpu_time() const;
+
+  /// Moves `cpu_time`, which this member has spent for the suspended `beneficiary`, to its account.
+  void transfer_cpu_time(std::chrono::nanoseconds cpu_time, ScanMember& beneficiary);
+  /// Of the members at one position, the one with the highest priority runs first.
+  void set_priority(Priority priority) { priority_ = priority; }
+
+  /// The streams of `prefix`, which may be null, are closed before this member is detached.
+  void set_open_prefix(SharedPrefix* prefix) { open_prefix_ = prefix; }
+  /// Returns those of all members of this member's scan.
+  [[nodiscard]] std::vector<SharedPrefix*> list_open_prefixes() const;
 
   void add_holder(ChunkHolder& holder) { holders_.push_back(&holder); }
   /// First lets the other members at this position borrow the last chunks of `holder`.
@@ -124,6 +138,9 @@ class ScanMember final : private BlockingObserver {
 
   /// Counts the input of this member's filters.
   void add_selected_bytes(std::uint64_t byte_count) { selected_bytes_ += byte_count; }
+  /// Counts the input that this member did not read, because another member filtered it.
+  void add_skipped_bytes(std::uint64_t byte_count) { skipped_bytes_ += byte_count; }
+  [[nodiscard]] std::uint64_t get_skipped_bytes() const { return skipped_bytes_; }
 
   /// Notes that this member spent `cpu_time` to read and decompress `chunk_bytes` for all members.
   void record_load(std::chrono::nanoseconds cpu_time, std::uint64_t chunk_bytes);
@@ -139,6 +156,7 @@ class ScanMember final : private BlockingObserver {
                                                         const Region& cells) const;
 
  private:
+  friend class BorrowedMemory;
   friend class SharedScan;
 
   /// Calls `visit` for the holders of the other members until it returns true.
@@ -159,9 +177,12 @@ class ScanMember final : private BlockingObserver {
   const ScanWork work_;
   Fiber fiber_;
   std::vector<ChunkHolder*> holders_;
+  SharedPrefix* open_prefix_ = nullptr;
   ScanPosition position_;
+  Priority priority_;
   std::uint64_t chunk_bytes_ = 0;
   std::uint64_t selected_bytes_ = 0;
+  std::uint64_t skipped_bytes_ = 0;
   std::chrono::nanoseconds load_time_{};
   /// The CPU time without loads before the last resumption, in all and per selected byte.
   std::chrono::nanoseconds filter_time_{};
@@ -169,6 +190,22 @@ class ScanMember final : private BlockingObserver {
   /// The CPU time before the last resumption, and that of the thread at that moment.
   std::chrono::nanoseconds cpu_time_{};
   std::chrono::nanoseconds resume_cpu_time_{};
+};
+
+/// Holds unused memory of a suspended member, while the attached `member` keeps running.
+class BorrowedMemory {
+ public:
+  BorrowedMemory(ScanMember& member, std::size_t min_bytes);
+  BorrowedMemory(const BorrowedMemory&) = delete;
+  BorrowedMemory& operator=(const BorrowedMemory&) = delete;
+  ~BorrowedMemory();
+
+  /// Returns an empty span if no unused block had `min_bytes`.
+  [[nodiscard]] MutableByteSpan get_bytes() const { return block_.get_bytes(); }
+
+ private:
+  std::vector<Block>& unused_blocks_;
+  Block block_;
 };
 
 }  // namespace nearcut

@@ -4,6 +4,9 @@
 #include <chrono>
 #include <deque>
 
+#include "stream/column_window.h"
+#include "stream/observing_source.h"
+
 namespace nearcut {
 namespace {
 
@@ -70,6 +73,9 @@ class Driver {
       : pipeline_(pipeline), source_(source), sink_(sink) {
     for (MeasuredFilter& measured : create_filters(pipeline)) {
       stages_.emplace_back(*this, stages_.size(), std::move(measured));
+      if (observer_ != nullptr) {
+        observer_->add_stage_input(stages_.back());
+      }
     }
   }
 
@@ -97,12 +103,14 @@ class Driver {
         NEARCUT_RETURN_IF_ERROR(skip_region(stage_index, input_region));
         continue;
       }
-      stage.received_cell_count = 0;
+      stage.region = input_region;
+      stage.received_row_count = 0;
       NEARCUT_RETURN_IF_ERROR(stage_index == 0 ? source_->stream_region(input_region, stage)
                                                : run_stage(stage_index - 1, input_region));
-      if (stage.received_cell_count != input_region.get_cell_count()) {
+      if (const std::int64_t cell_count = stage.received_row_count * input_region.lon.size();
+          cell_count != input_region.get_cell_count()) {
         return make_error(ErrorCode::internal, "filter '{}' received {} cells; expected {}",
-                          pipeline_.stages[stage_index].name, stage.received_cell_count,
+                          pipeline_.stages[stage_index].name, cell_count,
                           input_region.get_cell_count());
       }
     }
@@ -123,14 +131,21 @@ class Driver {
   using Clock = std::chrono::steady_clock;
 
   /// Receives the input buffers of one stage.
-  struct RunningStage : BufferSink {
+  struct RunningStage final : BufferSink, StageInput {
     RunningStage(Driver& owner, std::size_t index, MeasuredFilter measured)
         : driver(owner),
           stage_index(index),
           scratch(measured.scratch_bytes),
-          filter(std::move(measured.filter)) {}
+          filter(std::move(measured.filter)) {
+      statistics =
+          owner.pipeline_.statistics.empty() ? nullptr : &owner.pipeline_.statistics[index];
+    }
 
     Status write_buffer(const Buffer& buffer) override {
+      return driver.receive_buffer(*this, buffer);
+    }
+
+    Status process_buffer(const Buffer& buffer) override {
       return driver.process_buffer(*this, buffer);
     }
 
@@ -140,7 +155,6 @@ class Driver {
     std::unique_ptr<Filter> filter;
     std::vector<Column> columns;
     std::size_t region_index = 0;
-    std::int64_t received_cell_count = 0;
   };
 
   /// Receives the last stage's output, and keeps the sink's time out of that stage's statistics.
@@ -177,20 +191,41 @@ class Driver {
     return output_sink_;
   }
 
-  Status process_buffer(RunningStage& stage, Buffer buffer) {
-    if (stage.stage_index > 0) {
+  Status receive_buffer(RunningStage& stage, Buffer buffer) {
+    if (stage.stage_index == 0) {
+      stage.columns.assign(buffer.columns.begin(), buffer.columns.end());
+    } else {
       stage.columns.clear();
       for (const std::size_t column_index : pipeline_.stages[stage.stage_index].input_columns) {
         stage.columns.push_back(buffer.columns[column_index]);
       }
-      buffer.columns = stage.columns;
     }
+    buffer.columns = stage.columns;
+    if (observer_ == nullptr) {
+      return process_buffer(stage, buffer);
+    }
+    NEARCUT_RETURN_IF_ERROR(observer_->get_delivery_status());
+    const IndexRange rows = stage.find_missing_rows(buffer.time_index, buffer.lat);
+    if (rows.empty()) {
+      return {};
+    }
+    skip_column_cells(stage.columns, (rows.begin - buffer.lat.begin) * buffer.get_row_stride());
+    buffer.lat = rows;
+    NEARCUT_RETURN_IF_ERROR(process_buffer(stage, buffer));
+    if (observer_->observes_stream(stage.stage_index)) {
+      const std::size_t caller_index = switch_timed_stage(kNoStage);
+      observer_->observe_buffer(stage.stage_index, buffer);
+      switch_timed_stage(caller_index);
+    }
+    return {};
+  }
+
+  Status process_buffer(RunningStage& stage, const Buffer& buffer) {
     const std::int64_t cell_count = buffer.lat.size() * buffer.lon.size();
-    stage.received_cell_count += cell_count;
-    if (!pipeline_.statistics.empty()) {
+    stage.received_row_count += buffer.lat.size();
+    if (stage.statistics != nullptr) {
       for (const Column& column : buffer.columns) {
-        pipeline_.statistics[stage.stage_index].input_bytes +=
-            cell_count * get_element_bytes(column.type);
+        stage.statistics->input_bytes += cell_count * get_element_bytes(column.type);
       }
     }
     return time_call(stage.stage_index, [&] {
@@ -219,6 +254,7 @@ class Driver {
 
   const Pipeline& pipeline_;
   BufferSource* source_;
+  ObservingSource* observer_ = dynamic_cast<ObservingSource*>(source_);
   BufferSink* sink_;
   OutputSink output_sink_{*this};
   std::deque<RunningStage> stages_;

@@ -4,6 +4,7 @@
 
 #include "filters/sandbox/process.h"
 #include "formats/result/compressed_buffer.h"
+#include "plan/shared_work.h"
 #include "worker/exceptions.h"
 #include "worker/input_probe.h"
 #include "worker/unpinned_job.h"
@@ -47,7 +48,7 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
     if (request.compression) {
       compress_frame_ = create_frame_compressor(plan.result_schema, *request.compression);
     }
-    NEARCUT_ASSIGN_OR_RETURN(statistics, run_work(plan, request.work, *this));
+    NEARCUT_ASSIGN_OR_RETURN(statistics, run_shared_work(plan, request.work, *this, scan_member_));
     throttle_cpu(/*min_cpu_time=*/{});
     return {};
   });
@@ -56,6 +57,7 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
   WorkOutcome outcome{.statistics = status.map([&] { return std::move(statistics); }),
                       .cpu_nanoseconds = static_cast<std::uint64_t>(cpu_time.count()),
                       .saved_output_bytes = saved_output_bytes_};
+  outcome.shared_bytes = scan_member_ != nullptr ? scan_member_->get_skipped_bytes() : 0;
   for (std::int64_t index = 0; index < std::ssize(plan.sources); ++index) {
     const ReadContext& context = read_contexts_[&plan.sources[index].scan];
     outcome.read_bytes += context.statistics.read_bytes;

@@ -4,6 +4,7 @@
 
 #include "filters/common/output_buffer.h"
 #include "filters/regrid/row_means.h"
+#include "filters/regrid/weight_matching.h"
 
 namespace nearcut {
 namespace {
@@ -55,7 +56,13 @@ class WeightedMeanFilter final : public Filter {
               arena.allocate_array<std::uint64_t>(open_row_count_ *
                                                   get_group_word_count(source_region_.lon.size()))};
     }
-    output_buffer_.allocate_rows(output_region, arena);
+    // Rows are passed on after each input buffer, so more memory would rarely be used.
+    Region buffered = output_region;
+    const std::int64_t row_count =
+        1 + divide_rounding_up(get_max_buffer_rows(source_region_) * rows_.size(),
+                               source_region_.lat.size());
+    buffered.lat.begin = std::max(rows_.begin, rows_.end - row_count);
+    output_buffer_.allocate_rows(buffered, arena);
     if (!weights_.row_coverages.empty()) {
       target_lon_ = output_region.lon;
       all_cells_ = allocate_bitmap(source_region_, arena);
@@ -65,12 +72,13 @@ class WeightedMeanFilter final : public Filter {
   }
 
   Status init(const Region& output_region) override {
+    next_input_ = {};
     fill_target_columns(weights_.mapping.lon, weights_.column_threshold_factors, output_region.lon,
                         columns_);
     for (std::size_t index = 0; index < sums_.size(); ++index) {
       // Skipped cells must not expose earlier contents of the memory.
       std::fill_n(static_cast<double*>(output_buffer_.get_column(index).values),
-                  get_max_buffer_cells(output_region), 0);
+                  output_buffer_.get_row_capacity() * get_row_stride(output_region.lon.size()), 0);
     }
     for (const SumRing& ring : sums_) {
       std::ranges::fill(ring.arrays, 0);
@@ -83,7 +91,10 @@ class WeightedMeanFilter final : public Filter {
     const Buffer input = weights_.row_coverages.empty() ? source : add_indicator_columns(source);
     if (input.lat.begin == source_region_.lat.begin) {
       next_row_ = rows_.begin;
+    } else if (std::pair(input.time_index, input.lat.begin) != next_input_) {
+      next_row_ = find_started_rows_end(weights_.mapping.lat, rows_, input.lat.begin);
     }
+    next_input_ = {input.time_index, input.lat.end};
     for (; next_row_ < rows_.end && is_row_complete(next_row_, input); ++next_row_) {
       for (std::size_t index = 0; index < sums_.size(); ++index) {
         compute_row_means(accumulate_row(input, index, next_row_), columns_,
@@ -175,6 +186,8 @@ class WeightedMeanFilter final : public Filter {
   std::int64_t open_row_count_ = 0;
   /// The first unfinished target row of this time step.
   std::int64_t next_row_ = 0;
+  /// The time index and first row of the next buffer, unless the input skips rows.
+  std::pair<std::int64_t, std::int64_t> next_input_;
   /// These are used only for coverage columns.
   IndexRange target_lon_;
   std::span<std::uint64_t> all_cells_;
@@ -182,10 +195,10 @@ class WeightedMeanFilter final : public Filter {
   std::vector<Column> input_columns_;
 };
 
-class WeightedMeanPlan final : public FilterPlan {
+class WeightedMeanPlan final : public MatchablePlan {
  public:
   WeightedMeanPlan(Schema output_schema, RegridWeights weights, double output_cells_per_input_cell)
-      : FilterPlan(std::move(output_schema)),
+      : MatchablePlan(std::move(output_schema)),
         weights_(std::move(weights)),
         output_cells_per_input_cell_(output_cells_per_input_cell) {}
 
@@ -195,6 +208,15 @@ class WeightedMeanPlan final : public FilterPlan {
 
   std::unique_ptr<Filter> create_filter() const override {
     return std::make_unique<WeightedMeanFilter>(get_output_schema(), weights_);
+  }
+
+  std::optional<StreamMatch> match_output(const Region& output_region, const FilterPlan& other,
+                                          const Region& other_region,
+                                          const StreamMatch& input_match) const override {
+    const auto* plan = dynamic_cast<const WeightedMeanPlan*>(&other);
+    return plan == nullptr ? std::nullopt
+                           : match_target_cells(weights_, output_region, plan->weights_,
+                                                other_region, input_match);
   }
 
   std::vector<ByteSpan> list_shared_tables() const override {

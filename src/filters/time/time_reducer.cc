@@ -14,6 +14,10 @@
 namespace nearcut {
 namespace {
 
+/// Most tasks of a reducer that holds all groups end with a partial, and never use its output
+/// buffer.
+constexpr std::int64_t kFinalBufferCellCount = 2048;
+
 enum class PercentileMethod : std::uint8_t { none, stored_samples, radix_selection };
 
 std::size_t get_largest_chunk_extent(std::span<const Boundary> boundaries) {
@@ -135,7 +139,13 @@ class TimeReducer final : public Filter {
     held_groups_ = {region_.time.begin, is_streaming_ ? region_.time.begin + 1 : region_.time.end};
     partial_ = arena.allocate_array<std::byte>(
         plan_.get_layout(region_, held_groups_.size()).measure_bytes());
-    output_buffer_.allocate_rows(region_, arena);
+    Region buffered = region_;
+    if (!is_streaming_) {
+      const std::int64_t row_count =
+          divide_rounding_up(kFinalBufferCellCount, get_row_stride(region_.lon.size()));
+      buffered.lat.begin = std::max(region_.lat.begin, region_.lat.end - row_count);
+    }
+    output_buffer_.allocate_rows(buffered, arena);
     if (reduction_.covariate_index) {
       covariates_ = arena.allocate_array<double>(get_max_buffer_cells(region_));
       pair_validity_ = allocate_bitmap(region_, arena);
@@ -271,17 +281,25 @@ class TimeReducer final : public Filter {
   }
 
   Status write_held_groups(BufferSink& output) {
-    const Region held_region{held_groups_, region_.level_index, region_.lat, region_.lon};
-    return for_each_buffer(held_region, [&](std::int64_t group, IndexRange lat) {
-      for (std::size_t index = 0; index < accumulators_.size(); ++index) {
-        write_statistics(index, group, lat);
+    const std::int64_t row_count = output_buffer_.get_row_capacity();
+    for (std::int64_t group = held_groups_.begin; group < held_groups_.end; ++group) {
+      for (std::int64_t row = region_.lat.begin; row < region_.lat.end; row += row_count) {
+        NEARCUT_RETURN_IF_ERROR(
+            write_rows(group, intersect_ranges({row, row + row_count}, region_.lat), output));
       }
-      for (const auto& [column_index, selector] : selectors_by_column_) {
-        selector.write_percentiles(get_rows(group, lat), get_min_sample_count(group),
-                                   output_buffer_.get_column(column_index));
-      }
-      return output_buffer_.write_rows(group, lat, output);
-    });
+    }
+    return {};
+  }
+
+  Status write_rows(std::int64_t group, IndexRange lat, BufferSink& output) {
+    for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+      write_statistics(index, group, lat);
+    }
+    for (const auto& [column_index, selector] : selectors_by_column_) {
+      selector.write_percentiles(get_rows(group, lat), get_min_sample_count(group),
+                                 output_buffer_.get_column(column_index));
+    }
+    return output_buffer_.write_rows(group, lat, output);
   }
 
   void write_statistics(std::size_t variable_index, std::int64_t group, IndexRange lat) {
