@@ -69,6 +69,9 @@ class PreparedSource final : public BufferSource {
  public:
   PreparedSource(const SyntheticCells& cells, const Schema& schema, const Region& region)
       : storage_(schema, get_max_buffer_cells(region)) {
+    for (Column& column : storage_.columns) {
+      column.validity = nullptr;
+    }
     append_column(cells.sst, schema.variables[0].column_type, region);
     append_column(cells.quality_level, DataType::int8, region);
   }

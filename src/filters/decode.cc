@@ -40,10 +40,15 @@ class DecodeFilter final : public Filter {
       const Packing& packing =
           variable.stored_variable->get_packing(variable.stored_time_offset + input.time_index);
       Column& column = columns_[index];
-      column = {column.type, packing.scale, packing.offset, column.values, all_cells_.data()};
-      select_stored_range(column, {packing.valid_min, packing.valid_max}, packing.missing_values,
-                          bitmaps_[index].first(get_word_count(input)));
-      column.validity = bitmaps_[index].data();
+      column.scale = packing.scale;
+      column.offset = packing.offset;
+      // A reader supplies the validity where the stored bitmaps determine it.
+      if (column.validity == nullptr) {
+        column.validity = all_cells_.data();
+        select_stored_range(column, {packing.valid_min, packing.valid_max}, packing.missing_values,
+                            bitmaps_[index].first(get_word_count(input)));
+        column.validity = bitmaps_[index].data();
+      }
     }
     return output.write_buffer({input.time_index, input.lat, input.lon, columns_});
   }

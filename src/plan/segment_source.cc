@@ -86,21 +86,24 @@ IndexRange SegmentSource::prepare_band(std::int64_t time_index, IndexRange lat) 
 }
 
 Status SegmentSource::read_band(std::int64_t time_index, IndexRange lat) {
-  for (Column& column : storage_.columns) {
-    column.validity = nullptr;
-  }
-  std::span<std::byte* const> destinations = storage_.values;
+  std::size_t column = 0;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     const Source& source = sources_[index];
+    const std::int64_t stored_time = time_index + source.time_offset;
+    const IndexRange rows = shift_range(lat, source.lat_offset);
     const std::size_t variable_count = source.scan.variable_indices.size();
-    NEARCUT_RETURN_IF_ERROR(readers_[index]->read_rows(time_index + source.time_offset,
-                                                       shift_range(lat, source.lat_offset),
-                                                       destinations.first(variable_count)));
-    destinations = destinations.subspan(variable_count);
+    NEARCUT_RETURN_IF_ERROR(readers_[index]->read_rows(
+        stored_time, rows, std::span(storage_.values).subspan(column, variable_count)));
+    for (std::size_t variable = 0; variable < variable_count; ++variable, ++column) {
+      std::uint64_t* const validity = storage_.validity[column];
+      const bool is_known = std::ranges::count(selection_columns_, column) == 0 &&
+                            readers_[index]->read_validity(stored_time, rows, variable, validity);
+      storage_.columns[column].validity = is_known ? validity : nullptr;
+    }
   }
-  for (const std::size_t column : selection_columns_) {
-    storage_.columns[column].values = nullptr;
-    storage_.columns[column].validity = reinterpret_cast<std::uint64_t*>(storage_.values[column]);
+  for (const std::size_t index : selection_columns_) {
+    storage_.columns[index].values = nullptr;
+    storage_.columns[index].validity = reinterpret_cast<std::uint64_t*>(storage_.values[index]);
   }
   return {};
 }

@@ -4,4 +4,5 @@ target_compile_options(nearcut_storage PRIVATE -fopenmp-simd)
 pkg_check_modules(blosc REQUIRED QUIET IMPORTED_TARGET blosc)
 target_link_libraries(storage_test PRIVATE PkgConfig::blosc)
 # At -O2, GCC 12 leaves the encoder's reductions scalar.
-set_source_files_properties(codec/strip_encoder.cc codec/strip_decoder.cc PROPERTIES COMPILE_OPTIONS -O3)
+set_source_files_properties(codec/strip_encoder.cc codec/strip_decoder.cc codec/strip_selection.cc
+                            PROPERTIES COMPILE_OPTIONS -O3)

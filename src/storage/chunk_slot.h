@@ -30,8 +30,11 @@ struct ChunkUse {
 /// Holds one chunk of one variable, as a frame or decompressed.
 class ChunkSlot {
  public:
-  /// `storage` has the size of a chunk and is aligned, and kCodecPaddingBytes follow it.
+  /// `storage` has the size of a chunk, and starts aligned memory of get_memory_bytes().
   explicit ChunkSlot(MutableByteSpan storage) : storage_(storage) {}
+
+  [[nodiscard]] static std::size_t get_memory_bytes(const BlockShape& chunk_shape,
+                                                    std::size_t element_bytes);
 
   [[nodiscard]] bool has_cells(const Region& cells) const;
   /// Constant and cropped chunks are valid only for their reader's constraints and region.
@@ -40,8 +43,12 @@ class ChunkSlot {
   }
   [[nodiscard]] bool is_compressed() const { return !frame_.empty(); }
 
+  /// May refer to `chunk.bytes` until release_frame().
   [[nodiscard]] Status load_chunk(const EncodedChunk& chunk, const ChunkUse& use,
                                   ReadStatistics& statistics);
+
+  /// Drops the cells if load_chunk() has not copied their frame. Their validity stays available.
+  void release_frame();
 
   /// Takes the chunk from `lender`, which must not change before discard_borrowed_chunk(). Returns
   /// false if its form does not allow `use`.
@@ -51,14 +58,19 @@ class ChunkSlot {
 
   /// Like nearcut::copy_cells().
   [[nodiscard]] Status copy_cells(const Region& cells, std::byte* destination,
-                                  std::int64_t row_stride, ReadStatistics& statistics) const;
+                                  std::int64_t row_stride, ReadStatistics& statistics);
+
+  /// Writes the validity under `packing` of the `cells` of the last copy_cells(), as select_cells()
+  /// writes bits. Returns false if only a test of each value can determine it.
+  [[nodiscard]] bool copy_validity(DataType type, const Packing& packing, const Region& cells,
+                                   BitmapRows destination) const;
 
   /// Like CellSelector::select_cells().
   [[nodiscard]] Status select_cells(CellSelector& selector, const Region& cells,
                                     BitmapRows destination, ReadStatistics& statistics);
 
  private:
-  enum class Origin : std::uint8_t { substituted, stored, borrowed };
+  enum class Origin : std::uint8_t { substituted, stored, borrowed, unowned_frame };
 
   /// The last result of strips::select_levels(), unless `words` is null.
   struct Selection {
@@ -67,22 +79,32 @@ class ChunkSlot {
     const strips::Word* words = nullptr;
   };
 
+  /// The cells of the last decoded window that differ from the fill value, unless `words` is null.
+  struct Validity {
+    strips::Window window;
+    strips::ValueSummary summary;
+    const strips::Word* words = nullptr;
+  };
+
+  /// Returns this slot's memory for the words of either a Selection or a Validity.
+  [[nodiscard]] strips::Word* get_bitmap() const;
+  void store_frame(ByteSpan frame);
+  void copy_bits(const strips::Word* words, const Region& cells, BitmapRows destination) const;
   [[nodiscard]] strips::Window get_window(const Region& cells) const;
   [[nodiscard]] std::uint64_t get_decoded_bytes(const strips::Window& window) const;
-  /// Returns the size of a Selection of `frame`, or 0 if it is not a frame of levels.
-  [[nodiscard]] static std::size_t get_selection_bytes(ByteSpan frame);
   [[nodiscard]] Status decode_cells(ByteSpan frame, const Region& cells, std::byte* destination,
-                                    std::int64_t row_stride, ReadStatistics& statistics) const;
+                                    std::int64_t row_stride, ReadStatistics& statistics);
 
   MutableByteSpan storage_;
   Origin origin_ = Origin::substituted;
-  /// If not empty, it replaces the bytes of `values_`. It follows the words of a Selection.
+  /// If not empty, it replaces the bytes of `values_`.
   ByteSpan frame_;
   ChunkValues values_;
   /// The cells that `values_` spans, and those among them that are available.
   Region region_;
   Region loaded_cells_;
   Selection selection_;
+  Validity validity_;
 };
 
 }  // namespace nearcut

@@ -88,6 +88,15 @@ class ExtentReader final : public RegionReader {
     return {};
   }
 
+  bool read_validity(std::int64_t time_index, IndexRange lat, std::size_t variable_index,
+                     std::uint64_t* validity) override {
+    // The indices of both readers agree if the extent stores every variable.
+    return stored_destinations_.size() == scan_.variable_indices.size() &&
+           find_type(*extent_, variable_index) == get_variable(variable_index).stored_type &&
+           reader_->read_validity(time_index + extent_->stored_offset, lat, variable_index,
+                                  validity);
+  }
+
   bool enable_selection(const ValueConstraint& constraint) override {
     // A variable of one byte has no narrower shards, and every reader can select its cells.
     if (get_element_bytes(get_variable(constraint.variable_index).stored_type) != 1) {

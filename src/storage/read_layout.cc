@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/chunk_slot.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/read_protocol.h"
 #include "storage/read_service.h"
@@ -85,9 +86,8 @@ ReadLayout compute_read_layout(const ScanRequest& scan, const Region& region,
 }
 
 std::size_t get_slot_bytes(const Dataset& dataset, std::size_t variable_index) {
-  const std::size_t chunk_bytes = get_cell_count(dataset.layout.chunk_shape) *
-                                  get_element_bytes(dataset.variables[variable_index].stored_type);
-  return round_up(chunk_bytes + kCodecPaddingBytes, Arena::kAlignment);
+  return ChunkSlot::get_memory_bytes(
+      dataset.layout.chunk_shape, get_element_bytes(dataset.variables[variable_index].stored_type));
 }
 
 std::size_t get_max_reply_bytes(const ScanRequest& scan, const ReadLayout& layout,

@@ -14,10 +14,18 @@ namespace {
 /// Bounds the duration of a request whose chunks are cropped to a few cells each.
 constexpr std::uint64_t kMaxReadBytesPerRequest = 4 * kMebibyte;
 
-/// Returns the size of a buffer for any chunk of `scan`, compressed or not, without its padding.
+const ShardDescriptor& find_widest_shard(const SegmentScan& scan) {
+  return *std::ranges::max_element(scan.shards, {}, &ShardDescriptor::get_chunk_bytes);
+}
+
+/// Returns the size of a buffer for any stored chunk of `scan`, without its padding.
 std::size_t get_chunk_buffer_bytes(const SegmentScan& scan) {
-  return get_max_stored_chunk_bytes(
-      *std::ranges::max_element(scan.shards, {}, &ShardDescriptor::get_chunk_bytes));
+  return get_max_stored_chunk_bytes(find_widest_shard(scan));
+}
+
+std::size_t get_slot_memory_bytes(const SegmentScan& scan) {
+  const ShardDescriptor& shard = find_widest_shard(scan);
+  return ChunkSlot::get_memory_bytes(shard.chunk_shape, get_element_bytes(shard.type));
 }
 
 /// Builds the reply to one request.
@@ -29,7 +37,7 @@ class ReplyBuilder {
         order_(request.scan, request.region),
         writer_(request.max_reply_bytes),
         read_buffer_(allocate_padded_block(get_chunk_buffer_bytes(request.scan))),
-        decode_buffer_(allocate_padded_block(read_buffer_.size())) {}
+        decode_buffer_(get_slot_memory_bytes(request.scan)) {}
 
   Result<Block> build_reply(const BadShardHandler& report_bad_shard) {
     std::int64_t index = request_.first_item_index;
@@ -96,7 +104,8 @@ Result<std::size_t> get_read_service_memory_bytes(ByteSpan request) {
   NEARCUT_ASSIGN_OR_RETURN(const ReadRequest decoded, decode_read_request(request));
   const ShardDescriptor& shard = decoded.scan.shards.front();
   return get_block_capacity(decoded.max_reply_bytes) + 2 * request.size() +
-         2 * get_block_capacity(get_chunk_buffer_bytes(decoded.scan) + kCodecPaddingBytes) +
+         get_block_capacity(get_slot_memory_bytes(decoded.scan)) +
+         get_block_capacity(get_chunk_buffer_bytes(decoded.scan) + kCodecPaddingBytes) +
          decoded.scan.shards.size() *
              get_metadata_memory_bytes(shard.segment_shape, shard.chunk_shape);
 }

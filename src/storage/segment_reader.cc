@@ -109,6 +109,29 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return {};
   }
 
+  bool read_validity(std::int64_t time_index, IndexRange lat, std::size_t shard_index,
+                     std::uint64_t* validity) override {
+    const DatasetVariable& variable = dataset_.variables[scan_.variable_indices[shard_index]];
+    const Packing& packing = variable.get_packing(time_index);
+    const std::int64_t row_word_count =
+        get_row_stride(layout_.region.lon.size()) / kCellsPerValidityWord;
+    for (const TileSpan& span : layout_.spans) {
+      const Region span_cells{
+          {time_index, time_index + 1}, layout_.region.level_index, lat, span.lon};
+      const std::span slots =
+          get_slots(shard_index, lat.begin / dataset_.layout.chunk_shape.lat, span);
+      for (std::int64_t index = 0; index < std::ssize(slots); ++index) {
+        const Region cells = get_chunk_cells(span_cells, span.chunks.begin + index);
+        const std::int64_t first_bit = span.cell_offset + (cells.lon.begin - span.lon.begin);
+        if (!slots[index].copy_validity(variable.stored_type, packing, cells,
+                                        {validity, row_word_count, first_bit})) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   bool enable_selection(const ValueConstraint& constraint) override {
     const DatasetVariable& variable =
         dataset_.variables[scan_.variable_indices[constraint.variable_index]];
@@ -211,8 +234,10 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   }
 
   /// Fills `first_slot`, and the following slots of `row` up to the first that can be borrowed.
+  /// Calls `use_slot(index)` for each that it reads, while its frame is still in the read buffer.
+  template <typename Function>
   Status fill_slots(OpenSegment& segment, ChunkRow row, const TileSpan& span,
-                    const Region& span_cells, ChunkSlot* first_slot) {
+                    const Region& span_cells, ChunkSlot* first_slot, const Function& use_slot) {
     const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
     for (std::int64_t index = 0; index < row.chunk_count && has_partners(); ++index) {
       const ChunkUse use = describe_use(segment, row, index, span_cells);
@@ -234,7 +259,11 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
           use.is_copied_once = false;
         }
       }
-      return first_slot[index].load_chunk(chunk, use, statistics_);
+      Status status = first_slot[index].load_chunk(chunk, use, statistics_).and_then([&] {
+        return use_slot(index);
+      });
+      first_slot[index].release_frame();
+      return status;
     };
     return measure_load(row.chunk_count * shard.get_chunk_bytes(),
                         [&] { return read_chunks(segment, row, span, std::cref(load_slot)); });
@@ -283,42 +312,56 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
                                      span.chunks.size());
   }
 
+  [[nodiscard]] Region get_chunk_cells(Region span_cells, std::int64_t chunk_column) const {
+    span_cells.lon = intersect_ranges(
+        span_cells.lon, get_block_cells(chunk_column, dataset_.layout.chunk_shape.lon));
+    return span_cells;
+  }
+
   /// Copies `rows`, which lie in one chunk row, of one variable and tile. The first of them starts
   /// at element `row_offset` of `destination`.
   Status read_span(std::size_t shard_index, std::int64_t time_index, IndexRange rows,
                    const TileSpan& span, std::byte* destination, std::int64_t row_offset) {
     const BlockShape& chunk_shape = dataset_.layout.chunk_shape;
-    ChunkPosition position{time_index / chunk_shape.time, rows.begin / chunk_shape.lat,
-                           span.chunks.begin};
     const Region span_cells{
         {time_index, time_index + 1}, layout_.region.level_index, rows, span.lon};
     const std::size_t element_bytes =
         get_element_bytes(dataset_.variables[scan_.variable_indices[shard_index]].stored_type);
-    for (ChunkSlot& slot : get_slots(shard_index, position.lat, span)) {
-      Region cells = span_cells;
-      cells.lon = intersect_ranges(span.lon, get_block_cells(position.lon, chunk_shape.lon));
-      if (!slot.has_cells(cells)) {
-        const ChunkRow row{shard_index, position, span.chunks.end - position.lon};
-        NEARCUT_RETURN_IF_ERROR(fill_slots(open_segment(cells), row, span, span_cells, &slot));
-      }
-      const std::int64_t cell_offset =
-          row_offset + span.cell_offset + (cells.lon.begin - span.lon.begin);
-      const std::int64_t row_stride = get_row_stride(layout_.region.lon.size());
-      if (std::optional<CellSelector>& selector = selectors_[shard_index]) {
-        NEARCUT_RETURN_IF_ERROR(slot.select_cells(
+    const std::int64_t chunk_row = rows.begin / chunk_shape.lat;
+    const std::int64_t row_stride = get_row_stride(layout_.region.lon.size());
+    const std::span slots = get_slots(shard_index, chunk_row, span);
+    std::optional<CellSelector>& selector = selectors_[shard_index];
+    std::int64_t next_index = 0;
+    const auto copy_slot = [&](std::int64_t index) {
+      next_index = index + 1;
+      const Region cells = get_chunk_cells(span_cells, span.chunks.begin + index);
+      const std::int64_t column = span.cell_offset + (cells.lon.begin - span.lon.begin);
+      if (selector) {
+        return slots[index].select_cells(
             *selector, cells,
             {reinterpret_cast<std::uint64_t*>(destination) + row_offset / kCellsPerValidityWord,
-             row_stride / kCellsPerValidityWord, cell_offset - row_offset},
-            statistics_));
-      } else {
-        const auto copy_cells = [&] {
-          return slot.copy_cells(cells, destination + cell_offset * element_bytes, row_stride,
-                                 statistics_);
-        };
-        NEARCUT_RETURN_IF_ERROR(slot.is_compressed() ? measure_load(/*chunk_bytes=*/0, copy_cells)
-                                                     : copy_cells());
+             row_stride / kCellsPerValidityWord, column},
+            statistics_);
       }
-      ++position.lon;
+      return slots[index].copy_cells(cells, destination + (row_offset + column) * element_bytes,
+                                     row_stride, statistics_);
+    };
+    for (std::int64_t index = 0; index < std::ssize(slots); index = next_index) {
+      const Region cells = get_chunk_cells(span_cells, span.chunks.begin + index);
+      if (!slots[index].has_cells(cells)) {
+        const ChunkRow row{shard_index,
+                           {time_index / chunk_shape.time, chunk_row, span.chunks.begin + index},
+                           std::ssize(slots) - index};
+        NEARCUT_RETURN_IF_ERROR(
+            fill_slots(open_segment(cells), row, span, span_cells, &slots[index],
+                       [&](std::int64_t offset) { return copy_slot(index + offset); }));
+      }
+      if (next_index == index) {
+        const auto copy_cells = [&] { return copy_slot(index); };
+        NEARCUT_RETURN_IF_ERROR(slots[index].is_compressed() && !selector
+                                    ? measure_load(/*chunk_bytes=*/0, copy_cells)
+                                    : copy_cells());
+      }
     }
     return {};
   }

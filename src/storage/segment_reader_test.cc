@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <cmath>
+#include <cstring>
+
 #include "base/simd_test_support.h"
 #include "storage/read_service.h"
 #include "storage/test_support.h"
@@ -268,6 +271,75 @@ TEST_F(SegmentReaderTest, SelectsTheValidCellsThatSatisfyAConstraint) {
       }
     });
   }
+}
+
+TEST_F(SegmentReaderTest, ReadsValidityWhereFramesDetermineIt) {
+  constexpr std::array kTypes = {DataType::int8, DataType::int16, DataType::float32,
+                                 DataType::float64};
+  std::array<int, 2> outcome_counts{};
+  for (int seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const DataType type = kTypes[seed % kTypes.size()];
+    const BlockShape chunk{1 + seed / 12, draw_integer(random, 5, 30),
+                           draw_integer(random, 16, 200)};
+    const std::int64_t value_count = seed % 8 < 4 ? 6 : 20;
+    // Each row of chunks has one more kind of cell: constant chunks, fill values, and then NaN.
+    const auto get_stored = [&](std::int64_t time, std::int64_t lat, std::int64_t lon) -> double {
+      if (lat >= chunk.lat && lon < chunk.lon) {
+        return time == 0 ? -100 : 1;
+      }
+      if (lat == 3 * chunk.lat && lon % 50 == 0 && is_floating_point(type)) {
+        return std::copysign(NAN, seed % 3 - 1);
+      }
+      const std::int64_t pattern = time + lat / 2 + lon / 3;
+      return lat >= 2 * chunk.lat && pattern % 7 < 3
+                 ? -100
+                 : static_cast<double>(pattern % value_count - 3);
+    };
+    Dataset dataset = make_dataset({4}, 4 * chunk.lat - 1, 3 * chunk.lon - 5,
+                                   {{4, 2 * chunk.lat, 2 * chunk.lon}, chunk}, {type, type});
+    std::vector<Packing>& packings = dataset.variables[1].packings;
+    packings = {{0, 1, 0, {-100}}, {1, 1, 0}, {2, 1, 0, {-100, 0}}, {3, 1, 0}};
+    packings.back().valid_min = -3 + seed % 3 / 2;
+    load_dataset(dataset, [&](const CellIndex& cell) {
+      return visit_data_type(type, [&]<typename T>(T value) {
+        value = static_cast<T>(get_stored(cell.time, cell.lat, cell.lon));
+        ValueBits bits = 0;
+        std::memcpy(&bits, &value, sizeof(value));
+        return bits;
+      });
+    });
+    replicas->is_local = [&](auto&) { return random() % 4 != 0; };
+    for_each_simd_target([&] {
+      const Region region{{0, 4},
+                          0,
+                          {draw_integer(random, 0, 3), dataset.grid.lat->size()},
+                          draw_range(random, {-chunk.lon, 3 * chunk.lon})};
+      const std::int64_t stride = get_row_stride(region.lon.size());
+      get_value(reader->open_region(region));
+      for (std::int64_t band = 0; band < 16; ++band) {
+        const std::int64_t time = band / 4;
+        const IndexRange lat = intersect_ranges(region.lat, get_block_cells(band % 4, chunk.lat));
+        std::vector<std::uint64_t> expected(lat.size() * stride / 64);
+        for (std::int64_t bit = 0; bit < lat.size() * stride; ++bit) {
+          const std::int64_t lon = region.lon.begin + bit % stride;
+          const double stored =
+              get_stored(time, lat.begin + bit / stride, wrap_index(lon, dataset.grid.lon->size()));
+          const bool is_valid = lon < region.lon.end && !packings[time].is_missing_value(stored);
+          expected[bit / 64] |= std::uint64_t{is_valid} << bit % 64;
+        }
+        std::vector<std::string> cells(2);
+        get_value(append_rows(time, lat, region.lon.size(), cells));
+        std::vector<std::uint64_t> validity(expected.size(), UINT64_MAX);
+        const bool is_known = reader->read_validity(time, lat, 0, validity.data());
+        EXPECT_TRUE(!is_known || validity == expected) << "band=" << band;
+        ++outcome_counts[is_known ? 1 : 0];
+      }
+    });
+  }
+  EXPECT_GT(outcome_counts[0], 0);
+  EXPECT_GT(outcome_counts[1], outcome_counts[0]);
 }
 
 TEST_F(SegmentReaderTest, ReadsSegmentsOfOneCell) {

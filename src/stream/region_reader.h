@@ -47,6 +47,15 @@ class RegionReader {
   [[nodiscard]] virtual Status read_rows(std::int64_t time_index, IndexRange lat,
                                          std::span<std::byte* const> destinations) = 0;
 
+  /// May follow read_rows() of the same rows. Writes the validity bitmap of the values that it
+  /// delivered for `variable_index`, which indexes ScanRequest::variable_indices. Returns false if
+  /// that would take a test of each value.
+  [[nodiscard]] virtual bool read_validity(std::int64_t /*time_index*/, IndexRange /*lat*/,
+                                           std::size_t /*variable_index*/,
+                                           std::uint64_t* /*validity*/) {
+    return false;
+  }
+
   /// If this returns true, read_rows() writes a validity bitmap in place of the values of the
   /// constraint's variable. It holds the valid cells that satisfy the constraint. Precedes
   /// open_region().

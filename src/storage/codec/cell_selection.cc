@@ -24,7 +24,14 @@ constexpr int kBitsPerByte = 8;
 constexpr std::int64_t kBitsPerWord = 64;
 /// The bytes of each bit plane that are compared at once.
 constexpr std::size_t kStepBytes = 128;
-static_assert(kStepBytes <= kCodecPaddingBytes && kStepBytes >= kBitRowsMarginBytes);
+static_assert(kStepBytes <= kCodecPaddingBytes);
+
+/// Rows of bits, before and after which kStepBytes are readable.
+struct BitRows {
+  const std::uint8_t* bits;
+  std::size_t first_bit;
+  std::size_t row_bit_count;
+};
 
 using ByteTag = hn::CappedTag<std::uint8_t, 64>;
 using WordTag = hn::CappedTag<std::uint64_t, 8>;
@@ -103,10 +110,10 @@ HWY_INLINE void copy_bit_rows(Tag tag, const BitRows source, const Region& selec
     };
     const auto replaced_bits = get_bits_from(row_bits.begin);
     const auto copied_bits = hn::AndNot(get_bits_from(row_bits.end), replaced_bits);
-    std::size_t bit = kBitRowsMarginBytes * kBitsPerByte + source.first_bit +
-                      first_word * kBitsPerWord - row_bits.begin;
+    std::size_t bit =
+        kStepBytes * kBitsPerByte + source.first_bit + first_word * kBitsPerWord - row_bits.begin;
     for (std::int64_t row = 0; row < row_count; ++row, bit += source.row_bit_count) {
-      const std::uint8_t* bytes = source.bits - kBitRowsMarginBytes + bit / kBitsPerByte;
+      const std::uint8_t* bytes = source.bits - kStepBytes + bit / kBitsPerByte;
       const int shift = static_cast<int>(bit % kBitsPerByte);
       const auto bits = hn::ShiftRightSame(load_words(tag, bytes), shift) |
                         hn::ShiftLeftSame(load_words(tag, bytes + 1), kBitsPerByte - shift);
@@ -117,8 +124,6 @@ HWY_INLINE void copy_bit_rows(Tag tag, const BitRows source, const Region& selec
   }
 }
 
-}  // namespace
-
 void copy_selected_bits(const BitRows& source, const Region& selection, BitmapRows destination) {
   if (static_cast<std::size_t>(destination.row_word_count) >= hn::Lanes(WordTag())) {
     copy_bit_rows(WordTag(), source, selection, destination);
@@ -126,6 +131,8 @@ void copy_selected_bits(const BitRows& source, const Region& selection, BitmapRo
     copy_bit_rows(hn::CappedTag<std::uint64_t, 1>(), source, selection, destination);
   }
 }
+
+}  // namespace
 
 void select_chunk_cells(const ChunkValues& values, const Region& region, const Region& selection,
                         std::span<const ByteRange> ranges, BitmapRows destination) {
@@ -185,8 +192,18 @@ std::vector<ByteRange> find_selected_bytes(DataType type, const Packing& packing
 
 }  // namespace
 
-void copy_bit_rows(const BitRows& source, const Region& selection, BitmapRows destination) {
-  NEARCUT_DISPATCH(copy_selected_bits)(source, selection, destination);
+void fill_bit_rows(bool value, const Region& selection, BitmapRows destination) {
+  const std::int64_t end_bit = destination.first_bit + selection.lon.size();
+  const std::int64_t row_count = selection.lat.size();
+  for (std::int64_t bit = destination.first_bit; bit < end_bit; bit += 64 - bit % 64) {
+    const std::uint64_t kept_bits = ~(UINT64_MAX << bit % 64);
+    const std::uint64_t bits =
+        value ? UINT64_MAX >> std::max<std::int64_t>(64 - (end_bit - bit), 0) << bit % 64 : 0;
+    for (std::int64_t row = 0; row < row_count; ++row) {
+      std::uint64_t& word = destination.words[row * destination.row_word_count + bit / 64];
+      word = (word & kept_bits) | bits;
+    }
+  }
 }
 
 void CellSelector::update_packing(std::int64_t time_index) {

@@ -27,16 +27,9 @@ struct BitmapRows {
   std::int64_t first_bit = 0;
 };
 
-/// Rows of bits, before and after which kBitRowsMarginBytes are readable.
-struct BitRows {
-  const std::uint8_t* bits;
-  std::size_t first_bit;
-  std::size_t row_bit_count;
-};
-inline constexpr std::size_t kBitRowsMarginBytes = 128;
-
-/// Copies the bits of one time step of `selection`, as CellSelector::select_cells() writes them.
-void copy_bit_rows(const BitRows& source, const Region& selection, BitmapRows destination);
+/// Writes `value` to the bits of one time step of `selection`, as CellSelector::select_cells()
+/// does.
+void fill_bit_rows(bool value, const Region& selection, BitmapRows destination);
 
 class CellSelector {
  public:

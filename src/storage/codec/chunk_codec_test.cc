@@ -6,7 +6,7 @@
 
 #include "base/simd_test_support.h"
 #include "storage/binary_encoding.h"
-#include "storage/codec/strip_decoder.h"
+#include "storage/codec/strip_selection.h"
 #include "storage/synthetic_field.h"
 #include "storage/test_support.h"
 
@@ -141,6 +141,53 @@ TEST(ChunkCodecTest, EveryInstructionSetWritesTheSameFrameAndReadsAnyWindowOfIt)
     });
   }
   EXPECT_EQ(frame_forms.size(), 1 + 12 + 2U) << "raw, differences and levels, with all their flags";
+}
+
+TEST(ChunkCodecTest, SelectsAnySetOfLevelsInAnyWindow) {
+  std::mt19937_64 random(4);
+  for (int iteration = 0; iteration < 1000 && !HasFailure(); ++iteration) {
+    SCOPED_TRACE(iteration);
+    const std::int64_t row_count = draw_integer(random, 8, 30);
+    const std::int64_t row_length = draw_integer(random, 16, 300);
+    const std::uint64_t level_count = 1 + random() % 8;
+    const std::int64_t minimum = draw_integer(random, -10, 10);
+    std::string values(row_count * row_length, '\0');
+    for (char& value : values) {
+      const bool is_fill = iteration % 2 == 0 && random() % 64 == 0;
+      value = static_cast<char>(is_fill ? -128 : minimum + random() % level_count);
+    }
+    const std::string frame = encode_values(values, DataType::int8, row_length);
+    const std::vector<std::byte> input = make_padded_buffer(frame.size(), frame);
+    const auto header = BinaryDecoder(input).read_number<strips::FrameHeader>();
+    ASSERT_EQ(header.kind, strips::FrameKind::levels);
+    ByteSet selected_bytes;
+    for (std::size_t byte = 0; byte < selected_bytes.size(); ++byte) {
+      selected_bytes[byte] = random() % 2 == 0;
+    }
+    const strips::Window window{draw_subrange(random, row_count),
+                                draw_subrange(random, row_length)};
+    const std::int64_t first_bit = draw_integer(random, 0, 130);
+    const std::int64_t stride = round_up(first_bit + window.columns.size(), std::int64_t{64});
+    std::vector<std::uint64_t> expected(window.rows.size() * stride / 64);
+    for (std::int64_t bit = 0; bit < window.rows.size() * stride; ++bit) {
+      const std::int64_t column = window.columns.begin + bit % stride - first_bit;
+      const std::int64_t cell = (window.rows.begin + bit / stride) * row_length + column;
+      const bool is_set = window.columns.contains(column)
+                              ? selected_bytes.test(static_cast<std::uint8_t>(values[cell]))
+                              : column < window.columns.begin;
+      expected[bit / 64] |= std::uint64_t{is_set} << bit % 64;
+    }
+    for_each_simd_target([&] {
+      std::vector<strips::Word> words(strips::get_bitmap_bytes(header.get_word_count()) /
+                                      sizeof(strips::Word));
+      ASSERT_TRUE(strips::select_levels({input.data(), frame.size()}, window, selected_bytes,
+                                        words.data()));
+      std::vector<std::uint64_t> rows(expected.size(), UINT64_MAX);
+      strips::copy_window_bits({words.data(), header.get_row_count()}, window,
+                               {rows.data(), stride / 64, first_bit});
+      EXPECT_EQ(rows, expected);
+    });
+  }
 }
 
 TEST(ChunkCodecTest, ReadsTheFramesOfFormat1) {

@@ -8,7 +8,7 @@
 #include "base/simd_target.h"
 #include "storage/binary_encoding.h"
 #include "storage/codec/chunk_codec.h"
-#include "storage/codec/strip_decoder.h"
+#include "storage/codec/strip_selection.h"
 
 namespace nearcut {
 namespace {
@@ -60,11 +60,19 @@ void decode_any_window(ByteSpan bytes, std::uint32_t choice) {
   const strips::Window window{choose_range(choice, header->last_row + 1),
                               choose_range(choice >> 16, header->last_column + 1)};
   Bytes cells(window.rows.size() * window.columns.size() * header->element_bytes);
-  std::ignore = strips::decode_window(frame, window, cells.data(), window.columns.size());
+  std::vector<strips::Word> bitmap(strips::get_bitmap_bytes(header->get_word_count()) /
+                                   sizeof(strips::Word));
+  std::ignore =
+      strips::decode_window(frame, window, cells.data(), window.columns.size(), bitmap.data());
+  std::ignore = strips::read_value_summary(frame);
   if (header->kind == strips::FrameKind::levels) {
-    std::vector<strips::Word> words(window.rows.size() * window.get_strip_count());
-    std::ignore = strips::select_levels(frame, window, choice, words.data());
+    std::ignore = strips::select_levels(frame, window, choice, bitmap.data());
   }
+  const std::int64_t first_bit = choice % 131;
+  const std::int64_t row_word_count = (first_bit + window.columns.size() + 63) / 64;
+  std::vector<std::uint64_t> rows(window.rows.size() * row_word_count);
+  strips::copy_window_bits({bitmap.data(), header->get_row_count()}, window,
+                           {rows.data(), row_word_count, first_bit});
 }
 
 void fuzz_strip_frame(BinaryDecoder input) {

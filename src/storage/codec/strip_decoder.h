@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <cstddef>
 #include <optional>
 
@@ -25,14 +24,25 @@ struct Window {
 /// Returns nothing unless `frame` starts with a valid header. The other functions require one.
 [[nodiscard]] std::optional<FrameHeader> read_header(ByteSpan frame);
 
-/// Writes the cells of `window` and no other byte, with rows `row_stride` elements apart. Decodes
-/// only the window's strips, up to its last row. Returns false for a malformed frame.
-[[nodiscard]] bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
-                                 std::size_t row_stride);
+/// Returns the size of a bitmap of `word_count` words, with the padding that kernels may access.
+[[nodiscard]] constexpr std::size_t get_bitmap_bytes(std::size_t word_count) {
+  return word_count * sizeof(Word) + 128;
+}
 
-/// For a frame of FrameKind::levels, writes one word per row and strip of `window`, row-major,
-/// with the bits of the cells whose byte is in `selected_bytes`. Returns false if it is malformed.
-[[nodiscard]] bool select_levels(ByteSpan frame, const Window& window,
-                                 const std::bitset<256>& selected_bytes, Word* destination);
+/// Writes the cells of `window` and no other byte, with rows `row_stride` elements apart. Decodes
+/// only the window's strips, up to its last row. Returns false for a malformed frame. Unless it is
+/// null, `validity` has get_bitmap_bytes(), and receives in strip order whether each cell of
+/// `window` differs from the frame's fill value.
+[[nodiscard]] bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
+                                 std::size_t row_stride, Word* validity = nullptr);
+
+/// The bits of stored values, zero-extended.
+struct ValueSummary {
+  Extremes<std::uint64_t> extremes{};
+  std::optional<std::uint64_t> fill;
+};
+
+/// Returns nothing for a raw frame, for which decode_window() writes no validity either.
+[[nodiscard]] std::optional<ValueSummary> read_value_summary(ByteSpan frame);
 
 }  // namespace nearcut::strips

@@ -14,10 +14,10 @@
 namespace nearcut::strips {
 
 /// For each mask of 8 lanes of `kLaneBytes` bytes, the byte shuffle that moves consecutive lanes to
-/// the set bits and clears the others.
+/// the set bits and clears the others. One more entry is padding.
 template <std::size_t kLaneBytes>
 alignas(64) inline constexpr auto kExpansions = [] {
-  std::array<std::array<std::int8_t, 8 * kLaneBytes>, 256> table{};
+  std::array<std::array<std::int8_t, 8 * kLaneBytes>, 257> table{};
   for (unsigned mask = 0; mask < table.size(); ++mask) {
     std::int8_t source_index = 0;
     for (std::size_t index = 0; index < 8 * kLaneBytes; ++index) {
@@ -96,12 +96,15 @@ struct Avx2Kernels : PortableKernels {
 
   [[NEARCUT_AVX2]] static void expand_bytes(const std::uint8_t* flags, std::size_t flag_count,
                                             const std::uint8_t* source, std::uint8_t* destination) {
-#pragma GCC unroll 4
-    for (std::size_t index = 0; index < flag_count; ++index) {
-      const std::size_t mask = flags[index];
-      _mm_storel_epi64(reinterpret_cast<__m128i_u*>(destination + 8 * index),
-                       _mm_shuffle_epi8(load_64(source), load_64(&kExpansions<1>[mask])));
-      source += _mm_popcnt_u64(mask);
+    for (const std::uint8_t* end = flags + flag_count; flags < end; flags += 8, destination += 64) {
+#pragma GCC unroll 8
+      for (std::size_t index = 0; index < 8; ++index) {
+        const std::size_t mask = flags[index];
+        // A load of the next entry too, whose result is dropped, needs no instruction of its own.
+        _mm_storel_epi64(reinterpret_cast<__m128i_u*>(destination + 8 * index),
+                         _mm_shuffle_epi8(load_64(source), load_128(&kExpansions<1>[mask])));
+        source += _mm_popcnt_u64(mask);
+      }
     }
   }
 
@@ -150,7 +153,10 @@ struct Avx2Kernels : PortableKernels {
   [[NEARCUT_AVX2]] static const std::uint8_t* unpack_group(const std::uint8_t* packed,
                                                            std::size_t descriptor,
                                                            std::int16_t* numbers) {
-    const GroupTables::Unpacking& unpacking = kGroupTables.unpackings[descriptor];
+    const GroupTables::Unpacking* address = &kGroupTables.unpackings[descriptor];
+    // GCC would compute the address of each member separately.
+    asm("" : "+r"(address));
+    const GroupTables::Unpacking& unpacking = *address;
     const std::uint8_t* quarter_ends = kGroupTables.quarter_ends[descriptor];
 #pragma GCC unroll 2
     for (std::size_t half = 0; half < 2; ++half) {

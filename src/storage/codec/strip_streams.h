@@ -17,8 +17,9 @@ namespace nearcut::strips {
 
 /// The words of all rows of the first strip, then those of the second, and so on.
 struct alignas(64) Bitmap {
-  Word words[kMaxWordCount + kKernelPaddingBytes / sizeof(Word)];
+  Word words[get_bitmap_bytes(kMaxWordCount) / sizeof(Word)];
 };
+static_assert(get_bitmap_bytes(0) >= kKernelPaddingBytes);
 
 /// The flags of a sparse array, and its non-zero bytes.
 struct SparseBytes {
@@ -52,7 +53,7 @@ struct SparseBytes {
 /// Consumes the sparse form of a bitmap, and decodes the strips of `window` up to its last row.
 template <typename Kernels>
 [[nodiscard]] bool read_sparse_words(BinaryDecoder& body, const FrameHeader& header,
-                                     const Window& window, Bitmap& bitmap) {
+                                     const Window& window, Word* bitmap) {
   SparseBytes sparse;
   if (!sparse.read_flags<Kernels>(body, header)) {
     return false;
@@ -70,7 +71,7 @@ template <typename Kernels>
     source += Kernels::count_set_bits(flags + counted_flags, first_flag - counted_flags);
     counted_flags = first_flag;
     Kernels::expand_bytes(flags + first_flag, end_flag - first_flag, source,
-                          reinterpret_cast<std::uint8_t*>(bitmap.words + 2 * first_flag));
+                          reinterpret_cast<std::uint8_t*>(bitmap + 2 * first_flag));
   }
   return true;
 }
@@ -78,13 +79,28 @@ template <typename Kernels>
 /// Like read_sparse_words(), for a bitmap that is stored as the changes from row to row.
 template <typename Kernels>
 [[nodiscard]] bool read_bitmap(BinaryDecoder& body, const FrameHeader& header, const Window& window,
-                               Bitmap& bitmap) {
+                               Word* bitmap) {
   if (!read_sparse_words<Kernels>(body, header, window, bitmap)) {
     return false;
   }
   const std::size_t row_count = header.get_row_count();
   for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
-    Kernels::accumulate_words(bitmap.words + strip * row_count, window.rows.end);
+    Kernels::accumulate_words(bitmap + strip * row_count, window.rows.end);
+  }
+  return true;
+}
+
+/// Consumes the fill value and the validity bitmap, if the frame has them.
+template <typename Kernels, typename T>
+[[nodiscard]] bool read_validity(BinaryDecoder& body, const FrameHeader& header,
+                                 const Window& window, T& fill, Word* validity) {
+  if (header.has_flag(kHasFill)) {
+    fill = body.read_number<T>();
+    return read_bitmap<Kernels>(body, header, window, validity);
+  }
+  for (std::size_t strip = window.get_first_strip(); strip < window.get_end_strip(); ++strip) {
+    std::fill_n(validity + strip * header.get_row_count(), header.get_row_count(),
+                header.get_column_mask(strip));
   }
   return true;
 }
@@ -136,16 +152,19 @@ class ResidualReader {
  private:
   [[nodiscard]] std::size_t count_group_bytes(std::size_t first_group,
                                               std::size_t end_group) const {
-    const std::uint8_t* const descriptors = descriptors_;
-    std::size_t byte_count = 4 * min_width_ * (end_group - first_group);
-    for (std::size_t group = first_group; group < end_group; group += 8) {
+    const auto count_bytes = [](std::uint64_t descriptors) {
       constexpr std::uint64_t kEveryByte = 0x0101010101010101;
-      const std::uint64_t word = load_unaligned<std::uint64_t>(descriptors + group)
-                                 << 8 * (8 - std::min<std::size_t>(end_group - group, 8));
-      byte_count += 4 * ((word >> 4 & 15 * kEveryByte) * kEveryByte >> 56) +
-                    std::popcount(word & 15 * kEveryByte);
+      return 4 * ((descriptors >> 4 & 15 * kEveryByte) * kEveryByte >> 56) +
+             std::popcount(descriptors & 15 * kEveryByte);
+    };
+    const std::uint8_t* descriptors = descriptors_ + first_group;
+    std::size_t count = end_group - first_group;
+    std::size_t byte_count = 4 * min_width_ * count;
+    for (; count >= 8; count -= 8, descriptors += 8) {
+      byte_count += count_bytes(load_unaligned<std::uint64_t>(descriptors));
     }
-    return byte_count;
+    const std::uint64_t mask = (std::uint64_t{1} << 8 * count) - 1;
+    return byte_count + count_bytes(load_unaligned<std::uint64_t>(descriptors) & mask);
   }
 
   /// Returns the end of the group.
@@ -181,7 +200,7 @@ class SparseResidualReader {
  public:
   [[nodiscard]] bool read_bitmap(BinaryDecoder& body, const FrameHeader& header) {
     return read_sparse_words<Kernels>(
-        body, header, {{0, header.last_row + 1}, {0, header.last_column + 1}}, is_stored_);
+        body, header, {{0, header.last_row + 1}, {0, header.last_column + 1}}, is_stored_.words);
   }
 
   /// Returns the number of stored residuals before `index`.
