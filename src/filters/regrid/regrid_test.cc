@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "filters/common/variables.h"
+#include "filters/regrid/integer_taps.h"
 #include "filters/testing/test_chain.h"
 #include "grid/axis_factory.h"
 
@@ -122,6 +123,53 @@ TEST(RegridTest, EveryKernelGivesTheSameBitsAndConfinesAnInfinity) {
               std::pow(std::ceil(1 / ratio) + 1, 2));
     for_each_simd_target([&] { expect_same_bits(chain.run({{1, 5, 67}, 2}), expected); });
   }
+}
+
+TEST(RegridTest, IntegerSumsMatchDenseSumAndKeepTheirBitsInAnyRegion) {
+  constexpr std::int64_t kWidth = 720;
+  constexpr std::int64_t kHeight = 14;
+  std::mt19937 generator(2);
+  std::vector<double> values(kWidth * kHeight);
+  bool is_missing = false;
+  for (double& value : values) {
+    is_missing = is_missing != (generator() % 30 == 0);
+    value = is_missing ? 0 : static_cast<std::int16_t>(generator());
+  }
+  const TestDataset data =
+      TestDataset(1, make_sequence(60.25, 0.5, kHeight), make_sequence(0, 0.5, kWidth))
+          .add_variable("v", DataType::int16, values, {0, 0.5, 0, {0}});
+  for (const double resolution : {2.0, 2.4, 2.5, 3.6, 4.0, 5.0, 7.5, 10.0, 14.4}) {
+    for (const Box& box : {Box{}, Box{.lon = {{-31, 100}}}}) {
+      SCOPED_TRACE(resolution);
+      const TestChain input = plan_chain(data, "[]", box);
+      const TestChain chain =
+          plan_chain(data, format_regrid(fmt::format(R"("resolution": {})", resolution)), box);
+      const TestResult result = chain.run();
+
+      expect_values_near(result.at("v"),
+                         compute_dense_regrid(input.get_schema().grid, input.run().at("v"),
+                                              chain.get_schema().grid),
+                         1e-12 * 16384);
+      for_each_simd_target([&] {
+        for (const std::int64_t width : {1, 3, 21, 1000}) {
+          expect_same_bits(chain.run({{1, 2, width}, 3}), result);
+        }
+      });
+    }
+  }
+}
+
+TEST(RegridTest, FindsAUnitWeightOnlyWithinRoundingNoise) {
+  const auto find_unit = [](double first_weight) {
+    AxisMapping mapping{Axis()};
+    mapping.append_target(std::vector<Tap>{{0, first_weight}, {1, 1}, {2, 1}, {3, 1}, {4, 1}});
+    return find_unit_weight(mapping);
+  };
+
+  EXPECT_EQ(find_unit(1 - 1e-12), 1);
+  EXPECT_EQ(find_unit(0.75), 0.25);
+  EXPECT_EQ(find_unit(1 - 1e-11), std::nullopt);
+  EXPECT_EQ(find_unit(1e-4), std::nullopt);
 }
 
 TEST(RegridTest, ComparesValidFractionOfTheWholeCellWithThreshold) {

@@ -1,7 +1,6 @@
 #include "filters/regrid/row_means.h"
 
-#include <bit>
-#include <cstring>
+#include <algorithm>
 #include <utility>
 
 #undef HWY_TARGET_INCLUDE
@@ -96,6 +95,14 @@ struct BlockKernel {
   }
 };
 
+/// Reads sums that are already those of the target cells.
+struct IdentityKernel {
+  static HWY_INLINE Sums<DoubleVector> sum_cells(const RowSums& sums, const TargetColumns&,
+                                                 std::size_t cell) {
+    return {hn::Load(kDoubles, sums.values + cell), hn::Load(kDoubles, sums.weights + cell)};
+  }
+};
+
 /// Returns the products of one tap of a vector of target cells.
 template <bool kIsFinite>
 HWY_INLINE DoubleVector multiply_taps(DoubleVector terms, const double* tap_weights) {
@@ -187,23 +194,6 @@ HWY_INLINE DoubleVector round_near_integers(DoubleVector means, std::uint64_t fr
   return hn::BitCast(kDoubles, hn::IfThenElse(is_near, rounded, hn::BitCast(kBits, means)));
 }
 
-/// Returns a bit for each target group of `window` that may read an occupied source group.
-HWY_INLINE std::uint64_t find_occupied_targets(const RowSums& sums, const WordWindow& window) {
-  constexpr VectorTag<std::uint64_t> kWords;
-  std::uint64_t source_groups = 0;
-  std::memcpy(&source_groups,
-              reinterpret_cast<const char*>(sums.occupied_groups) + window.byte_offset,
-              sizeof(source_groups));
-  std::uint64_t target_groups = window.truncated_groups;
-#pragma GCC unroll 2
-  for (std::int64_t group = 0; group < kTargetGroupsPerWord; group += kDoubleLaneCount) {
-    const auto selected =
-        hn::And(hn::Set(kWords, source_groups), hn::Load(kWords, &window.masks[group]));
-    target_groups |= convert_mask_to_bits(kWords, hn::Ne(selected, hn::Zero(kWords))) << group;
-  }
-  return target_groups;
-}
-
 /// Writes the means of one target group, and returns their validity.
 template <bool kIsInteger, typename Kernel>
 HWY_INLINE std::uint8_t write_group(const RowSums& sums, const TargetColumns& columns,
@@ -234,19 +224,11 @@ void write_means(const RowSums& row_sums, const TargetColumns& target_columns,
   // Stores of validity bytes cannot alias these copies, so their members stay in registers.
   const RowSums sums{row_sums.values, row_sums.weights, row_sums.occupied_groups};
   const TargetColumns columns = target_columns;
-  const std::size_t word_count = columns.word_windows.size();
-  for (std::size_t first_word = 0; first_word < word_count; first_word += 8) {
-    std::uint64_t groups = 0;
-    for (std::size_t word = std::min(first_word + 8, word_count); word-- > first_word;) {
-      output.validity[word] = 0;
-      groups = groups << 8 | find_occupied_targets(sums, columns.word_windows[word]);
-    }
-    for (; groups != 0; groups &= groups - 1) {
-      const std::size_t group = first_word * kTargetGroupsPerWord + std::countr_zero(groups);
-      reinterpret_cast<std::uint8_t*>(output.validity)[group] = write_group<kIsInteger, Kernel>(
-          sums, columns, settings, group, static_cast<double*>(output.values));
-    }
-  }
+  std::fill_n(output.validity, columns.word_windows.size(), 0);
+  visit_occupied_targets(sums, columns.word_windows, [&](std::size_t group) HWY_ATTR {
+    reinterpret_cast<std::uint8_t*>(output.validity)[group] = write_group<kIsInteger, Kernel>(
+        sums, columns, settings, group, static_cast<double*>(output.values));
+  });
 }
 
 template <bool kIsInteger, template <bool, std::size_t> typename Kernel, std::size_t... kIndices>
@@ -277,8 +259,9 @@ auto select_mean_writer(const TargetColumns& columns) {
 
 void compute_row_means(const RowSums& sums, const TargetColumns& columns,
                        double row_threshold_factor, DataType source_type, MutableColumn output) {
-  const auto writer = is_floating_point(source_type) ? select_mean_writer<false>(columns)
-                                                     : select_mean_writer<true>(columns);
+  const auto writer = sums.has_target_columns          ? write_means<true, IdentityKernel>
+                      : is_floating_point(source_type) ? select_mean_writer<false>(columns)
+                                                       : select_mean_writer<true>(columns);
   const std::size_t integer_bit_count =
       std::min<std::size_t>(8 * get_element_bytes(source_type), 32);
   const std::uint64_t fraction_bits =

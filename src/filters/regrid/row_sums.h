@@ -21,6 +21,8 @@ struct RowSums {
   /// A bit for each source group. Both arrays hold zeros in the groups whose bit is clear.
   std::uint64_t* occupied_groups = nullptr;
   std::int64_t source_width = 0;
+  /// The arrays instead hold the sums of each target column, from accumulate_integer_rows().
+  bool has_target_columns = false;
 };
 
 /// Returns the size of RowSums::occupied_groups, which ends with a word of zeros.
