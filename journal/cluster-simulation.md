@@ -71,7 +71,7 @@ The two fixes below followed that run.
 | 47103 | After a stale disk and a rollback, two nodes deleted superseded versions that the restored history still had | Open |
 | 15982 | After a rollback, a disk was emptied while the other copies of some shards were corrupt. The latest versions were readable. | Open; it may be an error of the simulation |
 
-A third run, with those two fixes, had 5 violations in seeds 0 to 99,999. None is diagnosed. Seeds 43492 and 47103 passed,
+A third run, with those two fixes, had 5 violations in seeds 0 to 99,999. [simulation-runs.md](simulation-runs.md) has their causes. Seeds 43492 and 47103 passed,
 which proves nothing, since their causes were not changed.
 
 | Seeds | Violation |
