@@ -12,15 +12,16 @@ HEAVY_FILTER = {
     "variable": "sst",
     "expression": "exp(sin(sst)) + log(2 + cos(sst)) + atan2(sst, 300)",
 }
+REGISTERED_HEAVY_FILTER = {"name": "registered_heavy"}
 
 
 def compute_heavy_filter(kelvin: np.ndarray) -> np.ndarray:
     return np.exp(np.sin(kelvin)) + np.log(2 + np.cos(kelvin)) + np.arctan2(kelvin, 300)
 
 
-def add_heavy_filter(query: JsonObject) -> JsonObject:
+def add_heavy_filter(query: JsonObject, heavy_filter: JsonObject = HEAVY_FILTER) -> JsonObject:
     decode, mask, *others = query["filters"]
-    return query | {"filters": [decode, mask, HEAVY_FILTER, *others]}
+    return query | {"filters": [decode, mask, heavy_filter, *others]}
 
 
 def remove_time_reduction(query: JsonObject) -> JsonObject:
@@ -50,6 +51,10 @@ def place_filters(query: JsonObject, cut_index: int | None, **options: int) -> J
 class ChainReference(MainJobReference):
     def compute_answer(self, query: JsonObject) -> dict[str, np.ndarray]:
         """`query` is a main job after any of this module's functions."""
+        if any(step["name"] == REGISTERED_HEAVY_FILTER["name"] for step in query["filters"]):
+            decode, mask, _, *others = query["filters"]
+            answer = self.compute_answer(query | {"filters": [decode, mask, HEAVY_FILTER, *others]})
+            return {name.replace("sst", "sst_heavy"): values for name, values in answer.items()}
         filters = [step for step in query["filters"] if step["name"] != HEAVY_FILTER["name"]]
         if filters != query["filters"]:
             kelvin_by_code = self.kelvin_by_code

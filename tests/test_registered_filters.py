@@ -49,6 +49,11 @@ def list_filter_processes(cluster):
     return [child for node in nodes for child in psutil.Process(node["pid"]).children()]
 
 
+def is_confined(process):
+    """Returns False for a fork server."""
+    return process.rlimit(psutil.RLIMIT_AS)[1] != psutil.RLIM_INFINITY
+
+
 @pytest.fixture(scope="module")
 def source_directory(tmp_path_factory):
     return tmp_path_factory.mktemp("source")
@@ -282,6 +287,53 @@ def test_filter_has_its_declared_memory_and_inherits_nothing(cluster, source):
     wait_until(lambda: not list_filter_processes(cluster), "idle filter processes have ended")
 
 
+def test_process_has_no_values_or_static_data_of_earlier_queries(cluster, source):
+    """The pool keeps few idle processes, so later ones receive their shared memory."""
+    marker = 12345.678
+    statements = (
+        "static double previous_time = -1;"
+        "for (int row = 0; previous_time == -1 && row < block->row_count; ++row)"
+        f'if (block->outputs[0][row * block->output_stride] == {marker}) return "stale value";'
+        'if (previous_time != -1 && previous_time != block->time) return "stale static data";'
+        "previous_time = block->time"
+    )
+    register_variant(cluster, "marking", ON_BLOCK=statements, VALUE=marker)
+
+    for day in range(1, 21):
+        query = source.select(time=f"2020-01-{day:02}").astype("float64").filter("marking")
+        assert (query.to_xarray().sst_copy == marker).all()
+
+
+def test_queries_continue_after_the_fork_server_is_killed(cluster, source):
+    def kill_fork_servers():
+        source.select().filter("fronts").to_xarray()
+        with contextlib.suppress(psutil.NoSuchProcess):
+            servers = [child for child in list_filter_processes(cluster) if not is_confined(child)]
+            for server in servers:
+                server.kill()
+            return servers
+
+    servers = wait_until(kill_fork_servers, "a fork server is killed")
+    wait_until(lambda: all(has_exited(server.pid) for server in servers), "it has ended")
+
+    assert source.select().filter("fronts", threshold=0.02).to_xarray().sst_front.count() > 0
+
+
+def test_filter_with_long_calls_overflows_to_compute_nodes():
+    """Each call outlasts the interval after which a node preempts the process."""
+    statements = "for (volatile int index = 0; index < 100000000; ++index) {}"
+    with start_cluster(storage_count=2, compute_count=1, settings={"worker_threads": 1}) as cluster:
+        cluster.run(
+            "generate", "sst", "--days", 40, "--resolution", 10, "--segment-shape", "1,18,36"
+        )
+        register_variant(cluster, "slow", ON_BLOCK=statements)
+
+        result, statistics = cluster.query_with_statistics(make_query("slow"))
+
+        np.testing.assert_array_equal(result.sst_copy, cluster.query(make_query("decode")).sst)
+        assert statistics["stages"][-1]["compute_work_count"] > 0
+
+
 @pytest.mark.parametrize("function", ["process", "merge"])
 def test_cancellation_ends_a_blocked_filter(cluster, source, function):
     """Without cancellation, the process would stay until its timeout of 30 s."""
@@ -372,7 +424,7 @@ def test_filter_processes_end_with_their_node():
                 lambda: [
                     child
                     for child in list_filter_processes(cluster)
-                    if child.status() == psutil.STATUS_SLEEPING
+                    if child.status() == psutil.STATUS_SLEEPING and is_confined(child)
                 ],
                 "a filter process is blocked",
             )

@@ -160,6 +160,27 @@ def run_networked_phases(
     return user_figures | failure_figures | {"networked": figures}
 
 
+def measure_rate_per_cpu_second(seed: int, storage_count: int) -> JsonObject:
+    """Runs the first phase with TLS."""
+    workload = MixedWorkload(seed, DAY_COUNT)
+    large_queries = workload.draw_large_queries(DISTINCT_QUERY_COUNT)
+    with start_cluster(storage_count, 3, f"{MEMORY_MEBIBYTES}MiB", arguments=["--tls"]) as cluster:
+        generate_dataset(cluster, DAY_COUNT, seed)
+        log_progress(f"Running the mixed load on {storage_count} storage nodes")
+        start_cpu_seconds = cluster.get_cpu_seconds()
+        outcomes, figures = run_mixed_load(cluster, workload, large_queries)
+        cpu_seconds = cluster.get_cpu_seconds() - start_cpu_seconds
+        MainJobReference(nearcut.connect(cluster.config_path)).verify_digests(get_answers(outcomes))
+    gigabytes = sum(outcome.statistics.get("selected_bytes", 0) for outcome in outcomes) / 1e9
+    return figures | {"gigabytes_per_cpu_second": gigabytes / cpu_seconds}
+
+
+def compare_node_counts(seed: int, storage_count: int) -> JsonObject:
+    few, many = (measure_rate_per_cpu_second(seed, count) for count in (4, storage_count))
+    ratio = many["gigabytes_per_cpu_second"] / few["gigabytes_per_cpu_second"]
+    return {"rate_per_cpu_second_ratio": ratio, "four_nodes": few, "many_nodes": many}
+
+
 def describe_peak_memory(peak_memory: dict[str, int]) -> JsonObject:
     return {
         "peak_memory_over_budget": max(peak_memory.values()) / (MEMORY_MEBIBYTES * 2**20),
@@ -170,7 +191,16 @@ def describe_peak_memory(peak_memory: dict[str, int]) -> JsonObject:
 def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.add_argument("--main-only", action="store_true", help="run only the first phase")
+    parser.add_argument(
+        "--compare-storage",
+        type=int,
+        metavar="COUNT",
+        help="only compare the rates per CPU second of COUNT and 4 storage nodes, with TLS",
+    )
     arguments = parser.parse_args()
+    if arguments.compare_storage:
+        print_figures(compare_node_counts(arguments.seed, arguments.compare_storage))
+        return
     workload = MixedWorkload(arguments.seed, DAY_COUNT)
     large_queries = workload.draw_large_queries(DISTINCT_QUERY_COUNT)
     with start_cluster(

@@ -9,7 +9,13 @@ from concurrent.futures import Executor
 
 import numpy as np
 
-from bench.chains import ChainReference, add_heavy_filter, place_filters, remove_time_reduction
+from bench.chains import (
+    REGISTERED_HEAVY_FILTER,
+    ChainReference,
+    add_heavy_filter,
+    place_filters,
+    remove_time_reduction,
+)
 from bench.common import (
     create_argument_parser,
     generate_dataset,
@@ -19,14 +25,15 @@ from bench.common import (
 )
 from bench.load import Outcome, run_closed_loops
 from bench.users import CLIENT_PROCESS_COUNT, add_users, connect_user, start_client_processes
-from harness.cluster import Cluster, JsonObject
+from harness.cluster import REPOSITORY_DIRECTORY, Cluster, JsonObject
 from harness.deployment import STORAGE_ADDRESS, start_networked_cluster
 from harness.network import Host
+from harness.registered_filters import register_filter
 from harness.source_files import write_source_file
 from nearcut.config import ClientConfig
 
 QUERY_COUNT = 40
-CHAIN_NAMES = ("reducing", "expanding", "cpu_heavy", "changing")
+CHAIN_NAMES = ("reducing", "expanding", "cpu_heavy", "registered_heavy", "changing")
 REPEAT_COUNT = 3
 DAY_COUNT = 192
 SEGMENT_DAYS = 12
@@ -46,6 +53,10 @@ def draw_query(chain_name: str, generator: random.Random) -> JsonObject:
         return remove_time_reduction(make_main_job(draw_days(12), resolution=0.24))
     if chain_name == "cpu_heavy":
         return add_heavy_filter(make_main_job(draw_days(12), resolution=2))
+    if chain_name == "registered_heavy":
+        return add_heavy_filter(
+            make_main_job(draw_days(12), lat=(-30, 30), resolution=2), REGISTERED_HEAVY_FILTER
+        )
     days = range(CHANGING_DAY_COUNT)
     return remove_time_reduction(make_main_job(days, resolution=1, dataset="changing"))
 
@@ -150,6 +161,7 @@ def main() -> None:
     ):
         generate_dataset(cluster, DAY_COUNT, arguments.seed, 0.25, f"{SEGMENT_DAYS},240,360")
         ingest_changing_dataset(cluster, arguments.seed)
+        register_filter(cluster, REPOSITORY_DIRECTORY / "bench/native/registered/heavy.cc")
         runner = BatchRunner(
             add_users(cluster, QUERY_COUNT), pool, cluster.get_host(STORAGE_ADDRESS)
         )

@@ -1,21 +1,42 @@
 """The rate of whole queries with a registered filter, over that with the same filter built in."""
 
 import contextlib
+import math
 import time
 
 import numpy as np
 import psutil
 
 import nearcut
+from bench.chains import ChainReference
 from bench.common import create_argument_parser, generate_dataset, log_progress, print_figures
+from bench.load import get_answers, run_closed_loops
+from bench.mixed_workload import MixedWorkload
+from bench.users import CLIENT_PROCESS_COUNT, start_client_processes
 from harness.cluster import REPOSITORY_DIRECTORY, Cluster, JsonObject, start_cluster
 from harness.reference import assert_values_match, get_magnitude
 from harness.registered_filters import register_filter
 
 DATASET = "registered_filter_input"
+CONCURRENT_DATASET = "registered_filter_main_job"
 DAY_COUNT = 1461
 RESOLUTION = 0.3
 RUN_COUNT = 11
+CLIENT_COUNT = 40
+QUERIES_PER_CLIENT = 6
+CONCURRENT_DAY_COUNT = 256
+CONCURRENT_RUN_COUNT = 3
+BUILT_IN_TIME_MEAN = {"name": "reduce_time", "statistics": ["mean"]}
+REGISTERED_TIME_MEAN = {"name": "registered_time_mean"}
+
+
+def replace_last_filter(query: JsonObject, step: JsonObject) -> JsonObject:
+    return query | {"filters": [*query["filters"][:-1], step]}
+
+
+class TimeMeanReference(ChainReference):
+    def compute_answer(self, query: JsonObject) -> dict[str, np.ndarray]:
+        return super().compute_answer(replace_last_filter(query, BUILT_IN_TIME_MEAN))
 
 
 def get_inclusive_cpu_seconds(cluster: Cluster) -> float:
@@ -44,10 +65,15 @@ def compare_queries(
         expected, actual = results
         assert np.isfinite(expected).any(), f"{output} has no valid value"
         assert_values_match(actual, expected, get_magnitude(expected), output)
+    return summarize_runs(output, seconds, cpu_seconds)
+
+
+def summarize_runs(name: str, seconds: np.ndarray, cpu_seconds: np.ndarray) -> JsonObject:
+    """Row 0 of each array has the runs of the built-in filter, and row 1 the others."""
     built_in_seconds, registered_seconds = np.median(seconds, axis=1)
     built_in_cpu_seconds, registered_cpu_seconds = np.median(cpu_seconds, axis=1)
     log_progress(
-        f"{output}: {built_in_seconds:.3f} s built in, {registered_seconds:.3f} s registered"
+        f"{name}: {built_in_seconds:.3f} s built in, {registered_seconds:.3f} s registered"
     )
     return {
         "built_in_seconds": built_in_seconds,
@@ -56,6 +82,40 @@ def compare_queries(
         "registered_cpu_seconds": registered_cpu_seconds,
         "rate_ratio": built_in_seconds / registered_seconds,
     }
+
+
+def compare_concurrent_queries(cluster: Cluster, workload: MixedWorkload) -> JsonObject:
+    """Runs the large queries of `mixed` from 40 clients, ending with either time mean."""
+    queries = workload.draw_large_queries(CLIENT_COUNT * QUERIES_PER_CLIENT)
+    seconds, cpu_seconds = np.zeros((2, 2, CONCURRENT_RUN_COUNT))
+    outcomes = []
+    with start_client_processes() as pool:
+        for run_index in range(CONCURRENT_RUN_COUNT):
+            for index, step in enumerate((BUILT_IN_TIME_MEAN, REGISTERED_TIME_MEAN)):
+                variants = [
+                    replace_last_filter(query, step) | {"dataset": CONCURRENT_DATASET}
+                    for query in queries
+                ]
+                loops = [
+                    (nearcut.connect(cluster.config_path), variants[first::CLIENT_COUNT])
+                    for first in range(CLIENT_COUNT)
+                ]
+                start_cpu_seconds, start_time = get_inclusive_cpu_seconds(cluster), time.monotonic()
+                futures = [
+                    pool.submit(
+                        run_closed_loops, loops[first::CLIENT_PROCESS_COUNT], start_time, math.inf
+                    )
+                    for first in range(CLIENT_PROCESS_COUNT)
+                ]
+                outcomes += [outcome for future in futures for outcome in future.result()]
+                seconds[index, run_index] = time.monotonic() - start_time
+                cpu_seconds[index, run_index] = (
+                    get_inclusive_cpu_seconds(cluster) - start_cpu_seconds
+                )
+    assert all(outcome.statistics for outcome in outcomes), "a query was refused"
+    reference = TimeMeanReference(nearcut.connect(cluster.config_path), CONCURRENT_DATASET)
+    reference.verify_digests(get_answers(outcomes))
+    return summarize_runs(f"{CLIENT_COUNT} main jobs", seconds, cpu_seconds)
 
 
 def measure_registered_filters(
@@ -81,6 +141,12 @@ def measure_registered_filters(
             ),
         }
     cluster.run("dataset", "delete", DATASET)
+    concurrent_day_count = math.ceil(CONCURRENT_DAY_COUNT * day_count / DAY_COUNT)
+    generate_dataset(cluster, concurrent_day_count, seed, name=CONCURRENT_DATASET)
+    figures["concurrent_main_job"] = compare_concurrent_queries(
+        cluster, MixedWorkload(seed, concurrent_day_count)
+    )
+    cluster.run("dataset", "delete", CONCURRENT_DATASET)
     return {
         "min_registered_rate_ratio": min(entry["rate_ratio"] for entry in figures.values()),
         "registered_filters": figures,

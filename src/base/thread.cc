@@ -7,6 +7,8 @@
 #include <ctime>
 #include <system_error>
 
+#include "base/delegated_cpu_time.h"
+
 namespace nearcut {
 namespace {
 
@@ -26,10 +28,19 @@ void set_thread_name(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
 }
 
+namespace {
+
+thread_local std::chrono::nanoseconds delegated_cpu_time{0};
+
+}  // namespace
+
+void add_delegated_cpu_time(std::chrono::nanoseconds cpu_time) { delegated_cpu_time += cpu_time; }
+
 std::chrono::nanoseconds get_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec) +
+         delegated_cpu_time;
 }
 
 bool sleep_unless_stopped(const std::stop_token& stop_token, std::chrono::nanoseconds duration) {

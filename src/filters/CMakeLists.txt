@@ -11,5 +11,6 @@ target_include_directories(nearcut-filter-host PRIVATE ${PROJECT_SOURCE_DIR}/src
                            ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(nearcut-filter-host PRIVATE -fno-sanitize=all -fopenmp-simd
                        -ffunction-sections)
-target_link_options(nearcut-filter-host PRIVATE -fno-sanitize=all LINKER:--no-as-needed,--gc-sections)
+target_link_options(nearcut-filter-host PRIVATE -fno-sanitize=all
+                    LINKER:--no-as-needed,--gc-sections,-z,now)
 target_link_libraries(nearcut-filter-host PRIVATE PkgConfig::seccomp nlohmann_json::nlohmann_json)

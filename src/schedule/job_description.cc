@@ -39,10 +39,6 @@ bool can_share_scans(const QueryPlan& plan, const ChainProfile& profile) {
   constexpr double kMaxFilterCostOverReadCost = 4;
   double filter_nanoseconds = 0;
   for (std::size_t index = 0; index < profile.task_stage_count; ++index) {
-    // A filter in another process waits for it at every buffer.
-    if (plan.stages[index].plan->get_external_memory_bytes() > 0) {
-      return false;
-    }
     filter_nanoseconds += profile.stage_nanoseconds[index];
   }
   // Without a merge stage, tasks run at the speed of their clients.
@@ -93,6 +89,9 @@ ChainProfile build_chain_profile(const QueryPlan& plan) {
     const double cell_count =
         stream_bytes / std::max(1.0, static_cast<double>(get_cell_bytes(*stage.input_schema)));
     profile.stage_nanoseconds.push_back(cell_count * stage.plan->get_nanoseconds_per_input_cell());
+    if (stage.plan->get_external_memory_bytes() > 0 && index < profile.task_stage_count) {
+      profile.registered_filters.emplace_back(index, stage.name);
+    }
   }
   apply_explicit_placement(plan, profile);
   profile.can_share_scans = can_share_scans(plan, profile);

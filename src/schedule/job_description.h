@@ -14,6 +14,9 @@
 
 namespace nearcut {
 
+/// For each registered filter, its measured over its assumed CPU time in the latest job.
+using FilterCostFactors = std::map<std::string, double>;
+
 /// The declared sizes and costs of a chain, and the placement that its query demands.
 ///
 /// A task's cut index is the number of its stages that run on a storage node: 0 reads compressed
@@ -45,6 +48,8 @@ struct ChainProfile {
   /// The CPU time of reading and decompressing, and of each stage of the chain.
   double read_nanoseconds = 0;
   std::vector<double> stage_nanoseconds;
+  /// The indices and names of the task stages that are registered filters, which declare no cost.
+  std::vector<std::pair<std::size_t, std::string>> registered_filters;
 
   /// Returns true if the stages after the merge stage may run behind the link while a task does
   /// not.

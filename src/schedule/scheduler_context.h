@@ -56,6 +56,7 @@ struct SchedulerContext {
   HedgeBudget large_hedge_budget{options.tuning.large_hedge_fraction,
                                  options.tuning.gateway_hedge_burst_count};
   LinkEstimator link;
+  FilterCostFactors filter_cost_factors;
   /// The time of the current input.
   Time now{};
   std::deque<LocalMessage> local_messages;

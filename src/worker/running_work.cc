@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "filters/sandbox/process.h"
+#include "base/thread.h"
 #include "formats/result/compressed_buffer.h"
 #include "plan/shared_work.h"
 #include "worker/exceptions.h"
@@ -167,7 +167,7 @@ Status RunningWork::run_with_permit(const std::function<Status()>& function) {
   if (scan_member_ != nullptr) {
     return run_function();  // The shared scan acquires and releases the permits.
   }
-  start_cpu_time_ = sandbox::get_inclusive_cpu_time();
+  start_cpu_time_ = get_thread_cpu_time();
   permit_.acquire();
   exchange_thread_observer(&permit_);
   Status status = run_function();
@@ -195,7 +195,7 @@ Status RunningWork::check_cancellation() const {
 
 std::chrono::nanoseconds RunningWork::get_cpu_time() const {
   return scan_member_ != nullptr ? scan_member_->get_cpu_time()
-                                 : sandbox::get_inclusive_cpu_time() - start_cpu_time_;
+                                 : get_thread_cpu_time() - start_cpu_time_;
 }
 
 void RunningWork::throttle_cpu(std::chrono::nanoseconds min_cpu_time) {

@@ -30,6 +30,16 @@ struct BlockArguments : nearcut_block {
   std::array<double*, kMaxPlaneCount> output_planes;
 };
 
+void prefetch_bytes(const void* begin, const void* end) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  for (const auto* byte = static_cast<const std::byte*>(begin); byte < end;
+       byte += kCacheLineBytes) {
+    __builtin_prefetch(byte, /*rw=*/0, /*locality=*/2);
+    // GCC removes a loop that only prefetches.
+    asm volatile("");
+  }
+}
+
 /// Decodes `rows` of one time step of the batch, and their halo.
 void decode_inputs(std::int64_t step, IndexRange rows, ControlBlock& control) {
   const BatchLayout& batch = control.batch;
@@ -49,6 +59,20 @@ void decode_inputs(std::int64_t step, IndexRange rows, ControlBlock& control) {
   }
 }
 
+/// The rows of one block are too few for the processor's prefetcher.
+void prefetch_inputs(std::int64_t step, IndexRange rows, ControlBlock& control) {
+  const BatchLayout& batch = control.batch;
+  for (std::int64_t index = 0; index < batch.input_count; ++index) {
+    const auto get_row = [&](std::int64_t row) {
+      return batch.get_packed_row(control.get_values(), index, step, row);
+    };
+    const MutableColumn first = get_row(rows.begin);
+    const MutableColumn end = get_row(rows.end);
+    prefetch_bytes(first.values, end.values);
+    prefetch_bytes(first.validity, end.validity);
+  }
+}
+
 /// Takes each band of rows through all time steps, so that a reducer's state stays in the cache.
 const char* process_batch(nearcut_function process, ControlBlock& control) {
   const BatchLayout& batch = control.batch;
@@ -62,6 +86,9 @@ const char* process_batch(nearcut_function process, ControlBlock& control) {
     block.level = batch.level;
     for (std::int64_t step = 0; step < batch.step_count; ++step) {
       decode_inputs(step, {row, row + layout.row_count}, control);
+      if (step + 1 < batch.step_count) {
+        prefetch_inputs(step + 1, {row, row + layout.row_count}, control);
+      }
       block.time = control.steps[step].time;
       if (const char* message = process(&block)) {
         return message;

@@ -1,7 +1,10 @@
-// nearcut-filter-host: confines itself, then loads and runs one registered filter.
+// nearcut-filter-host: forks on request. Each fork confines itself, then loads and runs one
+// registered filter.
 
 #include <dlfcn.h>
+#include <linux/filter.h>
 #include <linux/futex.h>
+#include <sched.h>
 #include <seccomp.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -18,8 +21,10 @@
 #include <span>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "filters/sandbox/block_calls.h"
+#include "filters/sandbox/fork_request.h"
 
 namespace nearcut::sandbox {
 namespace {
@@ -77,12 +82,10 @@ void emulate_system_call(int /*signal_number*/, siginfo_t* information, void* co
   }
 }
 
-bool restrict_system_calls() {
-  struct sigaction action{};
-  action.sa_sigaction = emulate_system_call;
-  action.sa_flags = SA_SIGINFO;
+/// Returns an empty program after a failure.
+std::vector<sock_filter> compile_system_call_policy() {
   scmp_filter_ctx policy = seccomp_init(SCMP_ACT_TRAP);
-  bool is_valid = policy != nullptr && sigaction(SIGSYS, &action, nullptr) == 0;
+  bool is_valid = policy != nullptr;
   for (const int number : {SYS_read, SYS_pread64, SYS_fstat, SYS_close, SYS_brk, SYS_mmap,
                            SYS_mremap, SYS_munmap, SYS_mprotect, SYS_getpid, SYS_gettid,
                            SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_exit_group}) {
@@ -93,14 +96,44 @@ bool restrict_system_calls() {
     return seccomp_rule_add_array(policy, SCMP_ACT_ALLOW, number, 1, &condition) == 0;
   };
   // pthread_once(), which exceptions use, ends with a wake-up.
-  return is_valid && allow_with_argument(SYS_write, 0, kSocketDescriptor) &&
-         allow_with_argument(SYS_futex, 1, FUTEX_WAKE_PRIVATE) && seccomp_load(policy) == 0;
+  is_valid = is_valid && allow_with_argument(SYS_write, 0, kSocketDescriptor) &&
+             allow_with_argument(SYS_futex, 1, FUTEX_WAKE_PRIVATE);
+  const int file = memfd_create("policy", 0);
+  is_valid = is_valid && seccomp_export_bpf(policy, file) == 0;
+  const off_t byte_count = is_valid ? lseek(file, 0, SEEK_END) : 0;
+  std::vector<sock_filter> program(byte_count / sizeof(sock_filter));
+  if (pread(file, program.data(), byte_count, 0) != byte_count) {
+    program.clear();
+  }
+  close(file);
+  seccomp_release(policy);
+  return program;
 }
 
-bool limit_resources() {
+rlim_t read_mapped_page_count() {
   rlim_t page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count;
-  const rlim_t limit_bytes = page_count * getpagesize() + control->private_bytes;
+  return page_count;
+}
+
+/// What the fork server computes once for all hosts.
+struct Confinement {
+  std::vector<sock_filter> policy = compile_system_call_policy();
+  rlim_t initial_page_count = read_mapped_page_count();
+};
+
+bool restrict_system_calls(std::span<sock_filter> policy) {
+  struct sigaction action{};
+  action.sa_sigaction = emulate_system_call;
+  action.sa_flags = SA_SIGINFO;
+  const sock_fprog program{static_cast<unsigned short>(policy.size()), policy.data()};
+  // The kernel refuses an empty program.
+  return sigaction(SIGSYS, &action, nullptr) == 0 && prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
+}
+
+bool limit_resources(rlim_t page_count, rlim_t shared_bytes) {
+  const rlim_t limit_bytes = page_count * getpagesize() + shared_bytes + control->private_bytes;
   const rlimit address_space{limit_bytes, limit_bytes};
   const rlimit zero{0, 0};
   // The parent may have ended before PR_SET_PDEATHSIG.
@@ -109,12 +142,11 @@ bool limit_resources() {
          prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == control->parent_process_id;
 }
 
-bool map_shared_memory() {
-  void* memory = mmap(nullptr, lseek(kSharedMemoryDescriptor, 0, SEEK_END), PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_POPULATE, kSharedMemoryDescriptor, 0);
+bool map_shared_memory(std::size_t shared_bytes) {
+  void* memory = mmap(nullptr, shared_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
+                      kSharedMemoryDescriptor, 0);
   control = static_cast<ControlBlock*>(memory);
-  return memory != MAP_FAILED && close(kSharedMemoryDescriptor) == 0 &&
-         control->protocol_version == kProtocolVersion;
+  return memory != MAP_FAILED && close(kSharedMemoryDescriptor) == 0;
 }
 
 const nearcut_filter& load_filter() {
@@ -171,9 +203,22 @@ Request receive_request() {
   return request;
 }
 
-[[noreturn]] void serve_requests() {
+[[noreturn]] void serve_requests(const HostDescriptors& descriptors, Confinement& confinement) {
+  // Received descriptors ascend from at least 1, so none is overwritten before its turn. The first
+  // replaces the fork server's socket.
+  for (int index = 0; index < std::ssize(descriptors); ++index) {
+    if (dup2(descriptors[index], index) != index) {
+      _exit(1);
+    }
+  }
+  closefrom(kCodeDescriptor + 1);
+  const off_t shared_bytes = lseek(kSharedMemoryDescriptor, 0, SEEK_END);
+  if (!map_shared_memory(shared_bytes)) {
+    _exit(1);
+  }
   receive_request();
-  if (!limit_resources() || !restrict_system_calls()) {
+  if (!limit_resources(confinement.initial_page_count, shared_bytes) ||
+      !restrict_system_calls(confinement.policy)) {
     exit_with_error("cannot confine the process: ", std::strerror(errno));
   }
   try {
@@ -193,6 +238,29 @@ Request receive_request() {
   }
 }
 
+/// Returns when the node closes the socket or sends an invalid request.
+void serve_fork_requests() {
+  // No other process of this user may trace the server and thereby change later hosts.
+  prctl(PR_SET_DUMPABLE, 0);
+  Confinement confinement;
+  while (true) {
+    ForkRequest request;
+    if (recvmsg(kSocketDescriptor, &request.message, 0) != sizeof(kProtocolVersion) ||
+        request.protocol_version != kProtocolVersion || request.message.msg_flags != 0) {
+      return;
+    }
+    // With CLONE_PARENT, the node can kill and wait for the host without a race on its process id.
+    const auto process_id = static_cast<pid_t>(
+        syscall(SYS_clone, CLONE_PARENT | SIGCHLD, nullptr, nullptr, nullptr, nullptr));
+    if (process_id == 0) {
+      serve_requests(request.get_descriptors(), confinement);
+    }
+    const ForkReply reply{process_id, errno};
+    closefrom(kSocketDescriptor + 1);
+    send(kSocketDescriptor, &reply, sizeof(reply), MSG_NOSIGNAL);
+  }
+}
+
 }  // namespace
 }  // namespace nearcut::sandbox
 
@@ -200,9 +268,7 @@ Request receive_request() {
 nearcut::SimdTarget nearcut::get_simd_target() { return sandbox::control->simd_target; }
 
 int main() {
-  if (!nearcut::sandbox::map_shared_memory()) {
-    std::fputs("nearcut-filter-host must be started by nearcut of the same version\n", stderr);
-    return 1;
-  }
-  nearcut::sandbox::serve_requests();
+  nearcut::sandbox::serve_fork_requests();
+  std::fputs("nearcut-filter-host must be started by nearcut of the same version\n", stderr);
+  return 1;
 }

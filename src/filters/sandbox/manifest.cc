@@ -100,9 +100,10 @@ Result<Json> inspect_filter_code(const std::string& label, std::string_view code
         "filter '{}' must be a shared library of at most {}; compile it with -shared -fPIC", label,
         format_byte_size(kMaxFilterCodeBytes));
   }
+  NEARCUT_ASSIGN_OR_RETURN(const auto code_file, sandbox::CodeFile::create(code));
   NEARCUT_ASSIGN_OR_RETURN(const auto process,
                            sandbox::Process::start({label, code.size(), kInspectionMemoryBytes},
-                                                   code, /*value_count=*/0));
+                                                   code_file, /*value_count=*/0));
   Result<Json> document = parse_json(process->copy_text(), "filter declaration");
   if (!document || !document->is_object()) {
     return make_error(ErrorCode::filter_failed,

@@ -1,8 +1,6 @@
 #include "filters/sandbox/process.h"
 
 #include <poll.h>
-#include <spawn.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -12,17 +10,14 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
-#include <future>
 
 #include "base/blocking_scope.h"
-#include "base/file.h"
+#include "base/delegated_cpu_time.h"
 #include "base/text.h"
-#include "base/thread.h"
 
 namespace nearcut::sandbox {
 namespace {
 
-constexpr std::string_view kHostName = "nearcut-filter-host";
 /// The page tables, socket buffers and other kernel objects of a process.
 constexpr std::size_t kKernelBytes = 256 * kKibibyte;
 /// Address space for the loader, the manifest and the allocator's padding.
@@ -31,65 +26,11 @@ constexpr std::chrono::seconds kCpuLimitPerBlock{2};
 /// Ends a filter that blocks without using the CPU.
 constexpr std::chrono::seconds kBlockTimeout{30};
 constexpr std::chrono::milliseconds kPollInterval{20};
+/// The CPU time that signals may cost a blocked process in one interval.
+constexpr std::chrono::microseconds kMaxIdleCpuTime{200};
 constexpr std::size_t kMaxMessageBytes = 1000;
 
-thread_local std::chrono::nanoseconds child_cpu_time{0};
-
-struct ScopedDescriptor {
-  explicit ScopedDescriptor(int descriptor) : value(descriptor) {}
-  ScopedDescriptor(const ScopedDescriptor&) = delete;
-  ScopedDescriptor& operator=(const ScopedDescriptor&) = delete;
-  ~ScopedDescriptor() { close(value); }
-
-  int value;
-};
-
-Result<pid_t> execute_host(int socket, int shared_memory, int code) {
-  std::error_code ignored_error;
-  std::string path =
-      std::filesystem::read_symlink("/proc/self/exe", ignored_error).replace_filename(kHostName);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, socket, kSocketDescriptor);
-  posix_spawn_file_actions_adddup2(&actions, shared_memory, kSharedMemoryDescriptor);
-  posix_spawn_file_actions_adddup2(&actions, code, kCodeDescriptor);
-  posix_spawn_file_actions_addclosefrom_np(&actions, kCodeDescriptor + 1);
-  // A signal that stops the node's whole process group must not appear as a fault of the filter.
-  sigset_t blocked_signals;
-  sigemptyset(&blocked_signals);
-  sigaddset(&blocked_signals, SIGTERM);
-  sigaddset(&blocked_signals, SIGINT);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
-
-  const std::array<char*, 2> arguments{path.data(), nullptr};
-  const std::array<char*, 1> environment{nullptr};
-  pid_t process_id = 0;
-  const int error_number = posix_spawn(&process_id, path.c_str(), &actions, &attributes,
-                                       arguments.data(), environment.data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0) {
-    return make_error(ErrorCode::io_error, "cannot start '{}': {}", path,
-                      std::strerror(error_number));
-  }
-  return process_id;
-}
-
-/// The kernel sends a child's parent-death signal when the thread that started it ends.
-Result<pid_t> run_on_permanent_thread(std::function<Result<pid_t>()> function) {
-  static ThreadPool thread("filter-spawn", 1);
-  std::packaged_task<Result<pid_t>()> task(std::move(function));
-  auto result = task.get_future();
-  thread.post(std::move(task));
-  return result.get();
-}
-
 }  // namespace
-
-std::chrono::nanoseconds get_inclusive_cpu_time() { return get_thread_cpu_time() + child_cpu_time; }
 
 std::size_t ProcessOptions::get_total_bytes(std::size_t value_count) const {
   // The code is in a memory file, and also in the node's heap or the host's private pages.
@@ -98,59 +39,47 @@ std::size_t ProcessOptions::get_total_bytes(std::size_t value_count) const {
 }
 
 Result<std::unique_ptr<Process>> Process::start(const ProcessOptions& options,
-                                                std::string_view code, std::size_t value_count) {
+                                                std::shared_ptr<const CodeFile> code,
+                                                std::size_t value_count,
+                                                std::unique_ptr<Process> replaced_process) {
   std::unique_ptr<Process> process(new Process(options.filter_name));
-  NEARCUT_RETURN_IF_ERROR(process->spawn_host(options, code, value_count));
+  process->code_ = std::move(code);
+  if (replaced_process) {
+    replaced_process->kill_process();
+    process->shared_memory_ = std::move(replaced_process->shared_memory_);
+  } else {
+    process->shared_memory_ = std::make_unique<SharedMemory>();
+  }
+  NEARCUT_RETURN_IF_ERROR(process->prepare_shared_memory(options, value_count));
+  NEARCUT_RETURN_IF_ERROR(process->start_host());
   NEARCUT_RETURN_IF_ERROR(process->call_filter(Request::load, {}));
   return process;
 }
 
-Process::~Process() {
-  kill_process();
-  close(socket_);
-  if (control_ != nullptr) {
-    munmap(control_, sizeof(ControlBlock) + values_.size_bytes());
-  }
-}
+Process::~Process() { kill_process(); }
 
-Status Process::map_shared_memory(int descriptor, const ProcessOptions& options,
-                                  std::size_t value_count) {
-  const std::size_t byte_count = sizeof(ControlBlock) + value_count * sizeof(double);
-  if (ftruncate(descriptor, static_cast<off_t>(byte_count)) != 0) {
-    return make_errno_error("allocate the shared memory of", kHostName);
-  }
-  void* memory =
-      mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, descriptor, 0);
-  if (memory == MAP_FAILED) {
-    return make_errno_error("map the shared memory of", kHostName);
-  }
-  control_ = new (memory)
+Status Process::prepare_shared_memory(const ProcessOptions& options, std::size_t value_count) {
+  NEARCUT_RETURN_IF_ERROR(
+      shared_memory_->reset_bytes(sizeof(ControlBlock) + value_count * sizeof(double)));
+  control_ = new (shared_memory_->get_bytes().data())
       ControlBlock{.parent_process_id = getpid(),
                    .private_bytes = kLoaderBytes + options.code_bytes + options.memory_bytes,
                    .simd_target = get_simd_target()};
   std::ranges::copy(options.parameters, control_->parameters.begin());
-  values_ = {reinterpret_cast<double*>(control_ + 1), value_count};
+  values_ = {control_->get_values(), value_count};
   return {};
 }
 
-Status Process::spawn_host(const ProcessOptions& options, std::string_view code,
-                           std::size_t value_count) {
-  const ScopedDescriptor shared_memory(memfd_create("filter-buffers", MFD_CLOEXEC));
-  const ScopedDescriptor code_file(memfd_create("filter-code", MFD_CLOEXEC));
-  // With SOCK_STREAM, reading a reply would wake the host, which is waiting for the next request.
-  std::array<int, 2> sockets{};
-  if (shared_memory.value < 0 || code_file.value < 0 ||
-      pwrite(code_file.value, code.data(), code.size(), 0) != std::ssize(code) ||
-      socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    return make_errno_error("create the descriptors of", kHostName);
-  }
-  socket_ = sockets[0];
-  const ScopedDescriptor host_socket(sockets[1]);
-  NEARCUT_RETURN_IF_ERROR(map_shared_memory(shared_memory.value, options, value_count));
-  NEARCUT_ASSIGN_OR_RETURN(process_id_, run_on_permanent_thread([&] {
-                             return execute_host(host_socket.value, shared_memory.value,
-                                                 code_file.value);
-                           }));
+Status Process::start_host() {
+  NEARCUT_ASSIGN_OR_RETURN(const File code_file, code_->open_for_reading());
+  ScopedDescriptor host_socket;
+  NEARCUT_RETURN_IF_ERROR(create_socket_pair(socket_, host_socket));
+  NEARCUT_ASSIGN_OR_RETURN(
+      ForkServer::Host host,
+      ForkServer::start_host(
+          {host_socket.value, shared_memory_->get_descriptor(), code_file.get_descriptor()}));
+  process_id_ = host.process_id;
+  fork_server_ = std::move(host.server);
   // The host works for the calling thread, not for the one that started it.
   setpriority(PRIO_PROCESS, process_id_, getpriority(PRIO_PROCESS, 0));
   if (clock_getcpuclockid(process_id_, &cpu_clock_) != 0) {
@@ -178,12 +107,12 @@ Result<std::chrono::nanoseconds> Process::process_batch(const BlockLayout& rows,
 Status Process::run_request(Request request, std::int64_t block_count) {
   control_->completed_block_count = 0;
   // A failure appears as the end of the stream or as a timeout.
-  send(socket_, &request, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  send(socket_.value, &request, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (!poll_reply()) {
     NEARCUT_RETURN_IF_ERROR(await_slow_reply(block_count));
   }
   std::array<Reply, 2> replies{};
-  const ssize_t reply_count = recv(socket_, replies.data(), replies.size(), MSG_DONTWAIT);
+  const ssize_t reply_count = recv(socket_.value, replies.data(), replies.size(), MSG_DONTWAIT);
   if (reply_count <= 0) {
     const int status = kill_process();
     return report_failure(WIFSIGNALED(status)
@@ -196,28 +125,21 @@ Status Process::run_request(Request request, std::int64_t block_count) {
   }
   const std::chrono::nanoseconds cpu_time = read_cpu_time();
   NEARCUT_RETURN_IF_ERROR(check_cpu_time((cpu_time - cpu_time_at_last_reply_) / block_count));
-  child_cpu_time += cpu_time - std::exchange(cpu_time_at_last_reply_, cpu_time);
+  add_delegated_cpu_time(cpu_time - std::exchange(cpu_time_at_last_reply_, cpu_time));
   return {};
 }
 
 bool Process::poll_reply() const {
-  pollfd descriptor{.fd = socket_, .events = POLLIN};
+  pollfd descriptor{.fd = socket_.value, .events = POLLIN};
   return poll(&descriptor, 1, kPollInterval.count()) > 0;
 }
 
 Status Process::await_slow_reply(std::int64_t block_count) {
-  const BlockingScope blocking;
   std::int64_t block_index = 0;
+  std::chrono::nanoseconds previous_cpu_time = cpu_time_at_last_reply_;
   std::chrono::nanoseconds block_start_cpu_time = cpu_time_at_last_reply_;
   // Counting intervals excludes the time for which the node itself is paused.
   for (std::int64_t poll_count = 0; poll_count < kBlockTimeout / kPollInterval; ++poll_count) {
-    if (blocking.is_cancelled()) {
-      kill_process();
-      return make_error(ErrorCode::cancelled, "filter '{}' was cancelled", filter_name_);
-    }
-    if (poll_reply()) {
-      return {};
-    }
     const std::chrono::nanoseconds cpu_time = read_cpu_time();
     // A false count gains the filter no more than the limits of the request's blocks.
     const std::int64_t completed_count = std::atomic_ref(control_->completed_block_count).load();
@@ -227,8 +149,34 @@ Status Process::await_slow_reply(std::int64_t block_count) {
       poll_count = 0;
     }
     NEARCUT_RETURN_IF_ERROR(check_cpu_time(cpu_time - block_start_cpu_time));
+    const bool is_computing =
+        cpu_time > std::exchange(previous_cpu_time, cpu_time) + kMaxIdleCpuTime;
+    NEARCUT_ASSIGN_OR_RETURN(const bool has_reply, yield_and_poll_reply(is_computing));
+    if (has_reply) {
+      return {};
+    }
   }
   return report_failure(fmt::format("no reply within {} s", kBlockTimeout.count()));
+}
+
+/// A process computes only while its caller has a CPU permit, so that it takes a fair share and its
+/// node counts as saturated. A blocked process needs no permit.
+Result<bool> Process::yield_and_poll_reply(bool is_computing) {
+  if (is_computing) {
+    kill(process_id_, SIGSTOP);
+  }
+  {
+    const BlockingScope blocking;
+    if (blocking.is_cancelled()) {
+      kill_process();
+      return make_error(ErrorCode::cancelled, "filter '{}' was cancelled", filter_name_);
+    }
+    if (!is_computing) {
+      return poll_reply();
+    }
+  }
+  kill(process_id_, SIGCONT);
+  return poll_reply();
 }
 
 Status Process::check_cpu_time(std::chrono::nanoseconds time_per_block) {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "filters/sandbox/protocol.h"
+#include "filters/sandbox/fork_server.h"
 
 namespace nearcut::sandbox {
 
@@ -32,17 +32,15 @@ struct ProcessOptions {
   [[nodiscard]] std::size_t get_total_bytes(std::size_t value_count) const;
 };
 
-/// Returns the CPU time of the calling thread, plus that of filter processes during its calls.
-[[nodiscard]] std::chrono::nanoseconds get_inclusive_cpu_time();
-
 /// A confined child process that has loaded a filter. Any fault of the filter gives
 /// ErrorCode::filter_failed and ends the process. For one thread at a time.
 class Process {
  public:
-  /// The process shares `value_count` doubles, initially zero, with the caller.
-  [[nodiscard]] static Result<std::unique_ptr<Process>> start(const ProcessOptions& options,
-                                                              std::string_view code,
-                                                              std::size_t value_count);
+  /// The process shares `value_count` doubles, initially zero, with the caller. `replaced_process`
+  /// is ended first, if it is set, and supplies the pages for them.
+  [[nodiscard]] static Result<std::unique_ptr<Process>> start(
+      const ProcessOptions& options, std::shared_ptr<const CodeFile> code, std::size_t value_count,
+      std::unique_ptr<Process> replaced_process = nullptr);
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
   ~Process();
@@ -68,11 +66,12 @@ class Process {
  private:
   explicit Process(std::string filter_name) : filter_name_(std::move(filter_name)) {}
 
-  Status map_shared_memory(int descriptor, const ProcessOptions& options, std::size_t value_count);
-  Status spawn_host(const ProcessOptions& options, std::string_view code, std::size_t value_count);
+  Status prepare_shared_memory(const ProcessOptions& options, std::size_t value_count);
+  Status start_host();
   [[nodiscard]] bool poll_reply() const;
   Status run_request(Request request, std::int64_t block_count);
   Status await_slow_reply(std::int64_t block_count);
+  Result<bool> yield_and_poll_reply(bool is_computing);
   Status check_cpu_time(std::chrono::nanoseconds time_per_block);
   [[nodiscard]] std::chrono::nanoseconds read_cpu_time() const;
   /// Returns the wait status.
@@ -82,7 +81,11 @@ class Process {
   std::string filter_name_;
   pid_t process_id_ = 0;
   clockid_t cpu_clock_ = 0;
-  int socket_ = -1;
+  ScopedDescriptor socket_;
+  /// These two are kept for the starts of other processes.
+  std::shared_ptr<const CodeFile> code_;
+  std::shared_ptr<ForkServer> fork_server_;
+  std::unique_ptr<SharedMemory> shared_memory_;
   ControlBlock* control_ = nullptr;
   std::span<double> values_;
   std::chrono::nanoseconds cpu_time_at_last_reply_{0};

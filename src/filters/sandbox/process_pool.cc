@@ -17,9 +17,9 @@ Result<std::string> load_code(const Program& program) {
 Result<PooledProcess> ProcessPool::acquire_process(const std::shared_ptr<const Program>& program,
                                                    std::size_t value_count, bool is_reserved) {
   PooledProcess pooled = take_idle_process(*program, value_count);
-  std::string code;
+  std::shared_ptr<const CodeFile> code;
   if (!pooled.process) {
-    NEARCUT_ASSIGN_OR_RETURN(code, load_code(*program));
+    NEARCUT_ASSIGN_OR_RETURN(code, load_code_file(*program));
     // Other tasks have run while this one waited for its code and for the CPU.
     pooled = take_idle_process(*program, value_count);
   }
@@ -30,14 +30,22 @@ Result<PooledProcess> ProcessPool::acquire_process(const std::shared_ptr<const P
     return pooled;
   }
   pooled.program = program;
-  if (!is_reserved) {
+  const std::size_t byte_count = program->options.get_total_bytes(value_count);
+  // The new process would displace this one at the latest when it becomes idle.
+  PooledProcess replaced =
+      budget_.get_available_bytes() < byte_count ? take_oldest_idle_process() : PooledProcess();
+  if (!is_reserved && replaced.reservation.get_bytes() >= byte_count) {
+    pooled.reservation = std::move(replaced.reservation);
+  } else if (!is_reserved) {
+    replaced.process = nullptr;
+    replaced.reservation = {};
     NEARCUT_ASSIGN_OR_RETURN(pooled.reservation,
-                             reserve_memory(program->options.filter_name,
-                                            program->options.get_total_bytes(value_count)));
+                             reserve_memory(program->options.filter_name, byte_count));
   }
   // The start uses the caller's CPU permit. Releasing it would let every queued task start a
   // process.
-  NEARCUT_ASSIGN_OR_RETURN(pooled.process, Process::start(program->options, code, value_count));
+  NEARCUT_ASSIGN_OR_RETURN(pooled.process, Process::start(program->options, code, value_count,
+                                                          std::move(replaced.process)));
   return pooled;
 }
 
@@ -48,12 +56,15 @@ void ProcessPool::release_process(PooledProcess pooled) {
   pooled.reservation = {};
   const std::size_t byte_count =
       pooled.program->options.get_total_bytes(pooled.process->get_values().size());
-  const std::scoped_lock lock(mutex_);
-  if (auto reservation = budget_.reserve_bytes(byte_count)) {
-    pooled.reservation = *std::move(reservation);
-    pooled.release_time = std::chrono::steady_clock::now();
-    idle_processes_.push_front(std::move(pooled));
-  }
+  do {
+    const std::scoped_lock lock(mutex_);
+    if (auto reservation = budget_.reserve_bytes(byte_count)) {
+      pooled.reservation = *std::move(reservation);
+      pooled.release_time = std::chrono::steady_clock::now();
+      idle_processes_.push_front(std::move(pooled));
+      return;
+    }
+  } while (byte_count <= budget_.get_limit_bytes() && take_oldest_idle_process().process);
 }
 
 void ProcessPool::end_idle_processes(std::chrono::milliseconds min_idle_time) {
@@ -76,6 +87,30 @@ PooledProcess ProcessPool::take_idle_process(const Program& program, std::size_t
   PooledProcess pooled = std::move(*match);
   idle_processes_.erase(match);
   return pooled;
+}
+
+PooledProcess ProcessPool::take_oldest_idle_process() {
+  const std::scoped_lock lock(mutex_);
+  if (idle_processes_.empty()) {
+    return {};
+  }
+  PooledProcess pooled = std::move(idle_processes_.back());
+  idle_processes_.pop_back();
+  return pooled;
+}
+
+Result<std::shared_ptr<const CodeFile>> ProcessPool::load_code_file(const Program& program) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (auto file = code_files_by_hash_[program.code_sha256].lock()) {
+      return file;
+    }
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto file, load_code(program).and_then(CodeFile::create));
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(code_files_by_hash_, [](const auto& entry) { return entry.second.expired(); });
+  code_files_by_hash_[program.code_sha256] = file;
+  return file;
 }
 
 Result<Reservation> ProcessPool::reserve_memory(std::string_view filter_name,

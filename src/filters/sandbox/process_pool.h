@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <mutex>
 
 #include "filters/sandbox/process.h"
@@ -16,6 +17,7 @@ using CodeLoader = std::function<Result<std::string>()>;
 /// never sees the data of a different query.
 struct Program {
   ProcessOptions options;
+  std::string code_sha256;
   CodeLoader load_code;
 };
 
@@ -38,7 +40,7 @@ class ProcessPool {
   [[nodiscard]] Result<PooledProcess> acquire_process(const std::shared_ptr<const Program>& program,
                                                       std::size_t value_count, bool is_reserved);
 
-  /// Keeps or ends the process, if there is one.
+  /// Keeps the process, if there is one, in place of those that have been idle for longest.
   void release_process(PooledProcess pooled);
 
   /// Reserves the memory of a process, ending idle ones if necessary. May block.
@@ -49,11 +51,16 @@ class ProcessPool {
 
  private:
   PooledProcess take_idle_process(const Program& program, std::size_t value_count);
+  /// Returns no process if none is idle.
+  PooledProcess take_oldest_idle_process();
+  /// Blocks only if no process has this code.
+  Result<std::shared_ptr<const CodeFile>> load_code_file(const Program& program);
 
   MemoryBudget& budget_;
   std::mutex mutex_;
   /// The most recently released process is first.
   std::list<PooledProcess> idle_processes_;
+  std::map<std::string, std::weak_ptr<const CodeFile>> code_files_by_hash_;
 };
 
 }  // namespace nearcut::sandbox

@@ -13,12 +13,14 @@
 
 namespace nearcut::sandbox {
 
-inline constexpr std::uint64_t kProtocolVersion = 2;
+inline constexpr std::uint64_t kProtocolVersion = 3;
+inline constexpr const char* kHostName = "nearcut-filter-host";
 
 /// The only descriptors that the host inherits.
 inline constexpr int kSocketDescriptor = 0;
 inline constexpr int kSharedMemoryDescriptor = 1;
 inline constexpr int kCodeDescriptor = 2;
+using HostDescriptors = std::array<int, 3>;
 
 inline constexpr std::size_t kMaxPlaneCount = 16;
 inline constexpr std::size_t kMaxParameterCount = 16;
@@ -100,7 +102,6 @@ struct BatchStep {
 };
 
 struct alignas(64) ControlBlock {
-  std::uint64_t protocol_version = kProtocolVersion;
   std::int64_t parent_process_id = 0;
   /// The address space that the host may add to that which it has before it loads the code.
   std::uint64_t private_bytes = 0;

@@ -360,7 +360,8 @@ FilterDefinition define_registered_filter(const FilterManifest& manifest, std::i
       plan->input_types.push_back(input.variables[index].column_type);
     }
     plan->input_indices = std::move(indices);
-    plan->program = std::make_shared<sandbox::Program>(sandbox::Program{options, load_code});
+    plan->program = std::make_shared<sandbox::Program>(
+        sandbox::Program{options, manifest.code_sha256, load_code});
     plan->pool = pool;
     return plan;
   };

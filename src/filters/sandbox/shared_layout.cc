@@ -7,6 +7,9 @@ namespace {
 
 /// The packed inputs and the outputs of one request, which should fit in a core's L2 cache.
 constexpr std::int64_t kBatchBytes = 512 * kKibibyte;
+/// A reducer's state passes through the cache once per batch, so its batches have twice the state's
+/// size, up to this limit.
+constexpr std::int64_t kMaxReducerBatchBytes = 2 * kMebibyte;
 /// The planes of one block, which should stay in a core's L1 cache.
 constexpr std::int64_t kBlockValueCount = 4096;
 /// Bounds the share of halo rows, which are decoded for two blocks.
@@ -28,7 +31,9 @@ SharedLayout::SharedLayout(const FilterManifest& manifest, std::span<const DataT
   for (const DataType type : input_types) {
     cell_bytes += static_cast<std::int64_t>(get_element_bytes(type));
   }
-  const std::int64_t row_capacity = std::max<std::int64_t>(kBatchBytes / cell_bytes / stride, 1);
+  const std::int64_t state_bytes = manifest.state_count * region.lat.size() * stride * kValueBytes;
+  const std::int64_t batch_bytes = std::clamp(2 * state_bytes, kBatchBytes, kMaxReducerBatchBytes);
+  const std::int64_t row_capacity = std::max<std::int64_t>(batch_bytes / cell_bytes / stride, 1);
   batch_row_count =
       divide_rounding_up(region.lat.size(), divide_rounding_up(region.lat.size(), row_capacity));
   batch.packed_rows_per_step = batch_row_count + 2 * manifest.halo;

@@ -19,7 +19,8 @@ struct JobContext {
         executions(node, sessions, results, link),
         model(description, request.stored_ratios, node.link.get_estimate(),
               request.select_compression &&
-                  request.select_compression().effort != CompressionEffort::none),
+                  request.select_compression().effort != CompressionEffort::none,
+              &node.filter_cost_factors),
         router(node, request, sessions, model) {}
 
   /// Returns nothing if the client's cursor holds the whole result segment.

@@ -22,6 +22,11 @@ constexpr double kMinOverflowLinkBytes = 0.3;
 constexpr double kFixedTaskNanoseconds = 1e6;
 /// The part of a job's undeclared CPU time that cold caches or an interruption may explain.
 constexpr double kNoiseNanoseconds = 25e6;
+/// Beyond this, a shared scan saves a small part of a task.
+constexpr double kMinHeavyFilterCostOverReadCost = 8;
+/// A heavy filter prefers compute nodes if this part of the saved time remains after the link's
+/// cost.
+constexpr double kMinBenefitFraction = 0.5;
 /// Until the first measurement. Typical of float32 temperatures (journal/result-compression.md).
 constexpr double kAssumedResultCompressionRatio = 3;
 
@@ -33,12 +38,14 @@ void PlacementModel::Estimate::add_sample(double value, double input_bytes, doub
 }
 
 PlacementModel::PlacementModel(const JobDescription& job, const StoredRatios& stored_ratios,
-                               const LinkEstimate& link, bool is_result_compressed)
+                               const LinkEstimate& link, bool is_result_compressed,
+                               FilterCostFactors* cost_factors)
     : profile_(job.get_chain_profile()),
       stored_ratios_(stored_ratios),
       link_(link),
       stages_(profile_.task_stage_count),
-      is_result_compressed_(is_result_compressed) {
+      is_result_compressed_(is_result_compressed),
+      cost_factors_(cost_factors) {
   const std::int64_t segment_id = job.get_segment_count() / 2;
   const double task_count = static_cast<double>(job.get_segment_count()) *
                             static_cast<double>(job.get_task_count(segment_id));
@@ -55,7 +62,16 @@ PlacementModel::PlacementModel(const JobDescription& job, const StoredRatios& st
     const double stored_bytes = *mean_stored_ratio_ * task_input_bytes_;
     stored_ratio_correction_.add_sample(stored_bytes, stored_bytes, /*decay=*/1);
   }
-  cuts_ = choose_cuts(get_link_bytes(0));
+  for (std::size_t index = 0; index < stages_.size(); ++index) {
+    stages_[index].assumed_nanoseconds = profile_.stage_nanoseconds[index] / profile_.input_bytes;
+  }
+  for (const auto& [index, name] : profile_.registered_filters) {
+    if (cost_factors != nullptr && cost_factors->contains(name)) {
+      stages_[index].assumed_nanoseconds *= cost_factors->at(name);
+    }
+  }
+  stages_.front().assumed_nanoseconds += profile_.read_nanoseconds / profile_.input_bytes;
+  update_cuts();
 }
 
 void PlacementModel::add_measurement(const wire::Measurement& measurement, bool is_compute_node) {
@@ -103,7 +119,28 @@ void PlacementModel::add_measurement(const wire::Measurement& measurement, bool 
     stored_ratio_correction_.add_sample(static_cast<double>(measurement.read_bytes()),
                                         stored->second * input_bytes, /*decay=*/1);
   }
+  for (const auto& [index, name] : profile_.registered_filters) {
+    if (cost_factors_ != nullptr) {
+      (*cost_factors_)[name] = find_heavy_cost_factor(index).value_or(1);
+    }
+  }
+  update_cuts();
+}
+
+void PlacementModel::update_cuts() {
+  for (const auto& [index, name] : profile_.registered_filters) {
+    has_heavy_filter_ |= find_heavy_cost_factor(index).has_value();
+  }
   cuts_ = choose_cuts(get_link_bytes(0));
+}
+
+std::optional<double> PlacementModel::find_heavy_cost_factor(std::size_t stage_index) const {
+  const double nanoseconds =
+      get_saved_nanoseconds(stage_index + 1, stage_index) * profile_.input_bytes;
+  if (nanoseconds <= kMinHeavyFilterCostOverReadCost * profile_.read_nanoseconds) {
+    return std::nullopt;
+  }
+  return nanoseconds / std::max(1.0, profile_.stage_nanoseconds[stage_index]);
 }
 
 bool PlacementModel::combines_on_compute() const {
@@ -158,10 +195,7 @@ double PlacementModel::get_saved_nanoseconds(std::size_t preferred_cut,
   double measured_sum = 0;
   for (std::size_t index = std::min(cut_index, preferred_cut);
        index < std::max(cut_index, preferred_cut); ++index) {
-    const double declared =
-        (profile_.stage_nanoseconds[index] + (index == 0 ? profile_.read_nanoseconds : 0)) /
-        profile_.input_bytes;
-    const auto& [cut_bytes, storage, compute] = stages_[index];
+    const auto& [declared, cut_bytes, storage, compute] = stages_[index];
     declared_sum += declared;
     measured_sum += is_compute_node ? compute.get_value_or(storage.get_value_or(declared))
                                     : storage.get_value_or(compute.get_value_or(declared));
@@ -182,8 +216,16 @@ CutChoice PlacementModel::choose_task_cuts(TaskId task) const {
 }
 
 CutChoice PlacementModel::choose_cuts(double stored_ratio) const {
+  // Input that compresses less than that of the measured tasks has a result that does so too.
+  const double measured_stored_ratio = stages_[0].cut_bytes.get_value_or(get_link_bytes(0));
+  const double result_factor =
+      partial_bytes_ == 0 && stored_ratio > measured_stored_ratio
+          ? 1 / std::max(measured_stored_ratio / stored_ratio, get_sent_fraction())
+          : 1;
   const auto get_bytes = [&](std::size_t cut_index) {
-    return cut_index == 0 ? stored_ratio : get_link_bytes(cut_index);
+    return cut_index == 0
+               ? stored_ratio
+               : get_link_bytes(cut_index) * (cut_index == stages_.size() ? result_factor : 1);
   };
   CutChoice cuts{.preferred_cut = profile_.max_cut_index};
   double least_bytes = get_bytes(cuts.preferred_cut);
@@ -206,6 +248,14 @@ CutChoice PlacementModel::choose_cuts(double stored_ratio) const {
       cuts.compute_overflow_cut = cut_index;
       best_benefit = benefit;
     }
+  }
+  // Every job starts a task on each preferred node before it overflows, which delays short jobs if
+  // those nodes are the slower ones.
+  if (has_heavy_filter_ && cuts.compute_overflow_cut &&
+      best_benefit > kMinBenefitFraction *
+                         get_saved_nanoseconds(cuts.preferred_cut, *cuts.compute_overflow_cut)) {
+    return {.preferred_cut = *cuts.compute_overflow_cut,
+            .can_overflow_to_storage = cuts.preferred_cut == stages_.size()};
   }
   cuts.can_overflow_to_storage = cuts.preferred_cut < stages_.size() &&
                                  profile_.max_cut_index == stages_.size() &&

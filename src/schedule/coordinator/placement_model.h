@@ -30,9 +30,11 @@ struct CutChoice {
 /// spare. The link's rate decides whether it may then take another cut, and demand how many do.
 class PlacementModel {
  public:
-  /// The arguments must outlive the model, which follows the changes of `link`.
+  /// The arguments must outlive the model, which follows the changes of `link`. It
+  /// starts from `cost_factors` and updates them, unless that is null.
   PlacementModel(const JobDescription& job, const StoredRatios& stored_ratios,
-                 const LinkEstimate& link, bool is_result_compressed = false);
+                 const LinkEstimate& link, bool is_result_compressed = false,
+                 FilterCostFactors* cost_factors = nullptr);
 
   void add_measurement(const wire::Measurement& measurement, bool is_compute_node);
 
@@ -42,6 +44,8 @@ class PlacementModel {
   [[nodiscard]] CutChoice choose_task_cuts(TaskId task) const;
   /// Returns the cuts of a task with `stored_ratio` stored bytes per byte of input.
   [[nodiscard]] CutChoice choose_cuts(double stored_ratio) const;
+  /// Returns true if a registered filter takes so much time that shared scans gain little.
+  [[nodiscard]] bool has_heavy_filter() const { return has_heavy_filter_; }
   [[nodiscard]] bool combines_on_compute() const;
   /// Returns true if a copy writes more than it reads, so that the gateway is its best host.
   [[nodiscard]] bool is_expanding(std::size_t cut_index) const;
@@ -67,11 +71,16 @@ class PlacementModel {
   };
 
   struct StageEstimates {
+    /// Before the first measurement.
+    double assumed_nanoseconds = 0;
     Estimate cut_bytes;
     Estimate storage_nanoseconds;
     Estimate compute_nanoseconds;
   };
 
+  void update_cuts();
+  /// Returns the estimated over the declared CPU time of a stage, unless the stage is cheap.
+  [[nodiscard]] std::optional<double> find_heavy_cost_factor(std::size_t stage_index) const;
   [[nodiscard]] double get_result_bytes() const;
   /// Returns the CPU time that the nodes of `preferred_cut` save if a task takes `cut_index`.
   [[nodiscard]] double get_saved_nanoseconds(std::size_t preferred_cut,
@@ -93,7 +102,9 @@ class PlacementModel {
   Estimate result_bytes_;
   Estimate sent_fraction_;
   bool is_result_compressed_;
+  FilterCostFactors* cost_factors_;
   CutChoice cuts_;
+  bool has_heavy_filter_ = false;
 };
 
 }  // namespace nearcut::schedule
