@@ -49,14 +49,17 @@ std::optional<double> ClientLinkService::find_measured_rate(const std::string& u
   return entry == measured_rates_by_user_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+ClientLinkState ClientLinkService::get_link_state(const std::string& user_name) const {
+  const std::scoped_lock lock(mutex_);
+  return bottlenecks_.get_link_state(user_name);
+}
+
 ResultCompression ClientLinkService::select_compression(const std::string& user_name,
                                                         CompressionOffer offer,
                                                         bool is_client_local) const {
-  const std::scoped_lock lock(mutex_);
-  if (offer.is_forced || bottlenecks_.has_user(user_name)) {
-    return {offer.codec, CompressionEffort::high};
-  }
-  return {offer.codec, is_client_local ? CompressionEffort::none : CompressionEffort::low};
+  return {offer.codec, offer.is_forced
+                           ? CompressionEffort::high
+                           : select_compression_effort(get_link_state(user_name), is_client_local)};
 }
 
 void ClientLinkService::handle_tick() {
@@ -87,9 +90,7 @@ ClientLinkService::TrafficSample ClientLinkService::sample_traffic() {
     if (sample.transfer_time >= kMinContinuousFraction * interval) {
       traffic.continuous_user_names.insert(user_name);
     }
-    if (is_link_limited(sample, interval)) {
-      traffic.link_limited_user_names.insert(user_name);
-    }
+    traffic.link_samples_by_user[user_name].add_connection(sample, interval);
     traffic.users[user_name].add_traffic(
         sample.has_unsent_bytes && !sample.is_receiver_limited
             ? UserTraffic{bytes_per_second, /*backlogged_count=*/1, sample.round_trip_time,
@@ -101,7 +102,7 @@ ClientLinkService::TrafficSample ClientLinkService::sample_traffic() {
 
 void ClientLinkService::record_measured_rates(const TrafficSample& sample) {
   const std::scoped_lock lock(mutex_);
-  bottlenecks_.record_samples(sample.link_limited_user_names);
+  bottlenecks_.record_samples(sample.link_samples_by_user);
   for (const auto& [name, traffic] : sample.users) {
     if (traffic.is_congested() && sample.continuous_user_names.contains(name)) {
       double& rate =

@@ -27,6 +27,8 @@ class ClientLinkService {
   /// limited them.
   [[nodiscard]] std::optional<double> find_measured_rate(const std::string& user_name) const;
 
+  [[nodiscard]] ClientLinkState get_link_state(const std::string& user_name) const;
+
   /// Returns the compression that the user's results need at this moment.
   [[nodiscard]] ResultCompression select_compression(const std::string& user_name,
                                                      CompressionOffer offer,
@@ -38,7 +40,7 @@ class ClientLinkService {
     /// The users with a connection that was transferring for the whole interval. The rate of the
     /// others is that of their queries, however congested the link is during each burst.
     std::set<std::string> continuous_user_names;
-    std::set<std::string> link_limited_user_names;
+    std::map<std::string, UserLinkSample> link_samples_by_user;
   };
 
   void handle_tick();

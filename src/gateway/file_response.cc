@@ -128,7 +128,7 @@ class FileSink final : public ResultSink {
     return writer->finish();
   }
 
-  Status send_output() const {
+  Status send_output(ClientLinkState link_state) const {
     NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(output_path_, O_RDONLY));
     NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
     exchange_.set_header("Content-Disposition",
@@ -136,8 +136,8 @@ class FileSink final : public ResultSink {
     const auto send_file = [&](const BodySink& sink) {
       return send_file_range(sink, file, 0, size);
     };
-    return send_stored_body(exchange_, {format_.content_type, size, send_file}, directory_,
-                            disk_budget_);
+    return send_stored_body(exchange_, {format_.content_type, size, send_file}, link_state,
+                            directory_, disk_budget_);
   }
 
  private:
@@ -194,7 +194,7 @@ Status FileResponder::serve_query(QueryRequest request, std::string_view format_
                               [&] { return check_client_connection(exchange); }));
   NEARCUT_RETURN_IF_ERROR(sink.write_output());
   NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
-  return sink.send_output();
+  return sink.send_output(gateway_.client_links.get_link_state(exchange.get_user().name));
 }
 
 }  // namespace nearcut

@@ -12,41 +12,83 @@ namespace {
 /// Decompressing at this rate costs a client little, and behind a tunnel or a proxy a slow link
 /// looks like a slow receiver.
 constexpr double kSlowBytesPerSecond = 100e6;
-constexpr double kMinTransferFraction = 0.9;
+constexpr double kMinBusyFraction = 0.9;
 /// Fewer consecutive samples may be a burst, or a client that syncs its file.
 constexpr int kMinLimitedSampleCount = 3;
 /// Compression may remove the bottleneck, so the evidence must last much longer than it takes to
 /// collect.
 constexpr int kMaxAge = 300;
 
+/// A smaller body fits in the first packets of a connection.
+constexpr std::uint64_t kMinEncodedBodyBytes = 4 * kKibibyte;
+/// A smaller body may fit in the socket buffers of a tunnel, and then never reveals a slow link.
+constexpr std::uint64_t kMinMeasurableBodyBytes = 8 * kMebibyte;
+
 }  // namespace
 
-bool is_link_limited(const TcpSample& sample, std::chrono::duration<double> interval) {
+void UserLinkSample::add_connection(const TcpSample& sample,
+                                    std::chrono::duration<double> interval) {
   const UserTraffic traffic{static_cast<double>(sample.acknowledged_bytes) / interval.count(),
                             /*backlogged_count=*/1, sample.round_trip_time, sample.queueing_delay,
                             sample.has_retransmitted};
-  return sample.has_unsent_bytes && sample.acknowledged_bytes > 0 &&
-         (traffic.bytes_per_second < kSlowBytesPerSecond ||
-          (traffic.is_congested() && sample.transfer_time >= kMinTransferFraction * interval));
+  bytes_per_second += traffic.bytes_per_second;
+  if (sample.has_unsent_bytes && sample.acknowledged_bytes > 0) {
+    is_backlogged |= sample.busy_time >= kMinBusyFraction * interval;
+    is_congested |= traffic.is_congested() && sample.transfer_time >= kMinBusyFraction * interval;
+  }
 }
 
-void LinkBottlenecks::record_samples(const std::set<std::string>& limited_user_names) {
+ClientLinkState UserLinkSample::classify_link() const {
+  if (bytes_per_second < kSlowBytesPerSecond) {
+    return is_backlogged ? ClientLinkState::slow : ClientLinkState::unknown;
+  }
+  return is_congested ? ClientLinkState::saturated : ClientLinkState::fast;
+}
+
+void LinkBottlenecks::record_samples(const std::map<std::string, UserLinkSample>& samples_by_user) {
+  using enum ClientLinkState;
+  for (const auto& [user_name, sample] : samples_by_user) {
+    histories_by_user_.try_emplace(user_name);
+  }
   for (auto& [user_name, history] : histories_by_user_) {
+    const auto sample = samples_by_user.find(user_name);
+    const auto state = sample == samples_by_user.end() ? unknown : sample->second.classify_link();
+    const int previous_count = state == history.sampled_state ? history.sample_count : 0;
+    history.sample_count = std::min(previous_count + 1, kMinLimitedSampleCount);
+    history.sampled_state = state;
     ++history.age;
+    // One fast sample refutes a slow link, but not a saturated one.
+    if (state == fast ? history.state != saturated
+                      : state != unknown && history.sample_count == kMinLimitedSampleCount) {
+      history.state = state;
+      history.age = 0;
+    }
   }
-  for (const std::string& user_name : limited_user_names) {
-    History& history = histories_by_user_[user_name];
-    history = {std::min(history.limited_sample_count + 1, kMinLimitedSampleCount)};
-  }
-  std::erase_if(histories_by_user_, [this](const auto& entry) {
-    return entry.second.age > (has_user(entry.first) ? kMaxAge : 0);
-  });
+  std::erase_if(histories_by_user_, [](const auto& entry) { return entry.second.age > kMaxAge; });
 }
 
-bool LinkBottlenecks::has_user(const std::string& user_name) const {
+ClientLinkState LinkBottlenecks::get_link_state(const std::string& user_name) const {
   const auto entry = histories_by_user_.find(user_name);
-  return entry != histories_by_user_.end() &&
-         entry->second.limited_sample_count == kMinLimitedSampleCount;
+  return entry == histories_by_user_.end() ? ClientLinkState::unknown : entry->second.state;
+}
+
+CompressionEffort select_compression_effort(ClientLinkState state, bool is_client_local) {
+  if (state == ClientLinkState::slow) {
+    return CompressionEffort::high;
+  }
+  if (is_client_local) {
+    return CompressionEffort::none;
+  }
+  return state == ClientLinkState::saturated ? CompressionEffort::high : CompressionEffort::low;
+}
+
+bool should_encode_content(ClientLinkState state, bool is_client_local, std::uint64_t body_bytes) {
+  if (body_bytes < kMinEncodedBodyBytes) {
+    return false;
+  }
+  return state == ClientLinkState::unknown
+             ? !is_client_local || body_bytes < kMinMeasurableBodyBytes
+             : state == ClientLinkState::slow;
 }
 
 }  // namespace nearcut

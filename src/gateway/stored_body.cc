@@ -10,8 +10,6 @@ namespace nearcut {
 namespace {
 
 constexpr std::size_t kSendBufferBytes = 32 * kKibibyte;
-/// A smaller body fits in the first packets of a connection.
-constexpr std::uint64_t kMinEncodedBodyBytes = 4 * kKibibyte;
 
 Status send_body(HttpExchange& exchange, const StoredBody& body) {
   NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
@@ -32,12 +30,12 @@ Status send_file_range(const BodySink& sink, const File& file, std::uint64_t beg
   return {};
 }
 
-Status send_stored_body(HttpExchange& exchange, const StoredBody& body,
+Status send_stored_body(HttpExchange& exchange, const StoredBody& body, ClientLinkState link_state,
                         const std::filesystem::path& directory, MemoryBudget& disk_budget) {
   exchange.set_header("Vary", "Accept-Encoding");
   const auto encoding =
       select_content_encoding(exchange.find_header("accept-encoding").value_or(""));
-  if (!encoding || body.size < kMinEncodedBodyBytes) {
+  if (!encoding || !should_encode_content(link_state, exchange.is_client_local(), body.size)) {
     return send_body(exchange, body);
   }
   const Result<Reservation> disk_reservation = disk_budget.reserve_bytes(body.size);

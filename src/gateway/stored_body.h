@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/file.h"
+#include "gateway/link_bottlenecks.h"
 #include "net/content_encoding.h"
 #include "net/http_exchange.h"
 #include "stream/memory_budget.h"
@@ -21,9 +22,11 @@ struct StoredBody {
 [[nodiscard]] Status send_file_range(const BodySink& sink, const File& file, std::uint64_t begin,
                                      std::uint64_t end);
 
-/// Sends `body` with a Content-Length. If the client accepts a content encoding, it is first
-/// compressed to a file in `directory`, so that a slow client holds no encoder's memory.
+/// Sends `body` with a Content-Length. If the client accepts a content encoding and `link_state`
+/// justifies it, `body` is first compressed to a file in `directory`, so that a slow client holds
+/// no encoder's memory.
 [[nodiscard]] Status send_stored_body(HttpExchange& exchange, const StoredBody& body,
+                                      ClientLinkState link_state,
                                       const std::filesystem::path& directory,
                                       MemoryBudget& disk_budget);
 

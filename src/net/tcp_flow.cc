@@ -32,6 +32,7 @@ TcpSample TcpFlow::take_sample() {
           .has_bytes_in_flight = info.tcpi_unacked > kMaxDelayedSegmentCount,
           .is_receiver_limited = 2 * receiver_limited_time > busy_time,
           .has_retransmitted = counters_.retransmission_count != previous.retransmission_count,
+          .busy_time = busy_time,
           .transfer_time = busy_time - receiver_limited_time,
           .round_trip_time = std::chrono::microseconds(info.tcpi_rtt),
           .queueing_delay = std::chrono::microseconds(info.tcpi_rtt -

@@ -16,7 +16,9 @@ struct TcpSample {
   /// True if the receiver's window, not the network, limited most of the sending time.
   bool is_receiver_limited = false;
   bool has_retransmitted = false;
-  /// The time in which bytes were unacknowledged and the receiver's window did not limit them.
+  /// The time in which bytes were unacknowledged.
+  std::chrono::microseconds busy_time{};
+  /// The part of `busy_time` in which the receiver's window did not limit them.
   std::chrono::microseconds transfer_time{};
   std::chrono::microseconds round_trip_time{};
   /// The part of `round_trip_time` above the connection's minimum.

@@ -124,6 +124,7 @@ class OpendapService final : public Service {
     return send_stored_body(exchange,
                             {kBinaryContentType, response.body_bytes,
                              std::bind_front(send_dap_body, std::cref(response))},
+                            gateway_.client_links.get_link_state(exchange.get_user().name),
                             gateway_.context.config.data_directories.front(), disk_budget_);
   }
 
