@@ -1,6 +1,7 @@
 // The command line's client without a disk. Streams the float32 (time, lat, lon) result of the
 // query in the first argument, and prints its statistics with the digest of bench/stream_client.py.
 
+#include <atomic>
 #include <chrono>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -22,7 +23,8 @@ class RowChecksumWriter final : public ResultWriter {
     const auto* values = reinterpret_cast<const std::uint32_t*>(buffer.values.data());
     for (std::int64_t step = region.time.begin; step < region.time.end; ++step) {
       for (std::int64_t row = region.lat.begin; row < region.lat.end; ++row) {
-        checksums_[step * row_count_ + row] += std::reduce(values, values + region.lon.size());
+        std::atomic_ref(checksums_[step * row_count_ + row]) +=
+            std::reduce(values, values + region.lon.size());
         values += region.lon.size();
       }
     }

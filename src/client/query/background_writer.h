@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "base/thread.h"
 #include "formats/output/result_writer.h"
@@ -12,8 +13,9 @@
 
 namespace nearcut {
 
-/// Runs a ResultWriter so that receiving, decompressing, writing and syncing overlap. After an
-/// error it writes nothing more, and every method returns that error. For use by one thread.
+/// Runs a ResultWriter so that receiving, syncing, and the decompression and writes of several
+/// buffers overlap. After an error it starts no write or checkpoint, and every method returns that
+/// error. For use by one thread.
 class BackgroundWriter {
  public:
   explicit BackgroundWriter(std::unique_ptr<ResultWriter> writer);
@@ -41,25 +43,27 @@ class BackgroundWriter {
  private:
   using Clock = std::chrono::steady_clock;
 
-  /// Blocks while the queue is full, then counts one more buffer in it.
-  [[nodiscard]] Status add_pending_buffer();
-  /// Runs `operation` unless there has been an error, then decrements `pending_count`.
-  void run_operation(const std::function<Status()>& operation, std::size_t& pending_count);
+  /// Blocks while the queue is full. `frame` lives until `write` has run.
+  [[nodiscard]] Status queue_write(std::function<Status()> write, Block frame);
+  /// Runs `operation` unless there has been an error. Returns with `mutex_` locked.
+  [[nodiscard]] std::unique_lock<std::mutex> run_operation(
+      const std::function<Status()>& operation);
 
   const std::unique_ptr<ResultWriter> writer_;
   bool has_uncovered_buffers_ = false;
+  std::uint64_t queued_buffer_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable operation_ended_;
   Status status_;
-  std::size_t pending_buffer_count_ = 0;
+  /// The indices, in queue order, of the buffers whose writes have not ended.
+  std::set<std::uint64_t> pending_buffer_indices_;
   std::size_t pending_checkpoint_count_ = 0;
   Clock::time_point checkpoint_time_ = Clock::now();
 
-  /// Outlives `write_thread_`, which waits for its results.
-  ThreadPool decompression_threads_;
+  /// Outlives `sync_thread_`, which waits for its writes.
+  ThreadPool write_threads_;
   ThreadPool sync_thread_{"output-sync", 1};
-  ThreadPool write_thread_{"output-write", 1};
 };
 
 }  // namespace nearcut

@@ -19,6 +19,7 @@ constexpr std::size_t kMaxGapBytes = 4 * kKibibyte;
 constexpr std::size_t kMaxGroupBytes = 2 * kMebibyte;
 constexpr std::size_t kMinDirectResultBytes = 128 * kMebibyte;
 constexpr std::size_t kMinEvictedRangeBytes = 32 * kKibibyte;
+constexpr std::size_t kMaxPartialPageCount = 2048;
 
 /// On these local file systems, preallocation is instant and direct writes have low latency.
 bool is_on_extent_file_system(const File& file) {
@@ -71,11 +72,22 @@ Status ArrayFile::write_extents(std::uint64_t base_offset,
   return {};
 }
 
+Status ArrayFile::flush() const {
+  const std::lock_guard lock(state_->mutex);
+  const std::lock_guard direct_write_lock(state_->direct_write_mutex);
+  for (const auto& [offset, bytes] : state_->partial_pages) {
+    NEARCUT_RETURN_IF_ERROR(file_.write_at(offset, bytes));
+  }
+  state_->partial_pages.clear();
+  return {};
+}
+
 Status ArrayFile::sync() const {
+  NEARCUT_RETURN_IF_ERROR(flush());
   std::vector<FileRange> ranges;
   {
-    const std::lock_guard lock(completed_->mutex);
-    ranges.swap(completed_->ranges);
+    const std::lock_guard lock(state_->mutex);
+    ranges.swap(state_->completed_ranges);
   }
   NEARCUT_RETURN_IF_ERROR(file_.sync());
   // Later writes reuse these pages. In a virtual machine, the first access to other pages is slow.
@@ -89,9 +101,13 @@ Status ArrayFile::sync() const {
 Status ArrayFile::write_extent_group(std::uint64_t base_offset,
                                      std::span<const FileExtent> extents) const {
   const std::uint64_t offset = base_offset + extents.front().offset;
-  if (const ByteSpan bytes = extents.front().bytes; extents.size() == 1) {
-    return direct_file_ && bytes.size() >= kMinDirectWriteBytes ? write_directly(offset, bytes)
-                                                                : file_.write_at(offset, bytes);
+  const ByteSpan first_bytes = extents.front().bytes;
+  if (extents.size() == 1 && direct_file_ && first_bytes.size() >= kMinDirectWriteBytes) {
+    return write_directly(offset, first_bytes);
+  }
+  const std::lock_guard lock(state_->mutex);
+  if (extents.size() == 1) {
+    return file_.write_at(offset, first_bytes);
   }
 
   // These extents are a part of a buffer that spans several chunks. The page cache joins such parts
@@ -111,8 +127,7 @@ Status ArrayFile::write_extent_group(std::uint64_t base_offset,
   NEARCUT_RETURN_IF_ERROR(file_.write_at(offset, group.get_bytes()));
   // A range with gaps stays cached for the buffer that fills them.
   if (direct_file_ && gap_bytes == 0 && group.size() >= kMinEvictedRangeBytes) {
-    const std::lock_guard lock(completed_->mutex);
-    completed_->ranges.push_back({offset, group.size()});
+    state_->completed_ranges.push_back({offset, group.size()});
   }
   return {};
 }
@@ -128,10 +143,16 @@ Status ArrayFile::write_directly(std::uint64_t offset, ByteSpan bytes) const {
   }
   const std::size_t begin = round_up(offset, kDirectWriteAlignment) - offset;
   const std::size_t end = bytes.size() - (offset + bytes.size()) % kDirectWriteAlignment;
+  std::unique_lock lock(state_->mutex);
+  state_->partial_pages.push_back({offset, {bytes.begin(), bytes.begin() + begin}});
+  state_->partial_pages.push_back({offset + end, {bytes.begin() + end, bytes.end()}});
+  const bool needs_flush = state_->partial_pages.size() >= kMaxPartialPageCount;
+  std::shared_lock direct_write_lock(state_->direct_write_mutex);
+  lock.unlock();
   NEARCUT_RETURN_IF_ERROR(
       direct_file_->write_at(offset + begin, bytes.subspan(begin, end - begin)));
-  NEARCUT_RETURN_IF_ERROR(file_.write_at(offset, bytes.first(begin)));
-  return file_.write_at(offset + end, bytes.subspan(end));
+  direct_write_lock.unlock();
+  return needs_flush ? flush() : Status();
 }
 
 }  // namespace nearcut

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <span>
 #include <vector>
 
@@ -21,7 +22,7 @@ struct FileExtent {
 };
 
 /// A file of fixed size that receives scattered array values. A write never changes the bytes
-/// outside its extents, even if it is interrupted. One thread at a time may write.
+/// outside its extents, even if it is interrupted. Thread-safe for disjoint extents.
 class ArrayFile {
  public:
   /// Creates `path` if necessary and extends it to `file_bytes`. `result_bytes`, the size of the
@@ -29,12 +30,16 @@ class ArrayFile {
   [[nodiscard]] static Result<ArrayFile> open(const std::filesystem::path& path,
                                               std::uint64_t file_bytes, std::uint64_t result_bytes);
 
-  /// `extents` are ascending, disjoint and relative to `base_offset`.
+  /// `extents` are ascending, disjoint and relative to `base_offset`. Some bytes may reach the
+  /// file only with the next flush() or sync().
   [[nodiscard]] Status write_extents(std::uint64_t base_offset,
                                      std::span<const FileExtent> extents) const;
 
+  /// Passes all earlier writes to the kernel.
+  [[nodiscard]] Status flush() const;
+
   /// Makes all earlier writes durable, and evicts the completed ranges of a large result from the
-  /// page cache. May run concurrently with write_extents().
+  /// page cache.
   [[nodiscard]] Status sync() const;
 
  private:
@@ -43,10 +48,21 @@ class ArrayFile {
     std::size_t size = 0;
   };
 
-  /// The ranges that were written through the page cache without gaps since the last sync().
-  struct CompletedRanges {
+  struct PartialPage {
+    std::uint64_t offset = 0;
+    std::vector<std::byte> bytes;
+  };
+
+  struct WriteState {
+    /// Guards the other members, and is held during each write through the page cache.
     std::mutex mutex;
-    std::vector<FileRange> ranges;
+    /// Direct writes share it. It is only acquired under `mutex`, so a flush cannot starve.
+    std::shared_mutex direct_write_mutex;
+    /// The unwritten ends of direct writes. The kernel runs no direct write during a buffered one,
+    /// so they are written in batches.
+    std::vector<PartialPage> partial_pages;
+    /// The ranges that were written through the page cache without gaps since the last sync().
+    std::vector<FileRange> completed_ranges;
   };
 
   explicit ArrayFile(File file) : file_(std::move(file)) {}
@@ -57,7 +73,7 @@ class ArrayFile {
 
   File file_;
   std::optional<File> direct_file_;
-  std::unique_ptr<CompletedRanges> completed_ = std::make_unique<CompletedRanges>();
+  std::unique_ptr<WriteState> state_ = std::make_unique<WriteState>();
 };
 
 }  // namespace nearcut

@@ -33,6 +33,7 @@ class NetcdfWriter final : public ResultWriter {
     return get_chunk_offset(buffer.header.variable_index, position) + offset;
   }
 
+  Status finish() override { return file_.flush(); }
   Status sync() override { return file_.sync(); }
 
  private:

@@ -20,7 +20,7 @@ class ResultWriter {
  public:
   virtual ~ResultWriter() = default;
 
-  /// Requires check_result_buffer() to accept `buffer`. One thread at a time may call it.
+  /// Requires check_result_buffer() to accept `buffer`. Thread-safe for disjoint buffers.
   [[nodiscard]] virtual Status write_buffer(const ResultBufferView& buffer) = 0;
 
   /// See ResultConsumer::get_file_offset(). Any result is correct, but a wrong one costs a copy.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <thread>
 
 #include "base/file.h"
 #include "base/hash.h"
@@ -18,12 +19,25 @@ namespace {
 
 using testing::HasSubstr;
 
+void write_frames_concurrently(ResultWriter& writer, std::span<const std::string> frames) {
+  constexpr std::size_t kThreadCount = 4;
+  std::vector<std::jthread> threads;
+  for (std::size_t first_index = 0; first_index < kThreadCount; ++first_index) {
+    threads.emplace_back([&, first_index] {
+      for (std::size_t index = first_index; index < frames.size(); index += kThreadCount) {
+        EXPECT_TRUE(writer.write_buffer(parse_result_buffer(as_byte_span(frames[index])).value()));
+      }
+    });
+  }
+}
+
 class ResultWriterTest : public testing::Test {
  protected:
   void SetUp() override { std::filesystem::create_directory(path_.parent_path()); }
   void TearDown() override { std::filesystem::remove_all(path_.parent_path()); }
 
-  /// Writes the frames in random order, with a resumption that repeats some of them.
+  /// Writes the frames in random order on several threads, with a resumption that repeats some of
+  /// them.
   void write_result(OutputFormat format, const ResultDescription& description) {
     std::vector<std::string> frames = make_test_frames(description, 1 + random_() % 3);
     std::ranges::shuffle(frames, random_);
@@ -35,9 +49,8 @@ class ResultWriterTest : public testing::Test {
       auto opened_writer = open_result_writer(format, description, path_, mode);
       ASSERT_TRUE(opened_writer) << opened_writer.error().message;
       writer = *std::move(opened_writer);
-      for (const std::string& frame : written_frames) {
-        ASSERT_TRUE(writer->write_buffer(parse_result_buffer(as_byte_span(frame)).value()));
-      }
+      write_frames_concurrently(*writer, written_frames);
+      ASSERT_TRUE(mode == WriterMode::resume || writer->sync());
     }
     ASSERT_TRUE(writer->finish());
   }

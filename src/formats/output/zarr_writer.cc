@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -74,10 +75,13 @@ class ZarrWriter final : public ResultWriter {
         chunks, buffer,
         [&](const ResultIndices& position, std::span<const FileExtent> extents) -> Status {
           const std::string key = get_chunk_key(variable, select_dimensions(position));
+          const std::lock_guard lock(
+              chunk_mutexes_[std::hash<std::string>()(key) % chunk_mutexes_.size()]);
           NEARCUT_ASSIGN_OR_RETURN(const ArrayFile file,
                                    ArrayFile::open(root_ / key, chunks.get_chunk_bytes(),
                                                    description_.get_result_bytes()));
           NEARCUT_RETURN_IF_ERROR(file.write_extents(0, extents));
+          NEARCUT_RETURN_IF_ERROR(file.flush());
           mark_unsynced(key);
           mark_unsynced(variable.name);
           return {};
@@ -176,6 +180,8 @@ class ZarrWriter final : public ResultWriter {
 
   const ResultDescription description_;
   const std::filesystem::path root_;
+  /// Each write opens its own ArrayFile, so these serialize the writes to one chunk.
+  std::array<std::mutex, 64> chunk_mutexes_;
   std::mutex mutex_;
   /// The files and directories that changed since the last sync.
   std::set<std::string> unsynced_keys_;

@@ -10,7 +10,6 @@
 #include <new>
 
 #include "base/hash.h"
-#include "formats/result/direct_write.h"
 
 namespace nearcut {
 namespace {
@@ -171,19 +170,22 @@ Result<CompressedBufferView> parse_compressed_buffer(ByteSpan frame) {
   return CompressedBufferView{header, frame.subspan(sizeof(header))};
 }
 
-Result<OwnedResultBuffer> decompress_buffer(const CompressedBufferView& buffer,
-                                            std::uint64_t file_offset) {
+Result<OwnedResultBuffer> decompress_buffer(const CompressedBufferView& buffer) {
+  Block memory(buffer.header.get_value_bytes());
+  NEARCUT_ASSIGN_OR_RETURN(const auto view, decompress_buffer(buffer, memory.get_bytes()));
+  return OwnedResultBuffer{view, std::move(memory)};
+}
+
+Result<ResultBufferView> decompress_buffer(const CompressedBufferView& buffer,
+                                           MutableByteSpan memory) {
   const CompressedBufferHeader& header = buffer.header;
-  Block memory(header.get_value_bytes() + kDirectWriteAlignment);
-  const std::size_t shift = get_direct_write_shift(memory.data(), file_offset);
-  const MutableByteSpan values =
-      memory.get_bytes().subspan(shift - shift % header.element_bytes, header.get_value_bytes());
+  const MutableByteSpan values = memory.first(header.get_value_bytes());
   if (!decompress_values(buffer, values)) {
     return make_error(ErrorCode::data_loss,
                       "compressed result buffer is corrupt: segment_id={}, sequence_number={}",
                       header.buffer.segment_id, header.buffer.sequence_number);
   }
-  return OwnedResultBuffer{{header.buffer, values}, std::move(memory)};
+  return ResultBufferView{header.buffer, values};
 }
 
 Block FrameCompressor::compress_frame(Block frame, const StreamVariable& variable,

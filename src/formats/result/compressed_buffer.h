@@ -59,10 +59,12 @@ struct OwnedResultBuffer {
 /// Returns ErrorCode::data_loss if the header is truncated or inconsistent.
 [[nodiscard]] Result<CompressedBufferView> parse_compressed_buffer(ByteSpan frame);
 
-/// Returns ErrorCode::data_loss unless the output has the header's checksum. The values get an
-/// address that permits a direct write to `file_offset`. Thread-safe.
-[[nodiscard]] Result<OwnedResultBuffer> decompress_buffer(const CompressedBufferView& buffer,
-                                                          std::uint64_t file_offset = 0);
+/// Returns ErrorCode::data_loss unless the output has the header's checksum. Thread-safe.
+[[nodiscard]] Result<OwnedResultBuffer> decompress_buffer(const CompressedBufferView& buffer);
+
+/// The same into the front of `memory`, which is aligned for the values and has room for them.
+[[nodiscard]] Result<ResultBufferView> decompress_buffer(const CompressedBufferView& buffer,
+                                                         MutableByteSpan memory);
 
 /// Holds get_compressor_memory_bytes(). Not thread-safe.
 class FrameCompressor {

@@ -9,7 +9,6 @@
 
 #include "base/simd_target.h"
 #include "formats/result/compression_offer.h"
-#include "formats/result/direct_write.h"
 #include "stream/block_statistics.h"
 
 namespace nearcut {
@@ -134,12 +133,14 @@ TEST(CompressedBufferTest, StaysWithinDeclaredMemory) {
   }
 }
 
-TEST(CompressedBufferTest, AlignsValuesForDirectWrite) {
+TEST(CompressedBufferTest, DecompressesIntoTheGivenMemory) {
   const std::string frame = compress_frame(make_smooth_frame());
 
-  const auto buffer = decompress_buffer(parse_compressed_buffer(as_byte_span(frame)).value(), 5000);
+  const Block memory(kMaxFrameBytes);
+  const auto buffer =
+      decompress_buffer(parse_compressed_buffer(as_byte_span(frame)).value(), memory.get_bytes());
 
-  EXPECT_EQ(get_direct_write_shift(buffer.value().view.values.data(), 5000), 0);
+  EXPECT_EQ(buffer.value().values.data(), memory.data());
 }
 
 TEST(CompressedBufferTest, NeverReturnsWrongValuesForCorruptOrTruncatedFrame) {

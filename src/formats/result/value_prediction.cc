@@ -111,22 +111,6 @@ std::span<T> remove_missing_values(std::span<T> values, Validity validity) {
   return values.first(valid_count);
 }
 
-/// Moves the last `valid_count` values to the valid indices, and sets the others to `fill_value`.
-template <typename T>
-void insert_missing_values(std::span<T> values, Validity validity, std::size_t valid_count,
-                           T fill_value) {
-  const T* source = values.last(valid_count).data();
-  std::size_t target_index = 0;
-  const auto insert_run = [&](std::size_t begin, std::size_t length) HWY_ATTR {
-    std::memmove(values.data() + target_index, source, (begin - target_index) * sizeof(T));
-    std::fill_n(values.data() + begin, length, fill_value);
-    source += begin - target_index;
-    target_index = begin + length;
-  };
-  visit_missing_runs(validity, values.size(), insert_run);
-  insert_run(values.size(), 0);
-}
-
 /// Replaces each missing value by the last valid one above it, or by 0.
 template <typename T>
 void fill_from_above(std::span<T> values, T missing_value, std::size_t row_length) {
@@ -161,10 +145,10 @@ Predictor select_predictor(std::span<T> values, Validity validity, std::size_t r
   return saved_bits > 0 ? Predictor::gradient : Predictor::left;
 }
 
-template <typename T, bool kSubtracts>
-HWY_INLINE void combine_rows(const T* HWY_RESTRICT above, T* HWY_RESTRICT row, std::size_t length) {
+template <typename T>
+HWY_INLINE void subtract_row(const T* HWY_RESTRICT above, T* HWY_RESTRICT row, std::size_t length) {
   for (std::size_t column = 0; column < length; ++column) {
-    row[column] = kSubtracts ? row[column] - above[column] : row[column] + above[column];
+    row[column] -= above[column];
   }
 }
 
@@ -186,26 +170,51 @@ void write_residuals(std::span<T> values, std::uint8_t* HWY_RESTRICT planes) {
   }
 }
 
+/// Decodes the residuals from `first_index` on.
 template <typename T>
-void accumulate_residuals(std::span<const std::byte* const> planes, std::span<T> values) {
-  constexpr std::size_t kBatchSize = 1024;
+HWY_INLINE void read_differences(std::span<const std::byte* const> planes, std::size_t first_index,
+                                 std::span<T> differences) {
   std::array<const std::byte*, sizeof(T)> sources;
   std::copy_n(planes.begin(), sizeof(T), sources.begin());
-  std::array<T, kBatchSize> differences;
-  T value = 0;
-  for (std::size_t base = 0; base < values.size(); base += kBatchSize) {
-    const std::size_t count = std::min(kBatchSize, values.size() - base);
 #pragma omp simd
-    for (std::size_t index = 0; index < count; ++index) {
-      T residual = 0;
-      for (std::size_t plane = 0; plane < sizeof(T); ++plane) {
-        residual |= static_cast<T>(sources[plane][base + index]) << 8 * plane;
-      }
-      differences[index] = decode_zigzag(residual);
+  for (std::size_t index = 0; index < differences.size(); ++index) {
+    T residual = 0;
+    for (std::size_t plane = 0; plane < sizeof(T); ++plane) {
+      residual |= static_cast<T>(sources[plane][first_index + index]) << 8 * plane;
     }
-#pragma GCC unroll 8
-    for (std::size_t index = 0; index < count; ++index) {
-      values[base + index] = value += differences[index];
+    differences[index] = decode_zigzag(residual);
+  }
+}
+
+/// Sets each valid element of `values` to `get_value(index, sum)`, where `sum` is the running sum
+/// of the differences. Clouds make runs so short that a loop over bits beats one over runs.
+template <typename T, typename ValueGetter>
+HWY_INLINE void expand_residuals(std::span<const std::byte* const> planes,
+                                 const PredictionLayout& layout, std::span<T> values,
+                                 ValueGetter get_value) {
+  constexpr std::size_t kBatchSize = 32 * kWordBits;
+  std::array<T, kBatchSize> differences;
+  std::size_t residual_index = 0;
+  T sum = 0;
+  for (std::size_t base = 0; base < values.size();) {
+    const std::size_t count = std::min(kBatchSize, values.size() - base);
+    const Validity words =
+        Validity(layout.validity).subspan(base / kWordBits, divide_rounding_up(count, kWordBits));
+    std::size_t valid_count = 0;
+    for (const std::uint64_t word : words) {
+      valid_count += hwy::PopCount(word);
+    }
+    read_differences(planes, residual_index, std::span(differences.data(), valid_count));
+    residual_index += valid_count;
+    std::fill_n(&values[base], count, static_cast<T>(layout.missing_value));
+    const T* difference = differences.data();
+    for (std::uint64_t word : words) {
+      for (; word != 0; word &= word - 1) {
+        const std::size_t index = base + std::countr_zero(word);
+        sum += *difference++;
+        values[index] = get_value(index, sum);
+      }
+      base += kWordBits;
     }
   }
 }
@@ -223,7 +232,7 @@ void compute_planes_kernel(MutableByteSpan bytes, bool selects_predictor, Predic
     }
     if (layout.predictor == Predictor::gradient) {
       for (std::size_t base = values.size() - row_length; base > 0; base -= row_length) {
-        combine_rows<T, /*kSubtracts=*/true>(&values[base - row_length], &values[base], row_length);
+        subtract_row(&values[base - row_length], &values[base], row_length);
       }
     }
     write_residuals(remove_missing_values(values, layout.validity),
@@ -234,21 +243,19 @@ void compute_planes_kernel(MutableByteSpan bytes, bool selects_predictor, Predic
 void restore_values_kernel(std::span<const std::byte* const> planes, const PredictionLayout& layout,
                            MutableByteSpan bytes) {
   visit_values(bytes, layout.element_bytes, [&]<typename T>(std::span<T> values) HWY_ATTR {
-    const auto missing_value = static_cast<T>(layout.missing_value);
-    const std::size_t valid_count = layout.count_valid_values();
-    accumulate_residuals(planes, values.last(valid_count));
     if (layout.predictor == Predictor::left) {
-      insert_missing_values(values, layout.validity, valid_count, missing_value);
+      expand_residuals(planes, layout, values, [](std::size_t, T sum) HWY_ATTR { return sum; });
       return;
     }
-    insert_missing_values(values, layout.validity, valid_count, T{0});
     const std::size_t row_length = layout.row_length;
-    for (std::size_t base = row_length; base < values.size(); base += row_length) {
-      combine_rows<T, /*kSubtracts=*/false>(&values[base - row_length], &values[base], row_length);
-    }
-    visit_missing_runs(layout.validity, values.size(),
-                       [&](std::size_t begin, std::size_t length)
-                           HWY_ATTR { std::fill_n(values.data() + begin, length, missing_value); });
+    std::vector<T> last_valid_values(row_length);
+    std::size_t row_begin = 0;
+    expand_residuals(planes, layout, values, [&](std::size_t index, T sum) HWY_ATTR {
+      while (index - row_begin >= row_length) {
+        row_begin += row_length;
+      }
+      return last_valid_values[index - row_begin] += sum;
+    });
   });
 }
 
