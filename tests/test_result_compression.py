@@ -1,5 +1,6 @@
 """Compressed result buffers give the same bits and the same cursors in every client."""
 
+import contextlib
 import io
 import itertools
 import json
@@ -7,6 +8,7 @@ import random
 import time
 
 import numpy as np
+import psutil
 import pytest
 import xarray as xr
 
@@ -17,7 +19,10 @@ from harness.gateway import ResultStream, add_user, list_gateway_clients
 from harness.network import can_create_namespaces
 from harness.source_files import write_source_file
 from harness.stream_proxy import start_stream_proxy
-from nearcut.frames import FrameType, decompress_frame, read_frame
+from nearcut import decompression_queue
+from nearcut.compressed_buffer import decompress_buffer
+from nearcut.decompression_worker import SLOT_COUNT
+from nearcut.frames import FrameType, read_frame
 from nearcut.xarray_backend import NearcutBackend
 
 MODE_VARIABLE = "NEARCUT_RESULT_COMPRESSION"
@@ -209,11 +214,58 @@ def test_python_never_returns_wrong_values_for_a_mutated_buffer(cluster, queries
         payload = frame.payload.copy()
         payload[generator.randrange(min(payload.size, 300))] = generator.randrange(256)
         try:
-            output = decompress_frame(frame._replace(payload=payload))
-            assert output.payload.tobytes() == decompress_frame(frame).payload.tobytes()
+            output, _ = decompress_buffer(payload)
+            assert output.tobytes() == decompress_buffer(frame.payload)[0].tobytes()
         except nearcut.DataLossError:
             error_count += 1
     assert error_count > 2000
+
+
+def list_worker_processes():
+    children = psutil.Process().children()
+    return [child for child in children if "decompression_worker" in "".join(child.cmdline())]
+
+
+@pytest.fixture
+def payloads(cluster, queries, monkeypatch):
+    """Compressed buffers, the first of which starts the workers of a DecompressionQueue."""
+    monkeypatch.setattr(decompression_queue, "MEASUREMENT_CPU_SECONDS", 0)
+    monkeypatch.setattr(decompression_queue, "MIN_BUSY_FRACTION", 0)
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: {0, 1, 2})
+    gateway = list_gateway_clients(cluster)[0]
+    frames = [frame for query in queries for frame in list_frames(gateway, query, "zstd; always")]
+    return [frame.payload for frame in frames if frame.type == FrameType.COMPRESSED_BUFFER]
+
+
+@pytest.mark.parametrize("fault", ["none", "killed_worker", "corrupt_payload"])
+def test_worker_processes_return_each_buffer_once_and_in_order(payloads, fault):
+    expected = itertools.cycle([decompress_buffer(payload)[0].tobytes() for payload in payloads])
+    inputs, pending_count = itertools.cycle(payloads), 0
+
+    def check_buffers(buffers):
+        nonlocal pending_count
+        for buffer in buffers:
+            assert buffer.payload.tobytes() == next(expected)
+            pending_count -= 1
+
+    with contextlib.closing(decompression_queue.DecompressionQueue()) as queue:
+        while pending_count <= SLOT_COUNT:
+            pending_count += 1
+            check_buffers(queue.add_payload(next(inputs)))
+        if fault == "killed_worker":
+            list_worker_processes()[0].kill()
+        for payload in itertools.islice(inputs, len(payloads)):
+            pending_count += 1
+            check_buffers(queue.add_payload(payload))
+        if fault == "corrupt_payload":
+            with pytest.raises(nearcut.DataLossError, match="corrupt"):
+                check_buffers(queue.add_payload(payloads[0][:-1]))
+                check_buffers(queue.drain_buffers())
+        check_buffers(queue.drain_buffers())
+
+        assert pending_count == 0
+        assert fault != "none" or len(list_worker_processes()) == 2
+    assert not list_worker_processes()
 
 
 def test_unknown_mode_is_an_error(cluster, client, queries, monkeypatch):

@@ -1,8 +1,9 @@
-"""Decompresses result buffers (docs/result-stream.md). The long steps release the GIL."""
+"""Decompresses result buffers (docs/result-stream.md)."""
 
 import struct
 from typing import NamedTuple
 
+import google_crc32c
 import numpy as np
 import zstandard
 
@@ -13,6 +14,8 @@ HEADER = struct.Struct("<q144sQIIIHBB")
 COLUMN_RANGE = struct.Struct("<72x2q")
 SECTION_SIZE = struct.Struct("<I")
 MAX_VALUE_BYTES = 2**20
+# Bounds the payload of a buffer, compressed or not.
+MAX_BUFFER_BYTES = HEADER.size + MAX_VALUE_BYTES
 ZSTD_CODEC = 0
 GRADIENT_PREDICTOR = 1
 ROW_GROUP_SIZE = 8
@@ -50,17 +53,31 @@ class SectionReader:
         return np.frombuffer(self._decompressor.decompress(content), np.uint8, expected_bytes)
 
 
-def decompress_buffer(payload: np.ndarray) -> tuple[np.ndarray, int]:
-    """Returns the payload of the equivalent buffer frame, and the checksum that it must have."""
+def verify_checksum(payload: np.ndarray, expected_checksum: int) -> None:
+    if (checksum := google_crc32c.value(payload)) != expected_checksum:
+        raise DataLossError(
+            f"result frame has checksum={checksum:08x}; expected {expected_checksum:08x}"
+        )
+
+
+def decompress_buffer(
+    payload: np.ndarray, memory: np.ndarray | None = None
+) -> tuple[np.ndarray, int]:
+    """Returns the verified payload of the equivalent buffer frame, and its checksum.
+
+    That payload is at the front of `memory`, if given, which must have MAX_BUFFER_BYTES.
+    """
     try:
         header = parse_header(payload)
         values_offset = len(header.buffer_header)
-        output = np.empty(values_offset + header.value_count * header.element_bytes, np.uint8)
+        output_bytes = values_offset + header.value_count * header.element_bytes
+        output = np.empty(output_bytes, np.uint8) if memory is None else memory[:output_bytes]
         output.data[:values_offset] = header.buffer_header
         values = output[values_offset:].view(f"<u{header.element_bytes}")
         restore_values(header, SectionReader(payload.data[HEADER.size :]), values)
     except (ValueError, OverflowError, struct.error, zstandard.ZstdError) as error:
         raise DataLossError(f"compressed result buffer is corrupt: {error}") from error
+    verify_checksum(output, header.checksum)
     return output, header.checksum
 
 

@@ -1,21 +1,19 @@
 """Reads and verifies the frames of a result stream (docs/result-stream.md)."""
 
+import contextlib
 import enum
 import io
 import math
-import os
 import struct
-from collections import deque
 from collections.abc import Generator
-from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-import google_crc32c
 import numpy as np
 
-from nearcut.compressed_buffer import decompress_buffer
+from nearcut.compressed_buffer import verify_checksum
 from nearcut.cursor import Cursor
+from nearcut.decompression_queue import DecompressionQueue
 from nearcut.description import ResultDescription
 from nearcut.errors import DataLossError
 
@@ -24,8 +22,6 @@ FRAME_HEADER = struct.Struct("<4sIII")
 BUFFER_HEADER = struct.Struct("<4q56s56s")
 REGION = struct.Struct("<7q")
 MAX_PAYLOAD_BYTES = 2**30
-MAX_DECOMPRESSION_THREAD_COUNT = 8
-MAX_PENDING_FRAME_COUNT = 24
 
 
 class FrameType(enum.IntEnum):
@@ -82,39 +78,22 @@ def read_frame(source: io.BufferedIOBase) -> Frame:
             f"the response is corrupt or not a result stream of version 1: {header=}"
         )
     payload = read_exactly(source, payload_bytes)
-    return verify_checksum(Frame(frame_type, payload, checksum, payload_bytes))
-
-
-def verify_checksum(frame: Frame) -> Frame:
-    if (actual := google_crc32c.value(frame.payload)) != frame.checksum:
-        raise DataLossError(
-            f"result frame has checksum={actual:08x}; expected {frame.checksum:08x}"
-        )
-    return frame
-
-
-def decompress_frame(frame: Frame) -> Frame:
-    payload, checksum = decompress_buffer(frame.payload)
-    return verify_checksum(Frame(FrameType.BUFFER, payload, checksum, frame.transferred_bytes))
+    verify_checksum(payload, checksum)
+    return Frame(frame_type, payload, checksum, payload_bytes)
 
 
 def read_frames(source: io.BufferedIOBase) -> Generator[Frame, None, None]:
-    """Yields the frames in order. Other threads turn compressed buffers into plain ones."""
-    pending: deque[Future[Frame]] = deque()
-    thread_count = min(MAX_DECOMPRESSION_THREAD_COUNT, os.cpu_count() or 1)
-    with ThreadPoolExecutor(thread_count, "nearcut-decompress") as executor:
+    """Yields the frames in order, with compressed buffers turned into plain ones."""
+    with contextlib.closing(DecompressionQueue()) as queue:
         while True:
             try:
                 frame = read_frame(source)
             except Exception:
-                yield from (future.result() for future in pending)
+                yield from (Frame(FrameType.BUFFER, *buffer) for buffer in queue.drain_buffers())
                 raise
             is_compressed = frame.type == FrameType.COMPRESSED_BUFFER
-            if is_compressed:
-                pending.append(executor.submit(decompress_frame, frame))
-            max_pending_count = MAX_PENDING_FRAME_COUNT if is_compressed else 0
-            while pending and (len(pending) > max_pending_count or pending[0].done()):
-                yield pending.popleft().result()
+            buffers = queue.add_payload(frame.payload) if is_compressed else queue.drain_buffers()
+            yield from (Frame(FrameType.BUFFER, *buffer) for buffer in buffers)
             if not is_compressed:
                 yield frame
 

@@ -6,6 +6,7 @@ import hashlib
 import io
 import os
 import socket
+import ssl
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -13,7 +14,7 @@ from concurrent.futures import Future, wait
 from dataclasses import dataclass
 from http.client import HTTPException, HTTPResponse
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 INITIAL_PROBE_DELAY_SECONDS = 0.06
 MIN_PROBE_DELAY_SECONDS = 0.03
@@ -26,6 +27,7 @@ STALLED_PROBE_FACTOR = 3
 COMPARED_GATEWAY_COUNT = 2
 POLL_SECONDS = 0.005
 AVOIDANCE_SECONDS = 60
+TLS_RECORD_BYTES = 2**14
 
 
 def get_failure_path(endpoint: str) -> Path:
@@ -211,6 +213,20 @@ class MonitoredReader(io.RawIOBase):
         super().close()
 
     def readinto(self, buffer: Any) -> int:
+        byte_count = self._wait_for_bytes(buffer)
+        # TLS returns one record per call. Those that have already arrived need no detector.
+        if isinstance(self._socket, ssl.SSLSocket) and len(buffer) > TLS_RECORD_BYTES:
+            self._socket.setblocking(False)
+            with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                while byte_count < len(buffer) and (
+                    received_bytes := cast(
+                        int, self._socket.read(TLS_RECORD_BYTES, buffer[byte_count:])
+                    )
+                ):
+                    byte_count += received_bytes
+        return byte_count
+
+    def _wait_for_bytes(self, buffer: Any) -> int:
         wait_time = time.monotonic()
         delay_seconds = self._detector.get_first_delay(wait_time)
         while True:
