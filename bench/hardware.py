@@ -20,6 +20,7 @@ T = TypeVar("T")
 BLOCK_BYTES = 4 * 2**20
 TRANSFER_BLOCK_COUNT = 512
 DISK_READER_COUNT = 8
+DISK_WRITER_COUNT = 8
 
 
 def measure_parallel_rate(
@@ -92,6 +93,23 @@ def measure_disk_write_rate(paths: Sequence[Path]) -> float:
             os.fsync(file.fileno())
 
     return measure_parallel_rate(write_file, paths, 1, len(paths) * block_count * BLOCK_BYTES)
+
+
+def measure_direct_write_rate(directory: Path, byte_count: int) -> float:
+    """The disk's limit: long, parallel, direct writes from huge pages to a preallocated file."""
+    block = mmap.mmap(-1, BLOCK_BYTES, mmap.MAP_PRIVATE)
+    block.madvise(mmap.MADV_HUGEPAGE)
+    block.write(os.urandom(BLOCK_BYTES))
+    offsets = range(0, byte_count, BLOCK_BYTES)
+    descriptor = os.open(directory, os.O_WRONLY | os.O_TMPFILE | os.O_DIRECT)
+    with open(descriptor, "wb"), ThreadPoolExecutor(DISK_WRITER_COUNT) as executor:
+
+        def write_file() -> None:
+            os.posix_fallocate(descriptor, 0, len(offsets) * BLOCK_BYTES)
+            list(executor.map(lambda offset: os.pwrite(descriptor, block, offset), offsets))
+            os.fsync(descriptor)
+
+        return len(offsets) * BLOCK_BYTES / 1e9 / measure_seconds(write_file)
 
 
 def measure_socket_rate() -> float:

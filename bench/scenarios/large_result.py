@@ -3,7 +3,8 @@
 The result holds the daily means of a 0.1-degree dataset on a similar grid. The command line
 writes it to a NetCDF file, and the same client then receives it without a disk. Python streams it
 twice, the second time with its gateway killed at 70%. The checksums of all rows must agree between
-the four runs, and every 41st day of the file must match a NumPy reference.
+the four runs, and every 41st day of the file must match a NumPy reference. The disk's own rate
+is measured with as many bytes, after the file has been deleted.
 """
 
 import functools
@@ -17,6 +18,7 @@ from pathlib import Path
 import google_crc32c
 import netCDF4
 import numpy as np
+import scipy.sparse
 
 import nearcut
 from bench.chains import keep_only_mean
@@ -28,7 +30,7 @@ from bench.common import (
     make_main_job,
     print_figures,
 )
-from bench.hardware import run_native_benchmark
+from bench.hardware import measure_direct_write_rate, run_native_benchmark
 from bench.stream_client import compute_row_checksums
 from bench.users import start_client_processes
 from bench.verification import select_cells
@@ -42,20 +44,27 @@ LINK_BITS_PER_SECOND = 10e9
 KILL_FRACTION = 0.7
 MEMORY_MEBIBYTES = 1024
 
+# The overlaps of target and source cells, in latitude and in longitude.
+Weights = list[scipy.sparse.csr_array]
 
-def compute_daily_mean(client: nearcut.Client, day: int, resolution: float) -> np.ndarray:
-    subset = {"dataset": "sst", "box": make_main_job(range(day, day + 1))["box"]}
-    cells = client.query(subset).astype("float64").to_xarray(progress=False)
-    kelvin = cells["sst"].values[0]
-    is_clear = (cells["quality_level"].values[0] >= 4) & ~np.isnan(kelvin)
-    lat_weights, lon_weights = (
+
+def compute_weights(resolution: float) -> Weights:
+    return [
         compute_overlaps(
             select_cells(-limit, SOURCE_RESOLUTION, [-limit, limit])[1],
             resolution,
             is_longitude=limit == 180,
         )[0]
         for limit in (90, 180)
-    )
+    ]
+
+
+def compute_daily_mean(client: nearcut.Client, day: int, weights: Weights) -> np.ndarray:
+    subset = {"dataset": "sst", "box": make_main_job(range(day, day + 1))["box"]}
+    cells = client.query(subset).astype("float64").to_xarray(progress=False)
+    kelvin = cells["sst"].values[0]
+    is_clear = (cells["quality_level"].values[0] >= 4) & ~np.isnan(kelvin)
+    lat_weights, lon_weights = weights
     total, area = (
         lat_weights @ (lon_weights @ np.where(is_clear, values, 0.0).T).T for values in (kelvin, 1)
     )
@@ -64,20 +73,21 @@ def compute_daily_mean(client: nearcut.Client, day: int, resolution: float) -> n
 
 
 def verify_days(
-    config_path: Path, output_path: Path, resolution: float, days: np.ndarray
+    config_path: Path, output_path: Path, weights: Weights, days: np.ndarray
 ) -> np.ndarray:
     """Returns the checksums of the days' rows."""
     client = nearcut.connect(config_path)
     checksums = []
-    with netCDF4.Dataset(output_path) as file:
+    with netCDF4.Dataset(output_path) as file, output_path.open("rb") as raw_file:
         file.set_auto_mask(False)
+        day_bytes = output_path.stat().st_size // len(file["sst_mean"])
         for day in days.tolist():
             values = file["sst_mean"][day]
+            # In a virtual machine, reusing pages is much faster than touching new ones.
+            os.posix_fadvise(raw_file.fileno(), day * day_bytes, day_bytes, os.POSIX_FADV_DONTNEED)
             checksums.append(compute_row_checksums(values))
             if day % REFERENCE_DAY_STRIDE == 0:
-                assert_values_match(
-                    values, compute_daily_mean(client, day, resolution), 0, f"{day=}"
-                )
+                assert_values_match(values, compute_daily_mean(client, day, weights), 0, f"{day=}")
     return np.stack(checksums)
 
 
@@ -134,18 +144,24 @@ def main() -> None:
         log_progress(f"The command line took {cli['elapsed_seconds']:.1f} s; verifying its file")
         with start_client_processes(process_count := min(CORE_COUNT, day_count)) as pool:
             verify = functools.partial(
-                verify_days, cluster.config_path, output_path, options.resolution
+                verify_days, cluster.config_path, output_path, compute_weights(options.resolution)
             )
             day_groups = np.array_split(np.arange(day_count), process_count)
             checksums = np.concatenate(list(pool.map(verify, day_groups)))
         output_path.unlink()
+        log_progress("Measuring the disk")
+        disk_rate = measure_direct_write_rate(cluster.directory, cli["result_bytes"])
+        log_progress(f"The disk writes {disk_rate:.2f} GB/s")
         digest = google_crc32c.value(checksums.tobytes())
         os.environ["NEARCUT_CONFIG"] = str(cluster.config_path)
         (stream,) = run_native_benchmark("stream_benchmark", json.dumps(query))
         assert stream["digest"] == digest, "the file differs from the stream"
         log_progress(f"Its client took {stream['elapsed_seconds']:.1f} s without a disk")
         python = stream_with_python(cluster, query, digest, kills_gateway=False)
-        log_progress(f"Python took {python['elapsed_seconds']:.1f} s")
+        log_progress(
+            f"Python took {python['elapsed_seconds']:.1f} s, "
+            f"with {python['main_process_cpu_seconds']:.1f} s of CPU time in its main process"
+        )
         peak_memory = cluster.get_peak_memory()
         interrupted = stream_with_python(cluster, query, digest, kills_gateway=True)
 
@@ -153,9 +169,12 @@ def main() -> None:
     print_figures(
         {
             "gigabytes_per_second": gigabytes / cli["elapsed_seconds"],
+            "disk_gigabytes_per_second": disk_rate,
+            "fraction_of_disk": gigabytes / cli["elapsed_seconds"] / disk_rate,
             "stream_gigabytes_per_second": gigabytes / stream["elapsed_seconds"],
             "python_gigabytes_per_second": gigabytes / python["elapsed_seconds"],
             "python_to_cli_rate_ratio": cli["elapsed_seconds"] / python["elapsed_seconds"],
+            "python_to_stream_rate_ratio": stream["elapsed_seconds"] / python["elapsed_seconds"],
             "client_peak_mebibytes": max(
                 run["peak_mebibytes"] for run in (cli, python, interrupted)
             ),
