@@ -264,7 +264,7 @@ class WorkRunner {
 
   Status run_task_stages(BufferSink& sink) {
     if (work_.input == WorkInput::root_partial) {
-      NEARCUT_ASSIGN_OR_RETURN(Block partial, environment_.read_frame());
+      NEARCUT_ASSIGN_OR_RETURN(auto partial, environment_.read_root_partial());
       return pipelines_.front().finalize_partial(std::move(partial), sink);
     }
     return run_with_source([&](BufferSource& source) -> Status {

@@ -49,6 +49,11 @@ class WorkEnvironment {
       const ScanRequest& scan) = 0;
   /// Returns the next input frame. The work reads exactly the frames that its producer wrote.
   [[nodiscard]] virtual Result<Block> read_frame() = 0;
+  /// Returns the input of WorkInput::root_partial. By default, that is the next input frame.
+  [[nodiscard]] virtual Result<std::shared_ptr<const Block>> read_root_partial() {
+    NEARCUT_ASSIGN_OR_RETURN(Block frame, read_frame());
+    return std::make_shared<const Block>(std::move(frame));
+  }
   [[nodiscard]] virtual Status write_frame(Block frame) = 0;
   /// The point of preemption and cancellation, called before each input buffer.
   [[nodiscard]] virtual Status yield_cpu() = 0;

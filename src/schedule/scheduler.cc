@@ -179,7 +179,9 @@ class Scheduler::Implementation {
     while (!context_.local_messages.empty()) {
       schedule::LocalMessage message = std::move(context_.local_messages.front());
       context_.local_messages.pop_front();
-      handle_envelope(context_.options.node_id, message.envelope, std::move(message.payload));
+      handle_envelope(
+          context_.options.node_id, message.envelope,
+          message.payload ? schedule::unshare_block(std::move(message.payload)) : Block());
       if (message.token) {
         worker_.get_runner().handle_payload_sent(*message.token);
       }

@@ -112,6 +112,8 @@ struct WorkRequest {
   /// All such work of the cluster thus needs less than one CPU. It must not run at a lower
   /// priority, or a busy host would keep its user from using a share of the link.
   bool is_link_bound = false;
+  /// The input of WorkInput::root_partial, which the combiner keeps as well.
+  std::shared_ptr<const Block> root_partial;
 };
 
 struct WorkOutcome {
@@ -219,10 +221,10 @@ class SchedulerHost {
   /// in order, and so do payloads; a message may overtake a payload. If either may have been lost,
   /// the host calls Scheduler::handle_disconnect() on the sending node.
   virtual void send_message(const std::string& node_id, std::string message) = 0;
-  /// Also calls Scheduler::handle_payload_sent() once `payload` is freed, whether sent or not. The
-  /// receiver has reserved memory for it.
-  virtual void send_payload(const std::string& node_id, std::string message, Block payload,
-                            SendToken token) = 0;
+  /// Also calls Scheduler::handle_payload_sent() once it has released `payload`, whether sent or
+  /// not. The receiver has reserved memory for it.
+  virtual void send_payload(const std::string& node_id, std::string message,
+                            std::shared_ptr<const Block> payload, SendToken token) = 0;
 
   /// Derives the job's plan and calls Scheduler::handle_job_prepared(). ErrorCode::unavailable is
   /// retried; any other error fails the job. Not called on the coordinator's own node.

@@ -11,7 +11,7 @@ void SchedulerContext::send_envelope(const std::string& node_id, wire::Envelope 
 }
 
 void SchedulerContext::send_payload(const std::string& node_id, wire::Envelope envelope,
-                                    Block payload, SendToken token) {
+                                    SharedBlock payload, SendToken token) {
   if (node_id == options.node_id) {
     local_messages.push_back({std::move(envelope), std::move(payload), token});
   } else {

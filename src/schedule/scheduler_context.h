@@ -14,6 +14,19 @@
 
 namespace nearcut::schedule {
 
+/// A frame or a partial that nobody changes while it has several holders.
+using SharedBlock = std::shared_ptr<Block>;
+
+[[nodiscard]] inline SharedBlock share_block(Block block) {
+  return std::make_shared<Block>(std::move(block));
+}
+
+/// Copies the bytes only if `block` has another holder.
+[[nodiscard]] inline Block unshare_block(SharedBlock&& block) {
+  const SharedBlock holder = std::move(block);
+  return holder.use_count() == 1 ? std::move(*holder) : copy_to_block(holder->get_bytes());
+}
+
 /// Identifies one run of a task, or one transfer of a partial, within a coordinator.
 using ExecutionId = std::uint64_t;
 
@@ -33,7 +46,7 @@ inline constexpr std::size_t kMinFrameCreditBytes = 16 * kKibibyte;
 /// A message from a node to itself, which bypasses the host.
 struct LocalMessage {
   wire::Envelope envelope;
-  Block payload;
+  SharedBlock payload;
   std::optional<SendToken> token;
 };
 
@@ -43,7 +56,7 @@ struct SchedulerContext {
       : options(std::move(node_options)), host(node_host), peers(options) {}
 
   void send_envelope(const std::string& node_id, wire::Envelope envelope);
-  void send_payload(const std::string& node_id, wire::Envelope envelope, Block payload,
+  void send_payload(const std::string& node_id, wire::Envelope envelope, SharedBlock payload,
                     SendToken token);
 
   const SchedulerOptions options;

@@ -12,7 +12,8 @@ class NullSchedulerHost : public SchedulerHost {
   std::size_t get_disk_waiter_count() override { return 0; }
   std::optional<LinkSample> sample_link() override { return std::nullopt; }
   void send_message(const std::string&, std::string) override {}
-  void send_payload(const std::string&, std::string, Block, SendToken) override {}
+  void send_payload(const std::string&, std::string, std::shared_ptr<const Block>,
+                    SendToken) override {}
   void prepare_job(std::shared_ptr<const JobIdentity>, const std::string&) override {}
   void start_work(WorkRequest) override {}
   void start_shared_scan(std::vector<WorkRequest>) override {}

@@ -298,18 +298,18 @@ Result<Block> Pipeline::compute_partial(BufferSource& source) const {
   return copy_to_block(driver.get_filter(stages.size() - 1).get_partial());
 }
 
-Status Pipeline::finalize_partial(Block partial, BufferSink& sink) const {
+Status Pipeline::finalize_partial(std::shared_ptr<const Block> partial, BufferSink& sink) const {
   const std::size_t last_index = stages.size() - 1;
   Driver driver(*this, nullptr, &sink);
   NEARCUT_RETURN_IF_ERROR(driver.init_stage(last_index, output_region));
   const MutableByteSpan state = driver.get_filter(last_index).get_partial();
-  if (state.size() != partial.size()) {
+  if (state.size() != partial->size()) {
     return make_error(ErrorCode::internal,
                       "filter '{}' received a partial of {} bytes; expected {}", stages.back().name,
-                      partial.size(), state.size());
+                      partial->size(), state.size());
   }
-  std::copy_n(partial.data(), partial.size(), state.data());
-  partial = Block();
+  std::copy_n(partial->data(), partial->size(), state.data());
+  partial.reset();
   return driver.finalize_stage(last_index);
 }
 

@@ -71,7 +71,8 @@ struct Pipeline {
   [[nodiscard]] Result<Block> compute_partial(BufferSource& source) const;
 
   /// Finalizes the last stage, a mergeable reducer, from the state `partial`.
-  [[nodiscard]] Status finalize_partial(Block partial, BufferSink& sink) const;
+  [[nodiscard]] Status finalize_partial(std::shared_ptr<const Block> partial,
+                                        BufferSink& sink) const;
 };
 
 }  // namespace nearcut

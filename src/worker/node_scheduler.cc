@@ -161,8 +161,8 @@ void NodeScheduler::send_message(const std::string& node_id, std::string message
   context_.transport.send(node_id, {kSchedulerMessage, std::move(message)});
 }
 
-void NodeScheduler::send_payload(const std::string& node_id, std::string message, Block payload,
-                                 SendToken token) {
+void NodeScheduler::send_payload(const std::string& node_id, std::string message,
+                                 std::shared_ptr<const Block> payload, SendToken token) {
   const auto on_sent = [this, token](const Status&) {
     scheduler_.apply_input([&](Scheduler& scheduler) { scheduler.handle_payload_sent(token); });
   };

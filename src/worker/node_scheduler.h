@@ -47,8 +47,8 @@ class NodeScheduler final : private SchedulerHost {
   std::size_t get_disk_waiter_count() override;
   std::optional<LinkSample> sample_link() override;
   void send_message(const std::string& node_id, std::string message) override;
-  void send_payload(const std::string& node_id, std::string message, Block payload,
-                    SendToken token) override;
+  void send_payload(const std::string& node_id, std::string message,
+                    std::shared_ptr<const Block> payload, SendToken token) override;
   void prepare_job(std::shared_ptr<const JobIdentity> identity,
                    const std::string& coordinator_node_id) override;
   void start_work(WorkRequest request) override { executor_.start_work(std::move(request)); }

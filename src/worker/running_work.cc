@@ -5,6 +5,7 @@
 #include "base/thread.h"
 #include "formats/result/compressed_buffer.h"
 #include "plan/shared_work.h"
+#include "schedule/packed_partial.h"
 #include "worker/exceptions.h"
 #include "worker/input_probe.h"
 #include "worker/unpinned_job.h"
@@ -47,7 +48,10 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
     }
     if (request.compression) {
       compress_frame_ = create_frame_compressor(plan.result_schema, *request.compression);
+    } else if (request.work.output == WorkOutput::partial) {
+      compress_frame_ = pack_partial;
     }
+    root_partial_ = request.root_partial;
     NEARCUT_ASSIGN_OR_RETURN(statistics, run_shared_work(plan, request.work, *this, scan_member_));
     throttle_cpu(/*min_cpu_time=*/{});
     return {};

@@ -43,6 +43,9 @@ class RunningWork final : private WorkEnvironment {
  private:
   Result<std::unique_ptr<RegionReader>> create_reader(const ScanRequest& scan) override;
   Result<Block> read_frame() override;
+  Result<std::shared_ptr<const Block>> read_root_partial() override {
+    return std::move(root_partial_);
+  }
   Status write_frame(Block frame) override;
   Status yield_cpu() override;
 
@@ -62,9 +65,10 @@ class RunningWork final : private WorkEnvironment {
   CpuPermit* scan_permit_ = nullptr;
   std::atomic<bool> is_cancelled_ = false;
   std::map<const ScanRequest*, ReadContext> read_contexts_;
-  /// Is set while work runs whose result frames may be compressed.
+  /// Is set while work runs whose partial or result frames may be compressed.
   std::function<Block(Block)> compress_frame_;
   std::uint64_t saved_output_bytes_ = 0;
+  std::shared_ptr<const Block> root_partial_;
   std::chrono::nanoseconds start_cpu_time_{};
   std::chrono::nanoseconds throttled_time_{};
 

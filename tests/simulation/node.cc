@@ -146,9 +146,9 @@ void Node::send_message(const std::string& node_id, std::string message) {
   world_.network.send_packet({index_, parse_node_id(node_id), std::move(message)});
 }
 
-void Node::send_payload(const std::string& node_id, std::string message, Block payload,
-                        SendToken token) {
-  const Symbol symbol = decode_symbol(payload);
+void Node::send_payload(const std::string& node_id, std::string message,
+                        std::shared_ptr<const Block> payload, SendToken token) {
+  const Symbol symbol = decode_symbol(*payload);
   const auto memory_bytes = static_cast<std::int64_t>(get_payload_memory_bytes(symbol.byte_count));
   add_memory(memory_bytes);
   const auto release_payload = [=, this, kill_count = kill_count_] {
@@ -178,6 +178,9 @@ void Node::start_work(WorkRequest request) {
   const auto work = std::make_shared<SimulatedWork>(world_, *this, request);
   process_->works[request.work_id] = work;
   work->wake_work();
+  if (request.root_partial) {
+    work->push_input_frame(decode_symbol(*request.root_partial));
+  }
 }
 
 void Node::start_shared_scan(std::vector<WorkRequest> requests) {

@@ -31,13 +31,9 @@ WorkInput get_input(const Execution& execution) {
   return is_cut ? WorkInput::cut_stream : WorkInput::segments;
 }
 
-/// Returns nothing for a partial, whose size is not measured.
-std::optional<std::uint64_t> find_link_bytes(const wire::Measurement& measurement,
-                                             bool is_compute_node) {
+std::uint64_t count_link_bytes(const wire::Measurement& measurement, bool is_compute_node) {
   if (!is_compute_node) {
-    return static_cast<WorkOutput>(measurement.output()) == WorkOutput::result
-               ? std::optional(measurement.output_bytes() - measurement.saved_output_bytes())
-               : std::nullopt;
+    return measurement.output_bytes() - measurement.saved_output_bytes();
   }
   const auto cut_index = static_cast<int>(measurement.cut_index());
   const bool has_cut_stream = cut_index > 0 && cut_index < measurement.stages_size();
@@ -126,9 +122,8 @@ void ExecutionTable::charge_sent_bytes(const wire::Measurement& measurement,
   if (execution == nullptr || execution->route.node != &sender || execution->link_bytes == 0) {
     return;
   }
-  if (const auto sent_bytes = find_link_bytes(measurement, sender.is_compute_node)) {
-    link_.correct_charge(execution->link_bytes, static_cast<std::int64_t>(*sent_bytes));
-  }
+  link_.correct_charge(execution->link_bytes, static_cast<std::int64_t>(count_link_bytes(
+                                                  measurement, sender.is_compute_node)));
 }
 
 void ExecutionTable::release_execution(ExecutionId execution_id, Urgency urgency) {

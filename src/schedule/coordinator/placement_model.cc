@@ -114,6 +114,12 @@ void PlacementModel::add_measurement(const wire::Measurement& measurement, bool 
     result_bytes_.add_sample(static_cast<double>(measurement.output_bytes()), input_bytes,
                              kSizeDecay);
   }
+  if (output == WorkOutput::partial) {
+    sent_partial_bytes_.add_sample(
+        static_cast<double>(measurement.output_bytes() - measurement.saved_output_bytes()),
+        input_bytes, kSizeDecay);
+    partial_bytes_ = sent_partial_bytes_.get_value_or(partial_bytes_);
+  }
   const auto stored = stored_ratios_.find({measurement.segment_id(), measurement.task_index()});
   if (stored != stored_ratios_.end() && range.begin == 0 && measurement.shared_bytes() == 0) {
     stored_ratio_correction_.add_sample(static_cast<double>(measurement.read_bytes()),

@@ -101,6 +101,7 @@ class PlacementModel {
   std::vector<StageEstimates> stages_;
   Estimate result_bytes_;
   Estimate sent_fraction_;
+  Estimate sent_partial_bytes_;
   bool is_result_compressed_;
   FilterCostFactors* cost_factors_;
   CutChoice cuts_;

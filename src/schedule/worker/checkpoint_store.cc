@@ -18,7 +18,7 @@ void CheckpointStore::start_execution(WorkerJob& job, ExecutionId execution_id,
 
 void CheckpointStore::receive_partial(WorkerJob& job, ExecutionId execution_id, Block partial) {
   if (auto node = jobs_[job.identity->job_id].expected.extract(execution_id)) {
-    insert_entry(job, std::move(node.mapped()), std::move(partial));
+    insert_entry(job, std::move(node.mapped()), share_block(std::move(partial)));
     job.add_event(Urgency::deferrable).mutable_execution_finished()->set_execution_id(execution_id);
   }
 }
@@ -35,8 +35,8 @@ void CheckpointStore::release_executions(const WorkerJob& job) {
   }
 }
 
-bool CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree, Block partial,
-                                   std::size_t slot_bytes) {
+bool CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree,
+                                   SharedBlock partial, std::size_t slot_bytes) {
   if (find_partial(job, subtree) != nullptr) {
     return false;
   }
@@ -49,13 +49,13 @@ bool CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree,
   return true;
 }
 
-const Block* CheckpointStore::find_partial(const WorkerJob& job, const Subtree& subtree) const {
+SharedBlock CheckpointStore::find_partial(const WorkerJob& job, const Subtree& subtree) const {
   if (!has_partials(job)) {
     return nullptr;
   }
   const std::map<Subtree, Entry>& saved = jobs_.at(job.identity->job_id).saved;
   const auto entry = saved.find(subtree);
-  return entry == saved.end() ? nullptr : &entry->second.partial;
+  return entry == saved.end() ? nullptr : entry->second.partial;
 }
 
 void CheckpointStore::discard_partial(const WorkerJob& job, const Subtree& subtree) {
@@ -121,7 +121,7 @@ bool CheckpointStore::evict_smallest_entry(std::int64_t task_count) {
   return owner != nullptr;
 }
 
-void CheckpointStore::insert_entry(const WorkerJob& job, Entry entry, Block partial) {
+void CheckpointStore::insert_entry(const WorkerJob& job, Entry entry, SharedBlock partial) {
   const Subtree subtree = entry.subtree;
   discard_partial(job, subtree);
   entry.partial = std::move(partial);

@@ -21,9 +21,9 @@ class CheckpointStore {
   void release_executions(const WorkerJob& job);
 
   /// Returns false if the partial is dropped.
-  bool save_partial(const WorkerJob& job, const Subtree& subtree, Block partial,
+  bool save_partial(const WorkerJob& job, const Subtree& subtree, SharedBlock partial,
                     std::size_t slot_bytes);
-  [[nodiscard]] const Block* find_partial(const WorkerJob& job, const Subtree& subtree) const;
+  [[nodiscard]] SharedBlock find_partial(const WorkerJob& job, const Subtree& subtree) const;
   void discard_partial(const WorkerJob& job, const Subtree& subtree);
   /// Requires that the job has no executions.
   void discard_job(const WorkerJob& job);
@@ -38,7 +38,7 @@ class CheckpointStore {
   struct Entry {
     Subtree subtree;
     std::size_t reserved_bytes = 0;
-    Block partial;
+    SharedBlock partial;
     bool is_own = false;
   };
 
@@ -50,7 +50,7 @@ class CheckpointStore {
   [[nodiscard]] std::optional<Entry> reserve_entry(const Subtree& subtree, std::size_t byte_count);
   /// Returns false if no saved subtree has fewer than `task_count` tasks.
   [[nodiscard]] bool evict_smallest_entry(std::int64_t task_count);
-  void insert_entry(const WorkerJob& job, Entry entry, Block partial);
+  void insert_entry(const WorkerJob& job, Entry entry, SharedBlock partial);
 
   std::size_t limit_bytes_;
   std::size_t used_bytes_ = 0;

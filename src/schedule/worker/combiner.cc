@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "schedule/packed_partial.h"
+
 namespace nearcut::schedule {
 namespace {
 
@@ -64,7 +66,7 @@ void Combiner::close_segments(WorkerJob& job, CheckpointStore* store) {
     auto& [segment_id, segment] = *job.segments.begin();
     for (auto& [subtree, partial] : segment.partials) {
       if (store != nullptr && partial) {
-        store->save_partial(job, subtree, *std::move(partial), segment.slot_bytes);
+        store->save_partial(job, subtree, std::move(partial), segment.slot_bytes);
       }
     }
     close_segment(job, segment_id);
@@ -78,9 +80,18 @@ void Combiner::receive_partial(const std::shared_ptr<WorkerJob>& job,
   if (entry == job->segments.end() || entry->second.epoch != header.segment_epoch()) {
     return;
   }
-  if (is_tree_node(subtree, entry->second.task_count)) {
-    accept_partial(job, entry->second, subtree, std::move(partial));
+  if (!is_tree_node(subtree, entry->second.task_count)) {
+    return;
   }
+  if (is_packed_partial(partial.get_bytes())) {
+    Result<Block> unpacked = unpack_partial(partial.get_bytes(), entry->second.slot_bytes);
+    if (!unpacked) {
+      job->report_job_failure(unpacked.error());
+      return;
+    }
+    partial = *std::move(unpacked);
+  }
+  accept_partial(job, entry->second, subtree, std::move(partial));
 }
 
 void Combiner::finish_merge(WorkId work_id, Result<Block> parent) {
@@ -139,13 +150,13 @@ void Combiner::grant_slots() {
   }
 }
 
-const Block* Combiner::find_partial(const WorkerJob& job, const Subtree& subtree) {
+SharedBlock Combiner::find_partial(const WorkerJob& job, const Subtree& subtree) {
   const auto segment = job.segments.find(subtree.segment_id);
   if (segment == job.segments.end()) {
     return nullptr;
   }
   const auto entry = segment->second.partials.find(subtree);
-  return entry == segment->second.partials.end() || !entry->second ? nullptr : &*entry->second;
+  return entry == segment->second.partials.end() ? nullptr : entry->second;
 }
 
 void Combiner::accept_partial(const std::shared_ptr<WorkerJob>& job, CombinedSegment& segment,
@@ -155,7 +166,7 @@ void Combiner::accept_partial(const std::shared_ptr<WorkerJob>& job, CombinedSeg
   }
   if (std::all_of(segment.partials.lower_bound({subtree.segment_id, subtree.begin, 0}),
                   segment.partials.lower_bound({subtree.segment_id, subtree.end, 0}),
-                  [](const auto& descendant) { return descendant.second.has_value(); })) {
+                  [](const auto& descendant) { return descendant.second != nullptr; })) {
     insert_partial(job, segment, subtree, std::move(partial));
   } else {
     segment.deferred_partials[subtree] = std::move(partial);
@@ -169,8 +180,8 @@ void Combiner::insert_partial(const std::shared_ptr<WorkerJob>& job, CombinedSeg
   event.set_segment_epoch(segment.epoch);
   encode_subtree(subtree, *event.mutable_subtree());
 
-  std::optional<Block>& inserted = replace_descendants(segment.partials, subtree);
-  inserted = std::move(partial);
+  SharedBlock& inserted = replace_descendants(segment.partials, subtree);
+  inserted = share_block(std::move(partial));
   if (subtree.get_task_count() == segment.task_count) {
     resize_reservation(*job, segment.reserved_bytes, segment.slot_bytes);
     return;
@@ -179,8 +190,12 @@ void Combiner::insert_partial(const std::shared_ptr<WorkerJob>& job, CombinedSeg
   if (sibling == segment.partials.end() || !sibling->second) {
     return;
   }
-  MergeRequest request{++context_.last_work_id, job->identity,        job->description,
-                       subtree.segment_id,      *std::move(inserted), *std::move(sibling->second)};
+  MergeRequest request{++context_.last_work_id,
+                       job->identity,
+                       job->description,
+                       subtree.segment_id,
+                       unshare_block(std::move(inserted)),
+                       unshare_block(std::move(sibling->second))};
   if (sibling->first.begin < subtree.begin) {
     std::swap(request.left, request.right);
   }

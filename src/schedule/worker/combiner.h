@@ -31,7 +31,7 @@ class Combiner {
   /// Reserves slots for waiting segments: small queries first, then the user that holds least.
   void grant_slots();
 
-  [[nodiscard]] static const Block* find_partial(const WorkerJob& job, const Subtree& subtree);
+  [[nodiscard]] static SharedBlock find_partial(const WorkerJob& job, const Subtree& subtree);
   [[nodiscard]] std::size_t get_used_bytes() const { return pool_.get_used_bytes(); }
 
  private:

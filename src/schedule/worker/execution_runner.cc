@@ -42,10 +42,10 @@ void ExecutionRunner::release_execution(WorkerJob& job, ExecutionId execution_id
   if (execution == nullptr) {
     return;
   }
-  if (Block partial = execution->take_partial();
-      !partial.empty() && checkpoints.count_own_partials(job) <
-                              kRetainedPartialsPerSlot * context_.options.work_slot_count) {
-    const std::size_t byte_count = get_credit_bytes(*job.description, partial);
+  if (SharedBlock partial = execution->take_partial();
+      partial && checkpoints.count_own_partials(job) <
+                     kRetainedPartialsPerSlot * context_.options.work_slot_count) {
+    const std::size_t byte_count = get_credit_bytes(*job.description, *partial);
     if (checkpoints.save_partial(job, execution->get_subtree(), std::move(partial), byte_count)) {
       encode_subtree(execution->get_subtree(),
                      *job.add_event(Urgency::deferrable).mutable_saved_partial());
@@ -196,7 +196,7 @@ void ExecutionRunner::run_shared_scan(const std::vector<WorkerExecution*>& membe
 }
 
 void ExecutionRunner::run_execution(WorkerExecution& execution) {
-  const Block* partial = nullptr;
+  SharedBlock partial;
   if (execution.is_transfer() || execution.get_work().input == WorkInput::root_partial) {
     partial = find_partial_(execution.get_job(), execution.get_subtree());
     if (partial == nullptr) {
@@ -206,12 +206,11 @@ void ExecutionRunner::run_execution(WorkerExecution& execution) {
   }
   queue_.start_members({&execution});
   if (execution.is_transfer()) {
-    execution.start_transfer(*partial);
+    execution.start_transfer(std::move(partial));
   } else {
-    context_.host.start_work(execution.start_work(execution.get_work_id(), 1));
-    if (partial != nullptr) {
-      context_.host.push_input_frame(execution.get_work_id(), copy_to_block(partial->get_bytes()));
-    }
+    WorkRequest request = execution.start_work(execution.get_work_id(), 1);
+    request.root_partial = std::move(partial);
+    context_.host.start_work(std::move(request));
   }
   advance_execution(execution);
 }

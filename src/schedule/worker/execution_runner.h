@@ -17,7 +17,7 @@ namespace nearcut::schedule {
 /// until their coordinator releases them and the host holds none of their memory.
 class ExecutionRunner {
  public:
-  using PartialFinder = std::function<const Block*(const WorkerJob&, const Subtree&)>;
+  using PartialFinder = std::function<SharedBlock(const WorkerJob&, const Subtree&)>;
 
   ExecutionRunner(SchedulerContext& context, PartialFinder find_partial)
       : context_(context),

@@ -34,7 +34,7 @@ Worker::Worker(SchedulerContext& context)
       checkpoints_(context.options.checkpoint_pool_bytes),
       combiner_(context),
       runner_(context, [this](const WorkerJob& job, const Subtree& subtree) {
-        const Block* partial = Combiner::find_partial(job, subtree);
+        const SharedBlock partial = Combiner::find_partial(job, subtree);
         return partial != nullptr ? partial : checkpoints_.find_partial(job, subtree);
       }) {}
 

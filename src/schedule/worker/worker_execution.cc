@@ -90,9 +90,9 @@ WorkRequest WorkerExecution::start_work(WorkId scan_id, std::size_t member_count
           is_probe(), compression_,   command_.is_link_bound()};
 }
 
-void WorkerExecution::start_transfer(const Block& partial) {
+void WorkerExecution::start_transfer(SharedBlock partial) {
   phase_ = Phase::finished;
-  send_frame(copy_to_block(partial.get_bytes()));
+  send_frame(std::move(partial));
 }
 
 bool WorkerExecution::finish_work(const WorkOutcome& outcome) {
@@ -122,13 +122,13 @@ bool WorkerExecution::can_become_orphan() const {
 
 bool WorkerExecution::can_adopt(const wire::StartExecution& command,
                                 std::size_t available_bytes) const {
-  const bool needs_copy = phase_ == Phase::finished && retains_partial();
+  const bool sends_partial = phase_ == Phase::finished && retains_partial();
   return command.action() == command_.action() && command.input() == command_.input() &&
          command.output() == command_.output() &&
          command.first_frame_index() == command_.first_frame_index() &&
          command.has_compression() == command_.has_compression() &&
          command.compression().codec() == command_.compression().codec() &&
-         (!needs_copy || outbox_bytes_ <= available_bytes);
+         (!sends_partial || outbox_bytes_ <= available_bytes);
 }
 
 void WorkerExecution::adopt_command(const wire::StartExecution& command) {
@@ -138,8 +138,8 @@ void WorkerExecution::adopt_command(const wire::StartExecution& command) {
   progress_time_ = context_.now;
   job_->add_event().set_started_execution_id(get_execution_id());
   std::uint64_t total_bytes = 0;
-  for (const Block& frame : outbox_) {
-    request_credit(total_bytes += get_credit_bytes(*job_->description, frame));
+  for (const SharedBlock& frame : outbox_) {
+    request_credit(total_bytes += get_credit_bytes(*job_->description, *frame));
   }
   if (unreported_outcome_) {
     report_measurement(*unreported_outcome_);
@@ -197,7 +197,7 @@ void WorkerExecution::write_frame(Block frame) {
     progress_time_ = context_.now;
   }
   outbox_bytes_ += get_credit_bytes(*job_->description, frame);
-  outbox_.push_back(std::move(frame));
+  outbox_.push_back(share_block(std::move(frame)));
   request_credit(sent_bytes_ + outbox_bytes_);
 }
 
@@ -216,13 +216,14 @@ void WorkerExecution::finish_send(std::size_t memory_bytes) {
 void WorkerExecution::send_frames() {
   while (owner_ == Owner::coordinator && !outbox_.empty()) {
     if (retains_partial()) {
-      // The copy takes the place of the finished work's memory.
+      // The transport may outlast the outbox, so it counts the partial again. That takes the place
+      // of the finished work's memory.
       if (phase_ == Phase::finished && sent_count_ == 0) {
-        send_frame(copy_to_block(outbox_.front().get_bytes()));
+        send_frame(outbox_.front());
       }
       return;
     }
-    const std::size_t frame_bytes = get_credit_bytes(*job_->description, outbox_.front());
+    const std::size_t frame_bytes = get_credit_bytes(*job_->description, *outbox_.front());
     if (sent_bytes_ + frame_bytes > command_.credit_bytes()) {
       break;
     }
@@ -237,9 +238,9 @@ void WorkerExecution::send_frames() {
   }
 }
 
-Block WorkerExecution::take_partial() {
+SharedBlock WorkerExecution::take_partial() {
   const bool has_partial = retains_partial() && phase_ == Phase::finished && !outbox_.empty();
-  return has_partial ? std::move(outbox_.front()) : Block();
+  return has_partial ? std::move(outbox_.front()) : nullptr;
 }
 
 bool WorkerExecution::retains_partial() const {
@@ -307,13 +308,11 @@ void WorkerExecution::report_measurement(const WorkOutcome& outcome) {
   measurement.set_input_nanoseconds(outcome.statistics->input_nanoseconds);
   measurement.set_output_nanoseconds(outcome.statistics->output_nanoseconds);
   measurement.set_output_bytes(outcome.statistics->output_bytes);
-  if (work_.output == WorkOutput::result) {
-    measurement.set_saved_output_bytes(outcome.saved_output_bytes);
-  }
+  measurement.set_saved_output_bytes(outcome.saved_output_bytes);
   measurement.set_execution_id(get_execution_id());
 }
 
-void WorkerExecution::send_frame(Block frame) {
+void WorkerExecution::send_frame(SharedBlock frame) {
   wire::Envelope envelope;
   envelope.set_coordinator_id(job_->coordinator_id);
   const bool is_result = work_.output == WorkOutput::result;
@@ -328,7 +327,7 @@ void WorkerExecution::send_frame(Block frame) {
   if (!is_result) {
     watch_peer();
   }
-  const std::size_t frame_bytes = get_credit_bytes(*job_->description, frame);
+  const std::size_t frame_bytes = get_credit_bytes(*job_->description, *frame);
   sent_bytes_ += frame_bytes;
   transport_bytes_ += frame_bytes;
   progress_time_ = context_.now;

@@ -70,7 +70,7 @@ class WorkerExecution {
 
   /// `scan_id` identifies the slot that `member_count` executions, this one included, share.
   [[nodiscard]] WorkRequest start_work(WorkId scan_id, std::size_t member_count);
-  void start_transfer(const Block& partial);
+  void start_transfer(SharedBlock partial);
   /// Reports the outcome. Returns false if the work failed.
   [[nodiscard]] bool finish_work(const WorkOutcome& outcome);
 
@@ -90,7 +90,7 @@ class WorkerExecution {
   /// Sends the frames that have credit, and resumes the work if its window has room.
   void send_frames();
   /// Returns the partial of finished work, or an empty block. The execution must be abandoned next.
-  [[nodiscard]] Block take_partial();
+  [[nodiscard]] SharedBlock take_partial();
 
  private:
   [[nodiscard]] bool retains_partial() const;
@@ -102,7 +102,7 @@ class WorkerExecution {
   [[nodiscard]] Urgency get_outcome_urgency() const;
   void report_finished(const std::vector<std::int64_t>& unreadable_segment_ids = {});
   void report_measurement(const WorkOutcome& outcome);
-  void send_frame(Block frame);
+  void send_frame(SharedBlock frame);
   void watch_peer();
 
   SchedulerContext& context_;
@@ -132,7 +132,7 @@ class WorkerExecution {
   /// Shared with the running work. Null unless the client accepts compressed frames.
   std::shared_ptr<std::atomic<ResultCompression>> compression_;
   std::int64_t written_count_ = 0;
-  std::deque<Block> outbox_;
+  std::deque<SharedBlock> outbox_;
   std::size_t outbox_bytes_ = 0;
   std::size_t transport_bytes_ = 0;
   std::int64_t sent_count_ = 0;

@@ -33,7 +33,7 @@ struct CombinedSegment {
   /// 0 while the segment waits for memory.
   std::size_t reserved_bytes = 0;
   /// Disjoint. A subtree has no block while its children are being merged.
-  std::map<Subtree, std::optional<Block>> partials;
+  std::map<Subtree, SharedBlock> partials;
   /// Restored subtrees that wait for a merge inside them, whose slots are not free until it ends.
   std::map<Subtree, Block> deferred_partials;
 };
