@@ -8,7 +8,7 @@ import pytest
 import xarray as xr
 
 from harness.cluster import wait_until
-from harness.gateway import add_user
+from harness.gateway import add_user, list_gateway_clients
 from harness.partial_output import get_partial_directory, wait_until_checkpointed
 from harness.stream_proxy import start_stream_proxy
 
@@ -93,8 +93,7 @@ def test_curl_gets_the_same_file_with_the_encoding_that_it_accepts(cluster, quer
     path, options = f"/v1/query?format={route}", ["--json", json.dumps(query)]
     if route == "opendap":
         path, options = f"/opendap/{query['dataset']}.dods", []
-    # A new user's link has not been measured as fast.
-    arguments = [add_user(cluster, f"curl-{route}")[0], path, tmp_path / "output", *options]
+    arguments = [list_gateway_clients(cluster)[0], path, tmp_path / "output", *options]
     plain_encoding, plain_size = download_with_curl(*arguments)
     expected_bytes = (tmp_path / "output").read_bytes()
     assert (plain_encoding, plain_size) == ("", len(expected_bytes))
@@ -111,10 +110,10 @@ def test_curl_gets_the_same_file_with_the_encoding_that_it_accepts(cluster, quer
         assert (tmp_path / "output").read_bytes() == expected_bytes
 
 
-def test_large_body_is_not_encoded_for_a_client_on_the_same_host(cluster, query, tmp_path):
+def test_large_body_is_not_encoded_for_a_library_on_the_same_host(cluster, query, tmp_path):
     query |= {"variables": ["sst"], "filters": [{"name": "regrid", "resolution": 0.5}]}
     gateway = add_user(cluster, "loopback")[0]
-    options = ["--json", json.dumps(query), "--compressed"]
+    options = ["--json", json.dumps(query), "--compressed", "--user-agent", "library"]
 
     encoding, size = download_with_curl(
         gateway, "/v1/query?format=netcdf", tmp_path / "output", *options
@@ -124,6 +123,7 @@ def test_large_body_is_not_encoded_for_a_client_on_the_same_host(cluster, query,
 
 
 def test_libnetcdf_reads_compressed_opendap_responses(cluster, tiled_dataset, tmp_path):
+    # A new user's link has not been measured as fast.
     url = add_user(cluster, "libnetcdf")[0].get_opendap_url(tiled_dataset)
     command = ["ncdump", f"{url}?sst[0][0:89][0:179]"]
     expected_text = subprocess.check_output(command, cwd=tmp_path, text=True)

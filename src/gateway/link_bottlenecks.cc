@@ -19,8 +19,6 @@ constexpr int kMinLimitedSampleCount = 3;
 /// collect.
 constexpr int kMaxAge = 300;
 
-/// A smaller body fits in the first packets of a connection.
-constexpr std::uint64_t kMinEncodedBodyBytes = 4 * kKibibyte;
 /// A smaller body may fit in the socket buffers of a tunnel, and then never reveals a slow link.
 constexpr std::uint64_t kMinMeasurableBodyBytes = 8 * kMebibyte;
 
@@ -83,9 +81,6 @@ CompressionEffort select_compression_effort(ClientLinkState state, bool is_clien
 }
 
 bool should_encode_content(ClientLinkState state, bool is_client_local, std::uint64_t body_bytes) {
-  if (body_bytes < kMinEncodedBodyBytes) {
-    return false;
-  }
   return state == ClientLinkState::unknown
              ? !is_client_local || body_bytes < kMinMeasurableBodyBytes
              : state == ClientLinkState::slow;

@@ -10,6 +10,16 @@ namespace nearcut {
 namespace {
 
 constexpr std::size_t kSendBufferBytes = 32 * kKibibyte;
+/// A smaller body fits in the first packets of a connection.
+constexpr std::uint64_t kMinEncodedBodyBytes = 4 * kKibibyte;
+
+bool should_encode_body(const HttpExchange& exchange, const StoredBody& body,
+                        ClientLinkState link_state) {
+  // Browsers and libraries accept an encoding by default, but curl only if its user asks for one.
+  const bool is_requested = exchange.find_header("user-agent").value_or("").starts_with("curl/");
+  return body.size >= kMinEncodedBodyBytes &&
+         (is_requested || should_encode_content(link_state, exchange.is_client_local(), body.size));
+}
 
 Status send_body(HttpExchange& exchange, const StoredBody& body) {
   NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
@@ -35,7 +45,7 @@ Status send_stored_body(HttpExchange& exchange, const StoredBody& body, ClientLi
   exchange.set_header("Vary", "Accept-Encoding");
   const auto encoding =
       select_content_encoding(exchange.find_header("accept-encoding").value_or(""));
-  if (!encoding || !should_encode_content(link_state, exchange.is_client_local(), body.size)) {
+  if (!encoding || !should_encode_body(exchange, body, link_state)) {
     return send_body(exchange, body);
   }
   const Result<Reservation> disk_reservation = disk_budget.reserve_bytes(body.size);
