@@ -1,10 +1,11 @@
 """One client receives a large main-job result over TLS and a 10 Gb/s link.
 
-The result holds the daily means of a 0.1-degree dataset on a similar grid. The command line
-writes it to a NetCDF file, and the same client then receives it without a disk. Python streams it
-twice, the second time with its gateway killed at 70%. The checksums of all rows must agree between
-the four runs, and every 41st day of the file must match a NumPy reference. The disk's own rate
-is measured with as many bytes, after the file has been deleted.
+The result holds the daily means of a 0.1-degree dataset on a similar grid. The command line's
+client receives it without a disk, and the command line writes it to a NetCDF file. Python streams
+it twice, the second time with its gateway killed at 70%. The checksums of all rows must agree
+between the four runs, and every 41st day of the file must match a NumPy reference. The disk's own
+rate is measured with as many bytes. A virtual disk absorbs bursts, so a phase without writes
+precedes both that measurement and the file.
 """
 
 import functools
@@ -105,9 +106,7 @@ def write_with_command_line(cluster: Cluster, query: JsonObject, output_path: Pa
     }
 
 
-def stream_with_python(
-    cluster: Cluster, query: JsonObject, expected_digest: int, kills_gateway: bool
-) -> JsonObject:
+def stream_with_python(cluster: Cluster, query: JsonObject, kills_gateway: bool) -> JsonObject:
     """Runs the client in a process of its own, so that its peak memory is known."""
     command = [sys.executable, "-m", "bench.stream_client", json.dumps(query), str(KILL_FRACTION)]
     with subprocess.Popen(
@@ -121,7 +120,10 @@ def stream_with_python(
                 next(node for node in cluster.get_nodes() if node["id"] == gateway_id)
             )
         statistics: JsonObject = json.loads(process.stdout.read())
-    assert statistics["digest"] == expected_digest, "the file differs"
+    log_progress(
+        f"Python took {statistics['elapsed_seconds']:.1f} s ({kills_gateway=}), "
+        f"and its main process {statistics['main_process_cpu_seconds']:.1f} s of CPU time"
+    )
     assert statistics["reconnect_count"] >= kills_gateway, "the result ended before the kill"
     return statistics
 
@@ -139,6 +141,12 @@ def main() -> None:
     with start_networked_cluster([settings] * 4, [settings] * 3) as cluster:
         generate_dataset(cluster, day_count, options.seed, SOURCE_RESOLUTION)
         cluster.get_host(CLIENT_ADDRESS).limit_link(LINK_BITS_PER_SECOND)
+        os.environ["NEARCUT_CONFIG"] = str(cluster.config_path)
+        (stream,) = run_native_benchmark("stream_benchmark", json.dumps(query))
+        log_progress(
+            f"The command line's client took {stream['elapsed_seconds']:.1f} s without a disk"
+        )
+        python = stream_with_python(cluster, query, kills_gateway=False)
         output_path = cluster.directory / "result.nc"
         cli = write_with_command_line(cluster, query, output_path)
         log_progress(f"The command line took {cli['elapsed_seconds']:.1f} s; verifying its file")
@@ -149,22 +157,14 @@ def main() -> None:
             day_groups = np.array_split(np.arange(day_count), process_count)
             checksums = np.concatenate(list(pool.map(verify, day_groups)))
         output_path.unlink()
-        log_progress("Measuring the disk")
-        disk_rate = measure_direct_write_rate(cluster.directory, cli["result_bytes"])
-        log_progress(f"The disk writes {disk_rate:.2f} GB/s")
-        digest = google_crc32c.value(checksums.tobytes())
-        os.environ["NEARCUT_CONFIG"] = str(cluster.config_path)
-        (stream,) = run_native_benchmark("stream_benchmark", json.dumps(query))
-        assert stream["digest"] == digest, "the file differs from the stream"
-        log_progress(f"Its client took {stream['elapsed_seconds']:.1f} s without a disk")
-        python = stream_with_python(cluster, query, digest, kills_gateway=False)
-        log_progress(
-            f"Python took {python['elapsed_seconds']:.1f} s, "
-            f"with {python['main_process_cpu_seconds']:.1f} s of CPU time in its main process"
-        )
         peak_memory = cluster.get_peak_memory()
-        interrupted = stream_with_python(cluster, query, digest, kills_gateway=True)
+        interrupted = stream_with_python(cluster, query, kills_gateway=True)
+        disk_rate = measure_direct_write_rate(cluster.directory, cli["result_bytes"])
 
+    digest = google_crc32c.value(checksums.tobytes())
+    assert all(run["digest"] == digest for run in (stream, python, interrupted)), (
+        "a stream differs from the file"
+    )
     gigabytes = cli["result_bytes"] / 1e9
     print_figures(
         {
