@@ -7,6 +7,7 @@
 
 #include <cstring>
 
+#include "base/hash.h"
 #include "formats/result/direct_write.h"
 #include "stream/block_pool.h"
 
@@ -105,7 +106,8 @@ Status ArrayFile::write_extent_group(std::uint64_t base_offset,
   if (extents.size() == 1 && direct_file_ && first_bytes.size() >= kMinDirectWriteBytes) {
     return write_directly(offset, first_bytes);
   }
-  const std::lock_guard lock(state_->mutex);
+  const std::uint32_t hash = compute_crc32c(std::as_bytes(std::span(&base_offset, 1)));
+  const std::lock_guard chunk_lock(state_->chunk_mutexes[hash % state_->chunk_mutexes.size()]);
   if (extents.size() == 1) {
     return file_.write_at(offset, first_bytes);
   }
@@ -127,6 +129,7 @@ Status ArrayFile::write_extent_group(std::uint64_t base_offset,
   NEARCUT_RETURN_IF_ERROR(file_.write_at(offset, group.get_bytes()));
   // A range with gaps stays cached for the buffer that fills them.
   if (direct_file_ && gap_bytes == 0 && group.size() >= kMinEvictedRangeBytes) {
+    const std::lock_guard lock(state_->mutex);
     state_->completed_ranges.push_back({offset, group.size()});
   }
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -30,8 +31,8 @@ class ArrayFile {
   [[nodiscard]] static Result<ArrayFile> open(const std::filesystem::path& path,
                                               std::uint64_t file_bytes, std::uint64_t result_bytes);
 
-  /// `extents` are ascending, disjoint and relative to `base_offset`. Some bytes may reach the
-  /// file only with the next flush() or sync().
+  /// `extents` are ascending, disjoint and relative to `base_offset`, the start of their chunk.
+  /// Chunks do not overlap. Some bytes may reach the file only with the next flush() or sync().
   [[nodiscard]] Status write_extents(std::uint64_t base_offset,
                                      std::span<const FileExtent> extents) const;
 
@@ -54,7 +55,9 @@ class ArrayFile {
   };
 
   struct WriteState {
-    /// Guards the other members, and is held during each write through the page cache.
+    /// Serialize the buffered writes to one chunk, which may rewrite their gaps.
+    std::array<std::mutex, 64> chunk_mutexes;
+    /// Guards the members below.
     std::mutex mutex;
     /// Direct writes share it. It is only acquired under `mutex`, so a flush cannot starve.
     std::shared_mutex direct_write_mutex;
