@@ -135,7 +135,7 @@ Status run_in_partials(Pipeline pipeline, std::int64_t steps_per_partial, Buffer
           plan.merge_partials(pipeline.output_region, merged.get_bytes(), partial.get_bytes()));
     }
   }
-  return pipeline.finalize_partial(std::move(merged), sink);
+  return pipeline.finalize_partial(std::make_shared<Block>(std::move(merged)), sink);
 }
 
 std::vector<IndexRange> divide_axis(const Axis& axis, std::int64_t max_size,
