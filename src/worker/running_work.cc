@@ -52,6 +52,13 @@ WorkOutcome RunningWork::run_request(const WorkRequest& request) {
       compress_frame_ = pack_partial;
     }
     root_partial_ = request.root_partial;
+    // The root of a single task may come from the checkpoint store, which keeps it packed.
+    if (root_partial_ && is_packed_partial(root_partial_->get_bytes())) {
+      NEARCUT_ASSIGN_OR_RETURN(
+          Block partial, unpack_partial(root_partial_->get_bytes(),
+                                        plan.get_partial_bytes(request.work.task.segment_id)));
+      root_partial_ = std::make_shared<Block>(std::move(partial));
+    }
     NEARCUT_ASSIGN_OR_RETURN(statistics, run_shared_work(plan, request.work, *this, scan_member_));
     throttle_cpu(/*min_cpu_time=*/{});
     return {};
