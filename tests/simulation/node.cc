@@ -175,11 +175,13 @@ void Node::prepare_job(std::shared_ptr<const JobIdentity> identity,
 }
 
 void Node::start_work(WorkRequest request) {
+  // No block may outlive the scheduler's call outside the scheduler.
+  const auto root_partial = std::move(request.root_partial);
   const auto work = std::make_shared<SimulatedWork>(world_, *this, request);
   process_->works[request.work_id] = work;
   work->wake_work();
-  if (request.root_partial) {
-    work->push_input_frame(decode_symbol(*request.root_partial));
+  if (root_partial) {
+    work->push_input_frame(decode_symbol(*root_partial));
   }
 }
 
