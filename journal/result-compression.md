@@ -66,7 +66,7 @@ less than 0.6 GB/s, on a machine that was 90% idle. Profiles of a small run foun
 | A combiner was chosen without regard to the input | With up to four tasks, it is a replica of the first | 7.8 MB between nodes fell to 5.4 MB, for two tasks per result segment on eight storage nodes; one run |
 
 NumPy's `cumsum` along the first axis is not vectorized, and took 0.6 ms per MiB. Python still hands over the GIL about 30
-times per buffer, which limits what its threads gain. Worker processes would avoid that; they were not tried.
+times per buffer, which limits what its threads gain. large-results.md continues from here.
 
 ## Figures
 
