@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "disk/disk_client.h"
+#include "worker/exceptions.h"
 #include "worker/unpinned_job.h"
 
 namespace nearcut {
@@ -10,6 +11,11 @@ namespace {
 
 /// The scheduler's memory pools bound the number of threads.
 constexpr std::size_t kMaxThreadCount = std::numeric_limits<std::size_t>::max();
+constexpr std::size_t kMaxInlinePartialBytes = 16 * kKibibyte;
+
+bool has_external_reducer(const QueryPlan& plan) {
+  return plan.stages[*plan.merge_stage_index].plan->get_external_memory_bytes() > 0;
+}
 
 }  // namespace
 
@@ -86,25 +92,43 @@ void WorkExecutor::report_outcome(WorkId work_id, WorkOutcome outcome) {
 bool WorkExecutor::merges_in_filter_process(
     const std::shared_ptr<const JobDescription>& description) {
   const auto job = acquire_planned_job(description);
-  if (!job) {
+  return job && has_external_reducer((*job)->get_plan());
+}
+
+bool WorkExecutor::try_merge_inline(MergeRequest& request) {
+  const auto* job = dynamic_cast<const PlannedJob*>(request.description.get());
+  if (request.left.size() > kMaxInlinePartialBytes || job == nullptr ||
+      has_external_reducer(job->get_plan())) {
     return false;
   }
-  const QueryPlan& plan = (*job)->get_plan();
-  return plan.stages[*plan.merge_stage_index].plan->get_external_memory_bytes() > 0;
+  Result<Block> parent = convert_exceptions([&] {
+    return merge_partials(job->get_plan(), request.segment_id, request.left.get_bytes(),
+                          request.right.get_bytes())
+        .map([&] { return std::move(request.left); });
+  });
+  report_merge(request.work_id, std::move(parent));
+  return true;
+}
+
+void WorkExecutor::report_merge(WorkId work_id, Result<Block> parent) {
+  resources_.scheduler.post_input(
+      [this, work_id, parent = std::move(parent)](Scheduler& scheduler) mutable {
+        running_work_.erase(work_id);
+        scheduler.handle_merge_finished(work_id, std::move(parent));
+      });
 }
 
 void WorkExecutor::start_merge(MergeRequest request) {
+  if (try_merge_inline(request)) {
+    return;
+  }
   const bool is_small = request.identity->is_small;
   const WorkId work_id = request.work_id;
   RunningWork& work = add_work(work_id, *request.identity, /*is_urgent=*/true);
   auto description = request.description;
   auto run_merge = [this, &work, work_id, request = std::move(request)]() mutable {
     Result<Block> parent = work.run_merge(std::move(request));
-    resources_.scheduler.post_input(
-        [this, work_id, parent = std::move(parent)](Scheduler& scheduler) mutable {
-          running_work_.erase(work_id);
-          scheduler.handle_merge_finished(work_id, std::move(parent));
-        });
+    report_merge(work_id, std::move(parent));
   };
   if (is_small) {
     small_query_threads_.post(std::move(run_merge));

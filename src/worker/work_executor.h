@@ -29,13 +29,16 @@ class WorkExecutor {
   void join_threads();
 
  private:
+  /// Returns false, without an effect, unless the merge costs less than passing it to a thread.
+  [[nodiscard]] bool try_merge_inline(MergeRequest& request);
   /// May block.
   [[nodiscard]] static bool merges_in_filter_process(
       const std::shared_ptr<const JobDescription>& description);
   [[nodiscard]] ThreadPool& get_large_work_threads(bool is_link_bound);
   [[nodiscard]] RunningWork& add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent);
-  /// Thread-safe.
+  /// These are thread-safe.
   void report_outcome(WorkId work_id, WorkOutcome outcome);
+  void report_merge(WorkId work_id, Result<Block> parent);
 
   CpuScheduler cpu_scheduler_;
   const RunningWork::Resources resources_;
