@@ -80,7 +80,7 @@ def test_both_clients_avoid_a_gateway_that_one_found_stalled(
 
         assert any(count_reconnections(first_client) for _ in range(MAX_CLIENT_COUNT))
 
-        assert "GET /health HTTP/1.1" in read_request_lines(listener)
+        assert "GET /health?peers=true HTTP/1.1" in read_request_lines(listener)
         assert has_failed_recently(stalled_endpoint)
         for client_name in ("cli", "python") * 6:
             assert count_reconnections(client_name) == 0

@@ -30,6 +30,7 @@ from nearcut.reconnect import REQUEST_ERRORS, Cause, ReconnectPolicy, TryProgres
 JSON_STALL_TIMEOUT_SECONDS = 2.0
 # Each stall doubles the timeout, so a request leaves at most two gateways before their timeout.
 MAX_MONITORED_TIMEOUT_SECONDS = 2.0
+PROBE_PATH = "/health?peers=true"
 
 # The key is the process id, because a forked child must not share a socket, and the gateway index.
 IdleConnections = dict[tuple[int, int], list[HTTPConnection]]
@@ -179,8 +180,11 @@ class Connection:
     def _send_probe(self, endpoint: str) -> None:
         http_connection = self._create_connection(endpoint, MAX_MONITORED_TIMEOUT_SECONDS)
         with contextlib.closing(http_connection):
-            http_connection.request("GET", urlsplit(endpoint).path.rstrip("/") + "/health")
-            http_connection.getresponse().read()
+            http_connection.request("GET", urlsplit(endpoint).path.rstrip("/") + PROBE_PATH)
+            response = http_connection.getresponse()
+            response.read()
+            if response.status != 200:
+                raise ConnectionError(f"{endpoint}{PROBE_PATH} returned status={response.status}")
 
     def _create_connection(self, endpoint: str, timeout_seconds: float) -> HTTPConnection:
         url = urlsplit(endpoint)

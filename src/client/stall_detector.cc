@@ -44,9 +44,11 @@ bool StallDetector::detect_stall() {
 void StallDetector::start_probe(std::size_t index) {
   Probe& probe = probes_.emplace_back();
   probe.thread = try_start_thread([this, &probe, index] {
-    if (connection_.send_to_node({.url = endpoints_[index] + "/health",
-                                  .is_cancelled = [&] { return probe.is_cancelled.load(); },
-                                  .poll_interval = kPollInterval})) {
+    if (connection_
+            .send_to_node({.url = endpoints_[index] + "/health?peers=true",
+                           .is_cancelled = [&] { return probe.is_cancelled.load(); },
+                           .poll_interval = kPollInterval})
+            .and_then(check_response)) {
       probe.latency = std::max(Clock::now() - probe.start_time, Clock::duration(1));
     }
   });

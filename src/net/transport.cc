@@ -80,7 +80,7 @@ class SocketTransport final : public Transport {
   const NodeId& get_node_id() const override { return options_.node_id; }
   Address get_listen_address() const override { return listen_address_; }
   TransportStatistics get_statistics() const override {
-    return {sent_bytes_, received_bytes_, connection_count_};
+    return {sent_bytes_, received_bytes_, connection_count_, receive_time_};
   }
 
  private:
@@ -118,6 +118,9 @@ class SocketTransport final : public Transport {
       transport.received_bytes_ += received_bytes;
       if (state != LinkState::handshaking) {
         activity_time = Clock::now();
+        if (received_bytes > 0) {
+          transport.receive_time_ = activity_time;
+        }
       }
       if (sent_bytes >= kMinSampledWriteBytes && peer != nullptr && !transport.is_loopback_ &&
           transport.sampled_links_.insert(this).second) {
@@ -188,6 +191,7 @@ class SocketTransport final : public Transport {
   std::atomic<std::uint64_t> sent_bytes_ = 0;
   std::atomic<std::uint64_t> received_bytes_ = 0;
   std::atomic<std::uint64_t> connection_count_ = 0;
+  std::atomic<Clock::time_point> receive_time_;
 };
 
 void SocketTransport::start(AddressResolver resolver) {

@@ -41,6 +41,8 @@ struct TransportStatistics {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::uint64_t connection_count = 0;
+  /// When the last bytes of an authenticated peer arrived.
+  std::chrono::steady_clock::time_point receive_time;
 };
 
 /// Carries messages between nodes, at most once each, over one authenticated connection per pair,

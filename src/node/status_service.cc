@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "net/certificate_expiry.h"
 #include "node/catalog_refusal.h"
+#include "node/connectivity_check.h"
 #include "node/etcd_monitor.h"
 
 namespace nearcut {
@@ -90,7 +91,10 @@ class StatusService final : public Service {
     });
 
     HttpServer& server = context.http_server;
-    server.add_route("GET", "/health", kPublicRoute, [](HttpExchange& exchange) {
+    server.add_route("GET", "/health", kPublicRoute, [this](HttpExchange& exchange) -> Status {
+      if (exchange.find_query_parameter("peers") == "true") {
+        NEARCUT_RETURN_IF_ERROR(connectivity_.wait_for_peer());
+      }
       return exchange.send_json({{"state", "alive"}});
     });
     server.add_route("GET", "/ready", kPublicRoute, [this](HttpExchange& exchange) {
@@ -224,6 +228,7 @@ class StatusService final : public Service {
 
   NodeContext& context_;
   const ServiceList& services_;
+  ConnectivityCheck connectivity_{context_};
   const std::time_t certificate_expiry_time_ = add_certificate_metrics(context_);
   EtcdMonitor etcd_monitor_{context_};
   std::mutex description_mutex_;

@@ -579,6 +579,11 @@ paths:
       tags: [Node]
       summary: Succeed while the process runs
       security: []
+      parameters:
+        - name: peers
+          in: query
+          description: Also require a message from another node; otherwise the status is 503.
+          schema: {type: boolean}
       responses: &probe_responses
         "200":
           description: Success
