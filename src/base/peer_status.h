@@ -32,6 +32,7 @@ struct PeerObservation {
   /// The sum of their latencies, and of those that a typical peer would have had.
   std::chrono::nanoseconds latency{};
   std::chrono::nanoseconds expected_latency{};
+  int request_count = 0;
   bool has_response = false;
   bool has_overdue_request = false;
 };

@@ -12,6 +12,7 @@ namespace {
 
 constexpr MessageType kRequest{Channel::rpc, 0};
 constexpr MessageType kResponse{Channel::rpc, 1};
+constexpr std::chrono::milliseconds kSilenceCheckInterval{100};
 
 /// Follows the caller's or handler's header. The header of a failed call is the error's message.
 struct [[gnu::packed]] Trailer {
@@ -37,6 +38,11 @@ std::optional<Trailer> remove_trailer(std::string& header) {
   return trailer;
 }
 
+tl::unexpected<Error> make_timeout_error(const NodeId& peer, std::chrono::milliseconds timeout) {
+  return make_error(ErrorCode::unavailable, "node '{}' did not answer within {} ms", peer,
+                    timeout.count());
+}
+
 std::future<Result<IncomingMessage>> start_call(Rpc& rpc, const NodeId& peer,
                                                 OutgoingMessage request,
                                                 std::chrono::milliseconds timeout) {
@@ -46,6 +52,20 @@ std::future<Result<IncomingMessage>> start_call(Rpc& rpc, const NodeId& peer,
     promise->set_value(std::move(response));
   });
   return future;
+}
+
+Result<IncomingMessage> wait_for_response(std::future<Result<IncomingMessage>> response,
+                                          const NodeId& peer,
+                                          const Rpc::SilenceCheck& check_silence) {
+  // Counting intervals omits the time for which this process was paused.
+  for (auto wait_time = kSilenceCheckInterval;
+       check_silence && response.wait_for(kSilenceCheckInterval) == std::future_status::timeout;
+       wait_time += kSilenceCheckInterval) {
+    if (check_silence(peer, wait_time)) {
+      return make_timeout_error(peer, wait_time);
+    }
+  }
+  return response.get();
 }
 
 void send_response(Transport& transport, const NodeId& caller, Trailer trailer,
@@ -93,8 +113,7 @@ struct Rpc::State : std::enable_shared_from_this<State> {
       return;
     }
     call.timer.run_after(timeout, [this, key, timeout] {
-      finish_call(key, make_error(ErrorCode::unavailable, "node '{}' did not answer within {} ms",
-                                  key.first, timeout.count()));
+      finish_call(key, make_timeout_error(key.first, timeout));
     });
     append_trailer({key.second, request.type.channel, request.type.code}, request.header);
     request.type = kRequest;
@@ -190,7 +209,8 @@ void Rpc::call(const NodeId& peer, OutgoingMessage request, std::chrono::millise
 
 Result<IncomingMessage> Rpc::call_and_wait(const NodeId& peer, OutgoingMessage request,
                                            std::chrono::milliseconds timeout) {
-  return start_call(*this, peer, std::move(request), timeout).get();
+  return wait_for_response(start_call(*this, peer, std::move(request), timeout), peer,
+                           check_silence_);
 }
 
 std::vector<Result<IncomingMessage>> Rpc::call_all_and_wait(const std::vector<NodeId>& peers,
@@ -202,8 +222,8 @@ std::vector<Result<IncomingMessage>> Rpc::call_all_and_wait(const std::vector<No
     futures.push_back(start_call(*this, peer, {type, header}, timeout));
   }
   std::vector<Result<IncomingMessage>> responses;
-  for (auto& future : futures) {
-    responses.push_back(future.get());
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    responses.push_back(wait_for_response(std::move(futures[index]), peers[index], check_silence_));
   }
   return responses;
 }

@@ -30,12 +30,17 @@ class Rpc {
   /// Runs on the loop, so it passes blocking work to another thread.
   using Handler = std::function<void(IncomingMessage request, Responder respond)>;
   using ResponseCallback = std::function<void(Result<IncomingMessage>)>;
+  /// Returns true if `peer`, whose response is `wait_time` overdue, answers nothing else either.
+  using SilenceCheck = std::function<bool(const NodeId& peer, std::chrono::nanoseconds wait_time)>;
 
   /// Both arguments must outlive the Rpc and its responders.
   Rpc(EventLoop& loop, Transport& transport);
   ~Rpc();
 
   void set_handler(MessageType type, Handler handler);
+  /// The blocking calls poll `check`, and end as if by their timeout when it returns true. Set it
+  /// before the first of them.
+  void set_silence_check(SilenceCheck check) { check_silence_ = std::move(check); }
 
   /// Calls `on_response` once, on the loop, with the response or the handler's error. The error is
   /// ErrorCode::unavailable after `timeout` or as soon as the connection is lost; the handler may
@@ -59,6 +64,7 @@ class Rpc {
   struct State;
 
   std::shared_ptr<State> state_;
+  SilenceCheck check_silence_;
 };
 
 }  // namespace nearcut

@@ -19,6 +19,7 @@ constexpr std::chrono::seconds kBlobMirrorInterval{60};
 class NodeDataService final : public DataService {
  public:
   explicit NodeDataService(NodeContext& node) : node_(node) {
+    node.rpc.set_silence_check(std::bind_front(&PeerStatusTable::check_silence, &peer_statuses_));
     add_write_routes(node);
     add_dataset_routes(node.http_server, catalog_, node.catalog_lease, resolver_);
     add_replication_routes(node.http_server, replication_);

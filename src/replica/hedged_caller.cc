@@ -140,7 +140,7 @@ void HedgedCaller::send_request(const std::shared_ptr<Call>& call, const NodeId&
 }
 
 void HedgedCaller::record_latency(const NodeId& peer, Clock::duration latency, bool has_response) {
-  PeerObservation observation{.latency = latency, .has_response = has_response};
+  PeerObservation observation{.latency = latency, .request_count = 1, .has_response = has_response};
   {
     const std::lock_guard lock(mutex_);
     observation.expected_latency = latencies_.find_percentile(50).value_or(latency);

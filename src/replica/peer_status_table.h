@@ -20,6 +20,9 @@ class PeerStatusTable {
   /// Returns the result of the last exchange_with_detector(), unless the peer has responded since.
   [[nodiscard]] PeerStatus get_status(const NodeId& peer);
 
+  /// An Rpc::SilenceCheck.
+  [[nodiscard]] bool check_silence(const NodeId& peer, std::chrono::nanoseconds wait_time);
+
   /// Passes on the observations and renews the status of each recently used peer.
   void exchange_with_detector(const Detector& detector);
 

@@ -131,6 +131,18 @@ TEST_F(HedgedCallerTest, FailsOnlyWhileAllPeersAreSilent) {
   EXPECT_TRUE(read_chunks());
 }
 
+TEST_F(HedgedCallerTest, BlockingCallEndsWhenItsPeerIsSilent) {
+  reader_.rpc.set_silence_check(
+      std::bind_front(&PeerStatusTable::check_silence, &reader_.statuses));
+  const auto pause = first_.pause_loop();
+
+  const auto responses =
+      reader_.rpc.call_all_and_wait({"first", "second"}, kProbeReplica, "", std::chrono::hours(1));
+
+  EXPECT_EQ(responses[0].error().code, ErrorCode::unavailable);
+  EXPECT_TRUE(responses[1]);
+}
+
 TEST_F(HedgedCallerTest, CancellationEndsABlockedRead) {
   const auto pause = second_.pause_loop();
   first_.rpc.set_handler(kReadChunks,

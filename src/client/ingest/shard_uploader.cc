@@ -6,6 +6,7 @@
 #include "catalog/upload_format.h"
 #include "client/ingest/ingest_session.h"
 #include "client/retry.h"
+#include "client/stall_detector.h"
 #include "storage/shard_format.h"
 
 namespace nearcut {
@@ -17,6 +18,7 @@ constexpr std::size_t kFullBatchBytes = 2 * kMebibyte - kMaxBatchedShardBytes;
 constexpr std::size_t kMaxBufferedBytes = kUploadBufferBytes / 4;
 constexpr std::size_t kFlushThreadCount = 8;
 constexpr std::chrono::seconds kStallTimeout{10};
+constexpr std::chrono::seconds kProbeDelay{1};
 constexpr std::chrono::seconds kFailedNodeRetryDelay{30};
 
 }  // namespace
@@ -82,13 +84,14 @@ Status ShardUploader::send_batches(std::size_t max_buffered_bytes) {
 
 Status ShardUploader::send_to_replicas(const Replicas& replicas, const HttpRequest& request) {
   return retry_during_failover([&] {
+    std::atomic<bool> is_stored = false;
     const bool has_first_failed = has_failed_recently(replicas[0]);
     if (has_first_failed != has_failed_recently(replicas[1])) {
-      return send_to_node(replicas[has_first_failed ? 1 : 0], request);
+      return send_to_replica(replicas, has_first_failed ? 1 : 0, request, is_stored);
     }
-    auto pending =
-        std::async(std::launch::async, [&] { return send_to_node(replicas[1], request); });
-    const Status first = send_to_node(replicas[0], request);
+    auto pending = std::async(std::launch::async,
+                              [&] { return send_to_replica(replicas, 1, request, is_stored); });
+    const Status first = send_to_replica(replicas, 0, request, is_stored);
     const Status second = pending.get();
     const auto is_unreachable = [](const Status& status) {
       return !status && status.error().code == ErrorCode::unavailable;
@@ -97,21 +100,30 @@ Status ShardUploader::send_to_replicas(const Replicas& replicas, const HttpReque
   });
 }
 
-Status ShardUploader::send_to_node(const std::string& node_id, HttpRequest request) {
+Status ShardUploader::send_to_replica(const Replicas& replicas, std::size_t index,
+                                      HttpRequest request, std::atomic<bool>& is_stored) {
+  const std::string& node_id = replicas.at(index);
   std::unique_lock lock(mutex_);
-  request.url = fmt::format("{}/v1/ingests/{}/shards{}", node_urls_[node_id],
+  const std::array urls{node_urls_[replicas[0]], node_urls_[replicas[1]]};
+  request.url = fmt::format("{}/v1/ingests/{}/shards{}", urls.at(index),
                             dataset_.extents.back().generation, request.url);
   lock.unlock();
   request.content_type = kBinaryContentType;
   request.stall_timeout = kStallTimeout;
-  const Status status =
-      connection_.send_to_node(std::move(request)).and_then(check_retryable_response);
+  StallDetector detector(connection_, urls, index, kProbeDelay);
+  bool is_stalled = false;
+  request.is_cancelled = [&] { return is_stalled = is_stored && detector.detect_stall(); };
+  Status status = connection_.send_to_node(std::move(request)).and_then(check_retryable_response);
+  if (is_stalled) {
+    status = make_error(ErrorCode::unavailable, "no response to a health check");
+  }
   lock.lock();
   if (!status) {
     retry_times_[node_id] = Clock::now() + kFailedNodeRetryDelay;
     return make_error(status.error().code, "node '{}': {}", node_id, status.error().message);
   }
   retry_times_.erase(node_id);
+  is_stored = true;
   return {};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <map>
 #include <mutex>
@@ -37,7 +38,10 @@ class ShardUploader {
   /// Sends the largest batches until at most `max_buffered_bytes` remain, and none is full.
   [[nodiscard]] Status send_batches(std::size_t max_buffered_bytes);
   [[nodiscard]] Status send_to_replicas(const Replicas& replicas, const HttpRequest& request);
-  [[nodiscard]] Status send_to_node(const std::string& node_id, HttpRequest request);
+  /// Sends `request` to `replicas[index]`, and sets `is_stored` after success. Once the other
+  /// replica has set it, a stalled node is unreachable before the request's timeout.
+  [[nodiscard]] Status send_to_replica(const Replicas& replicas, std::size_t index,
+                                       HttpRequest request, std::atomic<bool>& is_stored);
   [[nodiscard]] bool has_failed_recently(const std::string& node_id);
 
   const Connection& connection_;
