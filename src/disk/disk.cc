@@ -9,6 +9,7 @@
 namespace nearcut {
 namespace {
 
+constexpr int kReadProgressTickCount = 2;
 constexpr int kReadStallTickCount = 20;
 constexpr int kWriteStallTickCount = 80;
 constexpr int kReadProbeTickCount = 4;
@@ -130,6 +131,11 @@ Status Disk::check_access(DiskAccess access) const {
 DiskStatus Disk::get_status() const {
   const std::lock_guard lock(mutex_);
   return {state_, (state_ == DiskState::unwritable ? writes_ : reads_).health.get_reason()};
+}
+
+bool Disk::has_stalled_reads() const {
+  return permits_access(state_, DiskAccess::read) &&
+         reads_.queue->get_stall_time() > kReadProgressTickCount * options_.tick_interval;
 }
 
 std::uint64_t Disk::get_epoch() const {

@@ -83,6 +83,9 @@ class Disk {
   [[nodiscard]] Status check_access(DiskAccess access) const;
   [[nodiscard]] bool is_healthy() const { return state_ == DiskState::healthy; }
   [[nodiscard]] DiskStatus get_status() const;
+  /// Returns true if the disk accepts reads but has stopped completing them. This precedes the
+  /// verdict that it is blocked by several seconds.
+  [[nodiscard]] bool has_stalled_reads() const;
 
   /// Increases when the disk fails, recovers or loses files. What was known about its files at
   /// another epoch must be checked again.

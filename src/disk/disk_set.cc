@@ -40,6 +40,13 @@ std::vector<Disk*> DiskSet::list_healthy_disks() const {
   return healthy_disks;
 }
 
+bool DiskSet::has_stalled_reads() const {
+  return std::ranges::any_of(disks_, &Disk::has_stalled_reads) ||
+         std::ranges::none_of(disks_, [](const auto& disk) {
+           return disk->check_access(DiskAccess::read).has_value();
+         });
+}
+
 Result<Disk*> DiskSet::find_healthy_disk() const {
   Error last_error;
   for (const auto& disk : disks_) {

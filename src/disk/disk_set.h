@@ -26,6 +26,8 @@ class DiskSet {
   [[nodiscard]] const std::vector<std::unique_ptr<Disk>>& get_disks() const { return disks_; }
   [[nodiscard]] std::vector<Disk*> list_healthy_disks() const;
   [[nodiscard]] bool has_failed_disk() const { return list_healthy_disks().size() < disks_.size(); }
+  /// Returns true if the reads of a disk have stalled, or if no disk accepts reads.
+  [[nodiscard]] bool has_stalled_reads() const;
 
   /// Returns the first healthy disk, or ErrorCode::unavailable.
   [[nodiscard]] Result<Disk*> find_healthy_disk() const;

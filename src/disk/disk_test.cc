@@ -156,6 +156,17 @@ TEST_F(DiskTest, FullDiskProcessLimitAndOneUnreadableFileAreNoDiskFailures) {
   EXPECT_EQ(disk.get_epoch(), 0U);
 }
 
+TEST_F(DiskTest, ReportsStalledReadsUntilOneCompletes) {
+  ASSERT_FALSE(disks->has_stalled_reads());
+  std::promise<void> unblocking;
+  disk.post_request(DiskAccess::read,
+                    [unblocked = unblocking.get_future().share()] { unblocked.wait(); });
+
+  EXPECT_TRUE(wait_until([&] { return disks->has_stalled_reads(); }));
+  unblocking.set_value();
+  EXPECT_TRUE(wait_until([&] { return !disks->has_stalled_reads(); }));
+}
+
 TEST_F(DiskTest, CallersAbandonStuckRequestsAndQueuedOnesNeverRun) {
   const DiskSet stuck_disks = get_value(
       DiskSet::open({root / "2"}, "node", {.max_running_count = 2, .tick_interval = 20ms}));

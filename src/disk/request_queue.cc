@@ -86,6 +86,11 @@ void RequestQueue::withdraw_request(const std::shared_ptr<DiskRequest>& request)
   }
 }
 
+std::chrono::nanoseconds RequestQueue::get_stall_time() {
+  const std::lock_guard lock(mutex_);
+  return runs_only_probes() ? Clock::duration{} : Clock::now() - progress_time_;
+}
+
 QueueSample RequestQueue::advance_time(std::chrono::milliseconds elapsed) {
   const std::lock_guard lock(mutex_);
   QueueSample sample{.completion_count = std::exchange(completion_count_, 0),
@@ -124,6 +129,10 @@ void RequestQueue::try_add_thread() {
   }
 }
 
+bool RequestQueue::runs_only_probes() const {
+  return std::ranges::all_of(running_requests_, &DiskRequest::is_probe);
+}
+
 std::optional<DiskOperation> RequestQueue::wait_for_operation(std::unique_lock<std::mutex>& lock) {
   while (scheduler_) {
     if (std::optional<DiskOperation> operation = scheduler_->start_operation(Clock::now())) {
@@ -142,6 +151,7 @@ void RequestQueue::finish_operation(const DiskOperation& operation, std::int64_t
   DiskRequest& request = *operation.request;
   running_requests_.erase(std::ranges::find(running_requests_, &request));
   loaded_bytes_ += loaded_bytes;
+  progress_time_ = request.is_probe ? progress_time_ : Clock::now();
   deduplication_keys_.erase(request.deduplication_key);
   // A probe is no progress while stuck reads occupy every slot. Long syncs may do that.
   if (!request.is_probe || request.access != DiskAccess::read ||
@@ -160,6 +170,7 @@ void RequestQueue::run_requests() {
   set_thread_name(thread_name_);
   std::unique_lock lock(mutex_);
   while (std::optional<DiskOperation> operation = wait_for_operation(lock)) {
+    progress_time_ = runs_only_probes() ? Clock::now() : progress_time_;
     running_requests_.push_back(operation->request.get());
     // A thread that a caller started would inherit that caller's background priority.
     if (threads_.size() == running_requests_.size() && threads_.size() <= max_running_count_) {

@@ -36,6 +36,8 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
   /// Discards the request unless it has started.
   void withdraw_request(const std::shared_ptr<DiskRequest>& request);
 
+  /// Returns for how long operations other than probes have run without one of them finishing.
+  [[nodiscard]] std::chrono::nanoseconds get_stall_time();
   /// Returns the activity since the previous call.
   [[nodiscard]] QueueSample advance_time(std::chrono::milliseconds elapsed);
 
@@ -51,6 +53,7 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
 
   /// These require `mutex_`.
   void try_add_thread();
+  [[nodiscard]] bool runs_only_probes() const;
   /// Returns nothing once the queue has stopped.
   [[nodiscard]] std::optional<DiskOperation> wait_for_operation(std::unique_lock<std::mutex>& lock);
   void finish_operation(const DiskOperation& operation, std::int64_t loaded_bytes);
@@ -69,6 +72,7 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
   std::set<std::string> deduplication_keys_;
   std::list<std::jthread> threads_;
   std::list<std::jthread> exited_threads_;
+  std::chrono::steady_clock::time_point progress_time_;
   std::int64_t completion_count_ = 0;
   std::int64_t loaded_bytes_ = 0;
 };

@@ -20,6 +20,12 @@ class DurationRatio {
     update_time_ = now;
   }
 
+  /// Multiplies the weight of all samples by e to the power of -`exponent`.
+  void decay_samples(double exponent) {
+    measured_sum_ *= std::exp(-exponent);
+    expected_sum_ *= std::exp(-exponent);
+  }
+
   [[nodiscard]] double get_ratio() const {
     constexpr Seconds kPriorDuration{0.01};
     return (measured_sum_ + kPriorDuration) / (expected_sum_ + kPriorDuration);

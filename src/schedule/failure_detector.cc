@@ -13,6 +13,8 @@ constexpr Time kRetentionTime = std::chrono::seconds(30);
 constexpr double kMaxTimeoutFactor = 16;
 constexpr double kTimeoutFactorDecayPerTick = 0.999;
 constexpr int kRoundTripDecayTicks = 64;
+/// Frequent reads replace a peer's earlier latencies after about this many samples.
+constexpr double kLatencyAveragingCount = 32;
 /// A slow peer recovers below this fraction of SchedulerTuning::slow_node_factor.
 constexpr double kRecoveryFraction = 0.7;
 
@@ -36,7 +38,7 @@ std::shared_ptr<const Peer> FailureDetector::watch_peer(const std::string& node_
     peer = std::make_shared<MonitoredPeer>();
   }
   if (!peer->is_monitored && tick_time_) {
-    update_latency(*peer, {}, {}, *tick_time_);
+    update_latency(*peer, {}, *tick_time_);
     update_speed(*peer, {}, {}, *tick_time_);
   }
   if (peer.use_count() == 1 && !peer->suspected_since && !peer->request_time) {
@@ -65,7 +67,7 @@ PeerStatus FailureDetector::observe_peer(const std::string& node_id,
              now - peer->pong_time >= get_ping_interval()) {
     peer->is_ping_requested = true;
   }
-  update_latency(*peer, observation.latency, observation.expected_latency, now);
+  update_latency(*peer, observation, now);
   const PeerStatus& status = *peer;
   return status;
 }
@@ -87,7 +89,7 @@ void FailureDetector::record_response(const std::string& node_id, Time now) {
 void FailureDetector::record_latency(const std::string& node_id, Time latency,
                                      Time expected_latency, Time now) {
   if (MonitoredPeer* peer = find_peer(node_id)) {
-    update_latency(*peer, latency, expected_latency, now);
+    update_latency(*peer, {latency, expected_latency}, now);
   }
 }
 
@@ -136,6 +138,13 @@ void FailureDetector::record_load(const std::string& node_id, bool has_free_slot
   }
 }
 
+void FailureDetector::record_disk_state(const std::string& node_id, bool has_stalled_disk) {
+  if (MonitoredPeer* peer = find_peer(node_id)) {
+    peer->has_stalled_disk = has_stalled_disk;
+    peer->is_slow |= has_stalled_disk;
+  }
+}
+
 void FailureDetector::record_disconnect(const std::string& node_id, Time now) {
   if (MonitoredPeer* peer = find_peer(node_id)) {
     if (!peer->suspected_since) {
@@ -155,8 +164,8 @@ std::vector<std::string> FailureDetector::handle_tick(Time now) {
     MonitoredPeer& peer = *entry->second;
     const bool is_watched = entry->second.use_count() > 1;
     peer.watch_time = is_watched ? now : peer.watch_time;
-    const bool is_response_pending =
-        peer.suspected_since || peer.request_time || peer.is_ping_requested;
+    const bool is_response_pending = peer.suspected_since || peer.request_time ||
+                                     peer.is_ping_requested || peer.has_stalled_disk;
     peer.is_monitored =
         is_watched || (is_response_pending && now - peer.watch_time <= kRetentionTime);
     return !peer.is_monitored;
@@ -201,9 +210,11 @@ void FailureDetector::clear_suspicion(MonitoredPeer& peer) {
   peer.relayed_answer_time.reset();
 }
 
-void FailureDetector::update_latency(MonitoredPeer& peer, Time latency, Time expected_latency,
+void FailureDetector::update_latency(MonitoredPeer& peer, const PeerObservation& observation,
                                      Time now) const {
-  peer.latencies.add_sample(latency, expected_latency, now, options_.tuning.latency_averaging_time);
+  peer.latencies.decay_samples(observation.request_count / kLatencyAveragingCount);
+  peer.latencies.add_sample(observation.latency, observation.expected_latency, now,
+                            options_.tuning.latency_averaging_time);
   peer.latency_ratio = peer.latencies.get_ratio();
 }
 
@@ -211,12 +222,15 @@ void FailureDetector::update_speed(MonitoredPeer& peer, Time duration, Time expe
                                    Time now) const {
   const SchedulerTuning& tuning = options_.tuning;
   peer.work_durations.add_sample(duration, expected_duration, now, tuning.speed_averaging_time);
-  peer.is_slow = peer.work_durations.get_ratio() >
-                 tuning.slow_node_factor * (peer.is_slow ? kRecoveryFraction : 1);
+  peer.has_slow_cpu = peer.is_cpu_saturated &&
+                      peer.work_durations.get_ratio() > tuning.slow_node_factor * kRecoveryFraction;
+  peer.is_slow =
+      peer.has_stalled_disk || peer.work_durations.get_ratio() >
+                                   tuning.slow_node_factor * (peer.is_slow ? kRecoveryFraction : 1);
 }
 
 bool FailureDetector::check_peer(MonitoredPeer& peer, Time now, Time own_stall) {
-  update_latency(peer, {}, {}, now);
+  update_latency(peer, {}, now);
   update_speed(peer, {}, {}, now);
   if (peer.request_time) {
     peer.request_time = std::min(now, *peer.request_time + own_stall);

@@ -21,8 +21,13 @@ using Time = std::chrono::nanoseconds;
                                                       const SchedulerTuning& tuning);
 
 struct Peer : PeerStatus {
-  /// The peer computes much more slowly than the other nodes of this node's jobs.
+  /// The peer computes much more slowly than the other nodes of this node's jobs, or its disk has
+  /// stalled.
   bool is_slow = false;
+  bool has_stalled_disk = false;
+  /// Its CPUs are saturated and seem slow. This needs less evidence than `is_slow`, and affects
+  /// only the last tasks of a job.
+  bool has_slow_cpu = false;
   /// When the peer first answered a relayed ping during the current suspicion.
   std::optional<Time> relayed_answer_time;
   /// The peer's last reported load.
@@ -61,6 +66,7 @@ class FailureDetector {
   void record_payload(const std::string& node_id, Time now);
   void record_load(const std::string& node_id, bool has_free_slot, bool is_cpu_saturated,
                    bool has_concurrent_scans);
+  void record_disk_state(const std::string& node_id, bool has_stalled_disk);
   void record_disconnect(const std::string& node_id, Time now);
 
   /// Updates the suspicions and returns the peers to ping.
@@ -91,7 +97,7 @@ class FailureDetector {
   [[nodiscard]] MonitoredPeer* find_peer(const std::string& node_id);
   [[nodiscard]] Time get_timeout(const MonitoredPeer& peer) const;
   static void clear_suspicion(MonitoredPeer& peer);
-  void update_latency(MonitoredPeer& peer, Time latency, Time expected_latency, Time now) const;
+  void update_latency(MonitoredPeer& peer, const PeerObservation& observation, Time now) const;
   void update_speed(MonitoredPeer& peer, Time duration, Time expected_duration, Time now) const;
   /// Returns true if a ping is due.
   [[nodiscard]] bool check_peer(MonitoredPeer& peer, Time now, Time own_stall);

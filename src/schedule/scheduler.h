@@ -214,6 +214,8 @@ class SchedulerHost {
   [[nodiscard]] virtual bool is_cpu_saturated() = 0;
   /// Returns the units of work that wait for a local disk at this moment.
   [[nodiscard]] virtual std::size_t get_disk_waiter_count() = 0;
+  /// Returns true if local reads have stopped completing. Is called at every tick.
+  [[nodiscard]] virtual bool has_stalled_disk() = 0;
   /// Is called at every tick. Returns nothing on a compute node.
   [[nodiscard]] virtual std::optional<LinkSample> sample_link() = 0;
 

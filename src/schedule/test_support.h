@@ -10,6 +10,7 @@ class NullSchedulerHost : public SchedulerHost {
   std::chrono::nanoseconds get_time() override { return std::chrono::seconds(1); }
   bool is_cpu_saturated() override { return false; }
   std::size_t get_disk_waiter_count() override { return 0; }
+  bool has_stalled_disk() override { return false; }
   std::optional<LinkSample> sample_link() override { return std::nullopt; }
   void send_message(const std::string&, std::string) override {}
   void send_payload(const std::string&, std::string, std::shared_ptr<const Block>,

@@ -1,6 +1,7 @@
 #include "worker/node_scheduler.h"
 
 #include "base/log.h"
+#include "disk/disk_set.h"
 #include "replica/peer_status_table.h"
 #include "stream/block_statistics.h"
 #include "worker/capacity.h"
@@ -138,6 +139,10 @@ bool NodeScheduler::is_cpu_saturated() { return executor_.get_cpu_scheduler().is
 
 std::size_t NodeScheduler::get_disk_waiter_count() {
   return executor_.get_cpu_scheduler().get_disk_waiter_count();
+}
+
+bool NodeScheduler::has_stalled_disk() {
+  return context_.self.role == NodeRole::storage && context_.disks.has_stalled_reads();
 }
 
 std::optional<LinkSample> NodeScheduler::sample_link() {

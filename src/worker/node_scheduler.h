@@ -45,6 +45,7 @@ class NodeScheduler final : private SchedulerHost {
   std::chrono::nanoseconds get_time() override;
   bool is_cpu_saturated() override;
   std::size_t get_disk_waiter_count() override;
+  bool has_stalled_disk() override;
   std::optional<LinkSample> sample_link() override;
   void send_message(const std::string& node_id, std::string message) override;
   void send_payload(const std::string& node_id, std::string message,

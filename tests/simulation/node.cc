@@ -136,6 +136,15 @@ std::size_t Node::get_disk_waiter_count() {
       process_->works, [](const auto& entry) { return entry.second->waits_for_local_disk(); });
 }
 
+bool Node::has_stalled_disk() {
+  // A slower disk needs longer than the timeout for one request.
+  constexpr double kMinBytesPerSecond = 2e6;
+  if (disk.bytes_per_second >= kMinBytesPerSecond || disk.free_time <= get_time()) {
+    disk_progress_time_ = get_time();
+  }
+  return get_time() - disk_progress_time_ > 500ms;
+}
+
 std::optional<LinkSample> Node::sample_link() {
   return is_compute_node() ? std::nullopt : std::optional(world_.network.sample_link(index_));
 }

@@ -73,6 +73,7 @@ class Node : private SchedulerHost {
   std::chrono::nanoseconds get_time() override;
   bool is_cpu_saturated() override;
   std::size_t get_disk_waiter_count() override;
+  bool has_stalled_disk() override;
   std::optional<LinkSample> sample_link() override;
   void send_message(const std::string& node_id, std::string message) override;
   void send_payload(const std::string& node_id, std::string message,
@@ -100,6 +101,7 @@ class Node : private SchedulerHost {
   std::unique_ptr<Process> process_;
   std::uint64_t kill_count_ = 0;
   bool is_paused_ = false;
+  Time disk_progress_time_{};
 };
 
 }  // namespace nearcut::simulation

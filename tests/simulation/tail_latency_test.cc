@@ -53,6 +53,18 @@ TEST(TailLatencyTest, HedgesCutTaskOfOnlyCopyHostToOtherSource) {
   EXPECT_GT(client.get_outcome()->statistics.hedged_task_count, 0);
 }
 
+TEST(TailLatencyTest, LargeQueriesLeaveABlockedDisk) {
+  World world({}, kSeed);
+  world.nodes[0]->disk.bytes_per_second = 1e3;
+  const Client& client =
+      world.add_client({.tasks_per_segment = 200, .task_input_bytes = 1'000'000});
+
+  world.run_clients(1min);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_LT(client.get_elapsed_time(), 1s);
+}
+
 TEST(TailLatencyTest, ReplacesCombinerWhoseMergesHang) {
   World world({.disk_bytes_per_second = 1e8}, kSeed);
   const Client& client =

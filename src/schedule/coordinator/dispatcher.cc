@@ -147,15 +147,11 @@ void Dispatcher::await_measurements(TaskId task_id) {
   if (entry == tasks_.end() || entry->second.execution_ids.empty() || entry->second.is_adopted) {
     return;
   }
-  PendingMeasurements::Stages stages;
+  std::vector<const Execution*> executions;
   for (const ExecutionId execution_id : entry->second.execution_ids) {
-    const Execution& execution = *job_.executions.find_execution(execution_id);
-    const bool is_finished = execution.frame_count.has_value();
-    stages.is_first_measured |=
-        execution.route.source == nullptr ? is_finished : execution.is_source_finished;
-    stages.is_last_measured |= is_finished;
+    executions.push_back(job_.executions.find_execution(execution_id));
   }
-  job_.pending_measurements.add_task(task_id, stages,
+  job_.pending_measurements.add_task(task_id, executions,
                                      job_.node.now + job_.node.options.tuning.heartbeat_timeout);
 }
 
@@ -390,6 +386,20 @@ std::optional<Route> Dispatcher::find_shared_scan_route(const Task& task) const 
   return job_.router.find_route(task.id, task.replicas, is_idle);
 }
 
+bool Dispatcher::would_delay_job(const Task& task, const Session& node,
+                                 std::size_t task_count) const {
+  // Underestimating the slowdown costs more than leaving the node idle.
+  const double slowdown = 2 * job_.node.options.tuning.slow_node_factor;
+  return node.peer->has_slow_cpu && !node.is_compute_node && !job_.request.identity.is_small &&
+         has_all_tasks_ && !shares_scans_on(node) &&
+         slowdown * static_cast<double>(task_count * job_.request.storage_node_ids.size()) >
+             static_cast<double>(tasks_.size()) &&
+         std::ranges::any_of(task.replicas, [&](const Session* replica) {
+           return job_.sessions.is_usable(*replica) && !replica->peer->has_slow_cpu &&
+                  !replica->peer->should_avoid();
+         });
+}
+
 TaskId Dispatcher::select_waiting_task(const Session& storage_node) const {
   if (!has_all_tasks_ || shares_scans_on(storage_node)) {
     return *storage_node.waiting_tasks.begin();
@@ -405,7 +415,8 @@ TaskId Dispatcher::select_waiting_task(const Session& storage_node) const {
   const auto get_other_backlog = [&](TaskId task_id) {
     std::size_t backlog = std::numeric_limits<std::size_t>::max();
     for (const Session* replica : tasks_.at(task_id).replicas) {
-      if (replica != &storage_node && job_.sessions.is_usable(*replica)) {
+      if (replica != &storage_node && job_.sessions.is_usable(*replica) &&
+          !replica->peer->has_slow_cpu && !replica->peer->has_stalled_disk) {
         backlog = std::min(backlog, replica->execution_count + replica->waiting_tasks.size() +
                                         kSharedTaskWeight * shared_counts[replica]);
       }
@@ -423,6 +434,9 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
     return true;
   }
   const auto accepts = [&](Session& node) {
+    if (would_delay_job(task, node, node.execution_count + 1)) {
+      return false;
+    }
     if (has_demand(node, job_.sessions.is_batched())) {
       return true;
     }
@@ -483,11 +497,18 @@ void Dispatcher::move_queued_task(Task& task, const Execution& execution) {
   if (!task.is_movable() && !is_overdue) {
     return;
   }
+  const Session& current = *execution.route.node;
+  const bool must_leave_node =
+      current.peer->has_stalled_disk || would_delay_job(task, current, current.execution_count);
   const std::optional<Route> route =
       job_.router.find_route(task.id, task.replicas, [&](Session& node) {
-        return is_lagging   ? &node != execution.route.node
-               : is_overdue ? node.queued_count == 0
-                            : is_idle(node);
+        if (must_leave_node) {
+          return &node != &current && !node.peer->has_stalled_disk;
+        }
+        return is_lagging ? &node != execution.route.node
+               : is_overdue
+                   ? node.queued_count == 0
+                   : is_idle(node) && !would_delay_job(task, node, node.execution_count + 1);
       });
   if (route) {
     release_executions(task);

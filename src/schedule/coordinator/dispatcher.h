@@ -108,6 +108,10 @@ class Dispatcher {
   [[nodiscard]] bool avoids_first_replica(const Task& task) const;
   /// Returns the first replica that is not slow, or else an idle one.
   [[nodiscard]] std::optional<Route> find_shared_scan_route(const Task& task) const;
+  /// Returns true if the slow replica `node` would finish `task_count` tasks after the other nodes
+  /// have finished the job, and another replica can run `task`.
+  [[nodiscard]] bool would_delay_job(const Task& task, const Session& node,
+                                     std::size_t task_count) const;
   void mark_dispatchable(Session& node);
   /// Returns the oldest task or, among the job's last tasks, the one whose other replica has the
   /// most backlog, so that all nodes finish together.

@@ -85,6 +85,17 @@ std::optional<Route> HedgePolicy::find_large_task_route(const HedgeCandidate& ca
   const Execution& execution = candidate.execution;
   const Session& current = *execution.route.node;
   const Time age = job_.node.now - std::max(execution.start_time, candidate.hedge_time);
+  const Session& reader = execution.route.source != nullptr ? *execution.route.source : current;
+  if (reader.peer->has_stalled_disk && execution.is_started && !execution.frame_count &&
+      std::ranges::any_of(candidate.replicas,
+                          [&](const Session* node) {
+                            return job_.sessions.is_usable(*node) && !node->peer->has_stalled_disk;
+                          }) &&
+      candidate.hedge_time == Time{}) {
+    // The node gets no further tasks, which bounds these hedges without the budget.
+    return job_.router.find_hedge_route(
+        execution, candidate.replicas, [](const Session&) { return true; }, /*may_keep_host=*/true);
+  }
   // A node that is known to be slow need not be waited for. Only the last tasks are worth that.
   const bool is_predictable = candidate.is_in_tail && current.nanoseconds_per_byte > 0;
   const Time duration =
@@ -95,7 +106,8 @@ std::optional<Route> HedgePolicy::find_large_task_route(const HedgeCandidate& ca
   const bool has_slow_source =
       execution.route.source != nullptr && execution.route.source->peer->should_avoid();
   // The last tasks on a slow node need no budget: its slots bound their number.
-  const bool delays_job = candidate.is_in_tail && current.peer->is_slow;
+  const bool delays_job =
+      candidate.is_in_tail && (current.peer->is_slow || current.peer->has_slow_cpu);
   const bool has_budget =
       gateway_budget_.has_token() &&
       static_cast<double>(job_.statistics.hedged_task_count + 1) <=
@@ -114,6 +126,7 @@ std::optional<Route> HedgePolicy::find_large_task_route(const HedgeCandidate& ca
   const double duration_factor = delays_job ? 1 : tuning_.hedge_duration_factor;
   const auto accepts = [&](Session& node) {
     return (may_hedge_early && node.is_idle() && !node.peer->should_avoid() &&
+            !node.peer->has_slow_cpu &&
             duration > duration_factor * get_expected_duration(execution, node)) ||
            (is_overdue(node) && has_demand(node));
   };

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <span>
+#include <vector>
 
-#include "schedule/scheduler_context.h"
+#include "schedule/coordinator/execution_table.h"
 
 namespace nearcut::schedule {
 
@@ -10,21 +12,19 @@ namespace nearcut::schedule {
 /// partial can overtake the report of the node that computed it.
 class PendingMeasurements {
  public:
-  /// Two nodes measure the stages of a task that is cut.
-  struct Stages {
-    bool is_first_measured = false;
-    bool is_last_measured = false;
-  };
-
-  /// Awaits the unmeasured `stages` until `deadline`, since their node may have failed.
-  void add_task(TaskId task, Stages stages, Time deadline);
+  /// Awaits the stages that none of the task's `executions` has measured, until `deadline`.
+  void add_task(TaskId task, std::span<const Execution* const> executions, Time deadline);
   void add_measurement(const wire::Measurement& measurement);
   void remove_expired_tasks(Time now);
-  [[nodiscard]] bool has_tasks() const { return !entries_.empty(); }
+  /// Ignores the tasks of silent nodes.
+  [[nodiscard]] bool has_tasks() const;
 
  private:
   struct Entry {
-    Stages stages;
+    /// Two nodes measure the stages of a task that is cut.
+    bool is_first_measured = false;
+    bool is_last_measured = false;
+    std::vector<const Peer*> peers;
     Time deadline{};
   };
 

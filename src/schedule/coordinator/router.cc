@@ -38,6 +38,15 @@ bool is_better_combiner(const Session& node, const Session& other) {
   return node.combined_segment_count < other.combined_segment_count;
 }
 
+/// A large job uses every replica that makes progress.
+bool is_worse_replica(const Peer& peer, const Peer& other, bool is_small_job) {
+  if (!is_small_job) {
+    return peer.has_stalled_disk && !other.has_stalled_disk;
+  }
+  return peer.is_worse_than(other) ||
+         (peer.is_slow && !other.should_avoid() && !other.is_worse_than(peer));
+}
+
 bool should_combine_on_gateway(const JobRequest& request, std::size_t max_partial_bytes) {
   const JobDescription& job = *request.description;
   if (!request.identity.is_small ||
@@ -69,7 +78,7 @@ std::optional<Route> Router::find_route(TaskId task, Replicas replicas,
                                         const NodePredicate& accepts,
                                         const Session* avoided_source) {
   const CutChoice cuts = model_.choose_task_cuts(task);
-  replicas = request_.identity.is_small ? select_responsive_replicas(replicas) : replicas;
+  replicas = select_responsive_replicas(replicas);
   const std::optional<Route> preferred =
       find_cut_route(cuts.preferred_cut, replicas, accepts, avoided_source);
   const std::optional<std::size_t> overflow_cut = cuts.compute_overflow_cut;
@@ -205,9 +214,8 @@ Session* Router::select_checkpoint_node(const Session& combiner, std::int64_t se
 Router::Replicas Router::select_responsive_replicas(Replicas replicas) const {
   for (Session* const& best : replicas) {
     if (sessions_.is_usable(*best) && std::ranges::all_of(replicas, [&](const Session* node) {
-          return node == best || node->peer->is_worse_than(*best->peer) ||
-                 (node->peer->is_slow && !best->peer->should_avoid() &&
-                  !best->peer->is_worse_than(*node->peer));
+          return node == best ||
+                 is_worse_replica(*node->peer, *best->peer, request_.identity.is_small);
         })) {
       return {&best, 1};
     }

@@ -22,7 +22,8 @@ class Router {
 
   /// Returns a route of the preferred cut, or of an overflow cut if CPUs are saturated. Among the
   /// accepted nodes it takes those with the least backlog. `avoided_source` is the last choice. A
-  /// small job does not use a replica that responds much worse than another.
+  /// small job does not use a replica that responds much worse than another, and no job one whose
+  /// disk has stalled.
   [[nodiscard]] std::optional<Route> find_route(TaskId task, Replicas replicas,
                                                 const NodePredicate& accepts,
                                                 const Session* avoided_source = nullptr);

@@ -121,6 +121,7 @@ void Worker::handle_ping(const std::string& node_id, Time ping_interval) {
 }
 
 void Worker::handle_tick() {
+  has_stalled_disk_ = context_.host.has_stalled_disk();
   saturated_fraction_ +=
       kSaturationSampleWeight * ((context_.host.is_cpu_saturated() ? 1 : 0) - saturated_fraction_);
   sample_link();
@@ -182,6 +183,7 @@ wire::NodeLoad Worker::get_load() const {
   load.set_scan_job_count(runner_.get_scan_job_count());
   load.set_has_free_slot(runner_.has_free_slot());
   load.set_is_cpu_saturated(saturated_fraction_ > kMinSaturatedFraction);
+  load.set_has_stalled_disk(has_stalled_disk_);
   if (link_load_) {
     load.set_link_kilobytes_per_second(
         static_cast<std::uint32_t>(link_load_->bytes_per_second / 1e3));

@@ -75,6 +75,7 @@ class Worker {
   std::map<std::string, Time> ping_deadlines_by_node_;
   /// The recent fraction of ticks at which every CPU permit was taken.
   double saturated_fraction_ = 0;
+  bool has_stalled_disk_ = false;
   /// Absent on a compute node.
   std::optional<LinkLoad> link_load_;
   Time link_sample_time_{};
