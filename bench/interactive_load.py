@@ -129,7 +129,9 @@ class InteractiveLoad:
             ]
             sleep_until(start_time)
             with fault:
-                cpu_percent = psutil.cpu_percent(max(end_time - time.monotonic(), 0.1))
+                cpu_percents = psutil.cpu_percent(
+                    max(end_time - time.monotonic(), 0.1), percpu=True
+                )
                 small = [outcome for future in small_futures for outcome in future.result()]
             large = [outcome for future in large_futures for outcome in future.result()]
 
@@ -142,7 +144,7 @@ class InteractiveLoad:
         measured = [outcome for outcome in small if outcome.arrival_time >= start_time]
         return large + small, describe_latencies(measured, seconds) | {
             "gigabytes_per_second": selected_bytes / seconds / 1e9,
-            "cpu_utilization": cpu_percent / 100,
+            "cpu_utilization": np.take(cpu_percents, list(os.sched_getaffinity(0))).mean() / 100,
         }
 
 

@@ -1,18 +1,26 @@
-"""Small queries beside the mixed load under each kind of fault, and a scan with a slow node."""
+"""Small queries beside the mixed load under each kind of fault, and a scan with a slow node.
+
+A machine with enough cores divides the cases among several clusters on disjoint sets of cores.
+"""
 
 import argparse
 import contextlib
 import itertools
+import json
 import os
 import statistics
+import subprocess
+import sys
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 
 import psutil
 
 import nearcut
 from bench.common import (
+    CORE_COUNT,
     create_argument_parser,
     generate_dataset,
     log_progress,
@@ -30,6 +38,7 @@ from harness.disk_faults import DiskFaults, create_disk_faults
 from harness.faults import (
     enter_network_namespace,
     find_etcd_leader,
+    isolate_nodes,
     kill_and_restart_node,
     partition_node,
 )
@@ -49,14 +58,15 @@ ROLES = {"storage": "storage", "gateway": "compute"}
 LOAD_CASES = (
     "none",
     *(f"{role}-{fault}" for role in ROLES for fault in NODE_FAULTS),
+    "gateway-isolate",
     "etcd-leader-pause",
     "disk-block",
 )
 SCAN_CASES = ("scan-default-segments", "scan-small-segments")
 # The target resolutions whose cells end at the edges of segments, and straddle them.
 SCAN_RESOLUTIONS = {"scan-default-segments": (0.5, 0.72), "scan-small-segments": (2, 2.5)}
-# How long each node stays the slow one if the slow node changes.
-ROTATION_SECONDS = 1.0
+# If the slow node changes, it does so after this time or half of a healthy scan.
+MAX_TURN_SECONDS = 1.0
 
 
 def log_figures(case: str, figures: JsonObject) -> None:
@@ -70,6 +80,8 @@ def create_fault(
         return contextlib.nullcontext()
     if case == "disk-block":
         return disk_faults.inject_fault(cluster.get_nodes("storage")[0]["data_dir"], "blocked")
+    if case == "gateway-isolate":
+        return isolate_nodes(cluster.get_nodes("compute")[:1])
     if case == "etcd-leader-pause":
         leader = wait_until(lambda: find_etcd_leader(cluster), "etcd has a leader")
         assert leader is not None
@@ -110,8 +122,8 @@ def restart_with_one_cpu_each(cluster: Cluster) -> None:
 
 
 @contextlib.contextmanager
-def throttle_in_turn(nodes: list[JsonObject]) -> Iterator[None]:
-    """Slows each of `nodes` for ROTATION_SECONDS, cyclically. The turns overlap slightly."""
+def throttle_in_turn(nodes: list[JsonObject], turn_seconds: float) -> Iterator[None]:
+    """Slows each of `nodes` for `turn_seconds`, cyclically. The turns overlap slightly."""
     is_started, is_ended = threading.Event(), threading.Event()
 
     def rotate_nodes() -> None:
@@ -121,7 +133,7 @@ def throttle_in_turn(nodes: list[JsonObject]) -> Iterator[None]:
                 previous = contextlib.ExitStack()
                 previous.enter_context(throttle_process(node["pid"], SLOWDOWN))
             is_started.set()
-            if is_ended.wait(ROTATION_SECONDS if len(nodes) > 1 else None):
+            if is_ended.wait(turn_seconds if len(nodes) > 1 else None):
                 previous.close()
                 return
 
@@ -143,11 +155,13 @@ def measure_scan(
     runs: dict[str, list[Outcome]] = {"healthy": [], "fixed": [], "changing": []}
     with nearcut.connect(cluster.config_path) as client:
         run_query(client, query)
-        for index in range(round_count):
+        for _ in range(round_count):
             runs["healthy"].append(run_query(client, query))
-            for name, slow_nodes in (("fixed", [nodes[index % len(nodes)]]), ("changing", nodes)):
-                with throttle_in_turn(slow_nodes):
+            turn_seconds = min(MAX_TURN_SECONDS, runs["healthy"][-1].latency_seconds / 2)
+            for name, slow_nodes in (("fixed", nodes[-1:]), ("changing", nodes)):
+                with throttle_in_turn(slow_nodes, turn_seconds):
                     runs[name].append(run_query(client, query))
+            nodes.append(nodes.pop(0))
     seconds = {
         name: statistics.median(outcome.latency_seconds for outcome in outcomes)
         for name, outcomes in runs.items()
@@ -187,15 +201,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--queries", type=int, default=1000, help="small queries during a fault")
     parser.add_argument("--days", type=int, default=DAY_COUNT, help="days of the dataset")
     parser.add_argument("--large-clients", type=int, default=CLIENT_COUNT)
-    parser.add_argument("--rounds", type=int, default=3, help="runs of each scan")
+    parser.add_argument("--rounds", type=int, default=8, help="runs of each scan")
+    parser.add_argument("--cluster-cores", type=int, default=8, help="least cores of a cluster")
     options = parser.parse_args()
     if not can_create_namespaces():
         parser.error("partitions need the right to create a network namespace; run as root")
     return options
 
 
-def main() -> None:
-    options = parse_arguments()
+def measure_cases(options: argparse.Namespace) -> JsonObject:
     load_cases = [case for case in LOAD_CASES if case in options.cases]
     scan_cases = [case for case in SCAN_CASES if case in options.cases]
     outcomes: list[Outcome] = []
@@ -219,16 +233,39 @@ def main() -> None:
             MainJobReference(nearcut.connect(cluster.config_path), dataset).verify_digests(
                 get_answers(outcome for outcome in outcomes if outcome.query["dataset"] == dataset)
             )
+    return loads | scans
+
+
+def measure_cases_in_parallel(cases: list[str], cluster_count: int) -> JsonObject:
+    """Runs this program once for each cluster, so that its default sizes follow its own cores."""
+    cpus = sorted(os.sched_getaffinity(0))
+    cpu_count = len(cpus) // cluster_count
+
+    def run_cluster(index: int) -> JsonObject:
+        cpu_list = ",".join(map(str, cpus[index * cpu_count :][:cpu_count]))
+        command = ["taskset", "--cpu-list", cpu_list, sys.executable, "-m", __spec__.name]
+        arguments = [f"--cluster-cores={cpu_count}", "--cases", *cases[index::cluster_count]]
+        output = subprocess.check_output([*command, *sys.argv[1:], *arguments])
+        return dict(json.loads(output)["cases"])
+
+    with ThreadPoolExecutor(cluster_count) as executor:
+        parts = list(executor.map(run_cluster, range(min(cluster_count, len(cases)))))
+    return dict(sorted(item for part in parts for item in part.items()))
+
+
+def main() -> None:
+    options = parse_arguments()
+    cluster_count = max(CORE_COUNT // options.cluster_cores, 1)
+    if cluster_count > 1:
+        cases = measure_cases_in_parallel(options.cases, cluster_count)
+    else:
+        cases = measure_cases(options)
     maxima = {
-        f"max_{key}": max(case[key] for case in cases.values())
-        for key, cases in (
-            ("small_p99_ms", loads),
-            ("time_over_ideal", scans),
-            ("changing_node_time_over_ideal", scans),
-        )
-        if cases
+        f"max_{key}": max(values)
+        for key in ("small_p99_ms", "time_over_ideal", "changing_node_time_over_ideal")
+        if (values := [case[key] for case in cases.values() if key in case])
     }
-    print_figures(maxima | {"cases": loads | scans})
+    print_figures(maxima | {"cluster_count": cluster_count, "cases": cases})
 
 
 if __name__ == "__main__":
