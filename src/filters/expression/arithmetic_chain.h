@@ -9,7 +9,7 @@
 namespace nearcut {
 
 /// Consecutive real instructions that need no stack, as in `abs(a - b) * 2 < c`: each combines the
-/// previous result with at most a variable or a constant. They are evaluated in registers.
+/// previous result with at most a variable or a constant. They skip groups of missing cells.
 struct ArithmeticChain {
   struct Step {
     /// load_variable in the first step, whatever its operand. Only the last can be a comparison.
@@ -20,6 +20,10 @@ struct ArithmeticChain {
 
   std::vector<Step> steps;
   std::size_t instruction_count = 0;
+  /// If set, it replaces the steps from `evaluated_step_count` on: the condition holds where the
+  /// result of the earlier steps is in this range.
+  std::optional<ValueRange> accepted_range;
+  std::size_t evaluated_step_count = 0;
 
   [[nodiscard]] bool is_condition() const { return is_comparison(steps.back().opcode); }
 };
@@ -40,6 +44,6 @@ struct ChainOutput {
 };
 
 void evaluate_chain(const ArithmeticChain& chain, const Buffer& input, std::size_t first_word,
-                    const ChainOutput& output);
+                    ChainOutput output);
 
 }  // namespace nearcut

@@ -222,7 +222,9 @@ TEST(ExpressionTest, ArithmeticChainsGiveTheBitsOfSingleInstructions) {
                                .add_random_variable("b", DataType::float32, 2)
                                .add_variable("k", DataType::int32, make_sequence(-350, 1, 2800));
   for (const char* form :
-       {"{0} - {1}", "-abs({0} - {1} + 2.5) ** 2 / {2}", "1e307 * {0} * {1}",
+       {"{0} - {1}", "-abs({0} - {1} + 2.5) ** 2 / {2}", "1e307 * {0} * {1}", "{0} * 1e304 * {2}",
+        "{0} / {2}", "abs({0} - {1} + 2.5) < 9", "abs({0} - {1}) * -2 <= -9",
+        "abs({0} / {2} - 0.5) >= 0", "abs({2} * 0.5 - 7) != 0", "abs({0} - {1}) < -1",
         "sqrt({0} / {1}) - {0} * {2}", "{0} * {1} <= {2}", "{0} > 9 and {0} - {1} > 3",
         "{2} < 900 and {0} / {0} != {1} / {1}", "{2} > 0 and {0} - {0} != {1}",
         "not {0} + {1} >= 80 or {0} < {1}", "isnan({0} - {1}) and {0} * 1.0 == {0}"}) {

@@ -71,39 +71,6 @@ Opcode mirror_comparison(Opcode opcode) {
   }
 }
 
-/// Treats not_equal like equal.
-ValueRange get_comparison_range(Opcode opcode, double threshold) {
-  switch (opcode) {
-    case Opcode::less:
-      return {-kInfinity, std::nextafter(threshold, -kInfinity)};
-    case Opcode::less_equal:
-      return {-kInfinity, threshold};
-    case Opcode::greater:
-      return {std::nextafter(threshold, kInfinity), kInfinity};
-    case Opcode::greater_equal:
-      return {threshold, kInfinity};
-    default:
-      return {threshold, threshold};
-  }
-}
-
-/// Returns exactly the values x for which `x <opcode> constant` is in `range`, or nullopt.
-std::optional<ValueRange> invert_operation(Opcode opcode, double constant, ValueRange range) {
-  if (!std::isfinite(constant) || constant == 0) {
-    return std::nullopt;
-  }
-  switch (opcode) {
-    case Opcode::add:
-      return find_stored_range(range, 1, constant);
-    case Opcode::subtract:
-      return find_stored_range(range, 1, -constant);
-    case Opcode::multiply:
-      return find_stored_range(range, constant, 0);
-    default:
-      return std::nullopt;
-  }
-}
-
 /// Matches `variable <comparison> constant`, where the variable may be shifted and scaled by real
 /// constants.
 std::optional<Instruction> match_range_test(Opcode opcode, const ExpressionProgram& left,
@@ -167,6 +134,37 @@ std::optional<ExpressionProgram> match_packed_test(Opcode opcode, const Expressi
 }
 
 }  // namespace
+
+ValueRange get_comparison_range(Opcode opcode, double threshold) {
+  switch (opcode) {
+    case Opcode::less:
+      return {-kInfinity, std::nextafter(threshold, -kInfinity)};
+    case Opcode::less_equal:
+      return {-kInfinity, threshold};
+    case Opcode::greater:
+      return {std::nextafter(threshold, kInfinity), kInfinity};
+    case Opcode::greater_equal:
+      return {threshold, kInfinity};
+    default:
+      return {threshold, threshold};
+  }
+}
+
+std::optional<ValueRange> invert_operation(Opcode opcode, double constant, ValueRange range) {
+  if (!std::isfinite(constant) || constant == 0) {
+    return std::nullopt;
+  }
+  switch (opcode) {
+    case Opcode::add:
+      return find_stored_range(range, 1, constant);
+    case Opcode::subtract:
+      return find_stored_range(range, 1, -constant);
+    case Opcode::multiply:
+      return find_stored_range(range, constant, 0);
+    default:
+      return std::nullopt;
+  }
+}
 
 ExpressionProgram build_boolean_constant(bool value) {
   return build_constant(boolean, value ? 1 : 0);

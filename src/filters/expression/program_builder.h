@@ -22,4 +22,11 @@ namespace nearcut {
 [[nodiscard]] ExpressionProgram build_operation(Opcode opcode, ExpressionType operand_type,
                                                 std::vector<ExpressionProgram> operands);
 
+/// Returns the values x for which `x <opcode> threshold` holds. Treats not_equal like equal.
+[[nodiscard]] ValueRange get_comparison_range(Opcode opcode, double threshold);
+
+/// Returns exactly the values x for which `x <opcode> constant` is in `range`, or nullopt.
+[[nodiscard]] std::optional<ValueRange> invert_operation(Opcode opcode, double constant,
+                                                         ValueRange range);
+
 }  // namespace nearcut
