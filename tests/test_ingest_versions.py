@@ -145,9 +145,8 @@ def test_incomplete_ingest_continues_only_with_unchanged_sources(
 def test_memory_stays_within_the_limit_when_one_segment_time_exceeds_it(
     cluster, dataset_name, tmp_path
 ):
-    """64 steps of this grid are 507 MiB, and each source chunk is a whole step of 8 MiB."""
+    """64 steps of this grid are 507 MiB, a source chunk is 8 MiB, and a shard about 80 MiB."""
     source = make_source(lat=np.arange(-89.9375, 90, 0.125), lon=np.arange(0, 360, 0.125))[["sst"]]
-    source.sst[100:] = source.sst.values[100:, :1]
     encoding = {"sst": {"zlib": True, "complevel": 1, "chunksizes": source.sst.shape}}
     first_path = write_netcdf(source, tmp_path / "0.nc", encoding=encoding)
     for day in range(1, 70):

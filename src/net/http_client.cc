@@ -78,9 +78,10 @@ Result<std::string> format_request_header(const HttpRequest& request, const Serv
   if (!request.token.empty()) {
     headers.emplace("Authorization", "Bearer " + request.token);
   }
-  if (!request.body.empty() || request.method == "POST" || request.method == "PUT") {
+  const std::uint64_t body_bytes = request.body.size() + request.streamed_body_bytes;
+  if (body_bytes > 0 || request.method == "POST" || request.method == "PUT") {
     headers.emplace("Content-Type", request.content_type);
-    headers.emplace("Content-Length", std::to_string(request.body.size()));
+    headers.emplace("Content-Length", std::to_string(body_bytes));
   }
   std::string text = fmt::format("{} {} HTTP/1.1\r\n", request.method, url.target);
   for (const auto& [name, value] : headers) {
@@ -127,6 +128,7 @@ class HttpTransfer {
     Clock::time_point poll_time = activity_time_;
     while (true) {
       const int write_events = send_bytes();
+      NEARCUT_RETURN_IF_ERROR(refill_unsent_parts());
       int read_events = 0;
       if (write_events != 0 || unsent_parts_.empty()) {
         NEARCUT_ASSIGN_OR_RETURN(read_events, receive_bytes());
@@ -161,6 +163,21 @@ class HttpTransfer {
       activity_time_ = Clock::now();
     }
     return transfer->awaited_events;
+  }
+
+  Status refill_unsent_parts() {
+    if (!unsent_parts_.empty() || is_disconnected_ ||
+        streamed_offset_ == request_.streamed_body_bytes) {
+      return {};
+    }
+    streamed_piece_.resize(
+        std::min(kStreamBufferBytes, request_.streamed_body_bytes - streamed_offset_));
+    NEARCUT_RETURN_IF_ERROR(request_.read_streamed_body(streamed_offset_, streamed_piece_));
+    streamed_offset_ += streamed_piece_.size();
+    parts_.back() = streamed_piece_;
+    unsent_parts_ = std::span(parts_).last(1);
+    activity_time_ = Clock::now();
+    return {};
   }
 
   /// Returns Transfer::awaited_events.
@@ -220,6 +237,8 @@ class HttpTransfer {
   const HttpRequest& request_;
   std::array<ByteSpan, 2> parts_;
   std::span<ByteSpan> unsent_parts_{parts_};
+  std::vector<std::byte> streamed_piece_;
+  std::uint64_t streamed_offset_ = 0;
   const std::size_t buffer_bytes_ = request_.on_body ? kStreamBufferBytes : kBufferBytes;
   /// Uninitialized, so that the pages that a short response does not reach are not resident.
   // NOLINTNEXTLINE(modernize-avoid-c-arrays)

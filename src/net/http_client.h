@@ -22,6 +22,10 @@ struct HttpRequest {
   std::string_view content_type = kJsonContentType;
   /// Not copied.
   ByteSpan body;
+  /// The number of further bytes of the body, which `read_streamed_body` supplies piece by piece,
+  /// and again for each retry. Its error ends the request.
+  std::uint64_t streamed_body_bytes = 0;
+  std::function<Status(std::uint64_t offset, MutableByteSpan piece)> read_streamed_body;
   std::chrono::milliseconds connect_timeout{2000};
   /// Bounds the time in which no byte is sent or received. Time in `on_body` does not count.
   std::chrono::milliseconds stall_timeout{30000};

@@ -179,6 +179,28 @@ TEST_F(HttpTest, EchoesBodiesOverOneConnection) {
   EXPECT_EQ(server_->get_statistics().connection_count, 1U);
 }
 
+TEST_F(HttpTest, StreamsARequestBodyAndReportsAnErrorOfItsSource) {
+  start_server(echo_body);
+  std::string body;
+  while (body.size() < kMebibyte) {
+    body += std::to_string(body.size());
+  }
+  std::size_t readable_bytes = body.size();
+  const HttpRequest request{
+      .streamed_body_bytes = body.size(),
+      .read_streamed_body = [&](std::uint64_t offset, MutableByteSpan piece) -> Status {
+        if (offset >= readable_bytes) {
+          return make_error(ErrorCode::data_loss, "unreadable");
+        }
+        std::ranges::copy(as_byte_span(body).subspan(offset, piece.size()), piece.begin());
+        return {};
+      }};
+
+  EXPECT_TRUE(post_request(request).value().body == body);
+  readable_bytes /= 2;
+  EXPECT_EQ(post_and_get_error(request).code, ErrorCode::data_loss);
+}
+
 TEST_F(HttpTest, DecodesParametersAndKeepsThemOnOneHeaderLine) {
   start_server(echo_body);
 

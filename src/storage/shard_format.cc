@@ -292,25 +292,6 @@ std::uint64_t get_max_shard_bytes(const ShardDescriptor& descriptor) {
          get_stored_grid(descriptor).get_chunk_count() * get_max_stored_chunk_bytes(descriptor);
 }
 
-Status copy_shard_in_stored_order(const ShardInput& input, MutableByteSpan destination) {
-  NEARCUT_ASSIGN_OR_RETURN(ShardMetadata metadata, read_shard_metadata(input));
-  const ChunkGrid grid = get_stored_grid(metadata.descriptor);
-  std::uint64_t offset = metadata.header_bytes;
-  for (std::int64_t index = 0; index < grid.get_chunk_count(); ++index) {
-    ChunkEntry& chunk = metadata.chunks[grid.get_index(grid.get_stored_position(index))];
-    NEARCUT_RETURN_IF_ERROR(
-        input.read_at(chunk.offset, destination.subspan(offset, chunk.stored_bytes)));
-    chunk.offset = offset;
-    offset += chunk.stored_bytes;
-  }
-  const auto write_bytes = [destination](std::uint64_t section_offset, ByteSpan bytes) {
-    std::memcpy(&destination[section_offset], bytes.data(), bytes.size());
-    return Status{};
-  };
-  NEARCUT_RETURN_IF_ERROR(write_shard_metadata(metadata, write_bytes));
-  return {};
-}
-
 Result<std::uint64_t> write_shard_metadata(const ShardMetadata& metadata,
                                            const ShardOutput& output) {
   const ChunkEntry& last_chunk =

@@ -75,11 +75,6 @@ struct ShardMetadata {
 /// Returns an upper bound on the size of the shard in any format version.
 [[nodiscard]] std::uint64_t get_max_shard_bytes(const ShardDescriptor& descriptor);
 
-/// Copies a shard that ShardWriter wrote to `destination`, which has `input.size` bytes, with its
-/// chunks in the order of ChunkGrid::get_stored_position().
-[[nodiscard]] Status copy_shard_in_stored_order(const ShardInput& input,
-                                                MutableByteSpan destination);
-
 /// Writes the header before the chunks, and returns the size of the shard.
 [[nodiscard]] Result<std::uint64_t> write_shard_metadata(const ShardMetadata& metadata,
                                                          const ShardOutput& output);

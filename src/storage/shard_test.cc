@@ -73,12 +73,7 @@ TEST_F(ShardTest, AcceptsChunksInAnyOrder) {
   }
   EXPECT_EQ(get_value(writer.finish()), shard.size());
   EXPECT_EQ(get_value(verify_bytes(output)), descriptor);
-
-  std::string reordered(output.size(), '\0');
-  get_value(copy_shard_in_stored_order(make_memory_input(as_byte_span(output)),
-                                       std::as_writable_bytes(std::span(reordered))));
   EXPECT_NE(output, shard);
-  EXPECT_EQ(reordered, shard);
 }
 
 TEST_F(ShardTest, HeaderAloneLocatesChunksAndEachTimeSeriesIsContiguous) {

@@ -187,7 +187,8 @@ Result<std::unique_ptr<IngestSession>> upload_steps(const Connection& connection
         encode_shard(dataset, describe_shard(dataset, /*variable_index=*/0, position, extent),
                      steps)
             .value();
-    NEARCUT_RETURN_IF_ERROR(session->upload_shard(position, as_byte_span(shard)));
+    NEARCUT_RETURN_IF_ERROR(
+        session->upload_shard(position, make_memory_input(as_byte_span(shard))));
   }
   return session;
 }

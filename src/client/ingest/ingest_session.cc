@@ -133,7 +133,7 @@ class HttpIngestSession final : public IngestSession {
     return positions;
   }
 
-  Status upload_shard(const SegmentPosition& position, ByteSpan shard) override {
+  Status upload_shard(const SegmentPosition& position, const ShardInput& shard) override {
     return uploader_.upload_shard(position, shard);
   }
 

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "client/connection.h"
 #include "grid/dataset.h"
+#include "storage/shard_format.h"
 
 namespace nearcut {
 
@@ -86,9 +87,10 @@ class IngestSession {
       IndexRange segment_times) = 0;
 
   /// Sends a finished shard of the segment at `position` to both replicas, or to one if the other
-  /// is down. A small shard is copied into a batch; a large one is sent without a copy before the
-  /// call returns. Call it from several threads to keep all nodes busy.
-  [[nodiscard]] virtual Status upload_shard(const SegmentPosition& position, ByteSpan shard) = 0;
+  /// is down. A small shard is copied into a batch; a large one is read by a thread per replica
+  /// before the call returns. Call it from several threads to keep all nodes busy.
+  [[nodiscard]] virtual Status upload_shard(const SegmentPosition& position,
+                                            const ShardInput& shard) = 0;
 
   /// Makes the storage nodes generate one replica of each shard. Idempotent.
   [[nodiscard]] virtual Status synthesize_shards(const JobProgressHandler& on_progress) = 0;

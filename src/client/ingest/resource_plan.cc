@@ -11,8 +11,8 @@ namespace {
 
 /// Code, dataset metadata, the block cache and the open source files.
 constexpr std::size_t kProcessOverheadBytes = 160 * kMebibyte;
-/// Slabs, codec state and the stack.
-constexpr std::size_t kThreadBytes = 4 * kMebibyte;
+/// Slabs, codec state, upload buffers and the stack.
+constexpr std::size_t kThreadBytes = 5 * kMebibyte;
 
 }  // namespace
 
@@ -25,10 +25,8 @@ IngestResourcePlan plan_ingest_resources(std::size_t memory_bytes, std::size_t p
   // A reader holds its chunk both compressed and decompressed.
   plan.reader_count = std::clamp<std::size_t>(memory_bytes / (2 * max_chunk_bytes), 1,
                                               std::min(processor_count, plan.thread_count));
-  plan.upload_bytes = available_bytes / 4;
   const std::size_t host_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  plan.staging_bytes = std::min(
-      available_bytes - plan.upload_bytes - plan.thread_count * kThreadBytes, host_bytes / 2);
+  plan.staging_bytes = std::min(available_bytes - plan.thread_count * kThreadBytes, host_bytes / 2);
   return plan;
 }
 

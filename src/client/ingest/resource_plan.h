@@ -13,10 +13,8 @@ struct IngestResourcePlan {
   std::size_t thread_count = 1;
   /// The threads that also read source chunks.
   std::size_t reader_count = 1;
-  /// For the cells of incomplete shards.
+  /// For the cells of incomplete shards, and for compressed shards until they are sent.
   std::size_t staging_bytes = 0;
-  /// For compressed shards while they are sent.
-  std::size_t upload_bytes = 0;
 };
 
 /// Requires `memory_bytes` >= kMinIngestMemoryBytes. The readers' source chunks are additional, and

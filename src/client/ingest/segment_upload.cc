@@ -11,8 +11,10 @@
 namespace nearcut {
 namespace {
 
+/// Bounds the shards in transit, so that a node syncs them within the timeout of a request.
+constexpr std::size_t kMaxUploadBytes = 256 * kMebibyte;
 /// Running uploads end, or fail, long before this.
-constexpr std::chrono::hours kUploadMemoryTimeout{24};
+constexpr std::chrono::hours kUploadTimeout{24};
 
 /// /tmp is often held in memory, so the default is /var/tmp.
 std::filesystem::path get_spill_directory() {
@@ -36,7 +38,6 @@ class SegmentUpload {
         report_progress_(report_progress),
         staging_pool_(plan.staging_bytes, choose_page_bytes(dataset_, dataset_.extents.back().time),
                       get_spill_directory()),
-        upload_budget_("upload", plan.upload_bytes),
         workers_(series, plan, std::bind_front(&SegmentUpload::stage_cells, this)) {}
 
   Result<std::uint64_t> upload_selection(const ChunkSelection& selection) {
@@ -71,7 +72,7 @@ class SegmentUpload {
     return {};
   }
 
-  /// Compresses into the staging pool, because the size to reserve is not known in advance.
+  /// Compresses into the staging pool, which keeps a shard of any size within the memory limit.
   Status finish_shard(const ShardId& id) {
     const ShardDescriptor descriptor = get_descriptor(id);
     SpillBuffer shard(staging_pool_);
@@ -87,24 +88,21 @@ class SegmentUpload {
     return {};
   }
 
-  /// A shard larger than the whole upload budget is sent alone.
-  Status send_shard(const SegmentPosition& position, SpillBuffer& shard, std::size_t shard_bytes) {
-    const std::size_t reserved_bytes =
-        std::min(get_block_capacity(shard_bytes), upload_budget_.get_limit_bytes());
-    NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
-                             upload_budget_.reserve_bytes(reserved_bytes, kUploadMemoryTimeout));
-    const Block block(shard_bytes);
-    NEARCUT_RETURN_IF_ERROR(copy_shard_in_stored_order(
-        {shard_bytes, std::bind_front(&SpillBuffer::read_at, &shard)}, block.get_bytes()));
-    shard.clear();
-    return session_.upload_shard(position, block.get_bytes());
+  /// A shard larger than kMaxUploadBytes is sent alone.
+  Status send_shard(const SegmentPosition& position, const SpillBuffer& shard,
+                    std::size_t shard_bytes) {
+    NEARCUT_ASSIGN_OR_RETURN(
+        const Reservation reservation,
+        upload_budget_.reserve_bytes(std::min(shard_bytes, kMaxUploadBytes), kUploadTimeout));
+    return session_.upload_shard(position,
+                                 {shard_bytes, std::bind_front(&SpillBuffer::read_at, &shard)});
   }
 
   IngestSession& session_;
   const Dataset& dataset_;
   const std::function<void(std::uint64_t)>& report_progress_;
   SpillPool staging_pool_;
-  MemoryBudget upload_budget_;
+  MemoryBudget upload_budget_{"upload", kMaxUploadBytes};
   std::mutex mutex_;
   std::map<ShardId, ShardAssembler> assemblers_;
   ChunkWorkers workers_;

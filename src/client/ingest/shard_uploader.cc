@@ -33,22 +33,28 @@ Status ShardUploader::update_placement(const IngestState& state) {
   return {};
 }
 
-Status ShardUploader::upload_shard(const SegmentPosition& position, ByteSpan shard) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto metadata, read_shard_metadata(make_memory_input(shard)));
+Status ShardUploader::upload_shard(const SegmentPosition& position, const ShardInput& shard) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto metadata, read_shard_metadata(shard));
   const UploadHeader header{static_cast<std::uint64_t>(get_segment_id(dataset_, position)),
-                            metadata.descriptor.key.variable_index, shard.size()};
+                            metadata.descriptor.key.variable_index, shard.size};
   std::unique_lock lock(mutex_);
   Replicas replicas = map_.groups[map_.get_group_index(dataset_, position)].replicas;
-  if (shard.size() > kMaxBatchedShardBytes) {
-    lock.unlock();
+  lock.unlock();
+  if (shard.size > kMaxBatchedShardBytes) {
     const std::string path = fmt::format("/{}/{}", header.segment_id, header.variable_index);
-    return send_to_replicas(replicas, {.method = "PUT", .url = path, .body = shard});
+    return send_to_replicas(replicas, {.method = "PUT",
+                                       .url = path,
+                                       .streamed_body_bytes = shard.size,
+                                       .read_streamed_body = shard.read_at});
   }
+  std::string bytes(shard.size, '\0');
+  NEARCUT_RETURN_IF_ERROR(shard.read_at(0, std::as_writable_bytes(std::span(bytes))));
   std::ranges::sort(replicas);
+  lock.lock();
   std::string& batch = batches_[replicas];
   batch += as_string_view(std::as_bytes(std::span(&header, 1)));
-  batch += as_string_view(shard);
-  buffered_bytes_ += sizeof(header) + shard.size();
+  batch += bytes;
+  buffered_bytes_ += sizeof(header) + shard.size;
   const bool is_full = batch.size() >= kFullBatchBytes || buffered_bytes_ > kMaxBufferedBytes;
   lock.unlock();
   return is_full ? send_batches(kMaxBufferedBytes) : Status{};

@@ -10,6 +10,7 @@
 #include "catalog/data_records.pb.h"
 #include "catalog/placement_map.h"
 #include "client/connection.h"
+#include "storage/shard_format.h"
 
 namespace nearcut {
 
@@ -27,7 +28,7 @@ class ShardUploader {
   [[nodiscard]] Status update_placement(const IngestState& state);
 
   /// See IngestSession::upload_shard().
-  [[nodiscard]] Status upload_shard(const SegmentPosition& position, ByteSpan shard);
+  [[nodiscard]] Status upload_shard(const SegmentPosition& position, const ShardInput& shard);
 
   [[nodiscard]] Status flush_batches();
 
