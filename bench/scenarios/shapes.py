@@ -58,6 +58,21 @@ def run_query(cluster: Cluster, query: JsonObject) -> tuple[Path, JsonObject]:
     return output_path, json.loads(statistics_path.read_text()) | {"cpu_seconds": cpu_seconds}
 
 
+def measure_halo_fraction(cluster: Cluster, query: JsonObject, runs: list[JsonObject]) -> float:
+    """Returns what halos add to the decompressed bytes of `runs`, the statistics of `query`.
+
+    An area mean has no halos, but decodes the same rows and strips at the box's edges. The minima
+    exclude tasks that ran twice.
+    """
+    area_mean = {"name": "reduce_space", "statistics": ["mean"]}
+    reference_query = query | {"filters": [*query["filters"][:-2], area_mean]}
+    reference_runs = [run_query(cluster, reference_query)[1] for _ in runs]
+    with_halos, without_halos = (
+        min(run["decompressed_bytes"] for run in group) for group in (runs, reference_runs)
+    )
+    return float(with_halos / without_halos - 1)
+
+
 def measure_shape(
     shape: Shape, clusters: list[Cluster], repeat_count: int, roofline: Roofline
 ) -> JsonObject:
@@ -79,9 +94,11 @@ def measure_shape(
             f"{prefix}cpu_seconds": run["cpu_seconds"],
             f"{prefix}decompressed_over_selected": run["decompressed_bytes"]
             / run["selected_bytes"],
+            f"{prefix}read_megabytes": run["read_bytes"] / 1e6,
             f"{prefix}network_megabytes": run["network_bytes"] / 1e6,
         }
     figures["selected_megabytes"] = runs[0][0]["selected_bytes"] / 1e6
+    figures["halo_fraction"] = measure_halo_fraction(clusters[0], query, runs[0])
     figures["cpu_over_roofline"] = figures["cpu_seconds"] / roofline.compute_seconds(
         shape, expected.sizes["lat"] * expected.sizes["lon"], runs[0][0]
     )
@@ -95,7 +112,7 @@ def measure_shape(
 
 
 def summarize_queries(queries: list[JsonObject]) -> JsonObject:
-    summary = {}
+    summary = {"max_halo_fraction": max(figures["halo_fraction"] for figures in queries)}
     for key in ("decompressed_over_selected", "cpu_over_roofline", "speedup"):
         if values := [figures[key] for figures in queries if key in figures]:
             summary[key] = {
