@@ -8,7 +8,7 @@ namespace nearcut {
 namespace {
 
 /// The rows of a larger band would leave the L2 cache before the filters read them.
-constexpr std::int64_t kMaxBandCellCount = 4 * kBufferCellCount;
+constexpr std::int64_t kMaxBandCellCount = 5 * kBufferCellCount;
 
 /// A band is the rows of one read. If it spans a row of chunks, they are decompressed into it.
 std::int64_t get_max_band_rows(const Source& source, const Region& region) {

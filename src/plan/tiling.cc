@@ -30,7 +30,7 @@ constexpr std::uint64_t kMinTaskBytes = 2 * kMebibyte;
 
 /// A query with fewer tasks has its longer tasks divided, if that adds little to its CPU time.
 constexpr double kTargetTaskCount = 32;
-constexpr double kTargetTaskNanoseconds = 50e6;
+constexpr double kTargetTaskNanoseconds = 25e6;
 constexpr double kNanosecondsPerChunkByte = 0.2;
 /// The costs of a byte that is read from another node and of a byte of a partial, in chunk bytes.
 constexpr double kRemoteByteCost = 1.5;
@@ -280,9 +280,11 @@ BisectionEffect compare_memory(const WorkSize& before, const WorkSize& after) {
           after.total_chunk_bytes / before.total_chunk_bytes};
 }
 
+/// Shorter tasks help only on idle nodes, while added CPU time always counts, so it weighs more.
 BisectionEffect compare_duration(const WorkSize& before, const WorkSize& after) {
+  const double cost_ratio = after.total_nanoseconds / before.total_nanoseconds;
   return {after.get_task_nanoseconds() / before.get_task_nanoseconds(),
-          after.total_nanoseconds / before.total_nanoseconds};
+          cost_ratio * cost_ratio * cost_ratio};
 }
 
 /// Bisects the largest tiles of the axis that lowers `size` most for the cost it adds. Returns

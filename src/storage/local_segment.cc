@@ -7,8 +7,8 @@
 namespace nearcut {
 namespace {
 
-/// The uncompressed size of the chunks that one reader loads at once. It exceeds a default segment.
-constexpr std::int64_t kMaxLoadBytes = 128 * kMebibyte;
+/// The uncompressed size of the chunks that one reader loads at once. It covers a default segment.
+constexpr std::int64_t kMaxLoadBytes = 512 * kMebibyte;
 
 Result<std::shared_ptr<const ShardFile>> open_expected_shard(SegmentStore& store,
                                                              const ShardDescriptor& expected) {

@@ -15,7 +15,13 @@
 namespace nearcut {
 namespace {
 
-constexpr double kTargetSegmentBytes = 64 * kMebibyte;
+/// A halo costs whole chunks and a request along each edge of a tile, so its share of a query
+/// depends on the tile's cells and not on its bytes (journal/query-shapes.md).
+constexpr double kTargetTileCellCount = 1024 * 1024;
+/// A shard is uploaded, verified and repaired as a whole.
+constexpr double kMaxShardBytes = 256 * kMebibyte;
+/// The segments of a small grid are deepened up to this size.
+constexpr double kDeepSegmentBytes = 64 * kMebibyte;
 constexpr std::int64_t kSegmentDepth = 64;
 /// An append loads the time metadata of its whole segment.
 constexpr std::int64_t kMaxSegmentDepth = 16384;
@@ -72,16 +78,21 @@ std::int64_t choose_tile_extent(const Axis& axis, double target_extent) {
   return best_extent;
 }
 
-BlockShape choose_segment_shape(const Grid& grid, std::span<const DatasetVariable> variables) {
-  std::size_t cell_bytes = 0;
+BlockShape choose_segment_shape(const Grid& grid, std::span<const DatasetVariable> variables,
+                                double max_segment_bytes) {
+  double cell_bytes = variables.empty() ? 1 : 0;
+  double tile_cells = kTargetTileCellCount;
   for (const DatasetVariable& variable : variables) {
-    cell_bytes += get_element_bytes(variable.stored_type);
+    const auto element_bytes = static_cast<double>(get_element_bytes(variable.stored_type));
+    cell_bytes += element_bytes;
+    tile_cells = std::min({tile_cells, kMaxShardBytes / kSegmentDepth / element_bytes,
+                           max_segment_bytes / kSegmentDepth / cell_bytes});
   }
-  const double tile_cells = kTargetSegmentBytes / kSegmentDepth / std::max<double>(cell_bytes, 1);
   const std::int64_t lat =
       choose_tile_extent(*grid.lat, std::max(std::sqrt(tile_cells), tile_cells / grid.lon->size()));
   const std::int64_t lon = choose_tile_extent(*grid.lon, tile_cells / lat);
-  const auto depth_factor = static_cast<std::uint64_t>(std::max(tile_cells / lat / lon, 1.0));
+  const auto depth_factor = static_cast<std::uint64_t>(
+      std::max(kDeepSegmentBytes / kSegmentDepth / cell_bytes / lat / lon, 1.0));
   return {std::min<std::int64_t>(kSegmentDepth * std::bit_floor(depth_factor), kMaxSegmentDepth),
           lat, lon};
 }
@@ -98,11 +109,14 @@ std::vector<std::int64_t> list_divisors(std::int64_t value, std::int64_t max_div
 }
 
 double get_chunk_cost(const Grid& grid, const BlockShape& chunk) {
+  const double lat_cost = get_roundness_cost(*grid.lat, chunk.lat);
+  const double lon_cost = get_roundness_cost(*grid.lon, chunk.lon);
+  // Tasks divide a large tile at the edges of its chunks.
+  const bool spans_whole_degrees = std::max(lat_cost, lon_cost) < 0.35;
   return get_ratio_cost(chunk.time * chunk.lat * chunk.lon, kTargetChunkCellCount) +
          0.25 * get_ratio_cost(chunk.lon, kTargetChunkAspect * chunk.lat) +
-         0.5 * get_ratio_cost(chunk.time, 1) +
-         0.5 *
-             (get_roundness_cost(*grid.lat, chunk.lat) + get_roundness_cost(*grid.lon, chunk.lon));
+         0.5 * get_ratio_cost(chunk.time, 1) + 0.5 * (lat_cost + lon_cost) +
+         (spans_whole_degrees ? 0 : 0.2);
 }
 
 BlockShape choose_chunk_shape(const Grid& grid, const BlockShape& segment) {
@@ -153,9 +167,11 @@ BlockShape pad_segment_shape(const Grid& grid, const BlockShape& segment) {
 
 Result<SegmentLayout> choose_segment_layout(const Grid& grid,
                                             std::span<const DatasetVariable> variables,
-                                            std::optional<BlockShape> segment_shape) {
+                                            std::optional<BlockShape> segment_shape,
+                                            std::size_t max_segment_bytes) {
   const BlockShape requested =
-      segment_shape ? *segment_shape : choose_segment_shape(grid, variables);
+      segment_shape ? *segment_shape
+                    : choose_segment_shape(grid, variables, static_cast<double>(max_segment_bytes));
   if (std::min({requested.time, requested.lat, requested.lon}) < 1) {
     return make_error(ErrorCode::invalid_argument,
                       "segment shape {},{},{} must be positive on every axis", requested.time,

@@ -6,8 +6,10 @@ namespace nearcut::storage_test {
 namespace {
 
 Result<SegmentLayout> choose_layout(std::int64_t lat_count, std::int64_t lon_count, double spacing,
-                                    std::optional<BlockShape> shape = std::nullopt) {
-  Dataset dataset = make_dataset({1}, 1, 1, {}, {DataType::int16, DataType::int8});
+                                    std::optional<BlockShape> shape = std::nullopt,
+                                    const std::vector<DataType>& types = {DataType::int16,
+                                                                          DataType::int8}) {
+  Dataset dataset = make_dataset({1}, 1, 1, {}, types);
   dataset.grid.lat = make_regular_axis(lat_count, spacing);
   dataset.grid.lon = make_regular_axis(lon_count, spacing);
   NEARCUT_ASSIGN_OR_RETURN(dataset.layout,
@@ -25,11 +27,22 @@ TEST(SegmentLayoutTest, GivesOneDayOfAGlobalGridDeepSegmentsOnRoundDegrees) {
     EXPECT_EQ(segment.time, 64);
     EXPECT_EQ(chunk.time, 1);
     EXPECT_EQ(run_length, 4);
-    EXPECT_NEAR(get_cell_count(segment) * 3, 64e6, 16e6);
+    EXPECT_NEAR(segment.lat * segment.lon, 1e6, 0.25e6);
     EXPECT_NEAR(get_cell_count(chunk), 30000, 10000);
     EXPECT_EQ(chunk.lat % cells_per_degree, 0);
     EXPECT_EQ(chunk.lon % cells_per_degree, 0);
   }
+}
+
+TEST(SegmentLayoutTest, ShrinksTilesOnlyToBoundShardsAndSegments) {
+  const auto count_segment_cells = [](std::size_t variable_count, DataType type) {
+    return get_cell_count(
+        get_value(choose_layout(9000, 18000, 0.02, std::nullopt, std::vector(variable_count, type)))
+            .segment_shape);
+  };
+  EXPECT_EQ(count_segment_cells(4, DataType::int16), count_segment_cells(1, DataType::int8));
+  EXPECT_NEAR(count_segment_cells(1, DataType::float64) * 8, 256 * kMebibyte, 64 * kMebibyte);
+  EXPECT_NEAR(count_segment_cells(20, DataType::int16) * 40, 512 * kMebibyte, 128 * kMebibyte);
 }
 
 TEST(SegmentLayoutTest, GivesAnyGridChunksOfAUsefulSize) {

@@ -85,8 +85,11 @@ Result<Dataset> describe_synthetic_dataset(std::int64_t day_count, double resolu
   dataset.variables = describe_variables();
   dataset.attributes = {{"title", "Synthetic sea surface temperature"},
                         {"source", fmt::format("nearcut generate, seed {}", seed)}};
+  // Smaller segments than those of an archive spread a short series over all nodes of a cluster.
+  constexpr std::size_t kMaxSyntheticSegmentBytes = 64 * kMebibyte;
   NEARCUT_ASSIGN_OR_RETURN(dataset.layout,
-                           choose_segment_layout(dataset.grid, dataset.variables, segment_shape));
+                           choose_segment_layout(dataset.grid, dataset.variables, segment_shape,
+                                                 kMaxSyntheticSegmentBytes));
   return dataset;
 }
 
