@@ -31,14 +31,26 @@ void CongestionControl::record_completion(Clock::time_point start_time, Clock::t
     std::shift_left(windows_.begin(), windows_.end(), 1);
     windows_.back() = std::exchange(current_window_, {});
   }
+  delay_next_load(now, loaded_bytes);
+}
+
+void CongestionControl::record_interactive_load(Clock::time_point now, std::int64_t loaded_bytes) {
+  current_window_.loaded_bytes += backlog_time_ ? loaded_bytes : 0;
+  // Without this bound, continuous interactive loads would starve the others.
+  if (backlog_time_ && next_load_time_ < *backlog_time_ + kTargetLatency) {
+    delay_next_load(now, loaded_bytes);
+  }
+}
+
+void CongestionControl::delay_next_load(Clock::time_point now, std::int64_t loaded_bytes) {
   const double bytes_per_second = kPacingGain * get_bytes_per_second();
   if (interactive_time_ && now - *interactive_time_ < kPacingDuration && bytes_per_second > 0 &&
       std::ranges::any_of(windows_, &Window::has_stall)) {
     const Seconds transfer_time(static_cast<double>(loaded_bytes) / bytes_per_second);
     // The bound keeps a rate that was measured with tiny reads from delaying large ones.
     next_load_time_ =
-        std::max(next_load_time_, now - kTargetLatency) +
-        std::chrono::round<Clock::duration>(std::min<Seconds>(transfer_time, kTargetLatency / 2));
+        std::max(next_load_time_, now - kTargetLatency / 2) +
+        std::chrono::round<Clock::duration>(std::min<Seconds>(transfer_time, kTargetLatency));
   }
 }
 
@@ -59,7 +71,8 @@ void CongestionControl::adapt_depth(Clock::duration latency) {
   }
   if (latency > kTargetLatency) {
     fast_completion_count_ = 0;
-  } else if (++fast_completion_count_ == kFastCompletionsPerIncrease) {
+    is_slow_start_ = false;
+  } else if (is_slow_start_ || ++fast_completion_count_ == kFastCompletionsPerIncrease) {
     fast_completion_count_ = 0;
     depth_ = std::min(max_depth_, depth_ + 1);
   }

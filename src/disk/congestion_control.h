@@ -32,6 +32,9 @@ class CongestionControl {
   void record_completion(Clock::time_point start_time, Clock::time_point now,
                          std::int64_t loaded_bytes, bool has_backlog);
 
+  /// Interactive loads are never delayed, but they use a part of the disk's rate.
+  void record_interactive_load(Clock::time_point now, std::int64_t loaded_bytes);
+
   /// Returns the highest recent rate during a backlog, or 0 before the first measurement.
   [[nodiscard]] double get_bytes_per_second() const;
 
@@ -42,14 +45,17 @@ class CongestionControl {
     bool has_stall = false;
   };
 
+  void delay_next_load(Clock::time_point now, std::int64_t loaded_bytes);
   void adapt_depth(Clock::duration latency);
 
   const std::size_t max_depth_;
   std::size_t depth_ = kMinDepth;
   int fast_completion_count_ = 0;
+  /// Until the first slow operation, each completion increases the depth.
+  bool is_slow_start_ = true;
   Window current_window_;
   /// Oldest first.
-  std::array<Window, 8> windows_;
+  std::array<Window, 64> windows_;
   /// The time of the last completion, if operations were waiting then.
   std::optional<Clock::time_point> backlog_time_;
   std::optional<Clock::time_point> interactive_time_;

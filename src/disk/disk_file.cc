@@ -192,6 +192,17 @@ void DiskFile::prefetch_ranges(ByteRanges ranges) const {
   }
 }
 
+void DiskFile::activate_ranges(ByteRanges ranges) const {
+  if (disk_->get_directory().get_cache_access() == CacheAccess::nonblocking_calls) {
+    const auto request = std::make_shared<DiskRequest>();
+    request->function = [file = file_, ranges = std::move(ranges)] {
+      std::ranges::for_each(ranges, std::bind_front(activate_pages, std::cref(*file)));
+      return Status{};
+    };
+    disk_->post_prefetch(request);
+  }
+}
+
 ByteRanges DiskFile::plan_read_ahead(std::uint64_t offset, std::size_t byte_count) const {
   const auto begin = static_cast<std::int64_t>(offset);
   if (is_cached({begin, begin + static_cast<std::int64_t>(byte_count)})) {
@@ -215,6 +226,14 @@ std::shared_ptr<DiskRequest> DiskFile::make_load_request(ByteRanges ranges) cons
   }
   auto request = std::make_shared<DiskRequest>();
   request->load = {file_, std::move(ranges), directory.get_max_load_bytes(), can_query_cache};
+  if (can_query_cache) {
+    request->load.huge_page_end_offset = static_cast<std::int64_t>(size_) - kMaxGapBytes;
+    IndexRange& last_range = request->load.ranges.back();
+    if (last_range.end >= request->load.huge_page_end_offset &&
+        last_range.size() > directory.get_max_load_bytes()) {
+      last_range.end = static_cast<std::int64_t>(size_);
+    }
+  }
   return request;
 }
 
@@ -235,11 +254,13 @@ void prefetch_file_prefix(Disk& disk, const std::string& path, std::int64_t byte
   }
   const auto request = std::make_shared<DiskRequest>();
   request->deduplication_key = fmt::format("{} {}", byte_count, path);
-  request->function = [path, get_prefix, cache_access]() -> Status {
+  request->function = [path, get_prefix, cache_access,
+                       &loaded_bytes = request->function_bytes]() -> Status {
     NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(path, kFlags));
     disable_implicit_io(file);
     if (cache_access == CacheAccess::none || !is_range_cached(file, get_prefix(file))) {
       load_range(file, get_prefix(file));
+      loaded_bytes = get_prefix(file).size();
     }
     return {};
   };

@@ -35,6 +35,8 @@ class DiskFile {
   [[nodiscard]] Status load_ranges(ByteRanges ranges) const;
   /// Starts load_ranges() without waiting.
   void prefetch_ranges(ByteRanges ranges) const;
+  /// Starts activate_pages() for loaded `ranges` that will not be read at once.
+  void activate_ranges(ByteRanges ranges) const;
 
   /// Returns what a reader of the whole file should load before it reads the given bytes: nothing
   /// if they are cached.

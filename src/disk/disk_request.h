@@ -3,6 +3,7 @@
 #include <chrono>
 #include <condition_variable>
 #include <functional>
+#include <limits>
 #include <memory>
 
 #include "base/result.h"
@@ -23,6 +24,8 @@ struct CacheLoad {
   std::int64_t max_operation_bytes = 0;
   /// True if the file supports is_range_cached().
   bool can_query_cache = false;
+  /// A range that reaches this offset is read with load_huge_page() where it is aligned.
+  std::int64_t huge_page_end_offset = std::numeric_limits<std::int64_t>::max();
 };
 
 /// Has either a `function` or a `load`.
@@ -31,6 +34,8 @@ struct DiskRequest {
   DiskClient client = get_thread_disk_client();
   /// Owns everything that it uses, because it can outlive its caller and the disk.
   std::function<Status()> function;
+  /// What `function` reads from the device, if that is known.
+  std::int64_t function_bytes = 0;
   CacheLoad load;
   /// Unless empty, the request is dropped while one with an equal key waits or runs.
   std::string deduplication_key;

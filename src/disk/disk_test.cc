@@ -105,7 +105,7 @@ TEST_F(DiskTest, LoadsRangesWithoutTheGapBetweenThem) {
   if (disk.get_directory().get_cache_access() != CacheAccess::nonblocking_calls) {
     GTEST_SKIP() << "the file system does not report its cached pages";
   }
-  const ByteRanges ranges{{6 * kUnit + 5, 7 * kUnit}, {100, 3 * kUnit}};
+  const ByteRanges ranges{{5 * kUnit + 5, 8 * kUnit}, {100, 3 * kUnit}};
 
   get_value(file.load_ranges(ranges));
 

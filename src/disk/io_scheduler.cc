@@ -37,7 +37,15 @@ IndexRange take_load_range(DiskRequest& request) {
   IndexRange range = *std::ranges::upper_bound(request.load.ranges, request.next_load_offset, {},
                                                &IndexRange::end);
   range.begin = std::max(range.begin, request.next_load_offset);
-  range = get_leading_pages(range, request.load.max_operation_bytes);
+  const std::int64_t max_bytes = request.load.max_operation_bytes;
+  const std::int64_t aligned_offset = round_up(range.begin, kHugePageBytes);
+  const bool has_huge_page =
+      range.end >= request.load.huge_page_end_offset && range.end - aligned_offset > max_bytes;
+  if (has_huge_page && range.begin == aligned_offset) {
+    range = get_leading_pages(range, kHugePageBytes);
+  } else {
+    range = get_leading_pages({range.begin, has_huge_page ? aligned_offset : range.end}, max_bytes);
+  }
   request.next_load_offset = range.end;
   return range;
 }
@@ -140,6 +148,8 @@ bool IoScheduler::finish_operation(const DiskOperation& operation, std::int64_t 
     --controlled_count_;
     congestion_.record_completion(operation.start_time, now, loaded_bytes,
                                   /*has_backlog=*/get_waiting_count() > 0);
+  } else if (loaded_bytes > 0) {
+    congestion_.record_interactive_load(now, loaded_bytes);
   }
   return --request.running_operation_count == 0 && !has_unstarted_ranges(request);
 }

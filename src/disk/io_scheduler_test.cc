@@ -76,6 +76,13 @@ TEST_F(IoSchedulerTest, DoesNotMergeBytesThatAStartedLoadHasSkipped) {
   EXPECT_THAT(run_all_operations(), ElementsAre(5, 6, 0));
 }
 
+TEST_F(IoSchedulerTest, LoadsOnlyTheEndOfAFileInHugePages) {
+  const auto file = open_file();
+  add_load({}, {0, 4}, file)->load.huge_page_end_offset = 12 * kPieceBytes;
+  add_load({}, {7, 12}, file);
+  EXPECT_THAT(run_all_operations(), ElementsAre(0, 1, 2, 3, 7, 8, 10));
+}
+
 TEST_F(IoSchedulerTest, NewUserOvertakesTheBacklogOfAnother) {
   for (int index = 0; index < 4; ++index) {
     add_load({IoClass::bulk, 1}, {0, 1});
@@ -105,7 +112,7 @@ TEST_F(IoSchedulerTest, InteractiveLoadsComeFirstButStarveNoClass) {
 
 TEST_F(IoSchedulerTest, FastDiskGetsADeepQueue) {
   add_load({}, {0, 1000});
-  for (int index = 0; index < 300; ++index) {
+  for (int index = 0; index < 6; ++index) {
     run_operation(1ms);
   }
   EXPECT_EQ(count_startable_operations(), 8);

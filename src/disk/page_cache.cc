@@ -1,6 +1,7 @@
 #include "disk/page_cache.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -11,8 +12,6 @@
 namespace nearcut {
 namespace {
 
-/// A hard disk transfers about three times as much during one seek.
-constexpr std::int64_t kMaxGapBytes = 256 * kKibibyte;
 /// The kernel truncates a POSIX_FADV_WILLNEED to a limit of the device, which is at least this.
 constexpr std::int64_t kMinAdviceBytes = 128 * kKibibyte;
 /// cachestat(2), of Linux 6.5, has this number on every architecture.
@@ -32,6 +31,22 @@ std::int64_t read_queue_limit(dev_t device, std::string_view name, std::int64_t 
     }
   }
   return default_value;
+}
+
+/// Maps the pages of `range` with `advice_values`, and unmaps them. Returns false after an error.
+bool map_pages(const File& file, IndexRange range, std::initializer_list<int> advice_values = {}) {
+  range.begin -= range.begin % get_page_bytes();
+  void* pages =
+      ::mmap(nullptr, range.size(), PROT_READ, MAP_SHARED, file.get_descriptor(), range.begin);
+  if (pages == MAP_FAILED) {
+    return false;
+  }
+  const auto apply_advice = [&](int advice) { return ::madvise(pages, range.size(), advice) == 0; };
+  // Unlike an access, MADV_POPULATE_READ reports an I/O error without a signal.
+  const bool is_mapped =
+      std::ranges::all_of(advice_values, apply_advice) && apply_advice(MADV_POPULATE_READ);
+  ::munmap(pages, range.size());
+  return is_mapped;
 }
 
 }  // namespace
@@ -115,6 +130,27 @@ void load_range(const File& file, IndexRange range) {
   std::array<std::byte, 1> byte{};
   for (const std::int64_t offset : {range.begin + range.size() / 2, range.end - 1}) {
     std::ignore = file.read_at(offset, byte);
+  }
+}
+
+bool load_huge_page(const File& file, IndexRange range) {
+  // A fault reads the huge page around it. Larger base pages imply far larger huge pages.
+  constexpr std::int64_t kPageBytes = 4 * kKibibyte;
+  if (get_page_bytes() != kPageBytes) {
+    return false;
+  }
+  return map_pages(file, {range.end - 1, range.end}, {MADV_HUGEPAGE, MADV_RANDOM}) &&
+         is_range_cached(file, range);
+}
+
+void activate_pages(const File& file, IndexRange range) {
+  // Mapped pages count as resident memory.
+  constexpr std::int64_t kMaxMappedBytes = 512 * kKibibyte;
+  while (!range.empty()) {
+    const IndexRange pages = get_leading_pages(range, kMaxMappedBytes);
+    // The end of a mapping counts as an access, and the second access activates a page.
+    std::ignore = is_range_cached(file, pages) && map_pages(file, pages) && map_pages(file, pages);
+    range.begin = pages.end;
   }
 }
 

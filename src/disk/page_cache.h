@@ -15,6 +15,10 @@ namespace nearcut {
 /// Byte offsets in one file.
 using ByteRanges = std::vector<IndexRange>;
 
+inline constexpr std::int64_t kHugePageBytes = 2 * kMebibyte;
+/// A hard disk transfers about three times as much during one seek.
+inline constexpr std::int64_t kMaxGapBytes = 256 * kKibibyte;
+
 /// Sorts `ranges`, and joins those whose gap costs less than another request.
 void coalesce_ranges(ByteRanges& ranges);
 
@@ -36,5 +40,16 @@ void disable_implicit_io(const File& file);
 
 /// Reads `range` into the page cache, and waits for it. An error appears when the bytes are read.
 void load_range(const File& file, IndexRange range);
+
+/// Moves the cached pages of `range` to the kernel's active list. Otherwise pages that have not
+/// been read yet are the first to be evicted. Has the requirements of is_range_cached().
+void activate_pages(const File& file, IndexRange range);
+
+/// Like load_range() for the huge page that contains `range`. If the file system supports large
+/// folios, that takes one request and a tenth of the CPU time. Returns false if the kernel refuses.
+///
+/// The first read of such a page makes the kernel read the next uncached ones, so the rest of the
+/// file must be needed too.
+[[nodiscard]] bool load_huge_page(const File& file, IndexRange range);
 
 }  // namespace nearcut

@@ -22,13 +22,14 @@ std::int64_t run_operation(const DiskOperation& operation) {
   if (!request.load.file) {
     request.status = std::exchange(request.function, nullptr)();
     request.error_number = get_last_error_number();
-    return 0;
+    return request.function_bytes;
   }
   IndexRange range = operation.load_range;
   if (request.load.can_query_cache) {
     range = remove_cached_prefix(*request.load.file, range);
   }
-  if (!range.empty()) {
+  const bool is_huge_page = range.size() > request.load.max_operation_bytes;
+  if (!range.empty() && !(is_huge_page && load_huge_page(*request.load.file, range))) {
     load_range(*request.load.file, range);
   }
   return range.size();

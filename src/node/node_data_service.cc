@@ -89,10 +89,12 @@ class NodeDataService final : public DataService {
   Result<std::unique_ptr<RegionReader>> create_reader(const ScanRequest& scan,
                                                       ReadContext& context) override {
     return create_replica_reader(
-        {node_.self.id, catalog_, caller_, storage_ ? &storage_->get_store() : nullptr,
+        {node_.self.id, catalog_, caller_, find_local_store(),
          std::bind_front(&StorageService::report_bad_shard, storage_.get())},
         scan, context);
   }
+
+  SegmentStore* find_local_store() override { return storage_ ? &storage_->get_store() : nullptr; }
 
   PeerStatusTable& get_peer_statuses() override { return peer_statuses_; }
 

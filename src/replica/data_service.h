@@ -19,6 +19,7 @@ inline constexpr std::size_t kMaxBlobBytes = 16 * kMebibyte;
 
 class PeerStatusTable;
 class ScanMember;
+class SegmentStore;
 
 /// Connects region readers to their owner. It may serve several readers on one thread.
 struct ReadContext {
@@ -58,6 +59,9 @@ class DataService : public Service {
   /// returns ErrorCode::unreadable_segments without retrying.
   [[nodiscard]] virtual Result<std::unique_ptr<RegionReader>> create_reader(
       const ScanRequest& scan, ReadContext& context) = 0;
+
+  /// Returns nullptr on a compute node.
+  [[nodiscard]] virtual SegmentStore* find_local_store() = 0;
 
   /// The node's scheduler must connect the result to its failure detector.
   [[nodiscard]] virtual PeerStatusTable& get_peer_statuses() = 0;

@@ -293,6 +293,11 @@ void Scheduler::handle_work_finished(WorkId work_id, WorkOutcome outcome) {
   implementation_->begin_input().get_worker().get_runner().handle_work_finished(work_id, outcome);
 }
 
+void Scheduler::handle_scan_prefetched(const ScanKey& key, std::size_t loaded_bytes) {
+  implementation_->begin_input().get_worker().get_runner().handle_scan_prefetched(key,
+                                                                                  loaded_bytes);
+}
+
 void Scheduler::handle_merge_finished(WorkId work_id, Result<Block> parent) {
   implementation_->begin_input().get_worker().get_combiner().finish_merge(work_id,
                                                                           std::move(parent));

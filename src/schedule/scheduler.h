@@ -239,6 +239,9 @@ class SchedulerHost {
   /// Like start_work() for each of `requests`, which read the same local segment and together take
   /// one slot.
   virtual void start_shared_scan(std::vector<WorkRequest> requests) = 0;
+  /// Reads what the queued `requests` need of the local segment `key` into the page cache, and
+  /// calls Scheduler::handle_scan_prefetched(), even after an error.
+  virtual void prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests) = 0;
   /// Makes the work fail soon, even if it is blocked. Like the next two methods, this ignores work
   /// that has already ended.
   virtual void cancel_work(WorkId work_id) = 0;
@@ -315,6 +318,8 @@ class Scheduler {
   void handle_output_frame(WorkId work_id, Block frame);
   void handle_input_consumed(WorkId work_id);
   void handle_work_finished(WorkId work_id, WorkOutcome outcome);
+  /// `loaded_bytes` were not cached before.
+  void handle_scan_prefetched(const ScanKey& key, std::size_t loaded_bytes);
   /// `parent` is MergeRequest::left after the merge.
   void handle_merge_finished(WorkId work_id, Result<Block> parent);
 

@@ -18,6 +18,7 @@ class NullSchedulerHost : public SchedulerHost {
   void prepare_job(std::shared_ptr<const JobIdentity>, const std::string&) override {}
   void start_work(WorkRequest) override {}
   void start_shared_scan(std::vector<WorkRequest>) override {}
+  void prefetch_scan(const ScanKey&, const std::vector<WorkRequest>&) override {}
   void cancel_work(WorkId) override {}
   void push_input_frame(WorkId, Block) override {}
   void resume_work(WorkId) override {}

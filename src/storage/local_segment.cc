@@ -9,6 +9,7 @@ namespace {
 
 /// The uncompressed size of the chunks that one reader loads at once. It covers a default segment.
 constexpr std::int64_t kMaxLoadBytes = 512 * kMebibyte;
+constexpr std::int64_t kLayersPerEvictionCheck = 8;
 
 Result<std::shared_ptr<const ShardFile>> open_expected_shard(SegmentStore& store,
                                                              const ShardDescriptor& expected) {
@@ -18,6 +19,16 @@ Result<std::shared_ptr<const ShardFile>> open_expected_shard(SegmentStore& store
 }
 
 }  // namespace
+
+Status load_shard_ranges(ShardRanges ranges) {
+  for (const auto& [shard, shard_ranges] : ranges) {
+    shard->get_file().prefetch_ranges(shard_ranges);
+  }
+  for (auto& [shard, shard_ranges] : ranges) {
+    NEARCUT_RETURN_IF_ERROR(shard->get_file().load_ranges(std::move(shard_ranges)));
+  }
+  return {};
+}
 
 LocalSegment::LocalSegment(const SegmentScan& scan)
     : scan_(&scan), grid_(scan.shards.front().region, scan.shards.front().chunk_shape) {}
@@ -51,6 +62,17 @@ void LocalSegment::prefetch_chunks() const {
   }
 }
 
+void LocalSegment::add_load_ranges(std::int64_t time_index, ShardRanges& ranges) const {
+  const Region region = get_load_region(time_index);
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    if (const ByteRanges added = list_byte_ranges(index, region); !added.empty()) {
+      ByteRanges& shard_ranges = ranges[files_[index]];
+      shard_ranges.insert(shard_ranges.end(), added.begin(), added.end());
+      coalesce_ranges(shard_ranges);
+    }
+  }
+}
+
 std::size_t LocalSegment::get_encoded_bytes(const ChunkRow& row) const {
   const std::int64_t chunk_index = grid_.get_index(row.first);
   return is_skipped(row.shard_index, chunk_index)
@@ -81,6 +103,11 @@ Status LocalSegment::read_chunks(const ChunkRow& row, MutableByteSpan buffer,
       continue;
     }
     if (buffered.empty()) {
+      // After an eviction, each further chunk would cost a disk request.
+      if (row.first.time % kLayersPerEvictionCheck == 0 && !time.empty() &&
+          detect_eviction(row.shard_index, chunk)) {
+        NEARCUT_RETURN_IF_ERROR(load_chunks(time.begin));
+      }
       buffered =
           buffer.first(get_contiguous_bytes(row.shard_index, {index, end_index}, buffer.size()));
       statistics.read_bytes += buffered.size();
@@ -166,17 +193,18 @@ ByteRanges LocalSegment::list_byte_ranges(std::size_t shard_index, const Region&
   return ranges;
 }
 
+bool LocalSegment::detect_eviction(std::size_t shard_index, const ChunkEntry& chunk) {
+  const auto offset = static_cast<std::int64_t>(chunk.offset);
+  const bool is_cached =
+      files_[shard_index]->get_file().is_cached({offset, offset + chunk.stored_bytes});
+  return std::exchange(was_cached_, is_cached) && !is_cached;
+}
+
 Status LocalSegment::load_chunks(std::int64_t time_index) {
-  const Region region = get_load_region(time_index);
-  std::vector<ByteRanges> ranges;
-  for (std::size_t index = 0; index < files_.size(); ++index) {
-    coalesce_ranges(ranges.emplace_back(list_byte_ranges(index, region)));
-    files_[index]->get_file().prefetch_ranges(ranges.back());
-  }
-  for (std::size_t index = 0; index < files_.size(); ++index) {
-    NEARCUT_RETURN_IF_ERROR(files_[index]->get_file().load_ranges(std::move(ranges[index])));
-  }
-  loaded_time_ = region.time;
+  ShardRanges ranges;
+  add_load_ranges(time_index, ranges);
+  NEARCUT_RETURN_IF_ERROR(load_shard_ranges(std::move(ranges)));
+  loaded_time_ = get_load_region(time_index).time;
   return {};
 }
 

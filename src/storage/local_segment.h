@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -25,6 +26,12 @@ struct ChunkRow {
 /// Receives chunk `index` of a ChunkRow. The bytes are valid only during the call.
 using ChunkConsumer = std::function<Status(std::int64_t index, const EncodedChunk& chunk)>;
 
+/// Results of coalesce_ranges().
+using ShardRanges = std::map<std::shared_ptr<const ShardFile>, ByteRanges>;
+
+/// Reads `ranges` into the page cache.
+[[nodiscard]] Status load_shard_ranges(ShardRanges ranges);
+
 /// The open shards of a SegmentScan on this node.
 class LocalSegment {
  public:
@@ -38,6 +45,9 @@ class LocalSegment {
 
   /// Starts the first load of the prefetch region without waiting.
   void prefetch_chunks() const;
+
+  /// Adds the bytes of the prefetch region that are loaded together with `time_index`.
+  void add_load_ranges(std::int64_t time_index, ShardRanges& ranges) const;
 
   /// Returns the size of the EncodedChunk that read_chunks() delivers for the first chunk of `row`.
   [[nodiscard]] std::size_t get_encoded_bytes(const ChunkRow& row) const;
@@ -65,12 +75,15 @@ class LocalSegment {
   /// Returns the bytes that read_chunks() reads for `region`, or none if the shard is cached.
   [[nodiscard]] ByteRanges list_byte_ranges(std::size_t shard_index, const Region& region) const;
   [[nodiscard]] Status load_chunks(std::int64_t time_index);
+  /// Returns true if `chunk` is not cached although an earlier one was.
+  [[nodiscard]] bool detect_eviction(std::size_t shard_index, const ChunkEntry& chunk);
 
   const SegmentScan* scan_;
   ChunkGrid grid_;
   std::vector<std::shared_ptr<const ShardFile>> files_;
   Region prefetch_region_;
   IndexRange loaded_time_;
+  bool was_cached_ = false;
 };
 
 }  // namespace nearcut

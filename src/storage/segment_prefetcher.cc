@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/local_segment.h"
+#include "storage/segment_load.h"
 #include "storage/segment_store.h"
 
 namespace nearcut {
@@ -10,11 +11,7 @@ namespace {
 
 void prefetch_headers(SegmentStore& store, const SegmentScan& scan, const Region& cells) {
   for (const ShardDescriptor& shard : scan.shards) {
-    const Region& stored = shard.region;
-    const bool needs_first_column = cells.lat.begin - stored.lat.begin < shard.chunk_shape.lat &&
-                                    cells.lon.begin - stored.lon.begin < shard.chunk_shape.lon &&
-                                    2 * cells.time.size() > stored.time.size();
-    store.prefetch_shard_header(shard.key, needs_first_column);
+    store.prefetch_shard_header(shard.key, needs_first_column(shard, cells));
   }
 }
 

@@ -17,7 +17,7 @@ namespace nearcut {
 
 inline constexpr std::size_t kChecksumBytes = 4;
 /// The first read of a shard, which holds the header of the default layout.
-inline constexpr std::int64_t kShardPrefixBytes = 32 * kKibibyte;
+inline constexpr std::int64_t kShardPrefixBytes = 64 * kKibibyte;
 
 /// Random access to the bytes of a shard.
 struct ShardInput {

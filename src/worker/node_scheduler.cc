@@ -38,6 +38,7 @@ NodeScheduler::NodeScheduler(NodeContext& context, DataService& data, PlanServic
       peer_statuses_(data.get_peer_statuses()),
       scheduler_(context.loop, make_scheduler_options(context), *this),
       executor_(context.config, scheduler_, data),
+      prefetcher_(scheduler_, data),
       tick_timer_(context.loop) {
   context.transport.set_handler(kSchedulerMessage, [this](IncomingMessage message) {
     scheduler_.apply_input([&](Scheduler& scheduler) {
@@ -58,6 +59,7 @@ void NodeScheduler::stop_work() {
   tick_timer_.cancel();
   context_.loop.run_and_wait([this] { executor_.cancel_all_work(); });
   executor_.join_threads();
+  prefetcher_.stop_prefetches();
 }
 
 void NodeScheduler::start_job(JobRequest request, std::shared_ptr<JobChannel> channel) {

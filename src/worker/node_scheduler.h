@@ -7,6 +7,7 @@
 #include "service/context.h"
 #include "worker/job_channel.h"
 #include "worker/plan_service.h"
+#include "worker/scan_prefetcher.h"
 #include "worker/scheduler_loop.h"
 #include "worker/work_executor.h"
 
@@ -56,6 +57,9 @@ class NodeScheduler final : private SchedulerHost {
   void start_shared_scan(std::vector<WorkRequest> requests) override {
     executor_.start_shared_scan(std::move(requests));
   }
+  void prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests) override {
+    prefetcher_.prefetch_scan(key, requests);
+  }
   void cancel_work(WorkId work_id) override;
   void push_input_frame(WorkId work_id, Block frame) override;
   void resume_work(WorkId work_id) override;
@@ -68,6 +72,7 @@ class NodeScheduler final : private SchedulerHost {
   PeerStatusTable& peer_statuses_;
   SchedulerLoop scheduler_;
   WorkExecutor executor_;
+  ScanPrefetcher prefetcher_;
   std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;
   mutable std::mutex metrics_mutex_;
   SchedulerMetrics metrics_;

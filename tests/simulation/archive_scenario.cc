@@ -9,12 +9,13 @@ namespace {
 constexpr int kQueryCount = 40;
 constexpr std::int64_t kRunLength = 4;
 
-/// One-core storage nodes with 1 GiB of memory and hardly any page cache.
+/// One-core storage nodes with 1 GiB of memory and half as much page cache.
 ClusterShape make_cluster(const ArchiveLoad& load) {
   return {.storage_node_count = load.storage_node_count,
           .compute_node_count = std::max<std::size_t>(3, load.storage_node_count / 2),
           .storage_thread_count = 1,
           .disk_bytes_per_second = 150 * kMebibyte,
+          .page_cache_bytes = 512 * kMebibyte,
           .options = {.work_pool_bytes = 280 * kMebibyte,
                       .combine_pool_bytes = 220 * kMebibyte,
                       .checkpoint_pool_bytes = 110 * kMebibyte,

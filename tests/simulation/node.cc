@@ -201,6 +201,25 @@ void Node::start_shared_scan(std::vector<WorkRequest> requests) {
   }
 }
 
+void Node::prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests) {
+  const Time now = world_.events.get_time();
+  const std::int64_t step_count = world_.shape.steps_per_task;
+  const double initial_bytes = disk.total_bytes;
+  Time end_time = now;
+  for (std::int64_t step = 0; step < step_count; ++step) {
+    for (const WorkRequest& request : requests) {
+      if (const auto& box = static_cast<const SymbolicJob&>(*request.description).get_shape().box) {
+        const auto blocks = box->list_blocks(request.work.task, step, step_count);
+        end_time = std::max(end_time, page_cache.read_blocks(blocks, disk, now));
+      }
+    }
+  }
+  const auto loaded_bytes = static_cast<std::size_t>(disk.total_bytes - initial_bytes);
+  post_input_after(end_time - now, [key, loaded_bytes](Scheduler& scheduler) {
+    scheduler.handle_scan_prefetched(key, loaded_bytes);
+  });
+}
+
 void Node::cancel_work(WorkId work_id) {
   if (SimulatedWork* work = find_work(work_id)) {
     work->cancel_work();

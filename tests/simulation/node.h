@@ -82,6 +82,7 @@ class Node : private SchedulerHost {
                    const std::string& coordinator_node_id) override;
   void start_work(WorkRequest request) override;
   void start_shared_scan(std::vector<WorkRequest> requests) override;
+  void prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests) override;
   void cancel_work(WorkId work_id) override;
   void push_input_frame(WorkId work_id, Block frame) override;
   void resume_work(WorkId work_id) override;

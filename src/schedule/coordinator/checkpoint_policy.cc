@@ -20,9 +20,11 @@ constexpr std::int64_t kSufficientTaskCount = 8;
 
 }  // namespace
 
-bool CheckpointPolicy::begin_round(Time now) {
-  interval_ = std::clamp((now - start_time_) / kCheckpointsPerJobAge, kMinCheckpointInterval,
-                         kMaxCheckpointInterval);
+bool CheckpointPolicy::begin_round(Time now, std::int64_t job_count) {
+  // Beside other jobs, the same work takes longer, while its checkpoints cost as much.
+  interval_ = std::clamp(
+      std::max((now - start_time_) / kCheckpointsPerJobAge, job_count * kMinCheckpointInterval),
+      kMinCheckpointInterval, kMaxCheckpointInterval);
   if (request_.identity.is_small || now - round_time_ < interval_) {
     return false;
   }

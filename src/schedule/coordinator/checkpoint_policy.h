@@ -15,8 +15,8 @@ class CheckpointPolicy {
 
   /// Counts a task whose partial has reached its combiner.
   void count_task() { ++recent_task_count_; }
-  /// Returns false if no round of checkpoints is due.
-  [[nodiscard]] bool begin_round(Time now);
+  /// Returns false if no round of checkpoints is due. `job_count` jobs share the storage nodes.
+  [[nodiscard]] bool begin_round(Time now, std::int64_t job_count);
   /// Returns those of a segment's `partials` that this round checkpoints, the largest first.
   [[nodiscard]] std::vector<Subtree> select_subtrees(
       const HeldPartials& partials, std::int64_t segment_task_count, Time segment_open_time,

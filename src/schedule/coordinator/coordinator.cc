@@ -182,6 +182,11 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
         job_.executions.mark_started(*execution);
       }
       break;
+    case wire::Event::kPrefetchedExecutionId:
+      if (Execution* execution = job_.executions.find_execution(event.prefetched_execution_id())) {
+        execution->is_prefetched = true;
+      }
+      break;
     case wire::Event::kCreditRequest:
       job_.results.add_request(event.credit_request().execution_id(),
                                event.credit_request().total_bytes());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <queue>
+#include <ranges>
 #include <tuple>
 
 namespace nearcut::schedule {
@@ -473,12 +474,23 @@ void Dispatcher::recall_queued_tasks(std::int64_t min_link_bytes) {
 }
 
 void Dispatcher::rebalance_tasks() {
+  std::vector<Task*> prefetched_tasks;
   for (auto& [task_id, task] : tasks_) {
-    if (task.execution_ids.size() == 1) {
-      const Execution& execution = *job_.executions.find_execution(task.execution_ids.front());
-      if (!hedge_task(task, execution) && !execution.is_started) {
-        move_queued_task(task, execution);
-      }
+    if (task.execution_ids.size() != 1) {
+      continue;
+    }
+    const Execution& execution = *job_.executions.find_execution(task.execution_ids.front());
+    if (hedge_task(task, execution) || execution.is_started) {
+      continue;
+    }
+    execution.is_prefetched ? prefetched_tasks.push_back(&task) : move_queued_task(task, execution);
+  }
+  // These moves repeat a read, so they come last, and only if the node will not run the task soon.
+  for (Task* task : std::views::reverse(prefetched_tasks)) {
+    const Execution& execution = *job_.executions.find_execution(task->execution_ids.front());
+    const Session& node = *execution.route.node;
+    if (node.peer->is_cpu_saturated || node.peer->has_stalled_disk || !shares_scans_on(node)) {
+      move_queued_task(*task, execution);
     }
   }
 }
@@ -493,7 +505,7 @@ void Dispatcher::move_queued_task(Task& task, const Execution& execution) {
                           !shares_scans_on(*execution.route.node);
   const std::uint32_t rank = execution.route.placement_rank;
   const bool is_lagging = job_.node.now > task.move_time && rank < kMinMovedRank &&
-                          shares_scans_on(*execution.route.node);
+                          !execution.is_prefetched && shares_scans_on(*execution.route.node);
   if (!task.is_movable() && !is_overdue) {
     return;
   }

@@ -53,6 +53,8 @@ struct Execution {
   /// The time of dispatch, then of the start.
   Time start_time{};
   bool is_started = false;
+  /// True if a move to another node would repeat the read of its input.
+  bool is_prefetched = false;
   /// True once a result frame exists: its speed may then be the client's.
   bool has_output = false;
   bool is_source_finished = false;

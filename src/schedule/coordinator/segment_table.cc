@@ -182,7 +182,7 @@ void SegmentTable::handle_node_lost(const Session& node) {
 
 void SegmentTable::handle_tick() {
   dispatcher_.handle_tick();
-  if (!checkpoint_policy_.begin_round(job_.node.now)) {
+  if (!checkpoint_policy_.begin_round(job_.node.now, job_.node.scan_job_count)) {
     return;
   }
   for (auto& [segment_id, segment] : segments_) {

@@ -108,6 +108,13 @@ void ExecutionRunner::handle_work_finished(WorkId work_id, const WorkOutcome& ou
   }
 }
 
+void ExecutionRunner::handle_scan_prefetched(const ScanKey& key, std::size_t loaded_bytes) {
+  queue_.get_scans().finish_prefetch(key, loaded_bytes);
+  if (loaded_bytes > 0) {
+    slots_.record_cold_read();
+  }
+}
+
 void ExecutionRunner::handle_payload_sent(SendToken token) {
   WorkerExecution& execution = executions_.at(token.work_id);
   execution.finish_send(token.memory_bytes);
@@ -136,6 +143,8 @@ void ExecutionRunner::handle_tick() {
 void ExecutionRunner::start_queued_executions() {
   memory_blocked_work_id_ = 0;
   queue_.get_scans().send_due_offers();
+  queue_.get_scans().update_prefetches(/*is_enabled=*/slots_.has_cold_reads() &&
+                                       slots_.has_concurrent_scans());
   while (WorkerExecution* execution = queue_.select_execution()) {
     // A transfer is brief, so it may use the memory that is reserved for small queries.
     const std::vector<WorkerExecution*> members = queue_.select_scan_members(

@@ -43,6 +43,7 @@ class ExecutionRunner {
   void handle_output_frame(WorkId work_id, Block frame);
   void handle_input_consumed(WorkId work_id);
   void handle_work_finished(WorkId work_id, const WorkOutcome& outcome);
+  void handle_scan_prefetched(const ScanKey& key, std::size_t loaded_bytes);
   void handle_payload_sent(SendToken token);
   /// Fails the executions that exchange frames with the node.
   void handle_disconnect(const std::string& node_id);

@@ -19,6 +19,11 @@ constexpr std::size_t kMaxDeferralsPerSlot = 4;
 /// Jobs that arrive together get the same weights on all nodes, whichever came first.
 constexpr std::chrono::duration<double> kInitialJobAge{1};
 constexpr double kMinPreemptingScoreRatio = 4;
+// journal/scan-prefetch.md explains these values.
+constexpr std::size_t kRunningPrefetchesPerDisk = 2;
+constexpr std::size_t kPrefetchedScansPerDisk = 32;
+constexpr std::size_t kHighBacklogPercent = 75;
+constexpr std::size_t kMaxCachedPrefetchCount = 8;
 
 ScanKey get_tile_key(ScanKey key) {
   key.indices[0] -= key.indices[0] % kTileStepCount;
@@ -36,6 +41,11 @@ bool will_need_tile(const WorkerJob& job, const ScanKey& tile_key) {
   ScanBox box = job.get_profile().scan_box;
   box.first[0] -= box.first[0] % kTileStepCount;
   return box.contains_key(tile_key) && !job.visited_tiles[get_tile_bit(tile_key)];
+}
+
+void charge_job(WorkerJob& job, double slot_count, Time now) {
+  job.usage.slots.add_slots(slot_count, now);
+  job.user_usage->slots.add_slots(slot_count, now);
 }
 
 }  // namespace
@@ -84,6 +94,8 @@ void ScanQueue::remove_execution(const WorkerExecution& execution) {
   for (const Offer& offer : scan.open_offers) {
     encode_scan_key(*key, *offer.job->add_event(Urgency::deferrable).mutable_withdrawn_scan());
   }
+  prefetched_count_ -= scan.is_prefetched ? 1 : 0;
+  prefetched_bytes_ -= scan.loaded_bytes;
   scans.erase(key->indices[0]);
   if (scans.empty()) {
     tiles_.erase(get_tile_key(*key));
@@ -102,6 +114,11 @@ void ScanQueue::remove_job(WorkerJob& job) {
   }
   std::erase(jobs_, &job);
   std::erase(new_jobs_, &job);
+  ineligible_jobs_.erase(&job);
+  for (auto& [key, prefetch] : running_prefetches_) {
+    charge_job(job, -prefetch.slot_charge * static_cast<double>(std::erase(prefetch.jobs, &job)),
+               context_.now);
+  }
   for (auto& [tile_key, tile] : tiles_) {
     std::erase(tile.jobs, &job);
     for (auto& [time_index, scan] : tile.scans_by_time) {
@@ -130,12 +147,25 @@ void ScanQueue::send_due_offers() {
 }
 
 WorkerExecution* ScanQueue::select_scan() {
+  for (const WorkerJob* job : jobs_) {
+    if (job->may_start_scan || job->queued_executions.empty()) {
+      ineligible_jobs_.erase(job);
+    } else {
+      ineligible_jobs_.insert(job);
+    }
+  }
   const std::size_t slot_count = context_.options.work_slot_count;
   std::size_t offered_count = 0;
+  // The scans of ineligible jobs may be what prevents further prefetches.
+  const bool requires_load =
+      is_prefetch_enabled_ && !(running_prefetches_.empty() && has_enough_prefetches());
   WorkerExecution* ready = nullptr;
   WorkerExecution* deferred = nullptr;
   for (Tile* tile : sort_tiles()) {
     for (auto& [time_index, scan] : tile->scans_by_time) {
+      if (requires_load && !scan.is_loaded) {
+        continue;
+      }
       const bool may_offer = offered_count < kOfferedScansPerSlot * slot_count;
       if (!may_offer && (ready != nullptr || !tile->is_offered())) {
         break;
@@ -165,6 +195,70 @@ WorkerExecution* ScanQueue::select_scan() {
   }
   deferral_count_ = 0;
   return deferred != nullptr ? deferred : ready;
+}
+
+void ScanQueue::update_prefetches(bool is_enabled) {
+  is_prefetch_enabled_ = is_enabled;
+  while (is_prefetch_enabled_ &&
+         running_prefetches_.size() < kRunningPrefetchesPerDisk * context_.options.disk_count) {
+    Scan* scan = select_prefetch();
+    if (scan == nullptr) {
+      return;
+    }
+    scan->is_prefetched = true;
+    ++prefetched_count_;
+    const auto [entry, is_new] = running_prefetches_.try_emplace(scan->key);
+    if (!is_new) {
+      continue;
+    }
+    RunningPrefetch& prefetch = entry->second;
+    prefetch.slot_charge = 1 / static_cast<double>(scan->members.size());
+    std::vector<WorkRequest> requests;
+    for (const WorkerExecution* member : scan->members) {
+      WorkerJob& job = member->get_job();
+      // A job that waits for disks gains nothing from immediate reports.
+      job.is_batched = true;
+      prefetch.jobs.push_back(&job);
+      charge_job(job, prefetch.slot_charge, context_.now);
+      requests.push_back(
+          {member->get_work_id(), job.identity, job.description, member->get_work()});
+      if (cached_prefetch_count_ < kMaxCachedPrefetchCount) {
+        // The event is not worth a message of its own.
+        job.report.open_message().add_events()->set_prefetched_execution_id(
+            member->get_execution_id());
+      }
+    }
+    context_.host.prefetch_scan(scan->key, requests);
+  }
+}
+
+void ScanQueue::finish_prefetch(const ScanKey& key, std::size_t loaded_bytes) {
+  const auto prefetch = running_prefetches_.extract(key);
+  for (WorkerJob* job : prefetch.mapped().jobs) {
+    charge_job(*job, -prefetch.mapped().slot_charge, context_.now);
+  }
+  cached_prefetch_count_ = loaded_bytes == 0 ? cached_prefetch_count_ + 1 : 0;
+  if (Scan* scan = find_scan(key)) {
+    scan->is_loaded = true;
+    scan->loaded_bytes += loaded_bytes;
+    prefetched_bytes_ += loaded_bytes;
+  }
+}
+
+WorkerExecution* ScanQueue::find_loaded_scan(
+    const std::function<bool(const WorkerJob&)>& can_start) const {
+  if (prefetched_bytes_ == 0) {
+    return nullptr;
+  }
+  for (const auto& [tile_key, tile] : tiles_) {
+    for (const auto& [time_index, scan] : tile.scans_by_time) {
+      if (scan.loaded_bytes > 0 && scan.open_offers.empty() &&
+          can_start(scan.members.front()->get_job())) {
+        return scan.members.front();
+      }
+    }
+  }
+  return nullptr;
 }
 
 const std::vector<WorkerExecution*>& ScanQueue::get_members(
@@ -261,8 +355,59 @@ std::vector<ScanQueue::Tile*> ScanQueue::sort_tiles() {
     }
   }
   std::ranges::stable_sort(entries, {}, [](const auto& entry) { return entry.first; });
+  // Before the CPUs' backlog stops the disks, the tile that needs the least CPU time goes first.
+  if (100 * prefetched_bytes_ > kHighBacklogPercent * context_.options.work_pool_bytes) {
+    const auto cheapest = std::ranges::min_element(
+        entries, {}, [](const auto& entry) { return entry.second->jobs.size(); });
+    std::rotate(entries.begin(), cheapest, cheapest + 1);
+  }
   const auto tiles = std::views::values(entries);
   return {tiles.begin(), tiles.end()};
+}
+
+bool ScanQueue::has_enough_prefetches() const {
+  const SchedulerOptions& options = context_.options;
+  const std::size_t max_count_per_disk =
+      cached_prefetch_count_ < kMaxCachedPrefetchCount ? kPrefetchedScansPerDisk : 1;
+  // Running work waits if its input was evicted, which more prefetches would make worse.
+  if (const std::size_t waiter_count = context_.host.get_disk_waiter_count();
+      waiter_count > 0 &&
+      prefetched_count_ + waiter_count >= kRunningPrefetchesPerDisk * options.disk_count) {
+    return true;
+  }
+  // The page cache is assumed to be at least as large as the work pool.
+  return prefetched_count_ >= max_count_per_disk * options.disk_count ||
+         prefetched_bytes_ >= options.work_pool_bytes;
+}
+
+ScanQueue::Scan* ScanQueue::select_prefetch() {
+  const SchedulerOptions& options = context_.options;
+  if (has_enough_prefetches()) {
+    return nullptr;
+  }
+  const auto is_ineligible = [this](const WorkerExecution* member) {
+    return ineligible_jobs_.contains(&member->get_job());
+  };
+  std::size_t offered_count = 0;
+  Scan* selected = nullptr;
+  for (Tile* tile : sort_tiles()) {
+    for (auto& [time_index, scan] : tile->scans_by_time) {
+      if (scan.is_prefetched || std::ranges::all_of(scan.members, is_ineligible)) {
+        continue;
+      }
+      tile->first_offer_time = std::min(tile->first_offer_time, context_.now);
+      if (!scan.is_offered) {
+        offer_scan(scan, jobs_);
+      }
+      if (selected == nullptr && check_readiness(scan) != Readiness::awaits_answer) {
+        selected = &scan;
+      }
+      if (++offered_count == kOfferedScansPerSlot * options.work_slot_count) {
+        return selected;
+      }
+    }
+  }
+  return selected;
 }
 
 ScanQueue::Readiness ScanQueue::check_readiness(const Scan& scan) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -30,6 +31,14 @@ class ScanQueue {
   /// Offers the next scans with a member whose job has WorkerJob::may_start_scan, and returns such
   /// a member of the first that should start. Returns nullptr if all of them await answers.
   [[nodiscard]] WorkerExecution* select_scan();
+  /// Offers and prefetches the next scans, so that the disks work while earlier scans wait for a
+  /// CPU. While that is enabled, a scan starts once its input is cached.
+  void update_prefetches(bool is_enabled);
+  void finish_prefetch(const ScanKey& key, std::size_t loaded_bytes);
+  /// Returns a member, whose job satisfies `can_start`, of a prefetched scan. Even beyond its fair
+  /// share it may use an otherwise idle slot, since its input could be evicted later.
+  [[nodiscard]] WorkerExecution* find_loaded_scan(
+      const std::function<bool(const WorkerJob&)>& can_start) const;
   /// Returns the executions with the key of `execution`, which must be in the queue, oldest first.
   [[nodiscard]] const std::vector<WorkerExecution*>& get_members(
       const WorkerExecution& execution) const;
@@ -47,6 +56,10 @@ class ScanQueue {
     ScanKey key;
     std::vector<WorkerExecution*> members;
     bool is_offered = false;
+    bool is_prefetched = false;
+    bool is_loaded = false;
+    /// What the finished prefetch has added to the page cache.
+    std::size_t loaded_bytes = 0;
     /// The jobs that may need the segment, and have neither joined nor declined.
     std::vector<Offer> open_offers;
     /// The highest StartExecution::placement_rank so far.
@@ -66,6 +79,12 @@ class ScanQueue {
     [[nodiscard]] bool is_offered() const { return first_offer_time != Time::max(); }
   };
 
+  /// A prefetch counts toward the fair share like a slot.
+  struct RunningPrefetch {
+    std::vector<WorkerJob*> jobs;
+    double slot_charge = 0;
+  };
+
   enum class Readiness : std::uint8_t {
     /// The answer to an offer is probably on its way.
     awaits_answer,
@@ -80,6 +99,9 @@ class ScanQueue {
   /// Returns the offered tiles, oldest first, and then the others by descending score. A tile
   /// whose score far exceeds those of the offered ones becomes the oldest.
   [[nodiscard]] std::vector<Tile*> sort_tiles();
+  [[nodiscard]] bool has_enough_prefetches() const;
+  /// Returns nullptr if enough scans are prefetched, or if the next ones await answers.
+  [[nodiscard]] Scan* select_prefetch();
   /// Also sets WorkerJob::joins_scans_late.
   [[nodiscard]] Readiness check_readiness(const Scan& scan) const;
   void offer_scan(Scan& scan, const std::vector<WorkerJob*>& jobs) const;
@@ -92,6 +114,15 @@ class ScanQueue {
   std::set<ScanKey> moved_keys_;
   /// The consecutive selections that passed over a scan that awaits a member.
   std::size_t deferral_count_ = 0;
+  /// The jobs with queued work that lacked WorkerJob::may_start_scan at the last selection.
+  std::set<const WorkerJob*> ineligible_jobs_;
+  bool is_prefetch_enabled_ = false;
+  std::map<ScanKey, RunningPrefetch> running_prefetches_;
+  /// The number of queued scans with Scan::is_prefetched, and their Scan::loaded_bytes.
+  std::size_t prefetched_count_ = 0;
+  std::size_t prefetched_bytes_ = 0;
+  /// The consecutive prefetches that found all their input cached.
+  std::size_t cached_prefetch_count_ = 0;
 };
 
 }  // namespace nearcut::schedule

@@ -11,8 +11,6 @@ constexpr Time kScanStallTimeout = std::chrono::seconds(5);
 /// Large work beyond what keeps the disks busy would only delay the other work, and could no longer
 /// gain members or move to another replica (journal/fault-cost.md).
 constexpr std::size_t kMaxWaitersPerDisk = 3;
-/// These keep a disk busy while scans with many members wait for a CPU.
-constexpr std::size_t kReadAheadSlotsPerDisk = 3;
 
 /// Adds `change` to an entry, which exists only while it is not 0.
 template <typename Key>
@@ -55,16 +53,15 @@ void SlotTable::handle_tick() {
   const double fraction = static_cast<double>(waiter_count) / static_cast<double>(used_count);
   disk_wait_fraction_ += kDiskWaitSampleWeight * (fraction - disk_wait_fraction_);
   if (is_disk_bound()) {
-    cold_read_deadline_ = context_.now + kColdReadDuration;
+    record_cold_read();
   }
 }
 
+void SlotTable::record_cold_read() { cold_read_deadline_ = context_.now + kColdReadDuration; }
+
 std::size_t SlotTable::get_large_slot_count() const {
   const SchedulerOptions& options = context_.options;
-  const std::size_t slot_count =
-      options.work_slot_count + (has_cold_reads() && has_concurrent_scans()
-                                     ? kReadAheadSlotsPerDisk * options.disk_count
-                                     : 0);
+  const std::size_t slot_count = options.work_slot_count;
   const auto max_waiter_count = static_cast<double>(kMaxWaitersPerDisk * options.disk_count);
   return disk_wait_fraction_ * static_cast<double>(slot_count) <= max_waiter_count
              ? slot_count

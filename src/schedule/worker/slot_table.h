@@ -18,6 +18,7 @@ class SlotTable {
   void update_usage(const WorkerExecution& execution, const ExecutionUsage& previous,
                     const ExecutionUsage& current);
   void handle_tick();
+  void record_cold_read();
 
   [[nodiscard]] std::size_t get_large_slot_count() const;
   [[nodiscard]] bool has_free_slot(bool is_small) const;

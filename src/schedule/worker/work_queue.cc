@@ -98,7 +98,8 @@ WorkerExecution* WorkQueue::select_execution() {
       }
     }
   }
-  return next ? next->job->queued_executions.front() : nullptr;
+  return next ? next->job->queued_executions.front()
+              : scans_.find_loaded_scan(std::bind_front(&WorkQueue::can_start_work, this));
 }
 
 std::vector<WorkerExecution*> WorkQueue::select_scan_members(WorkerExecution& first,
