@@ -1,6 +1,5 @@
 #include "client/query/download.h"
 
-#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/processors.h"
@@ -48,7 +47,6 @@ class Download final : private ResultConsumer {
     NEARCUT_ASSIGN_OR_RETURN(Json statistics,
                              stream_query(connection, request_, *this, options_.is_interrupted));
     NEARCUT_RETURN_IF_ERROR(writer_->finish_output());
-    NEARCUT_RETURN_IF_ERROR(await_request_write());
     NEARCUT_RETURN_IF_ERROR(check_replaceable(destination_.path, destination_.format));
     NEARCUT_RETURN_IF_ERROR(destination_.partial_output.commit_output());
     statistics["job_id"] = request_.job_id;
@@ -61,28 +59,14 @@ class Download final : private ResultConsumer {
     return {};
   }
 
-  /// The request now has a cursor, which pins the versions that the gateway has accepted.
-  Status store_accepted_request() {
-    if (!is_request_stored_ || is_resumption_) {
-      return begin_request();
-    }
-    // No earlier cursor refers to the directory's data, so the result need not wait for the syncs.
-    request_write_ = std::async(std::launch::async, &PartialOutput::write_checkpoint,
-                                &destination_.partial_output, request_);
-    return {};
-  }
-
-  Status await_request_write() const {
-    return request_write_.valid() ? request_write_.get() : Status();
-  }
-
   Status accept_description(const ResultDescription& description) override {
     progress_.result_bytes = description.get_result_bytes();
     if (writer_) {
       return {};
     }
     if (mode_ == WriterMode::create) {
-      NEARCUT_RETURN_IF_ERROR(store_accepted_request());
+      // The request now has a cursor, which pins the versions that the gateway has accepted.
+      NEARCUT_RETURN_IF_ERROR(begin_request());
     }
     const auto open_writer =
         request_.is_output_compressed ? open_compressing_writer : open_result_writer;
@@ -130,8 +114,6 @@ class Download final : private ResultConsumer {
   }
 
   void start_checkpoint() {
-    // This checkpoint supersedes that write.
-    std::ignore = await_request_write();
     writer_->start_checkpoint([&output = destination_.partial_output, request = request_] {
       return output.write_checkpoint(request);
     });
@@ -154,7 +136,6 @@ class Download final : private ResultConsumer {
     if (!is_request_stored_) {
       return;
     }
-    std::ignore = await_request_write();
     if (!is_resumable(error.code)) {
       std::ignore = destination_.partial_output.discard_request();
       return;
@@ -177,7 +158,6 @@ class Download final : private ResultConsumer {
   bool is_request_stored_;
   bool is_staged_output_missing_ = false;
   DownloadProgress progress_;
-  std::shared_future<Status> request_write_;
   std::optional<BackgroundWriter> writer_;
 };
 
