@@ -102,3 +102,36 @@ Automatic over best manual placement, on real processes:
 The heavy `derive` had declared a small part of its cost, so each job waited for a task on a slow storage node before
 it used the link. A chain with a wrong declaration still pays that. At 10 Gb/s, the manual runs load the link first; a
 gateway that has seen no traffic keeps the reducing chain on storage nodes, which takes 1.37 times the best.
+
+## Compressed results
+
+With result compression, the expanding chain took 1.10 times as long as its best manual cut. It ran 30% of its tasks on
+storage nodes and moved 331 to 341 MB instead of 297. The model compared each task's own stored size with the average
+compressed result, but a tile that is large on disk also has a large result. The estimate now grows with the task's stored
+size, up to the uncompressed result.
+
+Automatic over best manual placement, in three simultaneous runs on 8 cores each, without the manual cut 2. The host
+withheld a fifth of the CPU time.
+
+| Seed | Reducing | Expanding | CPU-heavy | Changing |
+|---|---|---|---|---|
+| 1 | 0.95 | 0.94 | 1.02 | 0.73 |
+| 2 | 0.98 | 0.97 | **1.11** | 0.67 |
+| 3 | 0.96 | 1.00 | 0.97 | 0.57 |
+
+## Heavy registered filters
+
+A call of more than 20 ms released its CPU permit, so a node that was busy with such calls never counted as saturated.
+The permit is now kept, and the process is stopped while its caller yields it.
+
+Registered filters declare no cost. A trial at registration was rejected, because the cost depends on parameters and data.
+Each gateway instead remembers the cost from the latest job. Seconds for the chain `registered_heavy`:
+
+| Variant | Automatic | All on compute | All on storage |
+|---|---|---|---|
+| Permit kept, cost remembered | 5.3 to 5.7 | 2.2 to 3.0 | 13.0 |
+| And compute nodes preferred (on a busier machine) | 3.0, 3.1 | 3.0, 3.0 | |
+
+Overflow alone failed because these jobs have four tasks, and each job starts a task on every storage node before it
+overflows. The built-in heavy chain probably loses for the same reason; preferring compute nodes was not tried for it.
+The first 40 simultaneous queries of a filter that no gateway has measured still took 7.4 s.

@@ -102,3 +102,33 @@ overhead, because the node maps the same libraries; that lets the smallest node 
 
 The first cancellation test passed for `process` and failed for `merge`: the combiner never cancelled
 merges. Hung merges also occupied the bounded merge threads of all large queries, and now have their own.
+
+## 40 concurrent queries
+
+A process may serve only one query, and the `filter` pool holds three idle ones, so most tasks of 40 queries need a
+new process. Keeping one per query would take 300 MB per node. Starts were therefore made cheaper, not rarer:
+
+- A fork server has the libraries loaded and the seccomp policy compiled. It never maps code or data. With
+  `CLONE_PARENT` its forks are the node's children, as before.
+- A new process takes the zeroed shared memory of the idle one that it displaces, and a sealed code file of any live one.
+- Without a wait for its code, a task can stay in a shared scan, so registered filters may now join them.
+
+The main job of `mixed`, ending with a registered instead of the built-in mean, went from 0.47 of the built-in rate (busy
+8-core machine) to 0.52 there, under `perf`, and **0.69** on 8 cores of the 32-core machine. The changes were not timed separately.
+
+Batch sizes of a reducer on that machine, as rate ratios, one run each beside other benchmarks. All prefetch the next step's rows.
+
+| Largest batch | Mean alone | 40 main jobs |
+|---|---|---|
+| 128 KiB | 0.42 | 0.65 |
+| 256 KiB | 0.57 | 0.62 |
+| 512 KiB | 0.60 | 0.64 |
+| 1 MiB, with blocks of half the size | 0.62 | 0.66 |
+| 2 MiB (kept) | **0.67** | 0.69 |
+| 4 MiB | 0.63 | 0.67 |
+
+Both miss 0.8. The 40 queries use 51 instead of 32 CPU seconds. They decompress 49 instead of 34 GB, probably because
+each member of a scan reserves about 10 MB more. They move twice the bytes between nodes. Fresh shared memory takes about
+5% of the profile, since the members of a scan start together and find only three idle processes to displace. For the mean
+alone, the copy, the decoding and the filter's loop are three passes where the built-in kernel has one. Not built: a cache
+of shared memory without processes, and an ABI whose blocks have several time steps, which would keep the state in registers.

@@ -87,3 +87,21 @@ the kernel checks it only when it starts a new buffer of 64 KiB, whereas `poll` 
 fragments make no further system call. The constants were not swept.
 
 Left: tasks on such a link are still hedged as overdue, and a remote read still fails after 30 s.
+
+## More nodes on the same cores
+
+`mixed --compare-storage 32` compares the rate per CPU second of 32 and of 4 storage nodes, both with TLS. One pair on
+32 cores, with seed 5 and without verification, gave 2.13 and 2.10 GB per CPU second, a ratio of **1.01**. That was before
+the members of a scan shared their filters.
+
+On 8 busy cores, where the queries are a quarter as large, the ratio was 0.74 and 0.81. CPU seconds for 120 queries:
+
+| Threads | 4 nodes | 32 nodes | Cause |
+|---|---|---|---|
+| Tasks | 13.0 | 15.3 | Shorter queues share fewer scans: 42 instead of 28 GB decompressed |
+| Event loops | 2.8 | 3.9 | 38,000 instead of 25,000 wake-ups |
+| Planning on storage nodes | 0.3 | 0.9 | Each node derives the plan |
+| All | 17.4 | 21.5 | |
+
+The loops' profile is flat, apart from context switches, and OpenSSL has 3% of the total, so the transport was left
+unchanged. Sizing fragments by the connection's rate takes under 0.1% of the samples on these fast links.

@@ -26,8 +26,8 @@ CLIENT_COUNT = 40
 QUERIES_PER_CLIENT = 6
 CONCURRENT_DAY_COUNT = 256
 CONCURRENT_RUN_COUNT = 3
-BUILT_IN_TIME_MEAN = {"name": "reduce_time", "statistics": ["mean"]}
-REGISTERED_TIME_MEAN = {"name": "registered_time_mean"}
+BUILT_IN_TIME_MEAN: JsonObject = {"name": "reduce_time", "statistics": ["mean"]}
+REGISTERED_TIME_MEAN: JsonObject = {"name": "registered_time_mean"}
 
 
 def replace_last_filter(query: JsonObject, step: JsonObject) -> JsonObject:
