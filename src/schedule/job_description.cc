@@ -39,6 +39,10 @@ bool can_share_scans(const QueryPlan& plan, const ChainProfile& profile) {
   constexpr double kMaxFilterCostOverReadCost = 4;
   double filter_nanoseconds = 0;
   for (std::size_t index = 0; index < profile.task_stage_count; ++index) {
+    // A filter in another process can block within a buffer, where a member cannot leave its scan.
+    if (plan.stages[index].plan->get_external_memory_bytes() > 0) {
+      return false;
+    }
     filter_nanoseconds += profile.stage_nanoseconds[index];
   }
   // Without a merge stage, tasks run at the speed of their clients.

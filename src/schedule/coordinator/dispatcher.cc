@@ -73,8 +73,7 @@ Dispatcher::Dispatcher(JobContext& job, TaskOwner& owner)
       owner_(owner),
       capacity_(std::max<std::int64_t>(
           kMinWaitingTaskCount, kWaitingTasksPerNode * std::ssize(job.request.storage_node_ids))),
-      routed_cut_index_(job.model.get_preferred_cut()),
-      has_heavy_filter_(job.model.has_heavy_filter()) {}
+      routed_cut_index_(job.model.get_preferred_cut()) {}
 
 std::int64_t Dispatcher::get_free_capacity() const {
   return capacity_ - waiting_count_ - failing_count_;
@@ -227,9 +226,7 @@ void Dispatcher::mark_all_dispatchable() {
 
 bool Dispatcher::dispatch_tasks() {
   retry_due_tasks();
-  if (routed_cut_index_ != job_.model.get_preferred_cut() ||
-      has_heavy_filter_ != job_.model.has_heavy_filter()) {
-    has_heavy_filter_ = job_.model.has_heavy_filter();
+  if (routed_cut_index_ != job_.model.get_preferred_cut()) {
     routed_cut_index_ = job_.model.get_preferred_cut();
     recall_queued_tasks();
   }
@@ -366,7 +363,7 @@ void Dispatcher::mark_dispatchable(Session& node) {
 
 bool Dispatcher::can_share_scans() const {
   const ChainProfile& profile = job_.description.get_chain_profile();
-  return profile.can_share_scans && !has_heavy_filter_ && !job_.request.identity.is_small &&
+  return profile.can_share_scans && !job_.request.identity.is_small &&
          routed_cut_index_ == profile.task_stage_count;
 }
 

@@ -138,7 +138,6 @@ class Dispatcher {
   bool has_all_tasks_ = false;
   /// The preferred cut when the queued executions were routed.
   std::size_t routed_cut_index_;
-  bool has_heavy_filter_;
 };
 
 }  // namespace nearcut::schedule

@@ -22,7 +22,7 @@ constexpr double kMinOverflowLinkBytes = 0.3;
 constexpr double kFixedTaskNanoseconds = 1e6;
 /// The part of a job's undeclared CPU time that cold caches or an interruption may explain.
 constexpr double kNoiseNanoseconds = 25e6;
-/// Beyond this, a shared scan saves a small part of a task.
+/// A lower measured cost of a registered filter may be that of starting its processes.
 constexpr double kMinHeavyFilterCostOverReadCost = 8;
 /// A heavy filter prefers compute nodes if this part of the saved time remains after the link's
 /// cost.

@@ -44,8 +44,6 @@ class PlacementModel {
   [[nodiscard]] CutChoice choose_task_cuts(TaskId task) const;
   /// Returns the cuts of a task with `stored_ratio` stored bytes per byte of input.
   [[nodiscard]] CutChoice choose_cuts(double stored_ratio) const;
-  /// Returns true if a registered filter takes so much time that shared scans gain little.
-  [[nodiscard]] bool has_heavy_filter() const { return has_heavy_filter_; }
   [[nodiscard]] bool combines_on_compute() const;
   /// Returns true if a copy writes more than it reads, so that the gateway is its best host.
   [[nodiscard]] bool is_expanding(std::size_t cut_index) const;
