@@ -82,3 +82,22 @@ The main job on 256 days at 0.5 degrees, 32 tasks, TLS, six queries, busy. The b
 | 2°, whose partials are too small to be packed | 1.8, 1.5 | 1.18, 0.90 |
 
 The last row shows the noise, so only the saving of about 30% of the bytes is established. The number of partials is unchanged.
+
+## Result
+
+One run each on the idle machine, before the changes to partials and the lock per chunk. 50 GB was not run.
+
+| `large-result --gigabytes 25 --resolution 0.08`, 121 s in all | Before | After |
+|---|---|---|
+| To a file, GB/s; the disk alone wrote 1.26 | 0.70 | 0.87 |
+| The same client without a disk | 2.69 | 3.01 |
+| Python | 0.36 | 1.81 |
+| Peak MiB of a client, workers included | | 166 |
+| Extra seconds with the gateway killed | Did not finish | 1.8 |
+
+The file followed 12 GB of disk tests and the dataset's generation, and the disk's figure followed 17 s without writes, so
+their ratio of 0.69 may understate the writer. The phases have since been reordered. Without a disk, the client's receiving
+thread was 85% busy and the gateway's two network threads 70 to 75%; the gateway makes a system call per TLS record.
+
+`client-link --seconds 10 --skip-samples` gave 3.06, a utilization of 0.96, an index of 0.999 and a p99 of 34 ms. The link
+is full, so only a better predictor would add margin; none was tried.
