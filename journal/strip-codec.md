@@ -1,5 +1,7 @@
 # The strip codec and the reader of format 2
 
+[packed-groups.md](packed-groups.md) has since replaced the Rice codes described here.
+
 ## Problem
 
 On cold disks, throughput is proportional to the compression ratio, which was 2.93 with LZ4
