@@ -28,6 +28,8 @@ constexpr std::int64_t kMaxSegmentDepth = 16384;
 /// Smaller chunks compress worse, and their records make the header large.
 constexpr std::int64_t kMinChunkCellCount = 4000;
 constexpr double kTargetChunkCellCount = 30000;
+/// Every point and halo row reads a whole chunk, so larger ones have a further cost.
+constexpr std::int64_t kLargeChunkCellCount = 40000;
 /// Rows are the unit of copying, so wide chunks are cheaper than tall ones.
 constexpr double kTargetChunkAspect = 3;
 /// A reader of chunks deeper than one time step holds that many steps of its whole tile.
@@ -116,7 +118,7 @@ double get_chunk_cost(const Grid& grid, const BlockShape& chunk) {
   return get_ratio_cost(chunk.time * chunk.lat * chunk.lon, kTargetChunkCellCount) +
          0.25 * get_ratio_cost(chunk.lon, kTargetChunkAspect * chunk.lat) +
          0.5 * get_ratio_cost(chunk.time, 1) + 0.5 * (lat_cost + lon_cost) +
-         (spans_whole_degrees ? 0 : 0.2);
+         (spans_whole_degrees ? 0 : 0.2) + (chunk.lat * chunk.lon > kLargeChunkCellCount ? 0.1 : 0);
 }
 
 BlockShape choose_chunk_shape(const Grid& grid, const BlockShape& segment) {
