@@ -77,7 +77,7 @@ goes back to small tiles, which touch each chunk 14 to 18 times.
 | Tiles whose accumulators fit L2 | Each further tile fetches a row of halo chunks and has its own remote reads. |
 | 16-bit counts; partials without a copy | Neither appears among the first 60 functions of the profile. |
 
-## Result
+## Result of the first round
 
 `./run bench shapes --seed N --datasets 4 --baseline` with ab8f75c, on seeds not used for tuning. Each has 16 queries, and
 takes the median of three alternated runs. The figures include format 2. Cells give the geometric mean and the range.
@@ -92,7 +92,55 @@ No query is slower, but **the goals of 2x, of twice the roofline and of 10% for 
 counts the rows and strips that the box's own edges cut. The roofline's rates are measured once per invocation, so changing
 load moves its ratios. With `--seed 5 --cells 5e6`, where a query takes 10 to 30 ms, the speedup is 1.41 (1.05 to 2.09).
 
+## Second round: larger tiles
+
+With AVX2, 20 tuning queries (seeds 1, 3 and 4) were only 1.17 times as fast as ab8f75c, and 6 were slower. Read servers took 11% of the
+nodes' time, network threads 15%, and the tasks' own system calls 9%. A query of 200 ms made 270 `sendmsg` and 16,000 `preadv2` calls.
+Four variables gave tiles one chunk wide, so a column of halo cells made a task read its whole neighbour.
+
+The cause was the rule that sized a tile by the bytes of all variables. A halo's share depends on the tile's cells, and a query reads
+only some variables. Gains below are in the nodes' CPU time, with AVX2 on the busy host. Two equal builds differed by up to 15% per query.
+
+| Change | Gain alone | Kept |
+|---|---|---|
+| Tiles of 600 x 600 instead of about 400 x 400 | 1.03 | no |
+| Tiles of 800 x 1200 | 1.38, but some queries had only 2 tasks | |
+| About a million cells, and tasks divided from an estimated 25 ms on instead of 50 | 1.45, and 25% fewer stored bytes read | yes |
+| The same for float32, with shards of up to 256 instead of 128 MiB | 1.15 on 4 queries (0.92 to 1.51) | yes |
+| Bisection for duration cubes the added cost, so it cuts along time and not beside a column of chunks. Bands of 5 buffers cover a tile and its halo. | Not measured alone | yes |
+| Huge pages for blocks of 2 MiB and more | Page faults 4.7% instead of 6.2% at ratios up to 2; most blocks are smaller | no: compaction can stall a fault |
+| Expression operands loaded within each operator | `derive` 1.4 times slower: GCC kept the batch in memory | no |
+| One tight loop per step of an expression, groups listed through a table, no finiteness test for bounded integers | `a - b` 1.5, `abs(a - b - 285) < 12` 1.08, relative to the regrid in the same run | yes |
+| A final comparison and the invertible steps before it become one range test | Two loops instead of five; not timed alone | yes |
+
+The costs of larger tiles:
+
+- The ingest client held each compressed shard in one block. It now uploads from its staging pool, and its memory test no longer needs
+  compressible data.
+- A reader holds up to 0.15 MB of chunk records per open shard, and wider bands. Nodes of 64 MiB refused 4 of 5 queries that they ran with
+  small tiles, so they need small segments.
+- A short series lies on fewer nodes. `generate` therefore keeps its segments, which also leaves the workloads of `scan`, `mixed` and
+  `archive` unchanged. Those benchmarks, and cold disks, were not measured with large tiles.
+- Small queries do not pay: a point series of 64 days took 3.3 against 3.5 ms, and a regional map 5.9 against 8.0.
+
+Read servers then took 2 to 4% of the time. Stored edge copies, checksums per strip, and straddling cells in partials were therefore not built. A halo
+still reads and verifies whole chunks, and datasets that are already stored keep their tiles.
+
+### Result
+
+`./run bench shapes --seed N --datasets 4 --baseline` with ab8f75c. Four new seeds ran at once, each on 8 cores of an otherwise idle 32-core Zen 3
+machine (AVX2). The figures include the faster decoder of [strip-codec.md](strip-codec.md). Halos are now measured against an area mean of the same box.
+
+| Seed | Speedup | CPU over roofline | Largest share of halos |
+|---|---|---|---|
+| 11 | 2.00 (1.04 to 3.17) | 1.97 (1.45 to 3.68) | 3.3% |
+| 12 | 2.03 (1.08 to 2.96) | 1.63 (1.03 to 2.43) | 5.8% |
+| 13 | 1.85 (1.27 to 3.40) | 2.04 (1.14 to 2.66) | 6.9% |
+| 14 | 2.13 (1.11 to 3.66) | 2.10 (1.08 to 3.29) | 12.2% |
+
+The 64 queries have a geometric mean of 1.998, and none is slower. **27 exceed twice their roofline**, and one, at a ratio of 57, exceeds 10% for halos.
+
 ## What remains
 
-With partial decoding, the kernels above are 13% of the nodes' time on seed 1, and planning 2 to 3%. Network threads take 22% and
-read servers 12%, and halos still fetch and checksum whole chunks, about 2.4 times those of the box.
+The smallest gains are at ratios below 2.5 on float32, where memory divides a tile into bands that each read a row of halo chunks. Over the tuning queries,
+system calls of tasks, mostly `preadv2`, take 14%, network threads 13%, and page faults 4%. Reading small chunks ahead in time would save an estimated 3% for 1 MB per task.
