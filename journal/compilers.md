@@ -1,4 +1,4 @@
-# Link-time and profile-guided optimization
+# Compilers, link-time and profile-guided optimization
 
 ## Problem
 
@@ -17,7 +17,11 @@ on separate cores of the 32-core machine. The profile came from the same two pro
 
 Single runs of two builds were up to half as fast, so differences below 10% may be noise.
 
+Clang 19's build failed on that machine for lack of `libclang-rt-19-dev`. On the busy 8-core machine, only the five files
+with the hottest kernels were compiled with it. The best of four runs gave 10.0 GB/s against GCC's 10.1 for the main job,
+and 3.1 against 2.7 for `time_spread`, with a spread of 40%. No whole Clang build was timed.
+
 ## Decision
 
-Neither is adopted. The time is in explicitly vectorized loops within one translation unit each. The event loops, which
+None is adopted. The time is in explicitly vectorized loops within one translation unit each. The event loops, which
 have about a fifth of a busy cluster's CPU time and might gain more, were not measured.

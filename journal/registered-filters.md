@@ -112,11 +112,14 @@ new process. Keeping one per query would take 300 MB per node. Starts were there
   `CLONE_PARENT` its forks are the node's children, as before.
 - A new process takes the zeroed shared memory of the idle one that it displaces, and a sealed code file of any live one.
 - Without a wait for its code, a task can stay in a shared scan, so registered filters joined them in 29e441d.
-  **That was removed again, after all measurements below.** A node crashed under 40 queries: a scan's leader runs its
+  **That was removed again, after the measurements of 0.52 and more.** A node crashed under 40 queries: a scan's leader runs its
   followers' filters, and a call of more than 20 ms detached it in the middle of that. Staying in the scan instead would let
   a hung filter delay other users. Sharing needs a way to leave a scan within a buffer.
 
-The main job of `mixed`, ending with a registered instead of the built-in mean, went from 0.47 of the built-in rate (busy
+Without sharing, one run on the busy 8-core machine gave **0.42** of the built-in rate, with 42.7 against 20.9 CPU seconds.
+Before any of these changes it took 42.2 against 20.0, at a quarter of that load, so the cheaper starts have no proven gain.
+
+With sharing, the main job of `mixed`, ending with a registered instead of the built-in mean, went from 0.47 of the built-in rate (busy
 8-core machine) to 0.52 there, under `perf`, and **0.69** on 8 cores of the 32-core machine. The changes were not timed separately.
 
 Batch sizes of a reducer on that machine, as rate ratios, one run each beside other benchmarks. All prefetch the next step's rows.
