@@ -18,6 +18,20 @@ namespace {
 /// An update of more values replaces them without reading the stored ones first.
 constexpr double kMaxComparedValueCount = 2e9;
 
+/// The tasks of a large segment do not fit into the smallest nodes. Only a user with the role
+/// `read` may see the memory of the gateway; for others, the nodes count as large.
+Result<std::size_t> choose_max_segment_bytes(const Connection& connection) {
+  constexpr std::size_t kMinLargeNodeBytes = 256 * kMebibyte;
+  constexpr std::size_t kSmallNodeSegmentBytes = 64 * kMebibyte;
+  const Result<Json> gateway = connection.request_json("GET", "/v1/node");
+  if (!gateway && gateway.error().code == ErrorCode::permission_denied) {
+    return kMaxSegmentBytes;
+  }
+  NEARCUT_RETURN_IF_ERROR(gateway);
+  const auto memory_bytes = gateway->at("memory_bytes").get<std::size_t>();
+  return memory_bytes < kMinLargeNodeBytes ? kSmallNodeSegmentBytes : kMaxSegmentBytes;
+}
+
 /// Returns the ids of the segments in one part of the last extent. If possible, parts consist of
 /// whole segment times, so that they read different files.
 IndexRange get_part_segment_ids(const Dataset& dataset, std::int64_t part_index,
@@ -188,8 +202,11 @@ class SourceIngest {
     NEARCUT_RETURN_IF_ERROR(scan_sources(std::nullopt));
     Dataset& dataset = series_.dataset;
     dataset.name = options_.dataset_name;
-    NEARCUT_ASSIGN_OR_RETURN(dataset.layout, choose_segment_layout(dataset.grid, dataset.variables,
-                                                                   options_.segment_shape));
+    NEARCUT_ASSIGN_OR_RETURN(const std::size_t max_segment_bytes,
+                             choose_max_segment_bytes(connection_));
+    NEARCUT_ASSIGN_OR_RETURN(dataset.layout,
+                             choose_segment_layout(dataset.grid, dataset.variables,
+                                                   options_.segment_shape, max_segment_bytes));
     return {};
   }
 
