@@ -228,3 +228,13 @@ had no connection to its holders yet. They reported complete replicas one second
 The slower `many-nodes` figures at 66a7e51 suggested a regression. One further run each of 66a7e51 and 6462392, on one
 32-core machine, gave scans of 3.5 and 3.2 s, and with a node killed 3.0 and 2.8 s. The p99 of small queries was 1,007 and 822 ms,
 and with faults 508 and 555 ms. Most of the difference is therefore the machine's; a regression of up to 10% is not excluded.
+
+## Fourth round: questions, written before the runs
+
+The catalog lease, cooperative scans, the failure detector and shard format 2 have not run on more than five machines.
+[start-and-tail.md](start-and-tail.md) has the answers.
+
+| Question | Why a smaller setup cannot answer it | Smallest setup |
+|---|---|---|
+| 13. Where does a cached scan on 128 nodes wait, and do the fixes bring it to 85% per node? | As for question 4 | 128 storage machines, with gateways and a client |
+| 14. Do small queries stay fast on 600 nodes, also while a storage node and a gateway are cut off? What do the witnesses and etcd cost there? | As for question 8 | 400 + 200 single-core machines |

@@ -153,6 +153,19 @@ TEST(FragmentSizerTest, FragmentsTakeAFewMillisecondsAsTheRateChanges) {
   }
 }
 
+TEST(FragmentSizerTest, NewConnectionDoublesFragmentsUntilItWaits) {
+  FragmentSizer sizer;
+  sizer.record_write(sizer.get_fragment_bytes());
+  for (std::size_t bytes = FragmentSizer::kMinFragmentBytes; bytes < 32 * kKibibyte; bytes *= 2) {
+    EXPECT_EQ(sizer.get_fragment_bytes(), bytes);
+    sizer.record_write(bytes);
+  }
+
+  sizer.record_wait(std::chrono::milliseconds(20));
+
+  EXPECT_EQ(sizer.get_fragment_bytes(), FragmentSizer::kMinFragmentBytes);
+}
+
 TEST(FramingTest, RejectsInvalidFrames) {
   const std::string open_message = encode_prefix({.payload_size = 10});
   for (const std::string& stream :

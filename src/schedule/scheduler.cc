@@ -299,8 +299,7 @@ void Scheduler::handle_scan_prefetched(const ScanKey& key, std::size_t loaded_by
 }
 
 void Scheduler::handle_merge_finished(WorkId work_id, Result<Block> parent) {
-  implementation_->begin_input().get_worker().get_combiner().finish_merge(work_id,
-                                                                          std::move(parent));
+  implementation_->begin_input().get_worker().handle_merge_finished(work_id, std::move(parent));
 }
 
 void Scheduler::flush() { implementation_->begin_input().flush(); }

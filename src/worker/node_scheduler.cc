@@ -66,6 +66,7 @@ void NodeScheduler::start_job(JobRequest request, std::shared_ptr<JobChannel> ch
   scheduler_.post_input([this, request = std::move(request),
                          channel = std::move(channel)](Scheduler& scheduler) mutable {
     channels_[request.coordinator_id] = std::move(channel);
+    storage_connections_.record_query();
     scheduler.start_job(std::move(request));
   });
 }
@@ -118,6 +119,7 @@ SchedulerMetrics NodeScheduler::get_metrics() const {
 
 void NodeScheduler::handle_tick() {
   executor_.get_cpu_scheduler().end_time_slice();
+  storage_connections_.handle_tick();
   scheduler_.apply_input([this](Scheduler& scheduler) {
     for (const NodeId& node_id : context_.transport.take_transferring_peers()) {
       scheduler.handle_transfer_progress(node_id);

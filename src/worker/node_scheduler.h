@@ -9,6 +9,7 @@
 #include "worker/plan_service.h"
 #include "worker/scan_prefetcher.h"
 #include "worker/scheduler_loop.h"
+#include "worker/storage_connections.h"
 #include "worker/work_executor.h"
 
 namespace nearcut {
@@ -73,6 +74,7 @@ class NodeScheduler final : private SchedulerHost {
   SchedulerLoop scheduler_;
   WorkExecutor executor_;
   ScanPrefetcher prefetcher_;
+  StorageConnections storage_connections_{context_};
   std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;
   mutable std::mutex metrics_mutex_;
   SchedulerMetrics metrics_;

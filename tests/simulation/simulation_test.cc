@@ -315,6 +315,24 @@ TEST(SchedulerTest, BatchesMessagesOnLargeClusterWithoutSlowingJob) {
   EXPECT_LT(batched_seconds, 1.05 * unbatched_seconds);
 }
 
+TEST(SchedulerTest, MergesPartialsOfRunBeforeSendingThemOnLargeCluster) {
+  constexpr std::size_t kNodeCount = 40;
+  const JobShape job{
+      .segment_count = 2, .tasks_per_segment = 401, .locate_replicas = [](TaskId task) {
+        const std::size_t run_index = task.task_index / 4;
+        return std::array{run_index % kNodeCount, (run_index + 7) % kNodeCount};
+      }};
+  World world({.storage_node_count = kNodeCount}, kSeed);
+  world.add_client(job);
+
+  world.run_clients(kDeadline);
+
+  ASSERT_EQ(world.get_violation(), std::nullopt);
+  for (const auto& node : world.nodes) {
+    EXPECT_LT(node->figures.merge_count, static_cast<std::size_t>(job.tasks_per_segment / 2));
+  }
+}
+
 TEST(SchedulerTest, CompletesIfBothReplicasReturnBeforeTimeout) {
   World world({}, kSeed);
   world.add_client(make_time_mean(100));

@@ -13,7 +13,7 @@ constexpr Time kMinCheckpointInterval = std::chrono::milliseconds(100);
 constexpr Time kMaxCheckpointInterval = std::chrono::seconds(1);
 /// A checkpoint covers at least one task for this many storage nodes, or is a root. The cluster
 /// repeats smaller subtrees in a fraction of a task's time, and their nodes keep their leaves.
-constexpr std::int64_t kStorageNodesPerCheckpointedTask = 16;
+constexpr std::int64_t kStorageNodesPerCheckpointedTask = 4;
 /// It also covers this fraction of one interval's tasks, or else kSufficientTaskCount.
 constexpr std::int64_t kCheckpointedTaskDivisor = 16;
 constexpr std::int64_t kSufficientTaskCount = 8;

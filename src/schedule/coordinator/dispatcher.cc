@@ -26,6 +26,8 @@ constexpr double kLongQueueNanoseconds = 1e9;
 constexpr std::size_t kMaxSharedQueuedCount = 128;
 constexpr std::int64_t kUnofferedTasksOfAllJobs = 64;
 constexpr std::int64_t kMinUnofferedTasksPerNode = 2;
+/// The tasks that a batched job dispatches together: the segments of a run have the same replicas.
+constexpr std::int64_t kMaxSiblingCount = 4;
 
 constexpr int kImmediateRetryCount = 2;
 constexpr Time kRetryDelayStep = std::chrono::milliseconds(100);
@@ -34,7 +36,7 @@ constexpr int kMaxRetryDelaySteps = 10;
 constexpr int kMinFatalFailureCount = 4;
 
 /// Beyond this many tasks, they are examined only at ticks.
-constexpr std::size_t kMaxEagerRebalanceCount = 256;
+constexpr std::size_t kMaxEagerRebalanceCount = 1024;
 
 /// The measured durations of a batched job include the delay of its reports.
 bool has_demand(const Session& node, bool is_batched) {
@@ -454,7 +456,27 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
   start_execution(
       task, *route,
       /*min_rank=*/shares_scans_on(*task.replicas.front()) && avoids_first_replica(task) ? 2 : 0);
+  if (job_.sessions.is_batched() && !shares_scans_on(*route->node)) {
+    dispatch_siblings(task.id, *route);
+  }
   return true;
+}
+
+void Dispatcher::dispatch_siblings(TaskId task_id, const Route& route) {
+  const bool is_near_end =
+      has_all_tasks_ &&
+      waiting_count_ < (kMaxSiblingCount - 1) * std::ssize(job_.request.storage_node_ids);
+  for (std::int64_t distance = 1; distance < (is_near_end ? 2 : kMaxSiblingCount); ++distance) {
+    const TaskId sibling_id{task_id.segment_id, task_id.task_index ^ distance};
+    if (!route.node->waiting_tasks.contains(sibling_id)) {
+      return;
+    }
+    Task& sibling = tasks_.at(sibling_id);
+    if (!owner_.request_link(sibling_id, route, sibling.input_bytes)) {
+      return;
+    }
+    start_execution(sibling, route);
+  }
 }
 
 void Dispatcher::recall_queued_tasks(std::int64_t min_link_bytes) {

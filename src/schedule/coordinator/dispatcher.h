@@ -117,6 +117,8 @@ class Dispatcher {
   /// most backlog, so that all nodes finish together.
   [[nodiscard]] TaskId select_waiting_task(const Session& storage_node) const;
   [[nodiscard]] bool dispatch_first_task(Session& storage_node);
+  /// Dispatches the other tasks of a small subtree to the same node, which merges their partials.
+  void dispatch_siblings(TaskId task_id, const Route& route);
   void rebalance_tasks();
   void move_queued_task(Task& task, const Execution& execution);
   /// Returns true if it started a second execution.

@@ -20,7 +20,7 @@ void ExecutionRunner::start_execution(const std::shared_ptr<WorkerJob>& job,
   }
   const WorkId work_id = ++context_.last_work_id;
   WorkerExecution& execution =
-      executions_.try_emplace(work_id, context_, job, work_id, command).first->second;
+      executions_.try_emplace(work_id, context_, merger_, job, work_id, command).first->second;
   if (execution.get_required_bytes() > pool_.get_limit_bytes()) {
     job->report_job_failure(
         {ErrorCode::resource_exhausted,
@@ -121,6 +121,12 @@ void ExecutionRunner::handle_payload_sent(SendToken token) {
   advance_execution(execution);
 }
 
+void ExecutionRunner::finish_merge(WorkId work_id, Result<Block> parent) {
+  for (const SendToken& token : merger_.finish_merge(work_id, std::move(parent))) {
+    handle_payload_sent(token);
+  }
+}
+
 void ExecutionRunner::handle_disconnect(const std::string& node_id) {
   fail_unreachable_executions(
       [&](const WorkerExecution& execution) { return execution.get_peer_node_id() == node_id; });
@@ -156,6 +162,19 @@ void ExecutionRunner::start_queued_executions() {
     }
     members.size() > 1 ? run_shared_scan(members) : run_execution(*execution);
   }
+}
+
+void ExecutionRunner::send_partials() {
+  merger_.flush([this](const WorkerJob& job, TaskId task) {
+    // The task may need the memory of the waiting partials, or wait for the scans of other jobs.
+    if (memory_blocked_work_id_ != 0 || slots_.has_concurrent_scans()) {
+      return false;
+    }
+    return std::ranges::any_of(job.attached_work_ids, [&](const auto& entry) {
+      const WorkerExecution& execution = executions_.at(entry.second);
+      return execution.get_work().task == task && execution.get_phase() != Phase::finished;
+    });
+  });
 }
 
 bool ExecutionRunner::has_free_slot() const {

@@ -45,12 +45,16 @@ class ExecutionRunner {
   void handle_work_finished(WorkId work_id, const WorkOutcome& outcome);
   void handle_scan_prefetched(const ScanKey& key, std::size_t loaded_bytes);
   void handle_payload_sent(SendToken token);
+  [[nodiscard]] bool has_merge(WorkId work_id) const { return merger_.has_merge(work_id); }
+  void finish_merge(WorkId work_id, Result<Block> parent);
   /// Fails the executions that exchange frames with the node.
   void handle_disconnect(const std::string& node_id);
   void handle_tick();
 
   /// Starts executions in the order of the WorkQueue until one lacks a slot or memory.
   void start_queued_executions();
+  /// Sends the partials that do not wait for a sibling on this node.
+  void send_partials();
 
   [[nodiscard]] bool has_free_slot() const;
   [[nodiscard]] ScanQueue& get_scans() { return queue_.get_scans(); }
@@ -78,6 +82,7 @@ class ExecutionRunner {
   SchedulerContext& context_;
   PartialFinder find_partial_;
   MemoryPool pool_;
+  SiblingMerger merger_{context_};
   std::map<WorkId, WorkerExecution> executions_;
   SlotTable slots_;
   WorkQueue queue_;

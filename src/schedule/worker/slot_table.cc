@@ -80,8 +80,10 @@ std::size_t SlotTable::get_scan_job_count() const {
 }
 
 bool SlotTable::has_enough_scans() const {
-  return is_cpu_saturated_ && has_concurrent_scans() && !has_cold_reads() &&
-         scan_slots_.size() >= context_.options.cpu_permit_count;
+  // A task that has started cannot move to an idle replica, so a single job gets one spare slot.
+  const std::size_t spare_count = has_concurrent_scans() ? 0 : 1;
+  return is_cpu_saturated_ && !has_cold_reads() &&
+         scan_slots_.size() >= context_.options.cpu_permit_count + spare_count;
 }
 
 bool SlotTable::can_delay_scan() const {

@@ -106,6 +106,11 @@ void Worker::handle_job_prepared(const std::string& job_id,
   }
 }
 
+void Worker::handle_merge_finished(WorkId work_id, Result<Block> parent) {
+  runner_.has_merge(work_id) ? runner_.finish_merge(work_id, std::move(parent))
+                             : combiner_.finish_merge(work_id, std::move(parent));
+}
+
 void Worker::handle_disconnect(const std::string& node_id) {
   for (const auto& [job_id, job] : jobs_) {
     if (job->coordinator_node_id == node_id) {
@@ -170,6 +175,7 @@ void Worker::discard_jobs(const std::function<bool(const JobIdentity&)>& is_sele
 void Worker::flush() {
   combiner_.grant_slots();
   runner_.start_queued_executions();
+  runner_.send_partials();
   for (const CoordinatorId coordinator_id : reporting_coordinator_ids_) {
     if (const JobPointer job = find_open_job(coordinator_id); job && job->report.is_due()) {
       send_report(*job);

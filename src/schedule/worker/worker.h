@@ -29,6 +29,7 @@ class Worker {
   void handle_credit(CoordinatorId coordinator_id, const wire::Credit& credit);
   void handle_job_prepared(const std::string& job_id,
                            Result<std::shared_ptr<const JobDescription>> description);
+  void handle_merge_finished(WorkId work_id, Result<Block> parent);
   void handle_disconnect(const std::string& node_id);
   void handle_ping(const std::string& node_id, Time ping_interval);
   void handle_tick();
@@ -38,7 +39,6 @@ class Worker {
   void flush();
 
   [[nodiscard]] ExecutionRunner& get_runner() { return runner_; }
-  [[nodiscard]] Combiner& get_combiner() { return combiner_; }
   [[nodiscard]] wire::NodeLoad get_load() const;
   void add_metrics(SchedulerMetrics& metrics) const;
 

@@ -21,9 +21,14 @@ std::size_t compute_required_bytes(const JobDescription& job, const Work& work) 
   return input_bytes + job.get_work_memory_bytes(work) + get_output_bytes(job, work);
 }
 
-WorkerExecution::WorkerExecution(SchedulerContext& context, std::shared_ptr<WorkerJob> job,
-                                 WorkId work_id, const wire::StartExecution& command)
-    : context_(context), job_(std::move(job)), work_id_(work_id), command_(command) {
+WorkerExecution::WorkerExecution(SchedulerContext& context, SiblingMerger& merger,
+                                 std::shared_ptr<WorkerJob> job, WorkId work_id,
+                                 const wire::StartExecution& command)
+    : context_(context),
+      merger_(merger),
+      job_(std::move(job)),
+      work_id_(work_id),
+      command_(command) {
   work_ = {get_subtree().get_first_task(), static_cast<WorkInput>(command.input()),
            static_cast<WorkOutput>(command.output())};
   if (work_.input == WorkInput::cut_stream || work_.output == WorkOutput::cut_stream) {
@@ -40,6 +45,9 @@ WorkerExecution::WorkerExecution(SchedulerContext& context, std::shared_ptr<Work
       work_.input == WorkInput::segments && command.cut_index() > 0 && !is_probe();
   required_bytes_ = is_transfer() ? get_output_bytes(*job_->description, work_)
                                   : compute_required_bytes(*job_->description, work_);
+  if (job_->is_batched && retains_partial()) {
+    mergeable_bytes_ = job_->description->get_partial_memory_bytes(work_.task.segment_id);
+  }
   const ChainProfile& profile = job_->description->get_chain_profile();
   if (profile.can_share_scans && !job_->is_small() &&
       command.action() == wire::StartExecution::RUN_WORK && work_.input == WorkInput::segments &&
@@ -128,7 +136,7 @@ bool WorkerExecution::can_adopt(const wire::StartExecution& command,
          command.first_frame_index() == command_.first_frame_index() &&
          command.has_compression() == command_.has_compression() &&
          command.compression().codec() == command_.compression().codec() &&
-         (!sends_partial || outbox_bytes_ <= available_bytes);
+         (!sends_partial || std::max(outbox_bytes_, mergeable_bytes_) <= available_bytes);
 }
 
 void WorkerExecution::adopt_command(const wire::StartExecution& command) {
@@ -327,12 +335,18 @@ void WorkerExecution::send_frame(SharedBlock frame) {
   if (!is_result) {
     watch_peer();
   }
-  const std::size_t frame_bytes = get_credit_bytes(*job_->description, *frame);
+  const std::size_t frame_bytes =
+      std::max(get_credit_bytes(*job_->description, *frame), mergeable_bytes_);
   sent_bytes_ += frame_bytes;
   transport_bytes_ += frame_bytes;
   progress_time_ = context_.now;
-  context_.send_payload(command_.destination_node_id(), std::move(envelope), std::move(frame),
-                        {work_id_, frame_bytes, job_->is_small()});
+  const std::string& node_id = command_.destination_node_id();
+  const SendToken token{work_id_, frame_bytes, job_->is_small()};
+  if (mergeable_bytes_ > 0) {
+    merger_.add_partial(job_, node_id, std::move(envelope), std::move(frame), token);
+  } else {
+    context_.send_payload(node_id, std::move(envelope), std::move(frame), token);
+  }
 }
 
 void WorkerExecution::watch_peer() {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "schedule/worker/sibling_merger.h"
 #include "schedule/worker/worker_job.h"
 
 namespace nearcut::schedule {
@@ -32,8 +33,8 @@ class WorkerExecution {
     none,
   };
 
-  WorkerExecution(SchedulerContext& context, std::shared_ptr<WorkerJob> job, WorkId work_id,
-                  const wire::StartExecution& command);
+  WorkerExecution(SchedulerContext& context, SiblingMerger& merger, std::shared_ptr<WorkerJob> job,
+                  WorkId work_id, const wire::StartExecution& command);
 
   [[nodiscard]] WorkerJob& get_job() const { return *job_; }
   [[nodiscard]] WorkId get_work_id() const { return work_id_; }
@@ -106,11 +107,15 @@ class WorkerExecution {
   void watch_peer();
 
   SchedulerContext& context_;
+  SiblingMerger& merger_;
   std::shared_ptr<WorkerJob> job_;
   WorkId work_id_;
   wire::StartExecution command_;
   Work work_;
   std::size_t required_bytes_;
+  /// What the partial counts while it is being sent, if the SiblingMerger may unpack it; otherwise
+  /// 0.
+  std::size_t mergeable_bytes_ = 0;
   std::optional<ScanKey> scan_key_;
   WorkId scan_id_ = 0;
   std::size_t member_count_ = 1;
