@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 import nearcut
-from nearcut.gateway_monitor import MONITOR, has_failed_recently
+from nearcut.gateway_monitor import MONITOR, StallDetector, has_failed_recently
 from nearcut.reconnect import Cause, ReconnectPolicy, TryProgress, classify_error
 
 VECTORS = json.loads((Path(__file__).parent / "fixtures/reconnect_vectors.json").read_text())
@@ -84,3 +84,15 @@ def test_both_clients_avoid_a_gateway_that_one_found_stalled(
         assert has_failed_recently(stalled_endpoint)
         for client_name in ("cli", "python") * 6:
             assert count_reconnections(client_name) == 0
+
+
+def test_a_large_query_begins_with_a_progress_frame_that_ends_the_probes(cluster, monkeypatch):
+    cluster.run("generate", "large_scan", "--days", 64, "--resolution", 0.25)
+    detectors = []
+    monkeypatch.setattr(StallDetector, "disable_probes", lambda self: detectors.append(self))
+
+    with nearcut.connect(cluster.config_path) as client:
+        stream = client.query({"dataset": "large_scan", "variables": ["sst"]}).stream()
+        next(stream)
+        assert detectors
+        assert list(stream)

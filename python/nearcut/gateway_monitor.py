@@ -148,6 +148,10 @@ class StallDetector:
             self._has_response = True
             MONITOR.record_first_byte(now - self._start_time)
 
+    def disable_probes(self) -> None:
+        """Leaves only the timeout."""
+        self._other_endpoints = ()
+
     def check_stall(self, wait_time: float) -> float:
         """Returns the seconds until the next check of a wait that began at `wait_time`.
 
@@ -244,5 +248,6 @@ class MonitoredReader(io.RawIOBase):
 class MonitoredResponse(HTTPResponse):
     def __init__(self, detector: StallDetector, sock: socket.socket, **options: Any) -> None:
         super().__init__(sock, **options)
+        self.detector = detector
         with self.fp:
             self.fp = io.BufferedReader(MonitoredReader(sock, detector))

@@ -7,7 +7,7 @@ import struct
 import time
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
-from typing import Self
+from typing import Self, cast
 
 import numpy as np
 
@@ -16,6 +16,7 @@ from nearcut.cursor import Cursor
 from nearcut.description import ResultDescription
 from nearcut.errors import DataLossError, JsonObject, QueryCancelledError, parse_server_error
 from nearcut.frames import Frame, FrameType, ResultBuffer, decode_buffer, read_frames
+from nearcut.gateway_monitor import MonitoredResponse
 from nearcut.reconnect import REQUEST_ERRORS, ReconnectPolicy, TryProgress
 
 # The final statistics include the work of failed tries for these counters.
@@ -104,6 +105,9 @@ class QueryRun:
         ):
             while self.statistics is None:
                 buffer = self._accept_frame(next(frames), try_progress)
+                if self._progress_frames[-1]:
+                    # The query is large or old, and a move would cost more than it saves.
+                    cast(MonitoredResponse, response).detector.disable_probes()
                 try_progress.streaming_seconds = time.monotonic() - try_progress.start_time
                 yield buffer
             response.read()

@@ -112,6 +112,10 @@ class QueryRun {
     NEARCUT_RETURN_IF_ERROR(sink_.accept_plan(
         job_->get_plan(), [channel = channel_] { return channel->check_interruption(); }));
     NEARCUT_RETURN_IF_ERROR(wait_for_admission());
+    if (report_.is_large) {
+      // Tells the client to tolerate the delays that coordinating the query causes.
+      NEARCUT_RETURN_IF_ERROR(send_heartbeat());
+    }
     start_coordinator();
     return deliver_result();
   }

@@ -40,7 +40,7 @@ class QueryTry final : private ResultConsumer {
     if (http_request.stall_timeout <= kMaxMonitoredTimeout) {
       http_request.poll_interval = StallDetector::kPollInterval;
       http_request.is_cancelled = [&, is_interrupted = http_request.is_cancelled] {
-        is_stalled_ = detector.detect_stall();
+        is_stalled_ = !has_progress_ && detector.detect_stall();
         return is_stalled_ || is_interrupted();
       };
     }
@@ -97,6 +97,7 @@ class QueryTry final : private ResultConsumer {
 
   Status accept_progress(const QueryProgress& progress) override {
     last_progress_ = progress;
+    has_progress_ = true;
     if (is_moving()) {
       return make_error(ErrorCode::unavailable, "the query left the queue for another gateway");
     }
@@ -157,6 +158,8 @@ class QueryTry final : private ResultConsumer {
   RequestFailure outcome_;
   bool has_consumer_failed_ = false;
   bool is_corrupt_ = false;
+  /// A query with a progress frame is large or old, and a move would cost more than it saves.
+  bool has_progress_ = false;
   bool is_stalled_ = false;
   bool is_retryable_ = false;
 };
