@@ -463,6 +463,11 @@ bool Dispatcher::dispatch_first_task(Session& storage_node) {
 }
 
 void Dispatcher::dispatch_siblings(TaskId task_id, const Route& route) {
+  // With few tasks per node, both replicas must share each run, or the load is uneven.
+  const JobDescription& job = job_.description;
+  if (job.get_segment_count() * job.get_task_count(task_id.segment_id) < capacity_) {
+    return;
+  }
   const bool is_near_end =
       has_all_tasks_ &&
       waiting_count_ < (kMaxSiblingCount - 1) * std::ssize(job_.request.storage_node_ids);
