@@ -94,6 +94,7 @@ def describe_failure(process):
 class RecordingResponse:
     def __init__(self, response, exchange):
         self._response, self._exchange = response, exchange
+        self.detector = response.detector
 
     def readinto(self, buffer):
         byte_count = self._response.readinto(buffer)
