@@ -47,7 +47,7 @@ cost per scan from the unions above. Means of two or three seeds; differences be
 | Variant | Members | Union | GB/s scanned |
 |---|---|---|---|
 | Before | 3.0 | 0.50 | 55 |
-| **Oldest job first, 4 offers, a burst of 0.5 s per job, waiting for memory** | 4.3 | 0.42 | 59 |
+| Oldest job first, 4 offers, a burst of 0.5 s per job, waiting for memory (commit cea6d47) | 4.3 | 0.42 | 59 |
 | That without the burst | 3.0 | 0.52 | 55 |
 | With a burst of 0.1 s (the longest query takes 9 s instead of 3) | 3.9 | 0.44 | 59 |
 | Largest sum of waiting times first; oldest task first | 4.0; 3.9 | 0.46; 0.45 | 57; 58 |
@@ -59,7 +59,7 @@ cost per scan from the unions above. Means of two or three seeds; differences be
 | No moves at all | 2.6 | 0.53 | 50 |
 
 The guess that the order alone would reach ten members was wrong. Combiner memory limits the queued tasks, and 48 running scans
-leave few waiting. Fairness between users is unchanged; a new query can wait 0.5 s for each recent query of its own user.
+leave few waiting.
 
 A task also reserves less: its partial replaces its source's memory, and the regrid and the time reduction have smaller output
 buffers. By calculation, that is 1.3 instead of 1.8 MB for a tile at 0.5 degrees, and 1.8 instead of 3.3 at 0.25.
@@ -86,6 +86,13 @@ Rates vary by about 5%, and the host delayed some of the first six runs.
 Shared filters gain about 9%. The new order reads a fifth less and shortens the longest query, but **showed no gain in throughput**,
 unlike in the simulation. A likely cause is that more members displace each other from an L2 cache of 512 KiB. The pool shares,
 block sizes and thread count were left as they were.
+
+The uneven users of `mixed` then gave a fairness index of **0.91**, against 0.96 at 6f07657 (128 days, seed 5, 8 very busy cores,
+one run each). The new order was therefore removed again. It is only a suspect: shared filters also favour a user with many
+overlapping queries, because slots are shared equally and the index counts selected bytes. Fairness was not measured after the removal.
+
+Two further changes passed the unit tests but were not timed, and were dropped: equal input buffers for all members, so that
+they use one cached block, and decoding straight into a leader's buffer when only its followers need the chunk.
 
 What remains, in percent of the nodes' time: regrid 28, decoding and selecting 17, reading and checksums 8, copies of values and
 bitmaps 11, event loops 8, the time mean 4, and reading the clock 2.

@@ -14,7 +14,6 @@ constexpr std::int64_t kTileStepCount = 2048;
 /// Covers the round trips to a coordinator and from there to a combiner.
 constexpr int kAnswerTickCount = 2;
 constexpr std::size_t kOfferedScansPerSlot = 2;
-constexpr std::size_t kOfferedCachedScanCount = 4;
 constexpr std::size_t kMaxDeferralsPerSlot = 4;
 /// Jobs that arrive together get the same weights on all nodes, whichever came first.
 constexpr std::chrono::duration<double> kInitialJobAge{1};
@@ -265,45 +264,6 @@ const std::vector<WorkerExecution*>& ScanQueue::get_members(
     const WorkerExecution& execution) const {
   const ScanKey& key = *execution.get_scan_key();
   return tiles_.at(get_tile_key(key)).scans_by_time.at(key.indices[0]).members;
-}
-
-WorkerExecution* ScanQueue::select_cached_scan() {
-  struct Candidate {
-    Time job_start_time;
-    Scan* scan;
-    WorkerExecution* member;
-  };
-  const auto get_start_time = [](const WorkerExecution* member) {
-    return member->get_job().may_start_scan ? *member->get_job().first_scan_time : Time::max();
-  };
-  std::vector<Candidate> candidates;
-  for (auto& [tile_key, tile] : tiles_) {
-    for (auto& [time_index, scan] : tile.scans_by_time) {
-      WorkerExecution* member = std::ranges::min(scan.members, {}, get_start_time);
-      if (member->get_job().may_start_scan) {
-        candidates.push_back({get_start_time(member), &scan, member});
-      }
-    }
-  }
-  std::ranges::stable_sort(candidates, {}, &Candidate::job_start_time);
-  candidates.resize(
-      std::min(candidates.size(), kOfferedScansPerSlot * context_.options.work_slot_count));
-  WorkerExecution* selected = nullptr;
-  Readiness best_readiness = Readiness::awaits_answer;
-  std::size_t offered_count = 0;
-  for (const auto& [job_start_time, scan, member] : candidates) {
-    if (!scan->is_offered) {
-      offer_scan(*scan, jobs_);
-    }
-    if (const Readiness readiness = check_readiness(*scan); readiness > best_readiness) {
-      best_readiness = readiness;
-      selected = member;
-    }
-    if (++offered_count >= kOfferedCachedScanCount && selected != nullptr) {
-      break;
-    }
-  }
-  return selected;
 }
 
 void ScanQueue::add_job(WorkerJob& job) {

@@ -42,9 +42,6 @@ class ScanQueue {
   /// Returns the executions with the key of `execution`, which must be in the queue, oldest first.
   [[nodiscard]] const std::vector<WorkerExecution*>& get_members(
       const WorkerExecution& execution) const;
-  /// Like select_scan(), but the scans of the oldest job go first. Jobs on cached data follow each
-  /// other quickly, and this order lets many of them join before a segment is scanned again.
-  [[nodiscard]] WorkerExecution* select_cached_scan();
 
  private:
   struct Offer {

@@ -88,7 +88,8 @@ bool SlotTable::has_enough_scans() const {
 
 bool SlotTable::can_delay_scan() const {
   return has_cold_reads() ? !used_slots_[0].empty()
-                          : 2 * used_slots_[0].size() >= context_.options.work_slot_count;
+                          : 2 * used_slots_[0].size() >= context_.options.work_slot_count &&
+                                context_.host.is_cpu_saturated();
 }
 
 bool SlotTable::is_disk_bound() const { return disk_wait_fraction_ >= kMinDiskBoundFraction; }

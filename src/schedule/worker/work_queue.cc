@@ -14,8 +14,6 @@ constexpr double kMaxSimilarUsageRatio = 1.1;
 constexpr double kSimilarUsageAllowance = 0.02;
 /// With cold reads, a user or job may be ahead of its fair share by this much time of the node.
 constexpr std::chrono::duration<double> kMaxBurstDuration{2};
-/// On cached data, only a job may be ahead, and only of the other jobs of its user.
-constexpr std::chrono::duration<double> kMaxCachedBurstDuration{0.5};
 /// A job is served at least once in this many scans for each job with queued work.
 constexpr std::uint64_t kMaxSkippedScansPerJob = 4;
 /// A job that needs this multiple of another job's chunks in a segment would dominate its scan.
@@ -171,15 +169,11 @@ bool WorkQueue::is_coordinator_unreachable(const WorkerJob& job) const {
          context_.now - job.contact_time > context_.options.tuning.coordinator_timeout;
 }
 
-bool WorkQueue::is_within_share(const SlotUsage& usage, const SlotUsage& next,
-                                bool is_same_user) const {
-  const auto is_within_burst = [&](std::chrono::duration<double> duration) {
-    return usage.get_lead_seconds(next, context_.now) <=
-           duration.count() * static_cast<double>(slots_.get_large_slot_count());
-  };
-  return slots_.has_cold_reads() ? is_within_burst(kMaxBurstDuration)
-                                 : is_similar_usage(usage, next, context_.now) ||
-                                       (is_same_user && is_within_burst(kMaxCachedBurstDuration));
+bool WorkQueue::is_within_share(const SlotUsage& usage, const SlotUsage& next) const {
+  const double slot_seconds =
+      kMaxBurstDuration.count() * static_cast<double>(slots_.get_large_slot_count());
+  return slots_.has_cold_reads() ? usage.get_lead_seconds(next, context_.now) <= slot_seconds
+                                 : is_similar_usage(usage, next, context_.now);
 }
 
 void WorkQueue::keep_eligible_candidates(std::vector<Candidate>& candidates) const {
@@ -190,8 +184,8 @@ void WorkQueue::keep_eligible_candidates(std::vector<Candidate>& candidates) con
     const WorkerJob& job = *candidate.job;
     const WorkerJob& next_job =
         *next_jobs_by_user.try_emplace(job.user_usage.get(), &job).first->second;
-    return !is_within_share(job.user_usage->slots, next_user_usage, /*is_same_user=*/false) ||
-           !is_within_share(job.usage.slots, next_job.usage.slots, /*is_same_user=*/true);
+    return !is_within_share(job.user_usage->slots, next_user_usage) ||
+           !is_within_share(job.usage.slots, next_job.usage.slots);
   });
 }
 
@@ -204,7 +198,7 @@ WorkerExecution* WorkQueue::select_scan(const std::vector<Candidate>& candidates
   for (const Candidate& candidate : candidates) {
     candidate.job->may_start_scan = !has_starved_job || is_starved(candidate);
   }
-  return slots_.has_cold_reads() ? scans_.select_scan() : scans_.select_cached_scan();
+  return scans_.select_scan();
 }
 
 bool WorkQueue::can_join_scan(const WorkerExecution& candidate,

@@ -43,8 +43,7 @@ class WorkQueue {
   /// Such a coordinator has given its queued work to other nodes.
   [[nodiscard]] bool is_coordinator_unreachable(const WorkerJob& job) const;
   /// Returns true if a user or job with `usage` may start a scan before the one that is `next`.
-  [[nodiscard]] bool is_within_share(const SlotUsage& usage, const SlotUsage& next,
-                                     bool is_same_user) const;
+  [[nodiscard]] bool is_within_share(const SlotUsage& usage, const SlotUsage& next) const;
   /// Sorts `candidates` by rank, and removes those whose user or job exceeds its share.
   void keep_eligible_candidates(std::vector<Candidate>& candidates) const;
   [[nodiscard]] WorkerExecution* select_scan(const std::vector<Candidate>& candidates);
