@@ -85,7 +85,7 @@ The last row shows the noise, so only the saving of about 30% of the bytes is es
 
 ## Result
 
-One run each on the idle machine, before the changes to partials and the lock per chunk. 50 GB was not run.
+One run each on the idle machine, before the changes to partials and the lock per chunk.
 
 | `large-result --gigabytes 25 --resolution 0.08`, 121 s in all | Before | After |
 |---|---|---|
@@ -101,3 +101,20 @@ thread was 85% busy and the gateway's two network threads 70 to 75%; the gateway
 
 `client-link --seconds 10 --skip-samples` gave 3.06, a utilization of 0.96, an index of 0.999 and a p99 of 34 ms. The link
 is full, so only a better predictor would add margin; none was tried.
+
+### The final code
+
+One run each on 32 idle Zen 3 cores, with `--resolution 0.08`. Rates are GB/s.
+
+| `large-result` | File | Disk alone | Without a disk | Python | Client's MiB | Extra seconds of the kill |
+|---|---|---|---|---|---|---|
+| `--gigabytes 50 --seed 2`, 223 s in all | **0.85** | 1.69 | 2.88 | 1.74 | 172 | 1.3 |
+| `--gigabytes 8 --seed 3`, within the disk's burst | **2.32** | 5.78 | 2.78 | 1.50 | 162 | -0.2 |
+
+The guess that the order of the phases understated the writer was wrong: the file now gets half of the disk's rate. No
+thread is more than 52% busy meanwhile, so it waits for the disk. The host may write back scattered ranges, or blocks that
+it has never stored, more slowly than the sequential test that follows on the freed blocks. Neither was tested.
+
+`client-link --seconds 10 --skip-samples --seed 2` gave 3.07. In `interfaces`, two large reads are still more than 5%
+below both earlier runs of the release: `cli` over TLS (495 MB/s against 556 and 577), and `opendap_fetch_disk` without TLS
+(321 against 362 and 366).
