@@ -435,6 +435,32 @@ def test_filter_processes_end_with_their_node():
             wait_until(lambda: all(has_exited(child.pid) for child in processes), "it has ended")
 
 
+def test_stopped_fork_server_is_replaced():
+    with start_cluster(storage_count=2, compute_count=1) as cluster:
+        cluster.run("generate", "sst", "--days", 1, "--resolution", 10)
+        register_variant(cluster, "endless", ON_BLOCK=BLOCKING_READ)
+        register_variant(cluster, "constant", VALUE=7)
+        (query_path := cluster.directory / "query.json").write_text(
+            json.dumps(make_query("endless", placement="compute"))
+        )
+        with (
+            cluster.spawn("query", query_path, "-o", cluster.directory / "a.nc") as client,
+            contextlib.ExitStack() as cleanup,
+        ):
+            cleanup.callback(client.kill)
+            wait_until(
+                lambda: any(map(is_confined, list_filter_processes(cluster))), "a filter runs"
+            )
+            (server,) = [
+                child for child in list_filter_processes(cluster) if not is_confined(child)
+            ]
+            server.suspend()
+
+            result = cluster.query(make_query("constant", placement="compute"))
+
+            assert (result["sst_copy"] == 7).all()
+
+
 def test_registration_survives_the_loss_of_any_node_and_queries_need_no_etcd():
     with start_cluster() as cluster:
         cluster.run("generate", "sst", "--days", 8, "--resolution", 10, "--segment-shape", "1,9,9")

@@ -15,6 +15,8 @@
 namespace nearcut::sandbox {
 namespace {
 
+constexpr timeval kForkTimeout{.tv_sec = 10};
+
 Result<pid_t> execute_host(int socket) {
   std::error_code ignored_error;
   std::string path =
@@ -86,6 +88,9 @@ ForkServer::~ForkServer() {
 Status ForkServer::execute_server() {
   ScopedDescriptor server_socket;
   NEARCUT_RETURN_IF_ERROR(create_socket_pair(socket_, server_socket));
+  if (setsockopt(socket_.value, SOL_SOCKET, SO_RCVTIMEO, &kForkTimeout, sizeof(timeval)) != 0) {
+    return make_errno_error("set the timeout of", kHostName);
+  }
   NEARCUT_ASSIGN_OR_RETURN(
       process_id_, run_on_permanent_thread([&] { return execute_host(server_socket.value); }));
   return {};
@@ -97,8 +102,10 @@ Result<pid_t> ForkServer::request_fork(const HostDescriptors& descriptors) const
   ForkReply reply;
   if (TEMP_FAILURE_RETRY(sendmsg(socket_.value, &request.message, MSG_NOSIGNAL)) < 0 ||
       TEMP_FAILURE_RETRY(recv(socket_.value, &reply, sizeof(reply), 0)) != sizeof(reply)) {
+    // has_ended() then holds, so that no later request takes a late reply for its own.
+    shutdown(socket_.value, SHUT_RDWR);
     return make_error(ErrorCode::unavailable,
-                      "{} was killed, or its version differs from nearcut's", kHostName);
+                      "{} was killed or stopped, or its version differs from nearcut's", kHostName);
   }
   if (reply.process_id <= 0) {
     return make_error(ErrorCode::io_error, "cannot start '{}': {}", kHostName,
