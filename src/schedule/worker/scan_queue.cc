@@ -216,7 +216,7 @@ void ScanQueue::update_prefetches(bool is_enabled) {
     for (const WorkerExecution* member : scan->members) {
       WorkerJob& job = member->get_job();
       // A job that waits for disks gains nothing from immediate reports.
-      job.is_batched = true;
+      job.defers_reports = true;
       prefetch.jobs.push_back(&job);
       charge_job(job, prefetch.slot_charge, context_.now);
       requests.push_back(

@@ -63,6 +63,8 @@ struct WorkerJob {
   std::vector<wire::Command> deferred_commands;
   /// OpenSession::is_batched.
   bool is_batched = false;
+  /// Batches the reports even without `is_batched`.
+  bool defers_reports = false;
   MessageBatch<wire::Report> report;
   std::uint64_t unreported_received_bytes = 0;
 
@@ -94,7 +96,7 @@ struct WorkerJob {
   [[nodiscard]] bool is_small() const { return identity->is_small; }
   [[nodiscard]] const ChainProfile& get_profile() const { return description->get_chain_profile(); }
   [[nodiscard]] wire::Event& add_event(Urgency urgency = Urgency::immediate) {
-    if (urgency == Urgency::immediate || !is_batched) {
+    if (urgency == Urgency::immediate || !(is_batched || defers_reports)) {
       request_flush();
     }
     return *report.open_message().add_events();
