@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -146,6 +147,7 @@ class Connector {
     SSL* session = socket.get_tls_session();
     SSL_set_verify(session, options_.should_verify_server ? SSL_VERIFY_PEER : SSL_VERIFY_NONE,
                    nullptr);
+    SSL_set_hostflags(session, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
     // Certificates omit the final dot of a fully qualified name.
     const std::string name = url_.host.substr(0, url_.host.find_last_not_of('.') + 1);
     if (name.empty() || SSL_set1_host(session, name.c_str()) != 1 ||
