@@ -46,6 +46,9 @@ TEST(LinkBottlenecksTest, DistinguishesFastCongestedLinkFromFastReceiver) {
 
 TEST(LinkBottlenecksTest, CountsSlowReceiverButNotSlowQueryOrStalledClient) {
   EXPECT_EQ(classify_connections({kSlowConnection}), slow);
+  EXPECT_EQ(classify_connections(
+                {{.acknowledged_bytes = 100'000, .has_unsent_bytes = true, .busy_time = 100ms}}),
+            slow);
   EXPECT_EQ(classify_connections({{.acknowledged_bytes = 100'000, .busy_time = 100ms}}), unknown);
   EXPECT_EQ(classify_connections({{.has_unsent_bytes = true, .busy_time = 100ms}}), unknown);
 }
