@@ -28,7 +28,7 @@ Block make_frame(FuzzedDataProvider& input, DataType type) {
 
 Result<OwnedResultBuffer> decompress_frame(ByteSpan frame) {
   NEARCUT_ASSIGN_OR_RETURN(const CompressedBufferView buffer, parse_compressed_buffer(frame));
-  return decompress_buffer(buffer, /*file_offset=*/frame.size());
+  return decompress_buffer(buffer);
 }
 
 /// Checks a round trip, and then decodes the frame with some bytes replaced.
