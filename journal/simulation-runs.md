@@ -18,6 +18,7 @@ free of violations? They need about 13 processor hours, so they run on 16 machin
 | | | Falsely healthy 4962 | Scrubs skipped files that later became replicas |
 | f8e697c | 100,000 | None | |
 | | 8,395 with `--fork-catalog` | Hang 8709 | See below |
+| f3d6b9f | 100,000 | No recovery 54588 | See below |
 
 From f94dc40 on, a fifth of the plain seeds fork the catalog too, so those runs are harder than the first.
 
@@ -25,6 +26,11 @@ Seed 8709 is not fixed. After a rollback and four emptied disks, no query could 
 gateway refused etcd, so it answered `unavailable` instead of a final error. Each query took the single slot three times for the
 19 s of its unreadable timeout before its client gave up. Ten queued queries ended one after the other, 19 s apart, and
 three were left at 300 s. A gateway could fail a resumed job at once if that job has already waited there.
+
+Seed 54588 is not fixed either, and lost nothing. A node joined in the history that a rollback removed. Its disk was then emptied,
+returned to service, and lost power 0.6 s later, before the node had saved its catalog label again. With data, no label and no
+record, the node refuses even the restored catalog. Accepting every restored catalog would end that, but also admit a foreign
+one, so the manual gives the remedy instead. A disk should accept no file before it has the label.
 
 ## A machine that has never built nearcut
 
