@@ -43,7 +43,7 @@ class SegmentLoadTest : public testing::Test {
 };
 
 TEST_F(SegmentLoadTest, LoadsOnlyTheChunksOfItsRegions) {
-  EXPECT_NEAR(load_columns({{10, 20}, {250, 300}}), file_bytes / 2, file_bytes / 4);
+  EXPECT_NEAR(load_columns({{10, 20}, {250, 300}}), 0.5 * file_bytes, 0.25 * file_bytes);
 
   EXPECT_TRUE(is_column_cached(0));
   EXPECT_FALSE(is_column_cached(1));

@@ -301,7 +301,7 @@ TEST_F(SegmentReaderTest, ReadsValidityWhereFramesDetermineIt) {
                                    {{4, 2 * chunk.lat, 2 * chunk.lon}, chunk}, {type, type});
     std::vector<Packing>& packings = dataset.variables[1].packings;
     packings = {{0, 1, 0, {-100}}, {1, 1, 0}, {2, 1, 0, {-100, 0}}, {3, 1, 0}};
-    packings.back().valid_min = -3 + seed % 3 / 2;
+    packings.back().valid_min = seed % 3 == 2 ? -2 : -3;
     load_dataset(dataset, [&](const CellIndex& cell) {
       return visit_data_type(type, [&]<typename T>(T value) {
         value = static_cast<T>(get_stored(cell.time, cell.lat, cell.lon));
