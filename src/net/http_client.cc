@@ -327,6 +327,7 @@ Result<HttpResponse> HttpClient::send_request(const HttpRequest& request) const 
     Result<HttpResponse> response = transfer.run_transfer();
     if (response && transfer.can_reuse_connection()) {
       state_->connections.release_connection(url, *std::move(socket));
+      return response;
     }
     // The server may have closed an idle connection while the request was in transit.
     if (!is_reused || !transfer.was_closed_without_response()) {
