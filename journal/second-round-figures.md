@@ -15,6 +15,9 @@
 | OPeNDAP | 307, 297 | 335, 290 |
 | Small query through the command line, ms | 28.8, 32.3 | 16.6, 20.4 |
 
+The slower HTTP download did not recur with generated data on the idle machine: 0.46 to 0.53 s against 0.46 to 0.50 s in three
+alternated runs. The larger tiles of `ingest`, which `generate` does not use, are an untested suspect.
+
 With 32 storage nodes on 8 cores, small queries had a p99 of 232 ms, against 31 ms with four.
 
 A review by reading found four defects in that commit, which f3d6b9f fixes: a stopped fork server blocked registered filters,
