@@ -46,7 +46,9 @@ better than the 6.8 GB of format 1, and is less than five times its size. Seed 1
 Seed 11 gave 5.06 GB/s, and its slowest small query took 1,355 ms. It is not in the manual's table, because the
 matching run of ab8f75c is void: the next run was started while it was still going.
 
-## What limits it now
+## What limited it
+
+[scan-prefetch.md](scan-prefetch.md) has the remedies and the later runs.
 
 - **The one core.** In the first half of seed 1, the cores were mostly idle for only 3 to 25%, the host took about 10%, and three disks
   delivered 50 to 100 MB/s. Without the request limit the time is still 18 s, against 12 s of disk. Popular tiles come

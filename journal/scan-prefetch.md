@@ -47,3 +47,41 @@ Four loads ran at once, and 70 MB could wait. Differences below about 0.05 are n
 - **Eviction fed itself.** In a simulated cache of 64 MB, scans waited in their slots for evicted input, while further prefetches evicted more.
   A long query took 2.4 times its time alone instead of 2. Prefetching now stops at two scans while running work waits for a disk.
   With three or four concurrent loads the factor was still 2.2 or 2.3, hence two.
+- **A reader whose loaded chunks were evicted** apparently made one request per chunk: 200 requests for 4 MiB in one second. It now
+  tests the cache at every eighth time step, and loads the rest again.
+
+## Changes without a measured gain
+
+- Taking the tile with the fewest jobs first: 0.82 with it and without it, on different seeds.
+- Activation was not measured alone, because two runs overlapped. With it, the window that had given 0.37 gave 0.79 to 0.91 in
+  five runs, 0.64 in one with saturated cores, and 0.35 in the first run after generation. That one coincided with the start of 600 other
+  machines on the same tunnels, and was not explained.
+- The queue depth now grows at every completion until the first slow one. A cold scan of 192 days from an unlimited disk still took
+  0.65 to 0.90 s, against 0.54 to 1.45 s in ab8f75c, which reads 1.7 times the bytes (four alternated runs, load average 70).
+- Pacing counts header loads and interactive loads, and remembers 64 s instead of 8.
+
+## Runs of record
+
+Commit fb1f2c7 and ab8f75c alternated on five new machines, with seeds that had not been used before, and a refilled cache.
+
+| Limit | Load, seed | Seconds; in 0.1.0 | `disk_efficiency` | GB read | Requests | Median query, s; in 0.1.0 | Small p99, ms; in 0.1.0 |
+|---|---|---|---|---|---|---|---|
+| None | `overlapping` 31 | 14.1; 43.9 | 0.87 | 8.49 | 7,800 | 13.1; 14.8 | 200; 305 |
+| | 32 | 17.7; 51.6 | 0.69 | 8.83 | 9,537 | 15.8; 25.0 | 91; 418 |
+| | 33 | 15.0; 49.5 | 0.82 | 8.59 | 9,557 | 11.6; 19.4 | 92; 290 |
+| | `regional` 31 | 8.3; 19.0 | 0.94 | 5.20 | 6,482 | 7.4; 15.8 | 80; 77 |
+| 200 per second | `overlapping` 41 | 14.3; 375 | 0.86 | 8.21 | 7,007 | 13.2; 217 | 154; 3,086 |
+| | 42 | 18.7; 376 | 0.66 | 8.93 | 7,634 | 16.6; 221 | 118; 4,038 |
+| | 43 | 13.3; 248 | 0.92 | 8.07 | 5,785 | 9.4; 106 | 73; 3,638 |
+| | 43 without the refill | 17.1 | 0.72 | 8.35 | 6,483 | 14.9 | 322 |
+| | `regional` 41 | 9.0 | 0.84 | 5.17 | 5,993 | 8.5 | 251 |
+| | `repair` 41, three disks | 83.7 | 0.20 | 18.64 | 29,221 | 73.4 | 424 |
+
+## What remains
+
+- `overlapping` needs 7.73 GB, or 12.3 s of the disks. Seed 32 used 15 to 17.5 s of each core: about 8 s of user time, 7 s of system time
+  and 1.6 s of steal time. No order of tiles can reach 0.85 with that.
+- The median query ends at 71 to 93% of the load.
+- The load during a repair takes six times as long, and made 67 hedges. The repair had finished by its end. The cause was not examined.
+- Offers still begin with a job's first task on a node, and the simulation of 400 storage nodes was not repeated.
+- Layout, codec, I/O scheduler and sharing have only the cumulative figures of [io-scheduler.md](io-scheduler.md).
