@@ -3,11 +3,13 @@
 #include "cli/commands.h"
 #include "cli/download_runner.h"
 #include "cli/query_arguments.h"
+#include "client/query/destination.h"
 
 namespace nearcut {
 namespace {
 
 Status run_query(const Arguments& arguments) {
+  NEARCUT_RETURN_IF_ERROR(mark_output_outdated(arguments.get_text("--output")));
   NEARCUT_ASSIGN_OR_RETURN(const std::string query_text, build_query_text(arguments));
   return run_download(arguments, arguments.get_text("--output"),
                       [&](const Connection& connection, DownloadOptions options) {

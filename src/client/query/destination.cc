@@ -1,8 +1,23 @@
 #include "client/query/destination.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+
 namespace nearcut {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+fs::path remove_final_separator(const fs::path& path) {
+  return path.has_filename() ? path : path.parent_path();
+}
+
+fs::path get_marker_path(const fs::path& path) { return path.string() + ".nearcut-outdated"; }
+
+}  // namespace
 
 Status check_replaceable(const fs::path& path, OutputFormat format) {
   std::error_code error;
@@ -20,13 +35,43 @@ Status check_replaceable(const fs::path& path, OutputFormat format) {
 }
 
 Result<Destination> open_destination(fs::path path) {
-  if (!path.has_filename()) {
-    path = path.parent_path();
-  }
+  path = remove_final_separator(path);
   NEARCUT_ASSIGN_OR_RETURN(const OutputFormat format, get_output_format(path));
   NEARCUT_RETURN_IF_ERROR(check_replaceable(path, format));
   NEARCUT_ASSIGN_OR_RETURN(PartialOutput partial_output, PartialOutput::open(path));
   return Destination{std::move(path), format, std::move(partial_output)};
+}
+
+Status mark_output_outdated(const fs::path& path) {
+  const fs::path output_path = remove_final_separator(path);
+  const Result<OutputFormat> format = get_output_format(output_path);
+  std::error_code error;
+  if (!format || !check_replaceable(output_path, *format) ||
+      !(fs::exists(output_path, error) || fs::exists(get_partial_directory(output_path), error))) {
+    return {};
+  }
+  NEARCUT_RETURN_IF_ERROR(
+      File::open(get_marker_path(output_path), O_RDONLY | O_CREAT | O_NOFOLLOW));
+  return {};
+}
+
+Status remove_outdated_marker(const Destination& destination) {
+  const fs::path marker_path = get_marker_path(destination.path);
+  if (::unlink(marker_path.c_str()) != 0 && errno != ENOENT) {
+    return make_errno_error("remove", marker_path);
+  }
+  return {};
+}
+
+Status check_output_current(const Destination& destination) {
+  const fs::path marker_path = get_marker_path(destination.path);
+  if (std::error_code error; fs::exists(marker_path, error)) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the last query for '{}' failed before it saved any work: run that query "
+                      "again, or delete '{}' to return to the earlier query",
+                      destination.path.string(), marker_path.string());
+  }
+  return {};
 }
 
 }  // namespace nearcut

@@ -20,4 +20,15 @@ struct Destination {
 /// Checks the extension of `path` and what exists there, and locks it.
 [[nodiscard]] Result<Destination> open_destination(std::filesystem::path path);
 
+/// Creates the empty file "OUTPUT.nearcut-outdated", which states that the output and its partial
+/// output belong to an earlier query than the last. It needs no data block on a full disk. Does
+/// nothing if neither exists, or if `path` is not a valid output.
+[[nodiscard]] Status mark_output_outdated(const std::filesystem::path& path);
+
+/// Call it once the partial output holds the request of the last query.
+[[nodiscard]] Status remove_outdated_marker(const Destination& destination);
+
+/// Returns ErrorCode::failed_precondition if the output is marked as outdated.
+[[nodiscard]] Status check_output_current(const Destination& destination);
+
 }  // namespace nearcut

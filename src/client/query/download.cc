@@ -1,6 +1,7 @@
 #include "client/query/download.h"
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/processors.h"
 #include "client/query/background_writer.h"
@@ -55,8 +56,8 @@ class Download final : private ResultConsumer {
 
   Status begin_request() {
     NEARCUT_RETURN_IF_ERROR(destination_.partial_output.begin_request(request_));
-    is_request_stored_ = true;
-    return {};
+    return std::exchange(is_request_stored_, true) ? Status()
+                                                   : remove_outdated_marker(destination_);
   }
 
   Status accept_description(const ResultDescription& description) override {
@@ -137,7 +138,11 @@ class Download final : private ResultConsumer {
       return;
     }
     if (!is_resumable(error.code)) {
-      std::ignore = destination_.partial_output.discard_request();
+      // Without a request or a marker, an earlier output would pass for this query's result.
+      if (std::error_code status_error;
+          !fs::exists(destination_.path, status_error) || mark_output_outdated(destination_.path)) {
+        std::ignore = destination_.partial_output.discard_request();
+      }
       return;
     }
     if (writer_) {
@@ -180,6 +185,7 @@ Result<Json> download_query(const Connection& connection, std::string query_text
 
 Result<Json> resume_download(const Connection& connection, const DownloadOptions& options) {
   NEARCUT_ASSIGN_OR_RETURN(const Destination destination, open_destination(options.output_path));
+  NEARCUT_RETURN_IF_ERROR(check_output_current(destination));
   if (!destination.partial_output.has_request()) {
     if (std::error_code error; fs::exists(destination.path, error)) {
       return make_error(ErrorCode::already_exists, "nothing to resume: '{}' is complete",

@@ -31,7 +31,8 @@ struct DownloadOptions {
 
 /// Runs a query, writes its result, and returns its statistics. The output path changes only when
 /// the result is complete and durable. After a crash, or an error that a later try may not
-/// have, resume_download() continues the work; any other error leaves nothing behind.
+/// have, resume_download() continues the work; after any other error it fails. Call
+/// mark_output_outdated() first, before anything else of the query can fail.
 [[nodiscard]] Result<Json> download_query(const Connection& connection, std::string query_text,
                                           const DownloadOptions& options);
 

@@ -55,8 +55,12 @@ bool acquire_lock(const File& file) {
 
 }  // namespace
 
+std::filesystem::path get_partial_directory(const std::filesystem::path& output_path) {
+  return output_path.string() + kDirectorySuffix;
+}
+
 Result<PartialOutput> PartialOutput::open(const std::filesystem::path& output_path) {
-  const std::filesystem::path directory = output_path.string() + kDirectorySuffix;
+  const std::filesystem::path directory = get_partial_directory(output_path);
   if (::mkdir(directory.c_str(), ACCESSPERMS) != 0 && errno != EEXIST) {
     return make_errno_error("create", output_path);
   }

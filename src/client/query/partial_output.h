@@ -13,6 +13,8 @@ struct OutputRequest : QueryRequest {
   bool is_output_compressed = false;
 };
 
+[[nodiscard]] std::filesystem::path get_partial_directory(const std::filesystem::path& output_path);
+
 /// The directory "OUTPUT.nearcut-partial", which holds an incomplete output and the request that
 /// continues it. The object holds a lock on it. Its destructor removes the directory unless that
 /// holds a request.

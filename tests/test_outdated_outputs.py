@@ -1,0 +1,62 @@
+"""After `nearcut resume` succeeds, the output holds the result of the last query for it."""
+
+import resource
+import signal
+import subprocess
+
+import pytest
+import xarray as xr
+
+from harness.cluster import NEARCUT_BINARY
+from harness.stream_proxy import start_stream_proxy
+
+
+@pytest.mark.parametrize(
+    ("max_file_bytes", "flags"),
+    [(0, []), (8192, []), (1 << 30, ["--variables", "absent"]), (1 << 30, ["--lat", "north"])],
+    ids=["request_not_saved", "output_not_created", "refused_query", "invalid_flag"],
+)
+def test_earlier_output_is_not_the_result_of_a_failed_query(
+    cluster, tiled_dataset, tmp_path, max_file_bytes, flags
+):
+    def limit_file_size():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_bytes, max_file_bytes))
+
+    output_path = tmp_path / "result.nc"
+    arguments = ["query", "--dataset", tiled_dataset, "-o", output_path]
+    cluster.run(*arguments, "--time", "2020-01-01")
+    failed = subprocess.run(
+        [NEARCUT_BINARY, *arguments, *flags],
+        env=cluster.environment,
+        preexec_fn=limit_file_size,
+        capture_output=True,
+        check=False,
+    )
+    assert failed.returncode == 1
+
+    with pytest.raises(RuntimeError, match="run that query again"):
+        cluster.run("resume", output_path)
+
+    assert xr.load_dataset(output_path).sizes["time"] == 1
+    cluster.run(*arguments)
+    assert "is complete" in cluster.run("resume", output_path).stderr
+    assert list(tmp_path.iterdir()) == [output_path]
+
+
+def test_earlier_partial_output_is_resumed_only_on_request(cluster, tiled_dataset, tmp_path):
+    output_path = tmp_path / "result.nc"
+    with (
+        start_stream_proxy(cluster, [("hold", 3)]) as (view, proxy),
+        view.spawn("query", "--dataset", tiled_dataset, "-o", output_path) as process,
+    ):
+        proxy.fault_injected.wait()
+        process.kill()
+    assert cluster.run("query", "--dataset", "absent", "-o", output_path, check=False).returncode
+
+    with pytest.raises(RuntimeError, match=r"delete .*result.nc.nearcut-outdated"):
+        cluster.run("resume", output_path)
+
+    (tmp_path / "result.nc.nearcut-outdated").unlink()
+    cluster.run("resume", output_path)
+    assert xr.load_dataset(output_path).sizes["time"] == 40
