@@ -1,5 +1,7 @@
 #include "net/http_router.h"
 
+#include <thread>
+
 #include "base/base64.h"
 #include "base/log.h"
 #include "base/text.h"
@@ -52,8 +54,21 @@ Result<std::string> extract_token(const HttpSession& session) {
                     "the request has no token; send the header 'Authorization: Bearer TOKEN'");
 }
 
+/// OPeNDAP clients never retry, so their requests wait until the user's request rate admits them.
+Result<User> authenticate_request(const Authenticator& authenticator, const HttpSession& session) {
+  constexpr std::chrono::milliseconds kRetryInterval{20};
+  NEARCUT_ASSIGN_OR_RETURN(const std::string token, extract_token(session));
+  Result<User> user = authenticator(token);
+  while (!user && user.error().code == ErrorCode::resource_exhausted &&
+         session.get_path().starts_with("/opendap/") && session.is_client_connected()) {
+    std::this_thread::sleep_for(kRetryInterval);
+    user = authenticator(token);
+  }
+  return user;
+}
+
 Status authorize_request(Role role, const Authenticator& authenticator, HttpSession& session) {
-  Result<User> user = extract_token(session).and_then(authenticator);
+  Result<User> user = authenticate_request(authenticator, session);
   if (!user) {
     if (user.error().code == ErrorCode::unauthenticated) {
       const bool offers_basic =

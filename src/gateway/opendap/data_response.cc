@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/file_response.h"
+#include "gateway/opendap/client_session.h"
 #include "gateway/opendap/documents.h"
 #include "gateway/opendap/xdr.h"
 #include "gateway/stored_body.h"
@@ -17,8 +18,7 @@ constexpr std::size_t kArrayPrefixBytes = 2 * sizeof(std::int32_t);
 /// libnetcdf first searches the whole response, values included, for a marker that ends in CRLF.
 /// That takes a third of its time and can match the values. Other clients accept only LF.
 std::string_view get_data_marker(const HttpExchange& exchange) {
-  const std::string agent = exchange.find_header("user-agent").value_or("");
-  return agent.starts_with("oc4") ? "Data:\r\n" : "Data:\n";
+  return is_libnetcdf_request(exchange) ? "Data:\r\n" : "Data:\n";
 }
 
 /// A coordinate has an optional axis dimension and an optional bounds dimension.

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "gateway/opendap/client_session.h"
 #include "gateway/opendap/data_response.h"
 #include "gateway/opendap/documents.h"
 #include "gateway/routes.h"
@@ -64,8 +65,8 @@ class OpendapService final : public Service {
           if (!status) {
             status = send_dap_failure(exchange, {status.error()});
           }
-          // ncdump sends a request per row and never retries, so each connection is slowed to the
-          // user's request rate instead of reaching the limit.
+          // ncdump sends a request per row. At the user's request rate, it leaves the permitted
+          // burst to the user's other clients.
           std::this_thread::sleep_until(start_time + get_request_interval(exchange.get_user()));
           return status;
         });
@@ -90,7 +91,13 @@ class OpendapService final : public Service {
     if (has_version) {
       NEARCUT_ASSIGN_OR_RETURN(version, get_path_index(exchange, "version"));
     }
-    NEARCUT_ASSIGN_OR_RETURN(auto view, open_dataset(name, version, exchange));
+    NEARCUT_ASSIGN_OR_RETURN(
+        const DapSession session,
+        DapSession::begin_request(exchange, version ? fmt::format("{}/{}", *version, name) : name,
+                                  suffix));
+    NEARCUT_ASSIGN_OR_RETURN(
+        auto view, open_dataset(name, version ? version : session.get_pinned_version(), exchange));
+    NEARCUT_RETURN_IF_ERROR(session.check_dataset(*view->dataset));
     const std::vector<DapArray> all_arrays = list_served_arrays(view->description);
     NEARCUT_ASSIGN_OR_RETURN(
         auto arrays,
@@ -99,6 +106,7 @@ class OpendapService final : public Service {
       const std::string text = suffix == ".dds"
                                    ? format_dds(arrays, name)
                                    : format_das(all_arrays, view->description.attributes);
+      session.set_cookie(*view->dataset, exchange);
       view.reset();
       exchange.set_header("Content-Description", "dods_" + suffix.substr(1));
       return exchange.send_response(kTextContentType, text);
