@@ -20,7 +20,11 @@ def test_policy_matches_the_vectors_of_both_clients(vector):
     policy = ReconnectPolicy(vector["gateway_count"])
     for failure in vector["failures"]:
         try_progress = TryProgress(
-            0, failure.get("streaming_ms", 0) / 1000, failure.get("buffer_count", 0)
+            0,
+            failure.get("streaming_ms", 0) / 1000,
+            failure.get("buffer_count", 0),
+            failure.get("advancing_ms", 0) / 1000,
+            failure.get("completed_fraction", 0),
         )
         arguments = (Cause(failure["cause"]), try_progress, failure.get("duration_ms", 0) / 1000)
 

@@ -38,6 +38,15 @@ class TryProgress:
     start_time: float = field(default_factory=time.monotonic)
     streaming_seconds: float = 0
     buffer_count: int = 0
+    # The time until the last progress frame that had a queue position or raised
+    # `completed_fraction`, which is the highest of this try.
+    advancing_seconds: float = 0
+    completed_fraction: float = 0
+
+    def record_progress_frame(self, queue_position: int, completed_fraction: float) -> None:
+        if queue_position > 0 or completed_fraction > self.completed_fraction:
+            self.advancing_seconds = time.monotonic() - self.start_time
+        self.completed_fraction = max(self.completed_fraction, completed_fraction)
 
 
 def classify_error(error: Exception, was_accepted: bool) -> Cause | None:
@@ -62,6 +71,7 @@ class ReconnectPolicy:
         self.try_count = 0
         self._gateway_count = gateway_count
         self._timeout_seconds = FIRST_CONNECTION_TIMEOUT_SECONDS
+        self._max_completed_fraction = 0.0
         self._record_progress()
 
     def record_failure(
@@ -83,7 +93,10 @@ class ReconnectPolicy:
             was_healthy and cause not in (Cause.UNAVAILABLE, Cause.REFUSED)
         ):
             self._record_progress()
-        if cause == Cause.REFUSED:
+        if try_progress.completed_fraction > self._max_completed_fraction:
+            self._max_completed_fraction = try_progress.completed_fraction
+            self._seconds_without_progress = self._failing_seconds = 0.0
+        if cause == Cause.REFUSED or try_progress.advancing_seconds >= MIN_HEALTHY_SECONDS:
             self._failing_seconds = 0.0
         if try_progress.streaming_seconds > 0 or cause != Cause.DISCONNECTED:
             self._timeout_seconds = RECONNECT_TIMEOUT_SECONDS

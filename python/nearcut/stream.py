@@ -135,6 +135,8 @@ class QueryRun:
     ) -> None:
         if frame_type == FrameType.PROGRESS:
             self._progress_frames[-1] = json.loads(payload.tobytes())
+            progress = self.get_progress()
+            try_progress.record_progress_frame(progress.queue_position, progress.completed_fraction)
             if (
                 self._progress_frames[-1].get("should_move")
                 and len(self._connection.config.endpoints) > 1
@@ -239,6 +241,7 @@ class ResultStream:
             self._run.cancel_job()
 
     def _receive_frame(self) -> ResultBuffer | None:
+        delivered_cursor = self._run.cursor
         try:
             buffer = next(self._frames)
             if self._report_progress:
@@ -249,5 +252,7 @@ class ResultStream:
                 raise QueryCancelledError("the result stream is closed and incomplete") from None
             raise
         except BaseException as error:
+            # The caller does not get a buffer that was received before the exception.
+            self._run.cursor = delivered_cursor or self._run.cursor
             self.__exit__(type(error))
             raise

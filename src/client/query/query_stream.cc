@@ -98,6 +98,11 @@ class QueryTry final : private ResultConsumer {
   Status accept_progress(const QueryProgress& progress) override {
     last_progress_ = progress;
     has_progress_ = true;
+    if (progress.queue_position > 0 || progress.completed_fraction > outcome_.completed_fraction) {
+      outcome_.advancing_duration = get_elapsed_time();
+    }
+    outcome_.completed_fraction =
+        std::max(outcome_.completed_fraction, progress.completed_fraction);
     if (is_moving()) {
       return make_error(ErrorCode::unavailable, "the query left the queue for another gateway");
     }

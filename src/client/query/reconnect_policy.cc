@@ -33,7 +33,12 @@ std::optional<milliseconds> ReconnectPolicy::record_failure(const RequestFailure
     failure_count_ = 0;
     corruption_count_ = 0;
   }
-  if (failure.cause == refused) {
+  if (failure.completed_fraction > max_completed_fraction_) {
+    max_completed_fraction_ = failure.completed_fraction;
+    duration_without_progress_ = {};
+    failing_duration_ = {};
+  }
+  if (failure.cause == refused || failure.advancing_duration >= kMinHealthyDuration) {
     failing_duration_ = {};
   }
   has_connected_ = has_connected_ || failure.has_reached_gateway || failure.cause != disconnected;

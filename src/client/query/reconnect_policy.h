@@ -25,6 +25,10 @@ struct RequestFailure {
   std::chrono::milliseconds duration{};
   /// The time from the request to the last byte of its result stream.
   std::chrono::milliseconds streaming_duration{};
+  /// The time from the request to the last progress frame that had a queue position or raised
+  /// `completed_fraction`, which is the highest of this try.
+  std::chrono::milliseconds advancing_duration{};
+  double completed_fraction = 0;
   bool has_delivered_buffers = false;
   /// True if this or an earlier try received a part of a result stream.
   bool has_reached_gateway = false;
@@ -39,7 +43,8 @@ class ReconnectPolicy {
   static constexpr std::chrono::milliseconds kReconnectTimeout{60'000};
   /// Replaces kReconnectTimeout while every connection has been refused.
   static constexpr std::chrono::milliseconds kFirstConnectionTimeout{2000};
-  /// Refusals restart kReconnectTimeout, but not this one.
+  /// Refusals, waits in a queue and the repetition of lost work restart kReconnectTimeout, but not
+  /// this one.
   static constexpr std::chrono::minutes kRefusalTimeout{30};
 
   explicit ReconnectPolicy(std::size_t gateway_count) : gateway_count_(gateway_count) {}
@@ -57,6 +62,7 @@ class ReconnectPolicy {
   std::size_t gateway_count_;
   std::chrono::milliseconds stall_timeout_ = kMinStallTimeout;
   bool has_connected_ = false;
+  double max_completed_fraction_ = 0;
   /// These count from the last try that made progress.
   std::chrono::milliseconds duration_without_progress_{};
   std::chrono::milliseconds failing_duration_{};

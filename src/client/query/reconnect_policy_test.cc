@@ -22,6 +22,8 @@ RequestFailure parse_failure(const nlohmann::json& failure) {
   return {.cause = causes.at(failure.at("cause")),
           .duration = milliseconds(failure.value("duration_ms", 0)),
           .streaming_duration = milliseconds(failure.value("streaming_ms", 0)),
+          .advancing_duration = milliseconds(failure.value("advancing_ms", 0)),
+          .completed_fraction = failure.value("completed_fraction", 0.0),
           .has_delivered_buffers = failure.contains("buffer_count"),
           .has_reached_gateway = failure.contains("streaming_ms")};
 }
