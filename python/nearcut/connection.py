@@ -11,7 +11,7 @@ import time
 import weakref
 from collections.abc import Iterator
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
+from http.client import HTTPConnection, HTTPResponse, HTTPSConnection, IncompleteRead
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -42,11 +42,43 @@ def close_connections(idle_connections: IdleConnections) -> None:
             http_connection.close()
 
 
+class ConnectionFactory:
+    """Idle connections refer to this, because a reference to their Connection would leak it."""
+
+    def __init__(self, config: ClientConfig) -> None:
+        self._config = config
+
+    def send_probe(self, endpoint: str) -> None:
+        http_connection = self.create_connection(endpoint, MAX_MONITORED_TIMEOUT_SECONDS)
+        with contextlib.closing(http_connection):
+            http_connection.request("GET", urlsplit(endpoint).path.rstrip("/") + PROBE_PATH)
+            response = http_connection.getresponse()
+            response.read()
+            if response.status != 200:
+                raise ConnectionError(f"{endpoint}{PROBE_PATH} returned status={response.status}")
+
+    def create_connection(self, endpoint: str, timeout_seconds: float) -> HTTPConnection:
+        url = urlsplit(endpoint)
+        if url.scheme == "https":
+            return HTTPSConnection(url.netloc, timeout=timeout_seconds, context=self._tls_context)
+        return HTTPConnection(url.netloc, timeout=timeout_seconds)
+
+    @functools.cached_property
+    def _tls_context(self) -> ssl.SSLContext:
+        try:
+            return ssl.create_default_context(cafile=self._config.ca_file)
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot load ca_file='{self._config.ca_file}': {error}"
+            ) from error
+
+
 class Connection:
     """Uses one gateway, chosen at random, until it fails. Thread-safe and picklable."""
 
     def __init__(self, config: ClientConfig) -> None:
         self.config = config
+        self._factory = ConnectionFactory(config)
         # In a fixed order, all clients of a failed gateway would move to the same one.
         self._gateway_order = list(range(len(config.endpoints)))
         random.SystemRandom().shuffle(self._gateway_order)
@@ -116,7 +148,11 @@ class Connection:
                 with self.open_response(
                     gateway_index, method, path, body, policy.stall_timeout_seconds, write_token
                 ) as response:
-                    return response.read()
+                    content = response.read()
+                    # http.client takes the end of the connection for the end of the headers.
+                    if not content and response.status == HTTPStatus.OK:
+                        raise IncompleteRead(content)
+                    return content
             except REQUEST_ERRORS as error:
                 gateway_index = self.leave_gateway(gateway_index, error, policy, try_progress)
 
@@ -148,15 +184,6 @@ class Connection:
                     key = (os.getpid(), gateway_index)
                     self._idle_connections.setdefault(key, []).append(http_connection)
 
-    @functools.cached_property
-    def _tls_context(self) -> ssl.SSLContext:
-        try:
-            return ssl.create_default_context(cafile=self.config.ca_file)
-        except OSError as error:
-            raise ConfigurationError(
-                f"cannot load ca_file='{self.config.ca_file}': {error}"
-            ) from error
-
     def _acquire_connection(self, gateway_index: int, timeout_seconds: float) -> HTTPConnection:
         with self._lock:
             if idle_connections := self._idle_connections.get((os.getpid(), gateway_index)):
@@ -165,7 +192,9 @@ class Connection:
                 if http_connection.sock:
                     http_connection.sock.settimeout(timeout_seconds)
                 return http_connection
-        return self._create_connection(self.config.endpoints[gateway_index], timeout_seconds)
+        return self._factory.create_connection(
+            self.config.endpoints[gateway_index], timeout_seconds
+        )
 
     def _create_detector(self, gateway_index: int, timeout_seconds: float) -> StallDetector:
         endpoints, order = self.config.endpoints, self._gateway_order
@@ -174,23 +203,8 @@ class Connection:
         if timeout_seconds > MAX_MONITORED_TIMEOUT_SECONDS:
             other_endpoints.clear()
         return StallDetector(
-            endpoints[gateway_index], other_endpoints, self._send_probe, timeout_seconds
+            endpoints[gateway_index], other_endpoints, self._factory.send_probe, timeout_seconds
         )
-
-    def _send_probe(self, endpoint: str) -> None:
-        http_connection = self._create_connection(endpoint, MAX_MONITORED_TIMEOUT_SECONDS)
-        with contextlib.closing(http_connection):
-            http_connection.request("GET", urlsplit(endpoint).path.rstrip("/") + PROBE_PATH)
-            response = http_connection.getresponse()
-            response.read()
-            if response.status != 200:
-                raise ConnectionError(f"{endpoint}{PROBE_PATH} returned status={response.status}")
-
-    def _create_connection(self, endpoint: str, timeout_seconds: float) -> HTTPConnection:
-        url = urlsplit(endpoint)
-        if url.scheme == "https":
-            return HTTPSConnection(url.netloc, timeout=timeout_seconds, context=self._tls_context)
-        return HTTPConnection(url.netloc, timeout=timeout_seconds)
 
     def _send_request(
         self,

@@ -1,5 +1,6 @@
 """Opens "nearcut://DATASET" lazily in xarray. Each access runs queries for the indexed cells."""
 
+import uuid
 from collections.abc import Iterable
 from typing import Any
 
@@ -14,6 +15,22 @@ from nearcut.lazy_array import NearcutArray
 from nearcut.xarray_result import decode_dataset
 
 URL_PREFIX = "nearcut://"
+
+
+class UniqueKeyVariable(xr.Variable):
+    """A variable whose Dask keys no other opening of its URL has.
+
+    xarray derives the keys from the arguments of `open_dataset` alone, and offers a backend no way
+    to add the version or the cluster that it has resolved.
+    """
+
+    __slots__ = ()
+
+    def chunk(self, *arguments: Any, **options: Any) -> Any:
+        dask_options = options.get("from_array_kwargs") or {}
+        if name := dask_options.get("name"):
+            options["from_array_kwargs"] = dask_options | {"name": f"{name}-{uuid.uuid4().hex}"}
+        return self.to_base_variable().chunk(*arguments, **options)
 
 
 class NearcutBackend(BackendEntrypoint):
@@ -43,7 +60,8 @@ class NearcutBackend(BackendEntrypoint):
         if not self.guess_can_open(filename_or_obj):
             raise ValueError(f"{filename_or_obj!r} is not of the form '{URL_PREFIX}DATASET'")
         name = filename_or_obj[len(URL_PREFIX) :].rstrip("/")
-        reader = DatasetReader(client or connect(), name, version)
+        client = client or connect()
+        reader = DatasetReader(client, name, version)
         description = reader.describe_first_cell()
         arrays: dict[ResultVariable, Any] = {}
         for coordinate, values in description.coordinates.items():
@@ -63,7 +81,13 @@ class NearcutBackend(BackendEntrypoint):
             **decode_options,
         )
         for variable_name in reader.metadata["variables"].keys() & dataset.keys():
-            dataset[variable_name].encoding["preferred_chunks"] = reader.get_block_sizes(
-                "segment_shape"
+            decoded = dataset.variables[variable_name]
+            encoding = decoded.encoding | {
+                "preferred_chunks": reader.get_block_sizes("segment_shape")
+            }
+            # The public `data` would load the values.
+            dataset[variable_name] = UniqueKeyVariable(
+                decoded.dims, decoded._data, decoded.attrs, encoding
             )
+        dataset.set_close(client.close)
         return dataset
