@@ -42,5 +42,47 @@ TEST(CombinerTest, ReportsRestoredSubtreeOnlyAfterMergeInsideItHasEnded) {
   EXPECT_EQ(get_last_reported_subtree(), kRestored);
 }
 
+class CombinerBackfillTest : public testing::Test {
+ protected:
+  /// Opens the only segment of a new user's large job, which needs 5 slots of `partial_bytes`.
+  std::shared_ptr<WorkerJob> open_job(std::size_t partial_bytes) {
+    auto job = jobs_.emplace_back(std::make_shared<WorkerJob>());
+    job->reporting_coordinator_ids = &reporting_ids_;
+    job->identity = std::make_shared<JobIdentity>();
+    job->user_usage = std::make_shared<ResourceUsage>();
+    job->description = std::make_shared<simulation::SymbolicJob>(
+        /*job_index=*/0,
+        simulation::JobShape{.tasks_per_segment = 8, .partial_bytes = partial_bytes},
+        /*storage_node_count=*/2);
+    combiner_.open_segment(job, {});
+    combiner_.grant_slots();
+    return job;
+  }
+
+  static bool has_slots(const WorkerJob& job) { return job.usage.combine_bytes > 0; }
+
+  NullSchedulerHost host_;
+  /// Large jobs get 80 MiB.
+  SchedulerContext context_{{.combine_pool_bytes = 100 * kMebibyte}, host_};
+  std::vector<CoordinatorId> reporting_ids_;
+  std::vector<std::shared_ptr<WorkerJob>> jobs_;
+  Combiner combiner_{context_};
+};
+
+TEST_F(CombinerBackfillTest, SegmentThatFitsOvertakesWithoutDelayingTheFirst) {
+  const auto running = open_job(10 * kMebibyte);
+  const auto first = open_job(12 * kMebibyte);
+  ASSERT_FALSE(has_slots(*first));
+
+  EXPECT_TRUE(has_slots(*open_job(kKibibyte)));
+  EXPECT_TRUE(has_slots(*open_job(3 * kMebibyte)));
+  // These 10 MiB are free, but `first` needs them.
+  EXPECT_FALSE(has_slots(*open_job(2 * kMebibyte)));
+
+  combiner_.close_segment(*running, 0);
+  combiner_.grant_slots();
+  EXPECT_TRUE(has_slots(*first));
+}
+
 }  // namespace
 }  // namespace nearcut::schedule

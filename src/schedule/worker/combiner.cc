@@ -56,9 +56,11 @@ void Combiner::close_segment(WorkerJob& job, std::int64_t segment_id) {
       context_.host.cancel_work(work_id);
     }
   }
-  std::erase_if(waiting_segments_, [&](const WaitingSegment& waiting) {
+  const auto is_closed = [&](const WaitingSegment& waiting) {
     return waiting.job == &job && waiting.segment_id == segment_id;
-  });
+  };
+  std::erase_if(waiting_segments_, is_closed);
+  std::erase_if(backfilled_segments_, is_closed);
 }
 
 void Combiner::close_segments(WorkerJob& job, CheckpointStore* store) {
@@ -112,42 +114,76 @@ void Combiner::finish_merge(WorkId work_id, Result<Block> parent) {
 
 void Combiner::grant_slots() {
   while (std::exchange(may_grant_, false)) {
-    const auto get_min_bytes = [](const WaitingSegment& waiting) {
-      const CombinedSegment& segment = waiting.job->segments.at(waiting.segment_id);
-      return get_min_slot_count(segment.task_count) * segment.slot_bytes;
+    const auto first = select_waiting_segment([](const WaitingSegment&) { return true; });
+    if (first == waiting_segments_.end()) {
+      return;
+    }
+    if (const std::size_t available_bytes = pool_.get_available_bytes(first->job->is_small());
+        first->get_min_bytes() <= available_bytes) {
+      reserve_slots(first, available_bytes);
+      continue;
+    }
+    const std::size_t backfill_bytes = get_backfill_bytes(*first);
+    const auto get_usable_bytes = [&](const WaitingSegment& waiting) {
+      return std::min(backfill_bytes, pool_.get_available_bytes(waiting.job->is_small()));
     };
-    // A job gets a further segment only while it leaves as much free as it holds.
-    const auto exceeds_share = [&](const WaitingSegment& waiting) {
-      const std::size_t held_bytes = waiting.job->usage.combine_bytes;
-      return held_bytes > 0 && held_bytes + get_min_bytes(waiting) >
-                                   pool_.get_available_bytes(waiting.job->is_small());
-    };
-    const auto next = std::ranges::min_element(waiting_segments_, {}, [&](const auto& waiting) {
-      const WorkerJob& job = *waiting.job;
-      return std::pair(exceeds_share(waiting),
-                       FairRank<std::size_t>{.has_low_priority = !job.is_small(),
-                                             .user_usage = job.user_usage->combine_bytes,
-                                             .job_usage = job.usage.combine_bytes});
+    const auto next = select_waiting_segment([&](const WaitingSegment& waiting) {
+      return waiting.job != first->job && waiting.get_min_bytes() <= get_usable_bytes(waiting);
     });
-    if (next == waiting_segments_.end() || exceeds_share(*next)) {
-      return;
+    if (next != waiting_segments_.end()) {
+      backfilled_segments_.push_back(*next);
+      reserve_slots(next, get_usable_bytes(*next));
     }
-    WorkerJob& job = *next->job;
-    const std::size_t available_bytes = pool_.get_available_bytes(job.is_small());
-    if (get_min_bytes(*next) > available_bytes) {
-      return;
-    }
-    CombinedSegment& segment = job.segments.at(next->segment_id);
-    segment.slot_count = std::max(
-        get_min_slot_count(segment.task_count),
-        std::min<std::int64_t>(segment.slot_count, available_bytes / 2 / segment.slot_bytes));
-    resize_reservation(job, segment.reserved_bytes, segment.slot_count * segment.slot_bytes);
-    wire::SegmentSlots& grant = *job.add_event().mutable_segment_opened();
-    grant.set_segment_id(next->segment_id);
-    grant.set_segment_epoch(segment.epoch);
-    grant.set_slot_count(segment.slot_count);
-    waiting_segments_.erase(next);
   }
+}
+
+std::size_t Combiner::WaitingSegment::get_min_bytes() const {
+  const CombinedSegment& segment = job->segments.at(segment_id);
+  return get_min_slot_count(segment.task_count) * segment.slot_bytes;
+}
+
+std::vector<Combiner::WaitingSegment>::iterator Combiner::select_waiting_segment(
+    const std::function<bool(const WaitingSegment&)>& is_eligible) {
+  const auto is_excluded = [&](const WaitingSegment& waiting) {
+    // A job gets a further segment only while it leaves as much free as it holds.
+    const std::size_t held_bytes = waiting.job->usage.combine_bytes;
+    return !is_eligible(waiting) ||
+           (held_bytes > 0 && held_bytes + waiting.get_min_bytes() >
+                                  pool_.get_available_bytes(waiting.job->is_small()));
+  };
+  const auto next = std::ranges::min_element(waiting_segments_, {}, [&](const auto& waiting) {
+    const WorkerJob& job = *waiting.job;
+    return std::pair(is_excluded(waiting),
+                     FairRank<std::size_t>{.has_low_priority = !job.is_small(),
+                                           .user_usage = job.user_usage->combine_bytes,
+                                           .job_usage = job.usage.combine_bytes});
+  });
+  return next == waiting_segments_.end() || is_excluded(*next) ? waiting_segments_.end() : next;
+}
+
+std::size_t Combiner::get_backfill_bytes(const WaitingSegment& first) const {
+  std::size_t committed_bytes = first.get_min_bytes();
+  for (const auto& [job, segment_id] : backfilled_segments_) {
+    committed_bytes += job->segments.at(segment_id).reserved_bytes;
+  }
+  const std::size_t limit_bytes =
+      first.job->is_small() ? pool_.get_limit_bytes() : pool_.get_large_limit_bytes();
+  return limit_bytes - std::min(limit_bytes, committed_bytes);
+}
+
+void Combiner::reserve_slots(std::vector<WaitingSegment>::iterator waiting,
+                             std::size_t available_bytes) {
+  WorkerJob& job = *waiting->job;
+  CombinedSegment& segment = job.segments.at(waiting->segment_id);
+  segment.slot_count = std::max(
+      get_min_slot_count(segment.task_count),
+      std::min<std::int64_t>(segment.slot_count, available_bytes / 2 / segment.slot_bytes));
+  resize_reservation(job, segment.reserved_bytes, segment.slot_count * segment.slot_bytes);
+  wire::SegmentSlots& grant = *job.add_event().mutable_segment_opened();
+  grant.set_segment_id(waiting->segment_id);
+  grant.set_segment_epoch(segment.epoch);
+  grant.set_slot_count(segment.slot_count);
+  waiting_segments_.erase(waiting);
 }
 
 SharedBlock Combiner::find_partial(const WorkerJob& job, const Subtree& subtree) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -29,6 +30,7 @@ class Combiner {
                        Block partial);
   void finish_merge(WorkId work_id, Result<Block> parent);
   /// Reserves slots for waiting segments: small queries first, then the user that holds least.
+  /// If the first does not fit, others overtake it in the part of the pool that it will not need.
   void grant_slots();
 
   [[nodiscard]] static SharedBlock find_partial(const WorkerJob& job, const Subtree& subtree);
@@ -38,6 +40,8 @@ class Combiner {
   struct WaitingSegment {
     WorkerJob* job;
     std::int64_t segment_id;
+
+    [[nodiscard]] std::size_t get_min_bytes() const;
   };
 
   struct Merge {
@@ -47,6 +51,13 @@ class Combiner {
     std::size_t reserved_bytes = 0;
   };
 
+  /// Returns the first in rank among the waiting segments that `is_eligible` accepts, or the end.
+  [[nodiscard]] std::vector<WaitingSegment>::iterator select_waiting_segment(
+      const std::function<bool(const WaitingSegment&)>& is_eligible);
+  /// Returns the memory that further segments may take so that `first` still fits once the segments
+  /// that did not overtake have finished.
+  [[nodiscard]] std::size_t get_backfill_bytes(const WaitingSegment& first) const;
+  void reserve_slots(std::vector<WaitingSegment>::iterator waiting, std::size_t available_bytes);
   /// Drops a partial that the segment already covers.
   void accept_partial(const std::shared_ptr<WorkerJob>& job, CombinedSegment& segment,
                       const Subtree& subtree, Block partial);
@@ -57,6 +68,8 @@ class Combiner {
   SchedulerContext& context_;
   MemoryPool pool_;
   std::vector<WaitingSegment> waiting_segments_;
+  /// The open segments that overtook a waiting one.
+  std::vector<WaitingSegment> backfilled_segments_;
   bool may_grant_ = false;
   std::map<WorkId, Merge> merges_;
 };
