@@ -1,5 +1,6 @@
 """A storage link on which the bytes that a socket can hold outlast the timeout of a ping."""
 
+import numpy as np
 import pytest
 
 import nearcut
@@ -45,3 +46,20 @@ def test_query_finishes_without_repeating_its_transfers(cluster, query):
 
     assert run_query(client, query, report_progress=check_link_bytes).digest == expected_digest
     check_link_bytes()
+
+
+def test_large_query_text_crosses_the_link_once_per_node(cluster):
+    """The 6 copies of the 3.3 MB need 6.4 s."""
+    angles = np.linspace(0, 2 * np.pi, 150_000, endpoint=False)
+    ring = np.column_stack([100 + 50 * np.cos(angles), 50 * np.sin(angles)]).round(6).tolist()
+    cluster.run("generate", "coarse", "--days=240", "--resolution=2", "--segment-shape=2,90,180")
+    query = nearcut.connect(cluster.config_path).dataset("coarse").select("sst")
+    query = query.polygon({"type": "Polygon", "coordinates": [ring]}).reduce_space()
+    storage_host = cluster.get_host(STORAGE_ADDRESS)
+    storage_host.limit_link(25e6)
+    start_bytes = storage_host.read_link_bytes()
+
+    def check_link_bytes(_progress):
+        assert storage_host.read_link_bytes() - start_bytes < MAX_LINK_BYTES_RATIO * 6 * 3.3e6
+
+    assert query.to_xarray(progress=check_link_bytes).sizes["time"] == 240

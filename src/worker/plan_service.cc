@@ -19,7 +19,11 @@ constexpr std::size_t kMaxPlanningThreadCount = 64;
 constexpr std::size_t kRebuildingThreadCount = 4;
 constexpr std::size_t kServingThreadCount = 2;
 constexpr std::size_t kMaxInlineQueryBytes = 4 * kKibibyte;
-constexpr std::chrono::seconds kFetchTimeout{3};
+/// Whole texts for all nodes at once would fill the queue of a slow link, and delay the pings.
+constexpr std::size_t kTextPartBytes = 32 * kKibibyte;
+/// All nodes fetch an input at once over one link, and a repetition only adds to its load. The call
+/// ends early if the coordinator is silent or its connection is lost.
+constexpr std::chrono::hours kFetchTimeout{24};
 constexpr std::chrono::milliseconds kRequestMemoryTimeout{2000};
 
 query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
@@ -149,9 +153,7 @@ Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
     const Specification& specification, const NodeId& coordinator_node_id, bool is_small) {
   std::string query_text = specification.query_text();
   if (query_text.empty()) {
-    NEARCUT_ASSIGN_OR_RETURN(const Block text,
-                             fetch_plan_input(specification, coordinator_node_id, ""));
-    query_text = as_string_view(text.get_bytes());
+    NEARCUT_ASSIGN_OR_RETURN(query_text, fetch_query_text(specification, coordinator_node_id));
   }
   // Planning holds memory, so it must not wait for the coordinator.
   std::vector<std::shared_ptr<const Dataset>> datasets;
@@ -206,13 +208,6 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
   return job;
 }
 
-Result<Reservation> PlanService::reserve_request_memory(std::size_t byte_count) {
-  MemoryBudget& budget = context_.memory.request;
-  return budget.reserve_bytes(byte_count, kRequestMemoryTimeout).map_error([](Error error) {
-    return Error{ErrorCode::unavailable, std::move(error.message)};
-  });
-}
-
 Result<std::shared_ptr<const Dataset>> PlanService::fetch_dataset(
     const Specification& specification, const NodeId& coordinator_node_id,
     const std::string& name) {
@@ -229,26 +224,46 @@ Result<std::shared_ptr<const Dataset>> PlanService::fetch_dataset(
   // The serialized and the parsed form exist together.
   NEARCUT_ASSIGN_OR_RETURN(Reservation reservation,
                            cache_.reserve_bytes(2 * reference.memory_bytes()));
+  query_wire::PlanInputRequest request;
+  request.set_plan_key(specification.plan_key());
+  request.set_dataset_name(name);
   NEARCUT_ASSIGN_OR_RETURN(
       Dataset dataset,
-      fetch_plan_input(specification, coordinator_node_id, name).and_then([](const Block& bytes) {
-        return parse_dataset(as_string_view(bytes.get_bytes()));
+      fetch_plan_input(request, coordinator_node_id).and_then([](const IncomingMessage& response) {
+        return parse_dataset(as_string_view(response.payload.get_bytes()));
       }));
   reservation.shrink_to(reference.memory_bytes());
   return cache_.add_dataset(std::move(dataset), std::move(reservation));
 }
 
-Result<Block> PlanService::fetch_plan_input(const Specification& specification,
-                                            const NodeId& coordinator_node_id,
-                                            const std::string& dataset_name) {
+Result<std::string> PlanService::fetch_query_text(const Specification& specification,
+                                                  const NodeId& coordinator_node_id) {
   query_wire::PlanInputRequest request;
   request.set_plan_key(specification.plan_key());
-  request.set_dataset_name(dataset_name);
-  NEARCUT_ASSIGN_OR_RETURN(
-      IncomingMessage response,
-      context_.rpc.call_and_wait(coordinator_node_id,
-                                 {kFetchPlanInput, request.SerializeAsString()}, kFetchTimeout));
-  return std::move(response.payload);
+  std::string text;
+  while (true) {
+    request.set_text_offset(text.size());
+    NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response,
+                             fetch_plan_input(request, coordinator_node_id));
+    NEARCUT_ASSIGN_OR_RETURN(const auto header,
+                             parse_header<query_wire::PlanInputResponse>(response));
+    text += as_string_view(response.payload.get_bytes());
+    if (!header.has_more_text()) {
+      return text;
+    }
+  }
+}
+
+Result<IncomingMessage> PlanService::fetch_plan_input(const query_wire::PlanInputRequest& request,
+                                                      const NodeId& coordinator_node_id) {
+  while (true) {
+    Result<IncomingMessage> response = context_.rpc.call_and_wait(
+        coordinator_node_id, {kFetchPlanInput, request.SerializeAsString()}, kFetchTimeout);
+    // With this code, the coordinator has waited kRequestMemoryTimeout for other transfers.
+    if (response || response.error().code != ErrorCode::resource_exhausted) {
+      return response;
+    }
+  }
 }
 
 Result<RpcResponse> PlanService::serve_plan_input(const IncomingMessage& message) {
@@ -259,17 +274,53 @@ Result<RpcResponse> PlanService::serve_plan_input(const IncomingMessage& message
                       context_.self.id, request.plan_key());
   }
   const QueryPlan& plan = job->get_plan();
-  const auto dataset = std::ranges::find(plan.datasets, request.dataset_name(), &Dataset::name);
-  const bool is_dataset = dataset != plan.datasets.end();
-  NEARCUT_ASSIGN_OR_RETURN(
-      Reservation reservation,
-      reserve_request_memory(is_dataset ? estimate_metadata_memory_bytes(**dataset)
-                                        : plan.query_text.size()));
-  return RpcResponse{
-      .payload =
-          copy_to_block(as_byte_span(is_dataset ? serialize_dataset(**dataset) : plan.query_text)),
-      .lane = Lane::interactive,
-      .on_sent = [held = std::make_shared<Reservation>(std::move(reservation))](const Status&) {}};
+  query_wire::PlanInputResponse header;
+  std::shared_ptr<const PlanInput> input;
+  if (const auto dataset = std::ranges::find(plan.datasets, request.dataset_name(), &Dataset::name);
+      dataset != plan.datasets.end()) {
+    NEARCUT_ASSIGN_OR_RETURN(input, share_dataset(request.plan_key(), **dataset));
+  } else {
+    std::string_view text = plan.query_text;
+    text.remove_prefix(std::min<std::size_t>(request.text_offset(), text.size()));
+    if (request.has_text_offset() && text.size() > kTextPartBytes) {
+      header.set_has_more_text(true);
+      text = text.substr(0, kTextPartBytes);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(Reservation reservation, reserve_request_memory(text.size()));
+    input = std::make_shared<const PlanInput>(
+        PlanInput{std::move(reservation), copy_to_block(as_byte_span(text))});
+  }
+  return RpcResponse{.header = header.SerializeAsString(),
+                     .payload = std::shared_ptr<const Block>(input, &input->bytes),
+                     .lane = Lane::interactive};
+}
+
+Result<std::shared_ptr<const PlanService::PlanInput>> PlanService::share_dataset(
+    const std::string& plan_key, const Dataset& dataset) {
+  const std::pair key(plan_key, dataset.name);
+  {
+    const std::scoped_lock lock(sent_datasets_mutex_);
+    if (auto input = sent_datasets_[key].lock()) {
+      return input;
+    }
+    std::erase_if(sent_datasets_, [](const auto& entry) { return entry.second.expired(); });
+  }
+  NEARCUT_ASSIGN_OR_RETURN(Reservation reservation,
+                           reserve_request_memory(estimate_metadata_memory_bytes(dataset)));
+  auto input = std::make_shared<const PlanInput>(
+      PlanInput{std::move(reservation), copy_to_block(as_byte_span(serialize_dataset(dataset)))});
+  const std::scoped_lock lock(sent_datasets_mutex_);
+  sent_datasets_[key] = input;
+  return input;
+}
+
+Result<Reservation> PlanService::reserve_request_memory(std::size_t byte_count) {
+  MemoryBudget& budget = context_.memory.request;
+  Result<Reservation> reservation = budget.reserve_bytes(byte_count, kRequestMemoryTimeout);
+  if (!reservation && byte_count > budget.get_limit_bytes()) {
+    reservation.error().code = ErrorCode::unavailable;
+  }
+  return reservation;
 }
 
 }  // namespace nearcut

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "base/thread.h"
@@ -13,8 +15,9 @@
 namespace nearcut {
 
 namespace query_wire {
+class PlanInputRequest;
 class PlanSpecification;
-}
+}  // namespace query_wire
 
 /// Resolves registered filters on gateways and workers alike. May be empty.
 using FilterResolver = decltype(PlanCatalog::resolve_filter);
@@ -51,6 +54,12 @@ class PlanService {
  private:
   using Specification = query_wire::PlanSpecification;
 
+  /// A part of a query text, or a serialized dataset.
+  struct PlanInput {
+    Reservation reservation;
+    Block bytes;
+  };
+
   [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
                                              const PinnedVersions& pinned_versions);
   [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
@@ -61,20 +70,27 @@ class PlanService {
   /// Adds the job to the cache, or marks it as temporary.
   [[nodiscard]] std::shared_ptr<PreparedJob> make_job(std::shared_ptr<const QueryPlan> plan,
                                                       const Specification& specification);
-  [[nodiscard]] Result<Reservation> reserve_request_memory(std::size_t byte_count);
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> fetch_dataset(
       const Specification& specification, const NodeId& coordinator_node_id,
       const std::string& name);
-  [[nodiscard]] Result<Block> fetch_plan_input(const Specification& specification,
-                                               const NodeId& coordinator_node_id,
-                                               const std::string& dataset_name);
+  [[nodiscard]] Result<std::string> fetch_query_text(const Specification& specification,
+                                                     const NodeId& coordinator_node_id);
+  [[nodiscard]] Result<IncomingMessage> fetch_plan_input(
+      const query_wire::PlanInputRequest& request, const NodeId& coordinator_node_id);
   [[nodiscard]] Result<RpcResponse> serve_plan_input(const IncomingMessage& message);
+  [[nodiscard]] Result<std::shared_ptr<const PlanInput>> share_dataset(const std::string& plan_key,
+                                                                       const Dataset& dataset);
+  /// Returns ErrorCode::resource_exhausted only while other requests hold the memory.
+  [[nodiscard]] Result<Reservation> reserve_request_memory(std::size_t byte_count);
 
   NodeContext& context_;
   DataService& data_;
   const FilterResolver resolve_filter_;
   PlanCache cache_;
   PlanningMemory planning_memory_;
+  std::mutex sent_datasets_mutex_;
+  /// By plan key and dataset name. The responses that are being sent share one copy of a dataset.
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<const PlanInput>> sent_datasets_;
   ThreadPool planning_threads_;
   ThreadPool small_rebuilding_threads_;
   /// Every large query sends its plan to all storage nodes, which must not delay small queries.
