@@ -20,6 +20,20 @@ TRACK_TEXTS = {
         'net,time,lat,lon\n5",2020-01-02 06:00,-1.5,200.25\n7",2020-01-20 00:00,12,-30\n'
     ),
     "units_row": "time,lat,lon\nUTC,°N,deg\n2020-01-02 06:00,-1.5,200.25\n2020-01-20 00:00,12,-30",
+    "dates_with_midnight": (
+        "date,time,lat,lon\n2020-01-02 00:00:00,06:00,-1.5,200.25\n2020-01-20T00:00Z,00:00,12,-30"
+    ),
+    "dates_with_time_of_day": (
+        "date,time,lat,lon\n2020-01-02 06:00,06:00:00,-1.5,200.25\n2020-01-20 00:00,00:00,12,-30"
+    ),
+    "label_as_ordinary_value": (
+        "time,lat,lon,Soak time\n2020-01-02 06:00,-1.5,200.25,average\n"
+        "2020-01-20 00:00,12,-30,average"
+    ),
+    **{
+        heading: f"Date,{heading},Lat,Lon\n2020-01-02,06:00,-1.5,200.25\n2020-01-20,00:00,12,-30"
+        for heading in ("Time (GMT)", "Time (hh:mm)", "UTC Time", "Time [Z]")
+    },
     "erddap": (
         "longitude,latitude,time\ndegrees_east,degrees_north,UTC\n"
         "200.25,-1.5,2020-01-02 06:00\n-30,12,2020-01-20 00:00\n"
@@ -72,6 +86,11 @@ def test_polygon_is_read_from_geojson(run_with_file, tmp_path):
         ("--points", 'lat,lon,note\n1,2,"see\n3,4\n', "line 2: a quoted field does not end"),
         ("--points", "id,lat,lon\nA,1,2\nSubtotal,1,2\nB,3,4\n", "line 4: it follows a row"),
         ("--track", "time,lat,lon\n43831,1,2\n", "line 2: time '43831' looks like a spreadsheet"),
+        ("--track", "date,time,lat,lon\n2020-01-02 05:00,06:00,1,2\n", "line 2: date '2020-01-02"),
+        ("--track", "date,Local time,lat,lon\n2020-01-02,0600,1,2\n", "line 1: no position has"),
+        ("--track", "date,Uhrzeit,lat,lon\n2020-01-02,06:00,1,2\n", "line 2: no position has"),
+        ("--track", "date,lat,lon\n03.03.20,1,2\n", "line 2: date '03.03.20' is ambiguous"),
+        ("--points", "lat,lon,id\n1,2,A\n3,4,B\n2,3,Mean\n", "line 4: the row with 'Mean'"),
         ("--polygon", "POLYGON ((1 2))", "not valid JSON"),
     ],
 )

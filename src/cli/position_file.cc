@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <span>
 
 #include "base/lines.h"
@@ -54,13 +55,38 @@ Record read_record(Lines lines, char delimiter) {
   return record;
 }
 
-/// Returns whether the first field that is not empty labels a spreadsheet's summary row.
-bool has_summary_label(const Fields& fields) {
+bool is_summary_label(const std::string& field) {
   constexpr std::string_view kLabels[] = {"total", "totals", "subtotal", "grand total",
                                           "sum",   "mean",   "average"};
+  return std::ranges::count(kLabels, to_lower_case(field.substr(0, field.find(':')))) > 0;
+}
+
+/// Returns whether the first field that is not empty labels a spreadsheet's summary row.
+bool has_summary_label(const Fields& fields) {
   const auto field = std::ranges::find_if_not(fields, &std::string::empty);
-  return field != fields.end() &&
-         std::ranges::count(kLabels, to_lower_case(field->substr(0, field->find(':')))) > 0;
+  return field != fields.end() && is_summary_label(*field);
+}
+
+/// Returns the time that a date column and a time column give together.
+Result<std::string> join_date_and_time(const std::string& date, const std::string& time) {
+  if (date.empty() || time.empty()) {
+    return date + time;
+  }
+  // Databases and spreadsheets export a date with the time 00:00.
+  static const std::regex midnight(R"([ T]0?0:00(:00(\.0{1,9})?)?(Z| UTC|\+00(:?00)?)?$)");
+  const std::string day = std::regex_replace(date, midnight, "");
+  NEARCUT_ASSIGN_OR_RETURN(const DateText parsed_date, parse_date_text(day));
+  if (parsed_date.duration_seconds == kSecondsPerDay) {
+    return day + " " + time;
+  }
+  const Result<DateText> parsed_time = parse_date_text("2000-01-01 " + time);
+  if (!parsed_time || parsed_time->date_time.second_of_day != parsed_date.date_time.second_of_day ||
+      parsed_time->utc_offset_seconds != parsed_date.utc_offset_seconds) {
+    return make_error(ErrorCode::invalid_argument,
+                      "date '{}' has another time of day than time '{}'; delete one of the two",
+                      date, time);
+  }
+  return date;
 }
 
 /// Maps a heading such as "Latitude (degrees north)" to "lat", "lon", "date" or "time", or to "".
@@ -77,10 +103,11 @@ std::string classify_heading(std::string_view heading) {
       }
     }
   }
-  for (const std::string name : {"date", "time", "datetime", "timestamp"}) {
-    if (letters == name || letters == name + "utc") {
-      return name == "date" ? name : "time";
-    }
+  static const std::regex time_heading(
+      "(?:utc|gmt)?(date|time|datetime|timestamp)(?:utc?|gmt|z)?"
+      "(?:iso|iso8601|yyyymmddt?)?(?:hhmm|hhmmss)?(?:utc?|gmt|z)?");
+  if (std::smatch match; std::regex_match(letters, match, time_heading)) {
+    return match[1] == "date" ? "date" : "time";
   }
   return "";
 }
@@ -90,7 +117,8 @@ class PositionParser {
   explicit PositionParser(bool has_time) : has_time_(has_time) {}
 
   /// Reads the record at the start of `lines`, and returns the number of its lines.
-  Result<std::size_t> add_record(Lines lines) {
+  Result<std::size_t> add_record(Lines lines, std::size_t line_number) {
+    line_number_ = line_number;
     if (!has_header()) {
       return read_header(lines);
     }
@@ -111,6 +139,12 @@ class PositionParser {
     }
     if (positions_.empty()) {
       return make_error(ErrorCode::invalid_argument, "no position follows the header");
+    }
+    if (!final_summary_message_.empty()) {
+      return make_error(ErrorCode::invalid_argument, "{}", final_summary_message_);
+    }
+    if (!has_time_of_day_ && !ignored_time_message_.empty()) {
+      return make_error(ErrorCode::invalid_argument, "{}", ignored_time_message_);
     }
     return std::move(positions_);
   }
@@ -173,21 +207,56 @@ class PositionParser {
                           repeated_key);
       }
       if (has_header()) {
+        static const std::regex time_word("time|hour|hhmm|utc|gmt", std::regex::icase);
+        record_ignored_time(headings, time_word);
         return std::max<std::size_t>(line_count, 1);
       }
     }
     return 1;
   }
 
-  std::string get_time_text(const Fields& fields) const {
-    std::string text;
-    for (const char* key : {"date", "time"}) {
-      text += columns_.contains(key) ? fields[columns_.at(key)] + " " : "";
+  /// Records the first field of an ignored column that `pattern` marks as a time of day.
+  void record_ignored_time(Fields fields, const std::regex& pattern) {
+    if (!has_time_ || !ignored_time_message_.empty() ||
+        (columns_.contains("date") && columns_.contains("time"))) {
+      return;
     }
-    return text;
+    for (const auto& [key, index] : columns_) {
+      fields[index].clear();
+    }
+    const auto field = std::ranges::find_if(
+        fields, [&](const std::string& text) { return std::regex_search(text, pattern); });
+    if (field != fields.end()) {
+      ignored_time_message_ = fmt::format(
+          "line {}: no position has a time of day, but the column with '{}' may hold it; name the "
+          "columns 'date' and 'time' if it is the time in UTC, or else delete it",
+          line_number_, *field);
+    }
+  }
+
+  /// Outside the first field, a label such as "average" may be an ordinary value. It is one if an
+  /// unlabelled row follows it, or if the first row has it.
+  void record_summary_label(const Fields& fields) {
+    const auto label = std::ranges::find_if(fields, is_summary_label);
+    if (label == fields.end() ? !final_summary_message_.empty() : positions_.empty()) {
+      has_ordinary_label_ = true;
+      final_summary_message_.clear();
+    } else if (label != fields.end() && !has_ordinary_label_ && final_summary_message_.empty()) {
+      final_summary_message_ = fmt::format(
+          "line {}: the row with '{}' may be a summary or a position; delete or rename it",
+          line_number_, *label);
+    }
+  }
+
+  Result<std::string> read_time_text(const Fields& fields) const {
+    const auto get_field = [&](const char* key) {
+      return columns_.contains(key) ? fields[columns_.at(key)] : "";
+    };
+    return join_date_and_time(get_field("date"), get_field("time"));
   }
 
   Status add_position(const Fields& fields) {
+    record_summary_label(fields);
     for (const char* key : {"lat", "lon"}) {
       std::string text = fields[columns_.at(key)];
       std::ranges::replace(text, ',', '.');
@@ -200,7 +269,7 @@ class PositionParser {
       positions_[key].push_back(*degrees);
     }
     if (has_time_) {
-      const std::string text = get_time_text(fields);
+      NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_time_text(fields));
       if (const double number = parse_number<double>(text).value_or(0);
           number >= 1e4 && number < 1e5) {
         return make_error(
@@ -208,7 +277,16 @@ class PositionParser {
             "time '{}' looks like a spreadsheet's day number; format the column as YYYY-MM-DD",
             trim_whitespace(text));
       }
-      NEARCUT_RETURN_IF_ERROR(parse_date_text(text));
+      NEARCUT_ASSIGN_OR_RETURN(const DateText date, parse_date_text(text));
+      static const std::regex short_year(R"(^\d{1,2}([^\dA-Za-z]\d|$))");
+      if (std::regex_search(text, short_year)) {
+        return make_error(
+            ErrorCode::invalid_argument,
+            "date '{}' is ambiguous: write a year of four digits first, as in YYYY-MM-DD", text);
+      }
+      static const std::regex clock_time(R"(^\d\d?:\d\d)");
+      record_ignored_time(fields, clock_time);
+      has_time_of_day_ |= date.date_time.second_of_day != 0;
       positions_["time"].push_back(trim_whitespace(text));
     }
     return {};
@@ -217,6 +295,12 @@ class PositionParser {
   const bool has_time_;
   bool is_first_row_labelled_ = false;
   bool follows_summary_row_ = false;
+  bool has_ordinary_label_ = false;
+  bool has_time_of_day_ = false;
+  /// The errors that a later row can still rule out.
+  std::string final_summary_message_;
+  std::string ignored_time_message_;
+  std::size_t line_number_ = 0;
   char delimiter_ = ',';
   std::size_t column_count_ = 0;
   /// Maps the results of classify_heading() to column indices.
@@ -230,7 +314,8 @@ Result<Json> parse_position_file(std::string_view text, bool has_time) {
   PositionParser parser(has_time);
   const std::vector<std::string_view> lines = split_lines(text);
   for (std::size_t index = 0; index < lines.size();) {
-    const Result<std::size_t> line_count = parser.add_record(Lines(lines).subspan(index));
+    const Result<std::size_t> line_count =
+        parser.add_record(Lines(lines).subspan(index), index + 1);
     if (!line_count) {
       return make_error(line_count.error().code, "line {}: {}", index + 1,
                         line_count.error().message);
