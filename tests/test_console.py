@@ -346,3 +346,24 @@ def test_cluster_page_stays_compact_with_600_nodes(browser, gateway):
     browser.save_screenshot("cluster_600")
     browser.fill_field("[type=search]", "Storage-499")
     assert browser.get_texts("td:first-child") == ["storage-499"]
+
+
+def test_blank_time_bound_includes_a_last_step_that_is_labelled_at_its_start(
+    browser, cluster, gateway, dataset_name, tmp_path, monkeypatch
+):
+    days = np.arange(4.0)
+    variables = {"day": (np.repeat(days + 1, 4), {})}
+    path = write_source_file(tmp_path / "days.nc", variables, [0, 1], [0, 1], days)
+    source = xr.load_dataset(path, decode_times=False)
+    source["time_bnds"] = ("time", "bnds"), np.column_stack([days, days + 1])
+    source.time.attrs["bounds"] = "time_bnds"
+    source.to_netcdf(path)
+    cluster.run("ingest", dataset_name, path)
+    browser.open_page(gateway, f"datasets/{dataset_name}")
+
+    fill_fields(browser, From="2020-01-03")
+    run_query(browser)
+
+    browser.wait_for_text("Save as NetCDF", RESULT)
+    result = run_python_text(browser, cluster, monkeypatch)
+    assert result["day"][:, 0, 0].values.tolist() == [3, 4]

@@ -19,7 +19,8 @@ function createBoundFields(axisName, { first, last }) {
     const isTime = axisName === "time";
     const placeholder = isTime ? limit.split("T")[0] : formatNumber(limit);
     const control = createElement("input", { name: label, placeholder, autocomplete: "off" });
-    return { label, limit, control, type: isTime ? "text" : "number" };
+    // An open bound, because beside a plain date a step's label may not select that step.
+    return { label, limit: isTime ? "" : limit, control, type: isTime ? "text" : "number" };
   });
 }
 
