@@ -11,10 +11,10 @@
 namespace nearcut {
 namespace {
 
-/// These attributes refer to variables of the source files or to their packed values.
+/// These attributes refer to variables of the source files or to their stored values.
 constexpr auto kSourceOnlyAttributes = std::to_array<std::string_view>(
     {"_FillValue", "actual_range", "ancillary_variables", "bounds", "cell_measures", "climatology",
-     "coordinates", "dimensions", "formula_terms", "grid_mapping"});
+     "coordinates", "dimensions", "dtype", "formula_terms", "grid_mapping"});
 
 constexpr auto kCellMethodAxes = std::to_array<std::string_view>(
     {"time:", "level:", "lat:", "lon:", "area:", "latitude:", "longitude:", "depth:", "height:"});
