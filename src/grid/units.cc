@@ -72,6 +72,17 @@ std::string_view resolve_salinity_units(std::string_view units, std::string_view
              : units;
 }
 
+/// UDUNITS 2.2.28 aborts on a unit with a reference time that has a second origin or is the
+/// reference of a logarithm. The patterns match every such token of its scanner.
+bool has_nested_origin(const std::string& units) {
+  static const std::regex origin("@|after|from|ref|since", std::regex::icase);
+  static const std::regex logarithm(R"(\(\s*re)", std::regex::icase);
+  std::smatch match;
+  return std::regex_search(units, match, origin) &&
+         (std::regex_search(match.suffix().first, units.end(), origin) ||
+          std::regex_search(units, logarithm));
+}
+
 Result<Unit> parse_unit(std::string_view text) {
   static ut_system* const system = [] {
     ut_set_error_message_handler(ut_ignore);
@@ -82,10 +93,12 @@ Result<Unit> parse_unit(std::string_view text) {
                       "cannot read the UDUNITS database: install libudunits2-data or set "
                       "UDUNITS2_XML_PATH");
   }
-  Unit unit(text.size() > kMaxUnitsLength
-                ? nullptr
-                : ut_parse(system, normalize_spelling(text).c_str(), UT_UTF8),
-            ut_free);
+  Unit unit(nullptr, ut_free);
+  if (text.size() <= kMaxUnitsLength) {
+    if (const std::string units = normalize_spelling(text); !has_nested_origin(units)) {
+      unit.reset(ut_parse(system, units.c_str(), UT_UTF8));
+    }
+  }
   if (!unit) {
     return make_error(ErrorCode::invalid_argument, "unknown units '{}'",
                       text.substr(0, kMaxUnitsLength));

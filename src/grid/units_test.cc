@@ -13,6 +13,17 @@ TEST(UnitsTest, FindsOnlyLinearConversions) {
   EXPECT_FALSE(find_unit_conversion("m", "K").has_value());
 }
 
+TEST(UnitsTest, RefusesNestedReferenceTimes) {
+  for (const char* units : {"(days since 2000-01-01) since 1970", "(s @ 5) @ 5",
+                            "lg(re (s SINCE 2000-01-01))", "(Hz @ 0)after 2000-01-01"}) {
+    EXPECT_FALSE(find_unit_conversion(units, "days").has_value()) << units;
+    EXPECT_FALSE(are_units_equal("s", units)) << units;
+  }
+  EXPECT_EQ(find_unit_conversion("days since 2000-01-02", "days since 2000-01-01").value().offset,
+            1);
+  EXPECT_TRUE(are_units_equal("(K @ 273.15) km-1", "K/km"));
+}
+
 TEST(UnitsTest, ComparesUnitsByMeaning) {
   EXPECT_TRUE(are_units_equal("K", "Kelvin"));
   EXPECT_TRUE(are_units_equal("m/s", "m s-1"));

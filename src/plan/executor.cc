@@ -249,9 +249,8 @@ class WorkRunner {
     auto owned_segments = std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_),
                                                           cell_count, environment_);
     SegmentSource& segments = *owned_segments;
-    // A mask behind the cut needs the values of its variables.
-    if (work_.output == WorkOutput::cut_stream &&
-        !plan_.stages[work_.cut_stream_index].plan->get_value_constraints().empty()) {
+    // A cut stream has the values of each of its columns.
+    if (work_.output == WorkOutput::cut_stream) {
       segments.disable_selections();
     }
     MonitoredSource source(std::move(owned_segments), pipelines_, environment_, statistics_);

@@ -118,7 +118,10 @@ bool ChunkSlot::borrow_chunk(const ChunkSlot& lender, const ChunkUse& use,
     return false;
   }
   if (lender.is_compressed() && !(use.is_selected && lender.selection_.words != nullptr)) {
-    return load_chunk({ChunkForm::compressed, lender.frame_}, use, statistics).has_value();
+    // Nothing calls release_frame() before `lender` changes, so the frame is copied or decoded now.
+    ChunkUse owning_use = use;
+    owning_use.is_copied_once = false;
+    return load_chunk({ChunkForm::compressed, lender.frame_}, owning_use, statistics).has_value();
   }
   const MutableByteSpan storage = storage_;
   *this = lender;

@@ -34,6 +34,9 @@ std::shared_ptr<Dataset> make_stored_dataset(const Dataset& dataset, const TimeE
               .layout = dataset.layout,
               .extents = {{get_stored_time(extent), extent.generation}}});
   stored->layout.segment_shape = get_stored_shape(dataset, extent);
+  if (!dataset.version_stamps.empty()) {
+    stored->version_stamps = {dataset.version_stamps.back()};
+  }
   return stored;
 }
 

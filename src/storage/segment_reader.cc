@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/blocking_scope.h"
+#include "grid/version_identity.h"
 #include "storage/chunk_slot.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/extent_reader.h"
@@ -154,8 +155,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
                                                             std::size_t variable_index) const {
     const auto match = std::ranges::find(scan_.variable_indices, variable_index);
     const auto get_identity = [](const Dataset& version) {
-      return std::tie(version.version, version.uuid, version.layout.segment_shape,
-                      version.extents.front().generation);
+      return std::tuple(get_version_identity(version), version.layout.segment_shape,
+                        std::string_view(version.extents.front().generation));
     };
     if (match == scan_.variable_indices.end() || slots_.empty() ||
         (&dataset != &dataset_ && get_identity(dataset) != get_identity(dataset_))) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <tuple>
 
+#include "grid/version_identity.h"
 #include "stream/column_window.h"
 
 namespace nearcut {
@@ -15,15 +16,9 @@ bool read_equal_values(const ScanRequest& left, const ScanRequest& right) {
     const auto& [variable_index, inclusive_min, inclusive_max, is_only_use] = constraint;
     return std::tuple(variable_index, inclusive_min, inclusive_max, is_only_use);
   };
-  // After a catalog restore, a version number can denote other data.
-  const auto get_identity = [](const Dataset& dataset) {
-    const auto& stamps = dataset.version_stamps;
-    return std::tuple(dataset.version, std::string_view(dataset.uuid), dataset.grid.time->size(),
-                      stamps.empty() ? 0 : stamps.back().generation_hash);
-  };
   return left.variable_indices == right.variable_indices &&
          std::ranges::equal(left.constraints, right.constraints, {}, get_members, get_members) &&
-         get_identity(*left.dataset) == get_identity(*right.dataset);
+         get_version_identity(*left.dataset) == get_version_identity(*right.dataset);
 }
 
 /// Members with a higher value run first, so that they can lead the others.
