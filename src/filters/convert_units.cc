@@ -29,13 +29,17 @@ class ConvertUnitsFilter final : public Filter {
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
     columns_.assign(input.columns.begin(), input.columns.end());
     for (std::size_t index = 0; index < conversions_.size(); ++index) {
-      const auto& [variable_index, conversion] = conversions_[index];
+      const auto [variable_index, conversion] = conversions_[index];
       Column& column = columns_[variable_index];
       // Folding the conversion into the packing would round differently from converting decoded
       // values, and so move cells across the threshold of a later mask.
-      unpack_column(column, decoded_values_[index].first(input.get_padded_cell_count()));
-      column = {DataType::float64, conversion.scale, conversion.offset,
-                decoded_values_[index].data(), column.validity};
+      const std::span values = decoded_values_[index].first(input.get_padded_cell_count());
+      unpack_column(column, values);
+      // As a new packing, the conversion would take effect only after a later regrid.
+      for (double& value : values) {
+        value = value * conversion.scale + conversion.offset;
+      }
+      column = {DataType::float64, /*scale=*/1, /*offset=*/0, values.data(), column.validity};
     }
     return output.write_buffer({input.time_index, input.lat, input.lon, columns_});
   }
@@ -81,11 +85,20 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
   Schema schema = arguments.input_schema;
   NEARCUT_ASSIGN_OR_RETURN(const auto variable_indices, select_variables(schema, names));
   std::vector<VariableConversion> conversions;
-  for (const std::size_t index : variable_indices) {
+  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
     StreamVariable& variable = schema.variables[index];
-    const Result<UnitConversion> conversion = find_variable_conversion(
-        variable, source_units.value_or(get_comparable_units(variable.attributes)), target_units,
-        is_difference);
+    std::string units = get_comparable_units(variable.attributes);
+    // By default, a second dataset's variable stays comparable with the converted outputs.
+    const bool is_compared = names.empty() && variable.name.find(':') != std::string::npos &&
+                             !units.empty() && !is_categorical_variable(variable) &&
+                             find_unit_conversion(units, target_units);
+    if (std::ranges::count(variable_indices, index) != 0) {
+      units = source_units.value_or(units);
+    } else if (!is_compared) {
+      continue;
+    }
+    const Result<UnitConversion> conversion =
+        find_variable_conversion(variable, units, target_units, is_difference);
     if (!conversion) {
       return make_error(conversion.error().code,
                         "filter 'convert_units' cannot convert variable '{}': {}", variable.name,

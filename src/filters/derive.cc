@@ -136,12 +136,15 @@ Result<std::unique_ptr<FilterPlan>> create_derive_plan(const FilterArguments& ar
   NEARCUT_ASSIGN_OR_RETURN(const ExpressionProgram program, compile_expression(text, schema));
   set_result_types(program, schema, variable);
   // A name such as "anomaly" decides for `sst - 300`. The default long_name must not decide.
-  if (is_temperature_difference(program, schema)) {
-    set_scale_kind(variable, ScaleKind::difference);
+  const ScaleKind named_kind = infer_scale_kind(
+      {.name = variable.name, .attributes = {{"long_name", long_name.value_or("")}}});
+  const std::optional<ScaleKind> computed_kind = infer_result_scale_kind(program, schema);
+  if (named_kind != ScaleKind::on_scale && computed_kind != ScaleKind::difference) {
+    set_scale_kind(variable, named_kind);
+  } else if (computed_kind) {
+    set_scale_kind(variable, *computed_kind);
   } else {
-    set_scale_kind(variable,
-                   infer_scale_kind({.name = variable.name,
-                                     .attributes = {{"long_name", long_name.value_or("")}}}));
+    assume_on_scale(variable);
   }
   const std::size_t index =
       std::ranges::find(schema.variables, variable.name, &StreamVariable::name) -

@@ -48,6 +48,13 @@ Axis make_coarse_axis(const Axis& source, std::span<const std::int64_t> indices)
       if (!is_adjacent_to_next(source, index)) {
         axis.upper_bounds[cell - 1] = source.upper_bounds[index];
         axis.lower_bounds[cell] = source.lower_bounds[index + 1];
+        // An outer edge must not mirror the midpoint of a gap.
+        if (cell == 1) {
+          axis.lower_bounds.front() = source.lower_bounds.front();
+        }
+        if (cell + 1 == indices.size()) {
+          axis.upper_bounds.back() = source.upper_bounds[indices.back()];
+        }
       }
     }
   }

@@ -110,9 +110,9 @@ Status check_averaged_directions(const FilterRequest& filter, const Schema& inpu
   for (const StreamVariable& variable : input_schema.variables) {
     const std::string standard_name = get_text_attribute(variable, "standard_name");
     const bool is_direction = standard_name.find("_from_direction") != std::string::npos ||
-                              standard_name.ends_with("_to_direction") ||
+                              standard_name.find("_to_direction") != std::string::npos ||
                               standard_name.starts_with("direction_of_");
-    if (is_direction && is_averaging_filter(filter)) {
+    if (is_direction && (is_averaging_filter(filter) || has_name(filter, {"anomaly"}))) {
       return make_error(
           ErrorCode::invalid_argument,
           "filter '{}' would average the direction '{}', so that 350 and 10 degrees "

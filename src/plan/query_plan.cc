@@ -6,7 +6,9 @@
 
 #include "base/hash.h"
 #include "base/text.h"
+#include "filters/common/quantity.h"
 #include "filters/regrid/coverage.h"
+#include "grid/version_identity.h"
 #include "plan/baseline_extension.h"
 #include "plan/chain_rules.h"
 #include "plan/query.h"
@@ -19,7 +21,7 @@ namespace {
 
 /// Increase this when a change to a filter, the tiling or the result frames can alter a result's
 /// bytes: cursors and nodes of different kernel versions then refuse each other.
-constexpr int kKernelVersion = 4;
+constexpr int kKernelVersion = 5;
 constexpr std::int64_t kMaxCopyCount = 10000;
 
 Schema project_schema(const Schema& schema, const std::vector<std::size_t>& columns) {
@@ -378,6 +380,11 @@ class Planner {
       }
       variable.column_type = variable.output_type;
     }
+    for (StreamVariable& variable : plan_.result_schema.variables) {
+      if (is_scale_kind_assumed(variable)) {
+        set_scale_kind(variable, ScaleKind::on_scale);
+      }
+    }
     plan_.stream_bytes.push_back(get_stream_bytes(plan_.result_schema));
     return {};
   }
@@ -392,11 +399,8 @@ class Planner {
         fmt::format("{} {} {} {}", kKernelVersion, kBufferCellCount, kMaxFrameBytes,
                     erased_count == 0 ? plan_.query_text : format_json(document));
     for (const auto& dataset : plan_.datasets) {
-      // After a catalog restore, a version number can denote other data.
-      const auto& stamps = dataset->version_stamps;
-      identity +=
-          fmt::format(" {}@{} {} {}", dataset->uuid, dataset->version, get_step_count(*dataset),
-                      stamps.empty() ? 0 : stamps.back().generation_hash);
+      const auto [uuid, version, step_count, generation_hash] = get_version_identity(*dataset);
+      identity += fmt::format(" {}@{} {} {}", uuid, version, step_count, generation_hash);
     }
     for (const FilterRequest& filter : filters_) {
       identity += filter.definition.code_hash;

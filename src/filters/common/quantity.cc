@@ -15,6 +15,9 @@ namespace {
 constexpr std::array kUnitsMetadata = {"temperature: on_scale", "temperature: difference",
                                        "temperature: unknown"};
 
+/// This is no CF value, so it must not reach a result.
+constexpr const char* kAssumedUnitsMetadata = "temperature: assumed on_scale";
+
 /// Returns the words of a name in snake case or camel case, in lower case and between spaces.
 std::string split_words(std::string_view name) {
   constexpr std::size_t kMaxLength = 256;
@@ -78,7 +81,7 @@ bool is_categorical_variable(const StreamVariable& variable) {
   if (std::ranges::count(kNoUnits, to_lower_case(get_text_attribute(variable, "units"))) == 0) {
     return false;
   }
-  return (has_flag_attribute && is_integer_variable(variable)) ||
+  return has_flag_attribute ||
          std::regex_search(split_words(fmt::format("{} {} {}", variable.name,
                                                    get_text_attribute(variable, "standard_name"),
                                                    get_text_attribute(variable, "long_name"))),
@@ -112,6 +115,14 @@ ScaleKind infer_scale_kind(const StreamVariable& variable) {
 
 void set_scale_kind(StreamVariable& variable, ScaleKind kind) {
   variable.attributes["units_metadata"] = kUnitsMetadata[static_cast<std::size_t>(kind)];
+}
+
+void assume_on_scale(StreamVariable& variable) {
+  variable.attributes["units_metadata"] = kAssumedUnitsMetadata;
+}
+
+bool is_scale_kind_assumed(const StreamVariable& variable) {
+  return get_text_attribute(variable, "units_metadata") == kAssumedUnitsMetadata;
 }
 
 }  // namespace nearcut

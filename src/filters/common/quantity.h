@@ -20,6 +20,11 @@ enum class ScaleKind : std::uint8_t { on_scale, difference, ambiguous };
 /// States `kind` in the attribute units_metadata, which takes precedence over names.
 void set_scale_kind(StreamVariable& variable, ScaleKind kind);
 
+/// Marks a variable that was computed from no temperature. It is converted as a temperature, but as
+/// an operand it may also be a correction of one.
+void assume_on_scale(StreamVariable& variable);
+[[nodiscard]] bool is_scale_kind_assumed(const StreamVariable& variable);
+
 [[nodiscard]] bool has_cell_method(const StreamVariable& variable, const std::string& method);
 
 }  // namespace nearcut

@@ -94,6 +94,10 @@ StreamVariable make_related_variable(const StreamVariable& source, std::string_v
   if (units.empty()) {
     units = get_text_attribute(source, "units");
     set_scale_kind(variable, infer_scale_kind(source));
+    // A percentile of sums is still a sum, which find_variable_conversion() must see.
+    if (has_cell_method(source, "sum")) {
+      variable.attributes["cell_methods"] = get_text_attribute(source, "cell_methods");
+    }
   }
   if (!units.empty()) {
     variable.attributes["units"] = std::move(units);

@@ -174,7 +174,15 @@ Division<double> divide_rounding_down(double dividend, double divisor) {
   if (remainder != 0 && (remainder < 0) != (divisor < 0)) {
     return {quotient - 1, remainder + divisor};
   }
-  return {quotient, std::copysign(remainder, divisor)};
+  return {std::copysign(quotient, dividend / divisor), std::copysign(remainder, divisor)};
+}
+
+/// Unlike std::hypot, this gives the same bits with every C library. Scaling by a power of two is
+/// exact, and keeps the squares in the normal range.
+double compute_hypotenuse(double x, double y) {
+  const double magnitude = std::max(std::abs(x), std::abs(y));
+  const double scale = magnitude > 0x1p500 ? 0x1p-600 : magnitude < 0x1p-450 ? 0x1p600 : 1;
+  return std::sqrt((x * scale) * (x * scale) + (y * scale) * (y * scale)) / scale;
 }
 
 uint64_t compute_wrapping_power(uint64_t base, uint64_t exponent) {
@@ -300,7 +308,7 @@ void apply_real_operation(Opcode opcode, OperandSlots slots) {
           slots, [](double x, double y) { return x > y || std::isnan(x) ? x : y; });
     case Opcode::hypotenuse:
       return transform_cells<double>(slots,
-                                     [](double x, double y) { return std::sqrt(x * x + y * y); });
+                                     [](double x, double y) { return compute_hypotenuse(x, y); });
     case Opcode::arctangent:
       return transform_cells<double>(slots,
                                      [](double y, double x) { return compute_arctangent(y, x); });

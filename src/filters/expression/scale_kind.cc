@@ -14,6 +14,7 @@ struct Term {
   /// The change of the value if all temperatures rise by 1. NaN if that is not constant.
   double shift = 0;
   double constant = kNan;
+  bool is_constant = false;
 };
 
 Term combine_terms(Opcode opcode, std::span<const Term> operands) {
@@ -40,16 +41,41 @@ Term combine_terms(Opcode opcode, std::span<const Term> operands) {
     case Opcode::minimum:
     case Opcode::maximum:
     case Opcode::select:
+      // A constant that limits or replaces a value is of that value's kind.
+      if (left.is_constant || right.is_constant) {
+        return {left.shift + right.shift};
+      }
       return {left.shift == right.shift ? left.shift : kNan};
     default:
       return {kNan};
   }
 }
 
-}  // namespace
+bool has_temperature_units(const StreamVariable& variable) {
+  return find_temperature_origin(get_text_attribute(variable, "units")).has_value();
+}
 
-bool is_temperature_difference(const ExpressionProgram& program, const Schema& schema) {
-  bool has_temperature = false;
+/// An earlier `derive` has no units unless the query states them.
+bool may_be_temperature(const StreamVariable& variable) {
+  return get_text_attribute(variable, "units").empty() ? !is_integer_variable(variable)
+                                                       : has_temperature_units(variable);
+}
+
+/// Returns the Term::shift of `variable`, unless its metadata allow both 0 and 1.
+std::optional<double> find_variable_shift(const StreamVariable& variable) {
+  const ScaleKind kind = infer_scale_kind(variable);
+  if (!may_be_temperature(variable) || kind == ScaleKind::difference) {
+    return 0;
+  }
+  const bool is_known =
+      kind == ScaleKind::on_scale && !is_scale_kind_assumed(variable) &&
+      (has_temperature_units(variable) || variable.attributes.contains("units_metadata"));
+  return is_known ? std::optional(1.0) : std::nullopt;
+}
+
+/// `shifts` has the result of find_variable_shift() for each variable of `program`.
+double compute_shift(const ExpressionProgram& program,
+                     std::span<const std::optional<double>> shifts, double default_shift) {
   std::vector<Term> stack;
   for (const Instruction& instruction : program.instructions) {
     const std::size_t first = stack.size() - get_operand_count(instruction.opcode);
@@ -60,20 +86,48 @@ bool is_temperature_difference(const ExpressionProgram& program, const Schema& s
       term.constant = instruction.type == ExpressionType::real
                           ? std::bit_cast<double>(instruction.constant_bits)
                           : static_cast<double>(instruction.constant_bits);
+      term.is_constant = true;
     } else if (instruction.opcode == Opcode::load_variable) {
-      const StreamVariable& variable = schema.variables[instruction.variable_index];
-      const std::string units = get_text_attribute(variable, "units");
-      // An earlier `derive` has no units unless the query states them.
-      if (units.empty() ? !is_integer_variable(variable)
-                        : find_temperature_origin(units).has_value()) {
-        has_temperature = true;
-        term.shift = infer_scale_kind(variable) == ScaleKind::difference ? 0 : 1;
-      }
+      term.shift = shifts[instruction.variable_index].value_or(default_shift);
     }
     stack.resize(first);
     stack.push_back(term);
   }
-  return has_temperature && std::abs(stack.back().shift) < 1e-9;
+  return stack.back().shift;
+}
+
+}  // namespace
+
+std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& program,
+                                                 const Schema& schema) {
+  std::vector<std::optional<double>> shifts(schema.variables.size());
+  bool may_have_temperature = false;
+  bool has_temperature = false;
+  for (const Instruction& instruction : program.instructions) {
+    if (instruction.opcode != Opcode::load_variable || shifts[instruction.variable_index]) {
+      continue;
+    }
+    const StreamVariable& variable = schema.variables[instruction.variable_index];
+    const auto shift = shifts[instruction.variable_index] = find_variable_shift(variable);
+    if (may_be_temperature(variable)) {
+      may_have_temperature = true;
+      has_temperature |= shift || infer_scale_kind(variable) == ScaleKind::ambiguous;
+    }
+  }
+  // The variables of unknown kind are read as temperatures, and then as differences.
+  const double first_shift = compute_shift(program, shifts, 1);
+  const double second_shift = has_temperature ? compute_shift(program, shifts, 0) : first_shift;
+  const auto allows_shift = [&](double shift) {
+    return std::abs(first_shift - shift) < 1e-9 || std::abs(second_shift - shift) < 1e-9;
+  };
+  if (may_have_temperature && allows_shift(0)) {
+    return allows_shift(1) ? ScaleKind::ambiguous : ScaleKind::difference;
+  }
+  if (!has_temperature) {
+    return std::nullopt;
+  }
+  return std::isnan(first_shift) && std::isnan(second_shift) ? ScaleKind::ambiguous
+                                                             : ScaleKind::on_scale;
 }
 
 }  // namespace nearcut

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <optional>
+
 #include "filters/common/quantity.h"
 #include "filters/expression/program.h"
 
 namespace nearcut {
 
-/// Returns whether a change of the temperature scale's zero point leaves the result of `program`
-/// unchanged, as for `tmax - tmin` or `abs(sses_bias)`, but not for `sst - sses_bias`.
-[[nodiscard]] bool is_temperature_difference(const ExpressionProgram& program,
-                                             const Schema& schema);
+/// Returns ScaleKind::difference if a change of the temperature scale's zero point leaves the
+/// result of `program` unchanged, as for `tmax - tmin` or `abs(sses_bias)`, but not for `sst -
+/// sses_bias`. Returns nothing if no operand is known to be a temperature.
+[[nodiscard]] std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& program,
+                                                               const Schema& schema);
 
 }  // namespace nearcut

@@ -11,6 +11,7 @@
 #include "filters/common/variables.h"
 #include "filters/gradient/gradient_kernel.h"
 #include "filters/registry.h"
+#include "grid/axis_factory.h"
 
 namespace nearcut {
 namespace {
@@ -129,7 +130,12 @@ class GradientFilter final : public Filter {
   Status finish_row(std::int64_t time_index, std::int64_t row, BufferSink& output) {
     const Stencil stencil = find_stencil(*grid_.lat, row);
     const std::int64_t halo_width = region_.lon.begin - source_region_.lon.begin;
-    const double colatitude = (90 - std::abs(grid_.lat->values[row])) * kRadiansPerDegree;
+    const double pole_distance = 90 - std::abs(grid_.lat->values[row]);
+    // At a pole, the division by the sine of 0 makes the gradient missing.
+    const double colatitude =
+        pole_distance <= get_coordinate_tolerance(*grid_.lat, stencil.span_degrees)
+            ? 0
+            : pole_distance * kRadiansPerDegree;
     for (std::size_t index = 0; index < variable_indices_.size(); ++index) {
       compute_gradient_row(
           {.width = region_.lon.size(),
@@ -207,7 +213,14 @@ Result<std::unique_ptr<FilterPlan>> create_gradient_plan(const FilterArguments& 
   }
   NEARCUT_ASSIGN_OR_RETURN(auto variable_indices, select_variables(schema, names));
   for (const std::size_t index : variable_indices) {
-    schema.variables.push_back(describe_gradient(schema.variables[index]));
+    StreamVariable gradient = describe_gradient(schema.variables[index]);
+    if (std::ranges::count(schema.variables, gradient.name, &StreamVariable::name) != 0) {
+      return make_error(ErrorCode::invalid_argument,
+                        "filter 'gradient' would add a second variable named '{}'; copy '{}' to "
+                        "another name with 'derive', and put that name in 'variables'",
+                        gradient.name, schema.variables[index].name);
+    }
+    schema.variables.push_back(std::move(gradient));
     schema.variables.back().is_output = outputs != "input";
     schema.variables[index].is_output = outputs != "gradient";
   }

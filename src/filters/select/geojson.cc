@@ -1,5 +1,6 @@
 #include "filters/select/geojson.h"
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -7,6 +8,9 @@
 
 namespace nearcut {
 namespace {
+
+/// Files that were cut at the antimeridian often have 179.9999 in place of 180.
+constexpr double kSeamTolerance = 0.01;
 
 Status check_array(const Json& value, std::size_t min_size, std::string_view expectation) {
   if (value.is_array() && value.size() >= min_size) {
@@ -32,25 +36,70 @@ Result<Vertex> parse_vertex(const Json& position) {
   return Vertex{position[0].get<double>(), position[1].get<double>()};
 }
 
-/// Closes a path that has gone once around the Earth, along the nearer pole.
+/// Closes a path that has gone once around the Earth, so that it encloses the nearer pole. No cell
+/// is only on the added edges, which would exclude it from a hole: they pass beyond the pole, and
+/// the path is repeated to cover their meridian.
 void close_over_pole(Ring& ring) {
   double latitude_integral = 0;
   for (std::size_t index = 1; index < ring.size(); ++index) {
     latitude_integral +=
         (ring[index].lat + ring[index - 1].lat) * (ring[index].lon - ring[index - 1].lon);
   }
-  const double pole = latitude_integral / (ring.back().lon - ring.front().lon) < 0 ? -90 : 90;
-  ring.insert(ring.end(), {{ring.back().lon, pole}, {ring.front().lon, pole}, ring.front()});
+  const double turn = ring.back().lon - ring.front().lon;
+  const double closing_lat = latitude_integral / turn < 0 ? -91 : 91;
+  // The meridian from the vertex nearest to the pole crosses no edge.
+  const std::size_t first_index =
+      std::ranges::max_element(ring, {}, [&](Vertex vertex) { return vertex.lat * closing_lat; }) -
+      ring.begin();
+  const std::size_t edge_count = ring.size() - 1;
+  Ring path;
+  for (std::size_t index = first_index; index <= first_index + 2 * edge_count; ++index) {
+    const std::size_t turn_count = index / edge_count;
+    path.push_back(ring[index % edge_count]);
+    path.back().lon += turn * static_cast<double>(turn_count);
+  }
+  path.insert(path.end(),
+              {{path.back().lon, closing_lat}, {path.front().lon, closing_lat}, path.front()});
+  ring = std::move(path);
+}
+
+bool is_long_edge(Vertex start, Vertex end) {
+  const double distance = std::abs(end.lon - start.lon);
+  return distance > 180 && distance <= 360 + kSeamTolerance;
+}
+
+/// Returns whether the edge that ends at `index` spans a map that was cut at a meridian: it follows
+/// a pole, or the ring reaches it along that meridian and returns along it.
+bool spans_cut_map(const Ring& ring, std::size_t index) {
+  const Vertex start = ring[index - 1];
+  const Vertex end = ring[index];
+  const auto get_meridional_distance = [](Vertex vertex, Vertex neighbour) {
+    const double distance = neighbour.lat - vertex.lat;
+    const double max_lon_distance = kSeamTolerance * std::min(1.0, std::abs(distance));
+    return std::abs(neighbour.lon - vertex.lon) <= max_lon_distance ? distance : 0;
+  };
+  const Vertex previous = ring[index > 1 ? index - 2 : ring.size() - 2];
+  const Vertex next = ring[index + 1 < ring.size() ? index + 1 : 1];
+  return std::abs(end.lon - start.lon) >= 360 - kSeamTolerance &&
+         (std::abs(start.lat + end.lat) / 2 >= 90 - kSeamTolerance ||
+          get_meridional_distance(start, previous) * get_meridional_distance(end, next) > 0);
+}
+
+bool has_ambiguous_edge(const Ring& ring) {
+  for (std::size_t index = 1; index < ring.size(); ++index) {
+    if (is_long_edge(ring[index - 1], ring[index]) && !spans_cut_map(ring, index)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Status unwrap_longitudes(LongEdgeRule rule, Ring& ring) {
-  // Files that were cut at the antimeridian often have 179.9999 in place of 180.
-  constexpr double kMinFullCircle = 359.99;
   double shift = 0;
   Vertex previous = ring.front();
   for (Vertex& vertex : ring) {
-    const double distance = std::abs(vertex.lon - previous.lon);
-    if (distance > 180 && distance < kMinFullCircle) {
+    if (is_long_edge(previous, vertex)) {
+      const double distance = std::abs(vertex.lon - previous.lon);
       if (rule == LongEdgeRule::refuse) {
         return make_error(ErrorCode::invalid_argument,
                           "the polygon edge from longitude {} to {} is ambiguous; set 'long_edges' "
@@ -80,7 +129,10 @@ Result<Ring> parse_ring(const Json& positions, LongEdgeRule rule) {
     NEARCUT_ASSIGN_OR_RETURN(ring.emplace_back(), parse_vertex(position));
   }
   ring.push_back(ring.front());
-  if (rule != LongEdgeRule::straight) {
+  const auto duplicates = std::ranges::unique(
+      ring, {}, [](Vertex vertex) { return std::pair(vertex.lon, vertex.lat); });
+  ring.erase(duplicates.begin(), duplicates.end());
+  if (rule != LongEdgeRule::straight && has_ambiguous_edge(ring)) {
     NEARCUT_RETURN_IF_ERROR(unwrap_longitudes(rule, ring));
   }
   return ring;

@@ -58,6 +58,13 @@ class Rasterizer {
         cells.insert(cells.end(), offset_cells.begin(), offset_cells.end());
       }
     }
+    // The scans pass an acute northern or southern vertex at more than `margin`.
+    for (const Vertex& vertex : is_hole ? std::span<const Vertex>() : std::span(ring)) {
+      for (std::int64_t row = count_smaller_values(lat_, vertex.lat - offset);
+           row < lat_.size() && lat_.values[row] <= vertex.lat + offset; ++row) {
+        append_interval(row, vertex.lon - margin, vertex.lon + margin, cells);
+      }
+    }
     return unite_ranges(std::move(cells));
   }
 

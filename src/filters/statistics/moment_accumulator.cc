@@ -55,7 +55,10 @@ HWY_INLINE void update_deviations(const MomentAccumulator& state, std::size_t in
   add_where(mask, hn::IfThenElse(is_finite, hn::Mul(deviations, shares), means),
             &state.running_means[index]);
   if (!state.squared_deviations.empty()) {
-    add_where(mask, hn::Mul(hn::Mul(factors, deviations), deviations),
+    // The deviation from an infinite mean is NaN, wherever the infinity is in the series.
+    add_where(mask,
+              hn::IfThenElse(is_finite, hn::Mul(hn::Mul(factors, deviations), deviations),
+                             hn::Set(kDoubles, kNan)),
               &state.squared_deviations[index]);
   }
   if (!state.covariate_means.empty()) {

@@ -1,0 +1,31 @@
+"""Exact zeros, extreme magnitudes and infinities give the results of NumPy."""
+
+import numpy as np
+from constant_fields import ingest_fields, make_derive, run_chain
+
+
+def test_conversion_precedes_later_regrid(cluster):
+    axis = np.arange(160) / 4 + 0.125
+    dataset = ingest_fields(cluster, {"sst": (273.15, {"units": "K"})}, lat=axis, lon=axis)
+    filters = [{"name": "convert_units", "units": "degC"}, {"name": "regrid", "resolution": 1}]
+    np.testing.assert_array_equal(run_chain(cluster, dataset, *filters)["sst"], 0)
+
+
+def test_hypot_has_full_range(cluster):
+    values = np.array([1e-300, 1e-170, 1, 1e160, 1e300])
+    dataset = ingest_fields(cluster, {"x": (values, {})}, lon=range(5))
+    result = run_chain(cluster, dataset, make_derive("y", "hypot(3 * x, 4 * x)"))
+    np.testing.assert_allclose(result["y"][0, 0], 5 * values, rtol=1e-15)
+
+
+def test_zero_quotient_has_sign_of_division(cluster):
+    dataset = ingest_fields(cluster, {"x": (-1.0, {})})
+    result = run_chain(cluster, dataset, make_derive("y", "atan2(x // -2.0, -1)"))
+    np.testing.assert_allclose(result["y"], np.pi)
+
+
+def test_variance_with_infinity_is_missing_at_any_position(cluster):
+    values = np.where(np.eye(3), np.inf, 1)[:, None, :]
+    dataset = ingest_fields(cluster, {"x": (values, {})}, time=range(3), lon=range(3))
+    result = run_chain(cluster, dataset, {"name": "reduce_time", "statistics": ["var"]})
+    assert result["x_var"].isnull().all()

@@ -1,0 +1,84 @@
+"""Temperatures, differences, sums, directions and flags keep their kind through a chain."""
+
+import numpy as np
+import pytest
+from constant_fields import ingest_fields, make_derive, run_chain
+
+from nearcut import InvalidQueryError
+
+KELVIN = {"units": "K"}
+TO_CELSIUS = {"name": "convert_units", "units": "degC"}
+
+
+@pytest.fixture(scope="module")
+def dataset(cluster):
+    variables = {"sst": (300.0, KELVIN), "normal": (299.0, KELVIN), "wind": (5.0, {"units": "m/s"})}
+    return ingest_fields(cluster, variables, time=range(60))
+
+
+def convert_expression(cluster, dataset, expression, *earlier_filters, **parameters):
+    filters = [*earlier_filters, make_derive("x", expression, **KELVIN), TO_CELSIUS | parameters]
+    return run_chain(cluster, dataset, *filters, variables=["x"])["x"]
+
+
+@pytest.mark.parametrize("units", [{}, KELVIN])
+def test_temperature_less_term_of_unknown_kind_needs_parameter(cluster, dataset, units):
+    term = make_derive("cooling", "wind / 10", output=False, **units)
+    with pytest.raises(InvalidQueryError, match="set 'difference'"):
+        convert_expression(cluster, dataset, "sst - cooling", term)
+    result = convert_expression(cluster, dataset, "sst - cooling", term, difference=False)
+    np.testing.assert_allclose(result, 26.35)
+    np.testing.assert_allclose(convert_expression(cluster, dataset, "sst + cooling", term), 27.35)
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected", "kind"),
+    [
+        ("max(sst, 271.35) - normal", 1, "difference"),
+        ("where(wind > 9, 271, sst) - normal", 1, "difference"),
+        ("max(sst, 271.35)", 26.85, "on_scale"),
+        ("295 + wind", 26.85, "on_scale"),
+    ],
+)
+def test_kind_of_expression_decides_offset(cluster, dataset, expression, expected, kind):
+    result = convert_expression(cluster, dataset, expression)
+    np.testing.assert_allclose(result, expected)
+    assert result.attrs["units_metadata"] == f"temperature: {kind}"
+
+
+def test_nonlinear_expression_needs_parameter(cluster, dataset):
+    with pytest.raises(InvalidQueryError, match="set 'difference'"):
+        convert_expression(cluster, dataset, "sst * wind / 5 - normal * wind / 5")
+
+
+def test_median_of_sums_is_not_converted_with_offset(cluster, dataset):
+    sums = {"name": "reduce_time", "resample": "month", "statistics": ["sum"]}
+    median = {"name": "reduce_time", "statistics": ["median"]}
+    with pytest.raises(InvalidQueryError, match="must precede the sum"):
+        run_chain(cluster, dataset, sums, median, TO_CELSIUS, variables=["sst"])
+
+
+def test_conversion_includes_second_dataset(cluster, dataset):
+    model = ingest_fields(cluster, {"sst": (299.0, KELVIN)}, time=range(60))
+    bias = make_derive("bias", f"sst - {model}:sst")
+    result = run_chain(cluster, dataset, TO_CELSIUS, bias, variables=["sst"])
+    np.testing.assert_allclose(result["bias"], 1)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "stage"),
+    [("_due_to_tides", {"name": "reduce_time"}), ("", {"name": "anomaly", "group_by": "none"})],
+)
+def test_direction_is_not_averaged(cluster, suffix, stage):
+    attributes = {"units": "degree", "standard_name": f"sea_water_velocity_to_direction{suffix}"}
+    dataset = ingest_fields(cluster, {"heading": ([[[350.0]], [[10]]], attributes)}, time=(0, 1))
+    with pytest.raises(InvalidQueryError, match="sine and cosine"):
+        run_chain(cluster, dataset, stage)
+
+
+def test_floating_point_flag_is_not_averaged(cluster):
+    attributes = {"flag_values": np.float32([1, 2, 3]), "flag_meanings": "water open closed"}
+    variables = {"sst": (1.0, KELVIN), "ice_edge": (np.float32([[[1]], [[3]]]), attributes)}
+    dataset = ingest_fields(cluster, variables, time=(0, 1))
+    result = run_chain(cluster, dataset, {"name": "reduce_time"})
+    assert "sst_mean" in result and "ice_edge_mean" not in result
