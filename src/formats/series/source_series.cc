@@ -132,6 +132,8 @@ class SeriesBuilder {
     for (const auto& [warning, path] : warning_paths_) {
       series_.warnings.push_back(fmt::format("'{}': {}", path, warning));
     }
+    series_.options.implied_variable_names.insert(series_.unloaded_names.begin(),
+                                                  series_.unloaded_names.end());
     return std::move(series_);
   }
 
