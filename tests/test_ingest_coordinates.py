@@ -199,3 +199,12 @@ def test_sign_bit_does_not_become_the_flag_of_a_wider_file(archive):
     archive.write_values(np.int16([256]), attributes, day=1)
     archive.assert_refused("--attribute v:_Unsigned=true")
     assert_array_equal(archive.load_values("--attribute", "v:_Unsigned=true"), [128, 256])
+
+
+def test_append_does_not_repeat_a_new_surface_variable_on_every_level(archive):
+    archive.write_source(make_series([0]).expand_dims(depth=[0.0, 10]))
+    archive.ingest_files()
+    surface = make_series([1])
+    archive.write_source(surface.expand_dims(depth=[0.0, 10]).assign(w=surface.v), "b.nc")
+    archive.assert_refused("w(time, lat, lon)", "--variables", options=["--append"])
+    archive.ingest_files("--append", "--variables", "v,w")
