@@ -1,0 +1,1 @@
+These patches are unfinished, largely untested fixes of open bugs. None is applied.
