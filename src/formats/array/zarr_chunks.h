@@ -13,8 +13,6 @@ namespace nearcut {
 /// The parameters of the `sharding_indexed` codec.
 struct ZarrSharding {
   ArrayIndices chunks_per_shard;
-  /// For each dimension of the shard index, its index in the metadata.
-  std::vector<std::size_t> dimension_order;
   bool is_index_at_start = false;
   /// The index has an offset and a size for each chunk.
   ChunkEncoding index_encoding;
@@ -31,7 +29,7 @@ struct ZarrChunkLayout {
   std::optional<ZarrSharding> sharding;
   ChunkEncoding encoding;
   /// The value of the cells of an absent chunk.
-  ExactNumber fill_value = 0;
+  double fill_value = 0;
 };
 
 [[nodiscard]] SourceChunkReader make_zarr_chunk_reader(ZarrChunkLayout layout);
