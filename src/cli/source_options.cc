@@ -62,9 +62,11 @@ bool parse_fill_values(std::string_view text, CfOptions& options) {
     return false;
   }
   auto& fill_values = options.overrides[assignment->first].decoding.fill_values;
-  std::vector<double>& values = fill_values ? *fill_values : fill_values.emplace();
+  std::vector<ExactNumber>& values = fill_values ? *fill_values : fill_values.emplace();
   for (const std::string& element : split_list(to_lower_case(assignment->second))) {
-    if (const std::optional<double> value = parse_number<double>(element)) {
+    if (const std::optional<std::int64_t> integer = parse_number<std::int64_t>(element)) {
+      values.push_back(*integer);
+    } else if (const std::optional<double> value = parse_number<double>(element)) {
       values.push_back(*value);
     } else if (element != "none" && element != "nan") {
       return false;

@@ -9,14 +9,47 @@
 #include "base/mix_bits.h"
 #include "client/ingest/chunk_workers.h"
 #include "client/query/query_stream.h"
+#include "formats/cf/int64_validity.h"
 #include "grid/step_copying.h"
 
 namespace nearcut {
 namespace {
 
-std::uint64_t hash_cell(std::uint64_t cell_index, double value) {
+/// Describes how the values of a source or of a query result are compared.
+struct ValueDecoding {
+  Packing packing;
+  /// The fill value of a query result, which `packing` might round.
+  std::optional<std::int64_t> fill_value;
+  /// True if queries return the variable as integers.
+  bool is_integer = false;
+};
+
+/// Returns the part of `element` that its conversion to double loses.
+template <typename T>
+std::int64_t get_rounding_error(T element) {
+  if constexpr (std::is_same_v<T, std::int64_t>) {
+    return static_cast<std::int64_t>(static_cast<ExactNumber>(element) -
+                                     static_cast<double>(element));
+  }
+  return 0;
+}
+
+template <typename T>
+bool is_missing_element(T element, const ValueDecoding& decoding) {
+  if constexpr (std::is_same_v<T, std::int64_t>) {
+    return element == decoding.fill_value || is_missing_int64(decoding.packing, element);
+  } else if constexpr (std::is_integral_v<T>) {
+    return std::int64_t{element} == decoding.fill_value ||
+           decoding.packing.is_missing_value(element);
+  } else {
+    return decoding.packing.is_missing_value(element);
+  }
+}
+
+std::uint64_t hash_cell(std::uint64_t cell_index, double value, std::int64_t rounding_error) {
   // Adding 0 turns -0 into +0.
-  return mix_bits(1, mix_bits(mix_bits(1, cell_index), std::bit_cast<std::uint64_t>(value + 0.0)));
+  return mix_bits(mix_bits(mix_bits(1, cell_index), std::bit_cast<std::uint64_t>(value + 0.0)),
+                  rounding_error);
 }
 
 /// For each variable and step, the sum of the hashes of the valid cells, which does not depend on
@@ -30,7 +63,7 @@ class StepDigests {
     return digests_[variable_index * time_.size() + time_index - time_.begin];
   }
 
-  void add_cells(std::size_t variable_index, DataType type, const Packing& packing,
+  void add_cells(std::size_t variable_index, DataType type, const ValueDecoding& decoding,
                  const Region& region, ByteSpan values) {
     const std::size_t row_bytes = region.lon.size() * get_element_bytes(type);
     for (std::int64_t time_index = region.time.begin; time_index < region.time.end; ++time_index) {
@@ -39,7 +72,7 @@ class StepDigests {
         const std::int64_t first_cell_index =
             (region.level_index * grid_.lat->size() + row) * grid_.lon->size() + region.lon.begin;
         sum += visit_data_type(type, [&]<typename T>(T) {
-          return hash_row<T>(values.first(row_bytes), packing, first_cell_index);
+          return hash_row<T>(values.first(row_bytes), decoding, first_cell_index);
         });
         values = values.subspan(row_bytes);
       }
@@ -49,15 +82,16 @@ class StepDigests {
 
  private:
   template <typename T>
-  static std::uint64_t hash_row(ByteSpan row, const Packing& packing, std::int64_t cell_index) {
+  static std::uint64_t hash_row(ByteSpan row, const ValueDecoding& decoding,
+                                std::int64_t cell_index) {
+    const Packing& packing = decoding.packing;
     std::uint64_t sum = 0;
     for (std::size_t offset = 0; offset < row.size(); offset += sizeof(T), ++cell_index) {
       T element;
       std::memcpy(&element, &row[offset], sizeof(T));
-      const auto stored = static_cast<double>(element);
-      if (packing.valid_min <= stored && stored <= packing.valid_max &&
-          std::ranges::count(packing.missing_values, stored) == 0) {
-        sum += hash_cell(cell_index, stored * packing.scale + packing.offset);
+      if (!is_missing_element(element, decoding)) {
+        sum += hash_cell(cell_index, static_cast<double>(element) * packing.scale + packing.offset,
+                         decoding.is_integer ? get_rounding_error(element) : 0);
       }
     }
     return sum;
@@ -100,12 +134,16 @@ class DigestConsumer final : public ResultConsumer {
     Region region = buffer.header.region;
     region.time = shift_range(region.time, time_.begin);
     const ResultVariable& variable = variables_[buffer.header.variable_index];
-    Packing packing;
-    if (variable.fill_value) {
-      packing.missing_values.push_back(static_cast<double>(*variable.fill_value));
-    }
-    digests_.add_cells(buffer.header.variable_index, variable.type, packing, region, buffer.values);
+    digests_.add_cells(buffer.header.variable_index, variable.type,
+                       {.fill_value = variable.fill_value,
+                        .is_integer = is_integer_variable(buffer.header.variable_index)},
+                       region, buffer.values);
     return {};
+  }
+
+  [[nodiscard]] bool is_integer_variable(std::size_t variable_index) const {
+    return variable_index < variables_.size() &&
+           !is_floating_point(variables_[variable_index].type);
   }
 
  private:
@@ -147,8 +185,9 @@ Result<std::vector<StepDifference>> compare_overlapping_steps(const Connection& 
       [&](const ChunkTask& task, const SegmentPosition&, const Region& region, ByteSpan values) {
         source_digests.add_cells(
             task.variable_index, dataset.variables[task.variable_index].stored_type,
-            task.source_variable ? task.source_variable->metadata.packings.front()
-                                 : make_absent_packing(),
+            {.packing = task.source_variable ? task.source_variable->metadata.packings.front()
+                                             : make_absent_packing(),
+             .is_integer = consumer.is_integer_variable(task.variable_index)},
             region, values);
         return Status();
       });

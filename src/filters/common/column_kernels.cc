@@ -4,6 +4,8 @@
 #include <cmath>
 #include <optional>
 
+#include "grid/int64_fill_value.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "filters/common/column_kernels.cc"
 #include <hwy/foreach_target.h>
@@ -157,6 +159,11 @@ void select_range_in_passes(Column column, ValueRange stored_range,
       select_typed_range<true>(column, *range, convert_saturating<T>(excluded_value), output);
       column.validity = output.data();
       is_range_applied = true;
+      if constexpr (std::is_same_v<T, std::int64_t>) {
+        if (excluded_value == static_cast<double>(kNetcdfInt64FillValue)) {
+          select_typed_range<true>(column, *range, kNetcdfInt64FillValue, output);
+        }
+      }
     }
   }
   if (!is_range_applied) {

@@ -25,8 +25,8 @@ bool advance_indices(const ArrayIndices& shape, ArrayIndices& indices) {
 }
 
 /// Skips the cells of the chunk at `position` that lie outside the array.
-bool contains_chunk_value(const SourceArray& array, const ArrayIndices& position,
-                          const SourceChunk& chunk, const std::function<bool(double)>& predicate) {
+bool contains_chunk_row(const SourceArray& array, const ArrayIndices& position,
+                        const SourceChunk& chunk, const RowPredicate& predicate) {
   ArrayIndices extents = array.chunk_shape;
   for (std::size_t dimension = 0; dimension < extents.size(); ++dimension) {
     extents[dimension] = std::min(
@@ -34,13 +34,16 @@ bool contains_chunk_value(const SourceArray& array, const ArrayIndices& position
   }
   std::vector<double> row(extents.back());
   ArrayIndices row_indices(extents.size() - 1);
+  ArrayIndices indices(extents.size(), position.back() * array.chunk_shape.back());
   for (bool has_row = true; has_row; has_row = advance_indices(extents, row_indices)) {
     std::int64_t first_index = 0;
     for (std::size_t dimension = 0; dimension < row_indices.size(); ++dimension) {
       first_index = (first_index + row_indices[dimension]) * array.chunk_shape[dimension + 1];
+      indices[dimension] =
+          position[dimension] * array.chunk_shape[dimension] + row_indices[dimension];
     }
     chunk.copy_elements(first_index, 1, extents.back(), DataType::float64, row.data());
-    if (std::ranges::any_of(row, std::cref(predicate))) {
+    if (predicate(indices, row)) {
       return true;
     }
   }
@@ -123,6 +126,12 @@ Result<std::vector<double>> read_array_values(const SourceArray& array) {
 
 Result<bool> contains_value(const SourceArray& array,
                             const std::function<bool(double)>& predicate) {
+  return contains_row(array, [&](const ArrayIndices&, std::span<const double> row) {
+    return std::ranges::any_of(row, std::cref(predicate));
+  });
+}
+
+Result<bool> contains_row(const SourceArray& array, const RowPredicate& predicate) {
   NEARCUT_RETURN_IF_ERROR(array.chunk_reader);
   ArrayIndices chunk_counts;
   std::ranges::transform(
@@ -132,7 +141,7 @@ Result<bool> contains_value(const SourceArray& array,
   SourceChunk chunk;
   for (bool has_chunk = true; has_chunk; has_chunk = advance_indices(chunk_counts, position)) {
     NEARCUT_RETURN_IF_ERROR((*array.chunk_reader)(position, chunk));
-    if (contains_chunk_value(array, position, chunk, predicate)) {
+    if (contains_chunk_row(array, position, chunk, predicate)) {
       return true;
     }
   }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,13 +19,19 @@ namespace nearcut {
 inline constexpr std::size_t kMaxSourceChunkBytes = 2000 * kMebibyte;
 inline constexpr std::int64_t kMaxDimensionSize = std::int64_t{1} << 24;
 
+/// The attribute in which a reader identifies the values of a one-dimensional array of texts.
+inline constexpr const char* kLabelsAttribute = "source_labels";
+
+/// Limits both the number of labels of an array and the width of an array of characters.
+inline constexpr std::int64_t kMaxLabelDimensionSize = 4096;
+
 /// Holds either text or numbers.
 struct SourceAttribute {
   std::string text;
-  std::vector<double> numbers;
+  std::vector<ExactNumber> numbers;
   bool is_floating_point = false;
-  /// True for 8- and 16-bit integers, the usual types of packed values.
-  bool is_narrow_integer = false;
+  /// The size of the type of `numbers`, or 0 if the format does not state it.
+  std::size_t element_bytes = 0;
 };
 
 using SourceAttributes = std::map<std::string, SourceAttribute, std::less<>>;
@@ -42,14 +49,22 @@ struct SourceArray {
   std::vector<std::string> dimensions;
   ArrayIndices shape;
   ArrayIndices chunk_shape;
-  /// With _Unsigned applied.
+  /// As the format states it, until reinterpret_array() applies _Unsigned.
   DataType type = DataType::uint8;
   SourceAttributes attributes;
   /// The value of cells that were never written, if the format treats it as missing. A value
   /// of 0 may be Zarr's default instead of a choice of the producer.
-  std::optional<double> default_fill_value;
+  std::optional<ExactNumber> default_fill_value;
   /// An error if the array's type or encoding is not supported.
   Result<SourceChunkReader> chunk_reader;
+  /// Returns whether the file has fewer records of the array than `shape` states. Their cells are
+  /// read as `absent_record_value`. Empty if the format rules that out.
+  std::function<Result<bool>()> has_absent_records;
+  ExactNumber absent_record_value = 0;
+  /// The name within its group, without a prefix or a renaming.
+  std::string local_name;
+  /// The SourceGroup::path of its group, followed by those of the groups that repeat it.
+  std::vector<std::string> group_paths = {""};
 };
 
 /// The arrays of all groups of a NetCDF file or a Zarr store.
@@ -77,6 +92,12 @@ struct ArraySource {
 
 /// Returns all stored values of an array of at most two dimensions, in row-major order.
 [[nodiscard]] Result<std::vector<double>> read_array_values(const SourceArray& array);
+
+/// Receives consecutive values along the last dimension, and the indices of the first.
+using RowPredicate = std::function<bool(const ArrayIndices& indices, std::span<const double> row)>;
+
+/// Like contains_value(), for the rows of each chunk.
+[[nodiscard]] Result<bool> contains_row(const SourceArray& array, const RowPredicate& predicate);
 
 /// Returns whether any stored value of `array` satisfies `predicate`. Reads one chunk at a time.
 /// Requires at least one dimension, and no dimension of size 0.

@@ -66,33 +66,49 @@ bool add_filters(const std::vector<H5Z_filter_t>& filters, std::uint32_t skipped
   return true;
 }
 
+hid_t get_native_type(DataType type) {
+  const std::map<DataType, hid_t> native_types = {
+      {DataType::int8, H5T_NATIVE_INT8},     {DataType::uint8, H5T_NATIVE_UINT8},
+      {DataType::int16, H5T_NATIVE_INT16},   {DataType::uint16, H5T_NATIVE_UINT16},
+      {DataType::int32, H5T_NATIVE_INT32},   {DataType::uint32, H5T_NATIVE_UINT32},
+      {DataType::int64, H5T_NATIVE_INT64},   {DataType::float32, H5T_NATIVE_FLOAT},
+      {DataType::float64, H5T_NATIVE_DOUBLE}};
+  return native_types.at(type);
+}
+
 /// The library lock guards the members.
 class Hdf5Variable {
  public:
   Hdf5Variable(std::shared_ptr<const Hdf5Handle> group, std::filesystem::path path,
-               const SourceArray& array, ChunkEncoding encoding, double fill_value)
+               const SourceArray& array, ChunkEncoding encoding)
       : group_(std::move(group)),
         path_(std::move(path)),
         name_(array.name),
         shape_(array.shape.begin(), array.shape.end()),
         chunk_shape_(array.chunk_shape.begin(), array.chunk_shape.end()),
         encoding_(std::move(encoding)),
-        fill_value_(fill_value) {}
+        fill_value_(array.absent_record_value) {}
+
+  Result<bool> has_absent_records() {
+    const auto lock = lock_hdf5_library();
+    const LibraryCallGuard guard(path_, encoding_.get_decoded_bytes());
+    NEARCUT_RETURN_IF_ERROR(open_dataset());
+    return written_shape_ != shape_;
+  }
 
   Status read_chunk(const ArrayIndices& position, SourceChunk& chunk) {
     Hdf5Indices origin(position.size());
     std::ranges::transform(position, chunk_shape_, origin.begin(), std::multiplies<hsize_t>());
     auto lock = lock_hdf5_library();
     std::optional<LibraryCallGuard> guard(std::in_place, path_, encoding_.get_decoded_bytes());
-    if (!dataset_) {
-      NEARCUT_RETURN_IF_ERROR(open_dataset());
-    }
+    NEARCUT_RETURN_IF_ERROR(open_dataset());
     hsize_t stored_bytes = 0;
     // A chunk that was never written has no stored bytes.
     if (!can_read_stored_bytes_ ||
         H5Dget_chunk_storage_size(dataset_->get_id(), origin.data(), &stored_bytes) < 0 ||
         stored_bytes == 0) {
-      return read_hyperslab(origin, chunk.fill_elements(encoding_, fill_value_));
+      return read_hyperslab(
+          origin, chunk.fill_elements({encoding_.type, encoding_.element_count}, fill_value_));
     }
     std::uint32_t skipped_filter_mask = 0;
     if (stored_bytes > kMaxSourceChunkBytes ||
@@ -121,6 +137,9 @@ class Hdf5Variable {
   }
 
   Status open_dataset() {
+    if (dataset_) {
+      return {};
+    }
     // NetCDF-4 renames a variable that has the name of a dimension without being its coordinate.
     const std::string alias = "_nc4_non_coord_" + name_;
     const bool has_alias = H5Lexists(group_->get_id(), alias.c_str(), H5P_DEFAULT) > 0;
@@ -141,8 +160,10 @@ class Hdf5Variable {
                                         nullptr, nullptr));
     }
     ChunkEncoding encoding;
-    can_read_stored_bytes_ = H5Pget_layout(properties.get_id()) == H5D_CHUNKED &&
-                             written_shape_ == shape_ && add_filters(filters_, 0, encoding);
+    can_read_stored_bytes_ =
+        H5Pget_layout(properties.get_id()) == H5D_CHUNKED &&
+        H5Tget_precision(type.get_id()) == 8 * get_element_bytes(encoding_.type) &&
+        written_shape_ == shape_ && add_filters(filters_, 0, encoding);
     dataset_ = std::move(dataset);
     return {};
   }
@@ -160,14 +181,13 @@ class Hdf5Variable {
       return counts.empty() || H5Sselect_hyperslab(space.get_id(), H5S_SELECT_SET, start.data(),
                                                    nullptr, counts.data(), nullptr) >= 0;
     };
-    const Hdf5Handle type(H5Dget_type(dataset_->get_id()));
     const Hdf5Handle file_space(H5Dget_space(dataset_->get_id()));
     const Hdf5Handle memory_space(
         H5Screate_simple(static_cast<int>(counts.size()), chunk_shape_.data(), nullptr));
     if (!select_cells(file_space, origin) ||
         !select_cells(memory_space, Hdf5Indices(counts.size())) ||
-        H5Dread(dataset_->get_id(), type.get_id(), memory_space.get_id(), file_space.get_id(),
-                H5P_DEFAULT, destination.data()) < 0) {
+        H5Dread(dataset_->get_id(), get_native_type(encoding_.type), memory_space.get_id(),
+                file_space.get_id(), H5P_DEFAULT, destination.data()) < 0) {
       return make_read_error();
     }
     return {};
@@ -179,7 +199,7 @@ class Hdf5Variable {
   const Hdf5Indices shape_;
   const Hdf5Indices chunk_shape_;
   ChunkEncoding encoding_;
-  const double fill_value_;
+  const ExactNumber fill_value_;
   std::unique_ptr<Hdf5Handle> dataset_;
   /// Smaller than `shape_` if other variables extend further along an unlimited dimension.
   Hdf5Indices written_shape_;
@@ -210,11 +230,12 @@ std::shared_ptr<const Hdf5Handle> open_hdf5_group(const Hdf5Handle& parent, cons
 
 Result<SourceChunkReader> make_hdf5_chunk_reader(std::shared_ptr<const Hdf5Handle> group,
                                                  const std::filesystem::path& path,
-                                                 const SourceArray& array, double fill_value) {
+                                                 SourceArray& array) {
   NEARCUT_ASSIGN_OR_RETURN(ChunkEncoding encoding, make_plain_encoding(array));
-  return std::bind_front(&Hdf5Variable::read_chunk,
-                         std::make_shared<Hdf5Variable>(std::move(group), path, array,
-                                                        std::move(encoding), fill_value));
+  const auto variable =
+      std::make_shared<Hdf5Variable>(std::move(group), path, array, std::move(encoding));
+  array.has_absent_records = std::bind_front(&Hdf5Variable::has_absent_records, variable);
+  return std::bind_front(&Hdf5Variable::read_chunk, variable);
 }
 
 }  // namespace nearcut

@@ -18,13 +18,13 @@ class Hdf5Handle;
                                                                 const char* name);
 
 /// Returns a reader for the NetCDF-4 variable `array` of `group`, which may be a file. Its
-/// unwritten cells are `fill_value`.
+/// unwritten cells are `array.absent_record_value`, unless the file defines their value. Sets
+/// `array.has_absent_records`.
 ///
 /// The reader holds the library lock only while it copies stored bytes, and decompresses on the
 /// calling thread. With filters other than shuffle, deflate, Zstandard and Blosc, HDF5 decodes the
 /// chunk under the lock.
 [[nodiscard]] Result<SourceChunkReader> make_hdf5_chunk_reader(
-    std::shared_ptr<const Hdf5Handle> group, const std::filesystem::path& path,
-    const SourceArray& array, double fill_value);
+    std::shared_ptr<const Hdf5Handle> group, const std::filesystem::path& path, SourceArray& array);
 
 }  // namespace nearcut

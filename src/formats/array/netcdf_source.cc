@@ -1,11 +1,13 @@
 #include "formats/array/netcdf_source.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <netcdf.h>
 
 #include <algorithm>
 #include <array>
 
+#include "base/text.h"
 #include "formats/array/classic_layout.h"
 #include "formats/array/hdf5_chunks.h"
 #include "formats/array/library_call_guard.h"
@@ -57,7 +59,7 @@ FileSignature read_signature(const File& file) {
 struct NetcdfType {
   nc_type id;
   DataType type;
-  double default_fill_value;
+  ExactNumber default_fill_value;
 };
 
 constexpr std::array<NetcdfType, 9> kNetcdfTypes = {{
@@ -67,7 +69,7 @@ constexpr std::array<NetcdfType, 9> kNetcdfTypes = {{
     {NC_USHORT, DataType::uint16, NC_FILL_USHORT},
     {NC_INT, DataType::int32, NC_FILL_INT},
     {NC_UINT, DataType::uint32, NC_FILL_UINT},
-    {NC_INT64, DataType::int64, static_cast<double>(NC_FILL_INT64)},
+    {NC_INT64, DataType::int64, NC_FILL_INT64},
     {NC_FLOAT, DataType::float32, NC_FILL_FLOAT},
     {NC_DOUBLE, DataType::float64, NC_FILL_DOUBLE},
 }};
@@ -81,6 +83,20 @@ ArrayIndices choose_contiguous_chunk_shape(const ArrayIndices& shape) {
     remaining_count /= chunk_shape[dimension];
   }
   return chunk_shape;
+}
+
+/// Returns the _FillValue of `array`, if its type holds it. nc_inq_var_fill() returns no value for
+/// a variable that was written in no-fill mode.
+std::optional<ExactNumber> find_stated_fill_value(const SourceArray& array) {
+  const auto attribute = array.attributes.find("_FillValue");
+  if (attribute == array.attributes.end() || attribute->second.numbers.empty()) {
+    return std::nullopt;
+  }
+  const ExactNumber value = attribute->second.numbers.front();
+  const bool is_in_range = visit_data_type(array.type, [&]<typename T>(T) {
+    return std::numeric_limits<T>::lowest() <= value && value <= std::numeric_limits<T>::max();
+  });
+  return is_in_range || is_floating_point(array.type) ? std::optional(value) : std::nullopt;
 }
 
 /// Holds the library lock and an open NetCDF file.
@@ -164,9 +180,7 @@ class MetadataReader {
     std::size_t length = 0;
     NEARCUT_RETURN_IF_ERROR(check_status(
         NEARCUT_CALL_NETCDF(nc_inq_att, group_id_, variable_id, name, &type, &length)));
-    SourceAttribute attribute{.is_floating_point = type == NC_FLOAT || type == NC_DOUBLE,
-                              .is_narrow_integer = type == NC_BYTE || type == NC_UBYTE ||
-                                                   type == NC_SHORT || type == NC_USHORT};
+    SourceAttribute attribute{.is_floating_point = type == NC_FLOAT || type == NC_DOUBLE};
     if (type == NC_CHAR) {
       std::string characters(length, '\0');
       NEARCUT_RETURN_IF_ERROR(check_status(
@@ -181,10 +195,19 @@ class MetadataReader {
             .append(string == nullptr ? "" : string);
       }
       NEARCUT_CALL_NETCDF(nc_free_string, length, strings.data());
+    } else if (type == NC_INT64) {
+      std::vector<long long> numbers(length);
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_get_att_longlong, group_id_, variable_id, name, numbers.data())));
+      attribute.numbers.assign(numbers.begin(), numbers.end());
+      attribute.element_bytes = sizeof(std::int64_t);
     } else if (type <= NC_MAX_ATOMIC_TYPE) {
-      attribute.numbers.resize(length);
-      NEARCUT_RETURN_IF_ERROR(check_status(NEARCUT_CALL_NETCDF(
-          nc_get_att_double, group_id_, variable_id, name, attribute.numbers.data())));
+      std::vector<double> numbers(length);
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_get_att_double, group_id_, variable_id, name, numbers.data())));
+      attribute.numbers.assign(numbers.begin(), numbers.end());
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_inq_type, group_id_, type, nullptr, &attribute.element_bytes)));
     }
     return attribute;
   }
@@ -232,12 +255,35 @@ class MetadataReader {
       }
       return make_classic_chunk_reader(classic_file_, layout, array);
     }
-    // Reading into the type of the array applies _Unsigned to the fill value.
-    return visit_data_type(array.type, [&](auto fill_value) -> Result<SourceChunkReader> {
+    return make_hdf5_chunk_reader(hdf5_group_, path_, array);
+  }
+
+  /// Returns the values of a one-dimensional array of texts, or none for another array.
+  Result<std::vector<std::string>> read_labels(int variable_id, nc_type type_id,
+                                               const ArrayIndices& shape) const {
+    std::vector<std::string> labels;
+    if (shape.empty() || count_elements(shape) == 0 ||
+        std::ranges::max(shape) > kMaxLabelDimensionSize) {
+      return labels;
+    }
+    if (type_id == NC_STRING && shape.size() == 1) {
+      std::vector<char*> strings(shape.front());
       NEARCUT_RETURN_IF_ERROR(check_status(
-          NEARCUT_CALL_NETCDF(nc_inq_var_fill, group_id_, variable_id, nullptr, &fill_value)));
-      return make_hdf5_chunk_reader(hdf5_group_, path_, array, static_cast<double>(fill_value));
-    });
+          NEARCUT_CALL_NETCDF(nc_get_var_string, group_id_, variable_id, strings.data())));
+      for (const char* string : strings) {
+        labels.emplace_back(string == nullptr ? "" : string);
+      }
+      NEARCUT_CALL_NETCDF(nc_free_string, strings.size(), strings.data());
+    } else if (type_id == NC_CHAR && shape.size() == 2) {
+      std::string characters(count_elements(shape), '\0');
+      NEARCUT_RETURN_IF_ERROR(check_status(
+          NEARCUT_CALL_NETCDF(nc_get_var_text, group_id_, variable_id, characters.data())));
+      for (std::size_t offset = 0; offset < characters.size(); offset += shape.back()) {
+        const std::string_view row = std::string_view(characters).substr(offset, shape.back());
+        labels.emplace_back(trim_whitespace(row.substr(0, row.find('\0'))));
+      }
+    }
+    return labels;
   }
 
   Result<SourceArray> read_variable(int variable_id) const {
@@ -256,9 +302,16 @@ class MetadataReader {
       array.chunk_reader =
           make_error(ErrorCode::invalid_argument, "variable '{}' has the unsupported type '{}'",
                      array.name, name.data());
+      // Unreadable labels are an error only if a selected variable needs them.
+      if (const auto labels = read_labels(variable_id, type_id, array.shape);
+          labels && !labels->empty()) {
+        array.attributes[kLabelsAttribute] = {.text =
+                                                  fmt::format("[{}]", fmt::join(*labels, ", "))};
+      }
       return array;
     }
-    array.type = apply_unsigned_attribute(type->type, array.attributes);
+    array.type = type->type;
+    array.absent_record_value = find_stated_fill_value(array).value_or(type->default_fill_value);
     // Byte types have no value to spare.
     if (get_element_bytes(array.type) > 1 && !array.attributes.contains("_FillValue")) {
       array.default_fill_value = type->default_fill_value;

@@ -67,6 +67,20 @@ std::optional<std::size_t> verify_crc32c(ByteSpan input) {
   return compute_crc32c(input.first(size)) == checksum ? std::optional(size) : std::nullopt;
 }
 
+std::optional<std::size_t> unshuffle_bytes(std::size_t element_bytes, ByteSpan input,
+                                           MutableByteSpan output) {
+  if (input.size() > output.size() || input.size() % element_bytes != 0) {
+    return std::nullopt;
+  }
+  const std::size_t element_count = input.size() / element_bytes;
+  for (std::size_t index = 0; index < element_count; ++index) {
+    for (std::size_t byte_index = 0; byte_index < element_bytes; ++byte_index) {
+      output[index * element_bytes + byte_index] = input[byte_index * element_count + index];
+    }
+  }
+  return input.size();
+}
+
 /// Byte b of element i, least significant first, is first[i * stride + b * byte_stride].
 template <std::int64_t kElementBytes, typename Stride>
 void gather_bytes(const std::byte* __restrict first, Stride stride, std::int64_t byte_stride,
@@ -134,6 +148,12 @@ Status SourceChunk::decode_stored_bytes(const ChunkEncoding& encoding) {
         return decompress_lz4(input, select_output());
       case SourceCodec::blosc:
         return decompress_blosc(input, select_output());
+      case SourceCodec::shuffle:
+        return unshuffle_bytes(encoding.shuffle_element_bytes, input, select_output());
+      case SourceCodec::leading_crc32c:
+        std::ranges::rotate(bytes_,
+                            bytes_.begin() + std::min(bytes_.size(), sizeof(std::uint32_t)));
+        break;
       case SourceCodec::crc32c:
         break;
     }
@@ -142,9 +162,10 @@ Status SourceChunk::decode_stored_bytes(const ChunkEncoding& encoding) {
   for (auto codec = encoding.codecs.rbegin(); codec != encoding.codecs.rend(); ++codec) {
     const std::optional<std::size_t> size = undo_codec(*codec, bytes_);
     if (!size) {
-      return make_error(
-          ErrorCode::data_loss, "a chunk is truncated or corrupt: {}",
-          *codec == SourceCodec::crc32c ? "checksum mismatch" : "decompression failed");
+      return make_error(ErrorCode::data_loss, "a chunk is truncated or corrupt: {}",
+                        *codec == SourceCodec::crc32c || *codec == SourceCodec::leading_crc32c
+                            ? "checksum mismatch"
+                            : "decompression failed");
     }
     bytes_ = bytes_.first(*size);
   }
@@ -157,7 +178,7 @@ Status SourceChunk::decode_stored_bytes(const ChunkEncoding& encoding) {
   return {};
 }
 
-MutableByteSpan SourceChunk::fill_elements(const ChunkEncoding& encoding, double value) {
+MutableByteSpan SourceChunk::fill_elements(const ChunkEncoding& encoding, ExactNumber value) {
   encoding_ = {encoding.type, encoding.element_count, encoding.is_big_endian};
   select_buffer(1, encoding.get_decoded_bytes());
   visit_data_type(encoding.type, [&]<typename T>(T) {
@@ -169,6 +190,16 @@ MutableByteSpan SourceChunk::fill_elements(const ChunkEncoding& encoding, double
                 std::bit_cast<T>(element));
   });
   return bytes_;
+}
+
+std::span<std::int64_t> SourceChunk::unpack_int64_elements() {
+  if (encoding_.is_big_endian || encoding_.is_shuffled) {
+    const ByteSpan input = bytes_;
+    gather_elements<sizeof(std::int64_t)>(input.data(), encoding_, 0, 1, encoding_.element_count,
+                                          select_buffer(1 - buffer_index_, input.size()).data());
+    encoding_ = {encoding_.type, encoding_.element_count};
+  }
+  return {reinterpret_cast<std::int64_t*>(bytes_.data()), bytes_.size() / sizeof(std::int64_t)};
 }
 
 void SourceChunk::copy_elements(std::int64_t first_index, std::int64_t stride, std::int64_t count,

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <vector>
 
 #include "base/bytes.h"
@@ -12,7 +13,20 @@
 
 namespace nearcut {
 
-enum class SourceCodec : std::uint8_t { zlib, gzip, zstd, lz4, blosc, crc32c };
+/// Holds every value of every DataType. A double rounds int64 values from 2^53 on.
+using ExactNumber = long double;
+static_assert(std::numeric_limits<ExactNumber>::digits >= 64);
+
+enum class SourceCodec : std::uint8_t {
+  zlib,
+  gzip,
+  zstd,
+  lz4,
+  blosc,
+  shuffle,
+  leading_crc32c,
+  crc32c
+};
 
 /// How the elements of a chunk become its stored bytes: byte order, byte shuffle, then `codecs`.
 struct ChunkEncoding {
@@ -21,6 +35,8 @@ struct ChunkEncoding {
   bool is_big_endian = false;
   bool is_shuffled = false;
   std::vector<SourceCodec> codecs;
+  /// The element size of SourceCodec::shuffle, which need not be that of `type`.
+  std::size_t shuffle_element_bytes = 1;
 
   [[nodiscard]] std::size_t get_decoded_bytes() const {
     return static_cast<std::size_t>(element_count) * get_element_bytes(type);
@@ -37,7 +53,10 @@ class SourceChunk {
   [[nodiscard]] Status decode_stored_bytes(const ChunkEncoding& encoding);
 
   /// Sets all elements to `value`, and returns their bytes. Ignores shuffle and codecs.
-  MutableByteSpan fill_elements(const ChunkEncoding& encoding, double value);
+  MutableByteSpan fill_elements(const ChunkEncoding& encoding, ExactNumber value);
+
+  /// Undoes the byte order and shuffle of a chunk of int64, whose elements may then be modified.
+  [[nodiscard]] std::span<std::int64_t> unpack_int64_elements();
 
   /// Makes copy_elements() read the current elements as `type`, which must have their width.
   void reinterpret_elements(DataType type) { encoding_.type = type; }

@@ -29,6 +29,11 @@ Status read_stored_range(const File& file, StoredRange range, const ChunkEncodin
   return chunk.decode_stored_bytes(encoding);
 }
 
+bool is_dangling_link(const std::filesystem::path& path) {
+  std::error_code error;
+  return std::filesystem::is_symlink(path, error) && !std::filesystem::exists(path, error);
+}
+
 class ZarrArrayReader {
  public:
   explicit ZarrArrayReader(ZarrChunkLayout layout) : layout_(std::move(layout)) {}
@@ -39,7 +44,8 @@ class ZarrArrayReader {
       position[layout_.dimension_order[dimension]] = storage_position[dimension];
     }
     std::int64_t index_in_shard = 0;
-    for (std::size_t dimension = 0; layout_.sharding && dimension < position.size(); ++dimension) {
+    for (std::size_t index = 0; layout_.sharding && index < position.size(); ++index) {
+      const std::size_t dimension = layout_.sharding->dimension_order[index];
       const std::int64_t chunk_count = layout_.sharding->chunks_per_shard[dimension];
       index_in_shard = index_in_shard * chunk_count + position[dimension] % chunk_count;
       position[dimension] /= chunk_count;
@@ -47,6 +53,9 @@ class ZarrArrayReader {
     const std::string key = format_key(position);
     const Status status = read_object(key, index_in_shard, chunk);
     if (!status && status.error().code == ErrorCode::not_found) {
+      if (is_dangling_link(layout_.array_directory / key)) {
+        return make_error(ErrorCode::data_loss, "chunk key '{}' is a link to an absent file", key);
+      }
       chunk.fill_elements(layout_.encoding, layout_.fill_value);
       return {};
     }

@@ -13,6 +13,8 @@ namespace nearcut {
 /// The parameters of the `sharding_indexed` codec.
 struct ZarrSharding {
   ArrayIndices chunks_per_shard;
+  /// For each dimension of the shard index, its index in the metadata.
+  std::vector<std::size_t> dimension_order;
   bool is_index_at_start = false;
   /// The index has an offset and a size for each chunk.
   ChunkEncoding index_encoding;
@@ -29,7 +31,7 @@ struct ZarrChunkLayout {
   std::optional<ZarrSharding> sharding;
   ChunkEncoding encoding;
   /// The value of the cells of an absent chunk.
-  double fill_value = 0;
+  ExactNumber fill_value = 0;
 };
 
 [[nodiscard]] SourceChunkReader make_zarr_chunk_reader(ZarrChunkLayout layout);

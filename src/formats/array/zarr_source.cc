@@ -9,6 +9,7 @@
 
 #include "base/base64.h"
 #include "base/file.h"
+#include "base/hash.h"
 #include "base/json.h"
 #include "formats/array/source_group.h"
 #include "formats/array/zarr_chunks.h"
@@ -48,7 +49,7 @@ std::string quote_non_finite_numbers(std::string_view text) {
 
 /// Returns an empty object for an absent file.
 Result<Json> read_metadata(const fs::path& path) {
-  if (!has_file(path)) {
+  if (!fs::exists(path)) {
     return Json::object();
   }
   NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_file(path));
@@ -66,7 +67,7 @@ SourceAttributes convert_attributes(const Json& object) {
         break;
       }
       if (element.is_number()) {
-        attribute.numbers.push_back(element.get<double>());
+        attribute.numbers.push_back(element.get<ExactNumber>());
         attribute.is_floating_point |= element.is_number_float();
       } else if (element.is_string()) {
         attribute.text.append(attribute.text.empty() ? "" : " ").append(element.get<std::string>());
@@ -83,6 +84,15 @@ std::string get_extension_name(const Json& extension) {
 
 Json get_configuration(const Json& extension) {
   return extension.contains("configuration") ? extension.at("configuration") : Json::object();
+}
+
+/// zarr-python before 2.8 wrote nested chunk keys without stating `dimension_separator`.
+bool has_nested_keys(const fs::path& array_directory) {
+  return std::ranges::any_of(
+      fs::directory_iterator(array_directory), [](const fs::directory_entry& entry) {
+        return entry.is_directory() && entry.path().filename().string().find_first_not_of(
+                                           "0123456789") == std::string::npos;
+      });
 }
 
 /// Converts the metadata of one array. An unsupported feature makes only this array unreadable.
@@ -107,7 +117,10 @@ class ArrayParser {
     if (metadata.at("order") == "F") {
       std::ranges::reverse(layout_.dimension_order);
     }
-    layout_.key_separator = metadata.value("dimension_separator", Json()) == "/" ? '/' : '.';
+    const Json separator = metadata.value("dimension_separator", Json());
+    const bool is_nested =
+        separator.is_null() ? has_nested_keys(layout_.array_directory) : separator == "/";
+    layout_.key_separator = is_nested ? '/' : '.';
     for (const Json& filter : metadata.value("filters", Json())) {
       add_codec(filter.at("id"), filter);
     }
@@ -180,7 +193,9 @@ class ArrayParser {
   void set_type(const std::string& name) {
     const Result<DataType> type = parse_data_type(name == "bool" ? "uint8" : name);
     require_support(type.has_value(), "type", name);
-    array_.type = apply_unsigned_attribute(type.value_or(DataType::uint8), array_.attributes);
+    array_.type = type.value_or(DataType::uint8);
+    has_text_type_ = name.find_first_of("OSU") == 1 || name == "string" ||
+                     name.ends_with("utf32") || name.ends_with("bytes");
   }
 
   /// Parses a type string such as "<i2".
@@ -207,7 +222,7 @@ class ArrayParser {
         element =
             text.starts_with("0x") ? element : static_cast<T>(std::strtod(text.c_str(), nullptr));
       }
-      return static_cast<double>(element);
+      return static_cast<ExactNumber>(element);
     });
   }
 
@@ -226,7 +241,7 @@ class ArrayParser {
     constexpr std::string_view kNumcodecsPrefix = "numcodecs.";
     for (const Json& codec : codecs) {
       const std::string name = get_extension_name(codec);
-      if (name == "sharding_indexed" && codecs.size() == 1 && !layout_.sharding) {
+      if (name == "sharding_indexed" && &codec == &codecs.back() && !layout_.sharding) {
         add_sharding(get_configuration(codec));
       } else {
         add_codec(name.substr(name.starts_with(kNumcodecsPrefix) ? kNumcodecsPrefix.size() : 0),
@@ -241,18 +256,37 @@ class ArrayParser {
         {"zstd", SourceCodec::zstd},   {"lz4", SourceCodec::lz4},
         {"blosc", SourceCodec::blosc}, {"crc32c", SourceCodec::crc32c}};
     ChunkEncoding& encoding = layout_.encoding;
-    if (codecs.contains(name)) {
+    if (name == "crc32c" && configuration.value("location", Json()) == "start") {
+      encoding.codecs.push_back(SourceCodec::leading_crc32c);
+    } else if (codecs.contains(name)) {
       encoding.codecs.push_back(codecs.at(name));
     } else if (name == "bytes") {
       encoding.is_big_endian = configuration.value("endian", Json()) == "big";
     } else if (name == "transpose") {
       add_transposition(configuration.at("order"));
-    } else if (name == "shuffle" && encoding.codecs.empty() && !encoding.is_shuffled &&
-               configuration.value("elementsize", 4U) == get_element_bytes(array_.type)) {
-      encoding.is_shuffled = true;
+    } else if (name == "shuffle" &&
+               std::ranges::count(encoding.codecs, SourceCodec::shuffle) == 0) {
+      add_shuffle(configuration.value("elementsize", Json(4)));
     } else {
       // Bit rounding needs no decoding.
       require_support(name == "bitround", "codec", name);
+    }
+  }
+
+  void add_shuffle(const Json& element_bytes) {
+    ChunkEncoding& encoding = layout_.encoding;
+    // NCZarr writes the size as a text, and 0 for the size of the type.
+    const std::size_t stated_bytes =
+        element_bytes.is_string()
+            ? std::strtoull(element_bytes.get<std::string>().c_str(), nullptr, 10)
+            : element_bytes.get<std::size_t>();
+    const std::size_t type_bytes = get_element_bytes(array_.type);
+    encoding.shuffle_element_bytes = stated_bytes == 0 ? type_bytes : stated_bytes;
+    if (encoding.codecs.empty() && !encoding.is_shuffled &&
+        encoding.shuffle_element_bytes == type_bytes) {
+      encoding.is_shuffled = true;
+    } else {
+      encoding.codecs.push_back(SourceCodec::shuffle);
     }
   }
 
@@ -269,6 +303,12 @@ class ArrayParser {
     ZarrSharding& sharding = layout_.sharding.emplace();
     sharding.chunks_per_shard = array_.chunk_shape;
     set_chunk_shape(configuration.at("chunk_shape"));
+    // The inner chunk shape and the index refer to the output of a preceding transposition.
+    sharding.dimension_order = layout_.dimension_order;
+    const ArrayIndices transposed_shape = array_.chunk_shape;
+    for (std::size_t index = 0; index < transposed_shape.size(); ++index) {
+      array_.chunk_shape[sharding.dimension_order[index]] = transposed_shape[index];
+    }
     bool is_valid = true;
     for (std::size_t dimension = 0; dimension < array_.shape.size(); ++dimension) {
       is_valid &= sharding.chunks_per_shard[dimension] % array_.chunk_shape[dimension] == 0;
@@ -301,7 +341,21 @@ class ArrayParser {
     return result;
   }
 
+  /// Texts are not decoded, so a digest of their only chunk identifies them.
+  void add_label_digest() {
+    const std::string key =
+        layout_.has_key_prefix ? fmt::format("c{}0", layout_.key_separator) : "0";
+    if (const Result<std::string> bytes = read_file(layout_.array_directory / key)) {
+      array_.attributes[kLabelsAttribute] = {.text =
+                                                 "sha256:" + compute_sha256(as_byte_span(*bytes))};
+    }
+  }
+
   SourceArray finish_array() {
+    if (has_text_type_ && array_.shape.size() == 1 &&
+        array_.shape.front() <= std::min(array_.chunk_shape.front(), kMaxLabelDimensionSize)) {
+      add_label_digest();
+    }
     array_.dimensions = permute_elements(array_.dimensions, layout_.dimension_order);
     array_.shape = permute_elements(array_.shape, layout_.dimension_order);
     array_.chunk_shape = permute_elements(array_.chunk_shape, layout_.dimension_order);
@@ -317,6 +371,7 @@ class ArrayParser {
 
   SourceArray array_;
   ZarrChunkLayout layout_;
+  bool has_text_type_ = false;
 };
 
 /// Adds the group in `directory` and all groups below it. Reads the metadata of each array, because

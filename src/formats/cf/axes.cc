@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/text.h"
+#include "formats/array/source_group.h"
 #include "formats/cf/variable_metadata.h"
 #include "grid/axis_factory.h"
 #include "grid/units.h"
@@ -17,14 +18,6 @@ namespace {
 constexpr double kAngleTolerance = 1e-4;
 /// A gap is the outside of a regional grid if it exceeds every other gap by this factor.
 constexpr double kMinOutsideGapRatio = 1.5;
-
-/// Returns the factor that converts an angle in the units of `array` to degrees north or east.
-double get_degrees_per_unit(const SourceArray& array) {
-  const std::string units = to_lower_case(get_attribute_text(array.attributes, "units"));
-  const bool is_reversed = units.ends_with("west") || units.ends_with("south") ||
-                           units.ends_with("_w") || units.ends_with("_s");
-  return (units.starts_with("rad") ? 180 / std::numbers::pi : 1) * (is_reversed ? -1 : 1);
-}
 
 Result<Axis> read_scaled_values(const SourceArray& array, double factor) {
   NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_coordinate_values(array));
@@ -159,7 +152,27 @@ void infer_vertical_direction(const std::string& dimension_name, Axis& axis) {
   }
 }
 
+/// Returns the labels of the coordinate of `dimension`, or else of any array along it, or "".
+std::string_view find_labels(const ArraySource& source, const SourceDimension& dimension) {
+  if (dimension.coordinate != nullptr) {
+    return get_attribute_text(dimension.coordinate->attributes, kLabelsAttribute);
+  }
+  const auto labels = std::ranges::find_if(source.arrays, [&](const SourceArray& array) {
+    return array.attributes.contains(kLabelsAttribute) && !array.dimensions.empty() &&
+           array.dimensions.front() == dimension.name;
+  });
+  return labels == source.arrays.end() ? ""
+                                       : get_attribute_text(labels->attributes, kLabelsAttribute);
+}
+
 }  // namespace
+
+double get_degrees_per_unit(const SourceArray& array) {
+  const std::string units = to_lower_case(get_attribute_text(array.attributes, "units"));
+  const bool is_reversed = units.ends_with("west") || units.ends_with("south") ||
+                           units.ends_with("_w") || units.ends_with("_s");
+  return (units.starts_with("rad") ? 180 / std::numbers::pi : 1) * (is_reversed ? -1 : 1);
+}
 
 Result<CfAxis> read_sorted_axis(const ArraySource& source, const SourceArray& coordinate,
                                 std::vector<std::string>& warnings, double factor) {
@@ -174,8 +187,7 @@ Result<CfAxis> read_sorted_axis(const ArraySource& source, const SourceArray& co
     return make_error(ErrorCode::invalid_argument, "coordinate '{}' has the duplicate value {}",
                       coordinate.name, *duplicate);
   }
-  if (const SourceArray* bounds =
-          source.find_array(get_attribute_text(coordinate.attributes, "bounds"))) {
+  if (const SourceArray* bounds = find_referenced_array(source, coordinate, "bounds")) {
     const Status status = read_bounds(*bounds, coordinate, factor, result);
     if (!status && status.error().code != ErrorCode::invalid_argument) {
       return tl::make_unexpected(status.error());
@@ -184,6 +196,8 @@ Result<CfAxis> read_sorted_axis(const ArraySource& source, const SourceArray& co
       warnings.push_back(
           fmt::format("bounds variable '{}' is ignored: {}", bounds->name, status.error().message));
     }
+  } else if (const auto name = get_attribute_text(coordinate.attributes, "bounds"); !name.empty()) {
+    warnings.push_back(fmt::format("bounds variable '{}' is ignored: the file lacks it", name));
   }
   return result;
 }
@@ -198,6 +212,15 @@ Result<CfAxis> read_level_axis(const ArraySource& source, const SourceDimension&
     NEARCUT_ASSIGN_OR_RETURN(result, read_sorted_axis(source, *dimension.coordinate, warnings));
     result.axis.attributes = select_descriptive_attributes(dimension.coordinate->attributes);
   } else {
+    if (const std::string_view labels = find_labels(source, dimension); !labels.empty()) {
+      result.axis.attributes[kLabelsAttribute] = std::string(labels);
+    } else if (dimension.coordinate != nullptr) {
+      return make_error(ErrorCode::invalid_argument,
+                        "{}; to number the levels from 0 instead, if all files have them in one "
+                        "order, pass --attribute {}:{}=TEXT",
+                        dimension.coordinate->chunk_reader.error().message,
+                        dimension.coordinate->name, kLabelsAttribute);
+    }
     result.source_indices.resize(std::min(dimension.size, kMaxDimensionSize));
     std::iota(result.source_indices.begin(), result.source_indices.end(), 0);
     result.axis.values.assign(result.source_indices.begin(), result.source_indices.end());

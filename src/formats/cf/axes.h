@@ -10,6 +10,9 @@
 
 namespace nearcut {
 
+/// Returns the factor that converts an angle in the units of `array` to degrees north or east.
+[[nodiscard]] double get_degrees_per_unit(const SourceArray& array);
+
 /// Returns the unpacked values and bounds of `coordinate` times `factor`, sorted by value. Returns
 /// ErrorCode::invalid_argument for a missing or repeated value.
 [[nodiscard]] Result<CfAxis> read_sorted_axis(const ArraySource& source,
@@ -17,7 +20,8 @@ namespace nearcut {
                                               std::vector<std::string>& warnings,
                                               double factor = 1);
 
-/// A dimension without a coordinate has the values 0, 1, 2 and so on.
+/// A dimension without a numeric coordinate has the values 0, 1, 2 and so on, and its labels, if
+/// any, in kLabelsAttribute.
 [[nodiscard]] Result<CfAxis> read_level_axis(const ArraySource& source,
                                              const SourceDimension& dimension,
                                              std::vector<std::string>& warnings);

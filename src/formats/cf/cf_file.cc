@@ -6,11 +6,22 @@
 #include "formats/cf/axes.h"
 #include "formats/cf/dimensions.h"
 #include "formats/cf/overrides.h"
+#include "formats/cf/rectilinear_grid.h"
 #include "formats/cf/time_axis.h"
 #include "formats/cf/variable_metadata.h"
 
 namespace nearcut {
 namespace {
+
+/// The time axis of a dataset is named `time`, whatever its name in the file.
+void rename_time_in_cell_methods(const std::string& dimension_name, Attributes& attributes) {
+  std::string text = " " + get_attribute<std::string>(attributes, "cell_methods");
+  const std::string word = " " + dimension_name + ":";
+  for (std::size_t offset = text.find(word); offset != std::string::npos;
+       offset = text.find(word, offset + 1)) {
+    attributes["cell_methods"] = text.replace(offset, word.size(), " time:").substr(1);
+  }
+}
 
 Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& gridded,
                                  const CfOptions& options) {
@@ -24,7 +35,12 @@ Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& 
   infer_signedness(decoding.valid_range_mode, array);
   NEARCUT_ASSIGN_OR_RETURN(DatasetVariable metadata, read_variable_metadata(array, decoding));
   metadata.attributes.merge(describe_scalar_coordinates(source, array));
-  return CfVariable{std::move(metadata), *array.chunk_reader, array.chunk_shape,
+  NEARCUT_ASSIGN_OR_RETURN(SourceChunkReader read_chunk,
+                           make_variable_reader(array, decoding, metadata.packings.front()));
+  if (const std::optional<std::size_t> index = gridded.dimension_indices.time) {
+    rename_time_in_cell_methods(array.dimensions[*index], metadata.attributes);
+  }
+  return CfVariable{std::move(metadata), std::move(read_chunk), array.chunk_shape,
                     gridded.dimension_indices};
 }
 
@@ -34,8 +50,8 @@ Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& 
   NEARCUT_ASSIGN_OR_RETURN(ArraySource source,
                            is_zarr_store(path) ? open_zarr_source(path) : open_netcdf_source(path));
   NEARCUT_RETURN_IF_ERROR(apply_overrides(options, source));
-  NEARCUT_ASSIGN_OR_RETURN(const GriddedArrays gridded,
-                           select_gridded_arrays(source, options.variable_names));
+  NEARCUT_ASSIGN_OR_RETURN(const GriddedArrays gridded, select_gridded_arrays(source, options));
+  NEARCUT_RETURN_IF_ERROR(check_grid_is_rectilinear(source, gridded));
   const PerAxis<SourceDimension>& dimensions = gridded.dimensions;
 
   CfFile file{.attributes = select_descriptive_attributes(source.attributes),

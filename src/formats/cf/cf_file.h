@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,7 +40,7 @@ struct DecodingOptions {
   /// Replaces the valid range. In unpacked units.
   std::optional<std::pair<double, double>> valid_range;
   /// Replaces every stated or implied missing value. In stored units.
-  std::optional<std::vector<double>> fill_values;
+  std::optional<std::vector<ExactNumber>> fill_values;
 };
 
 struct VariableOverrides {
@@ -51,6 +52,8 @@ struct VariableOverrides {
 struct CfOptions {
   /// Empty selects every variable on the latitude-longitude grid.
   std::vector<std::string> variable_names;
+  /// Those of `variable_names` that neither the user nor the existing dataset has named.
+  std::set<std::string> implied_variable_names;
   ValidRangeMode valid_range_mode = ValidRangeMode::automatic;
   /// By variable name. The empty name holds global attributes.
   std::map<std::string, VariableOverrides> overrides;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/text.h"
+#include "formats/array/source_group.h"
 #include "formats/cf/variable_metadata.h"
 
 namespace nearcut {
@@ -15,10 +16,16 @@ bool is_one_of(std::string_view text, std::initializer_list<std::string_view> ch
   return std::ranges::find(choices, text) != choices.end();
 }
 
+std::string get_name_without_group_prefix(const SourceArray& array) {
+  std::string prefixed_name = array.group_paths.front() + array.local_name;
+  std::ranges::replace(prefixed_name, '/', '_');
+  return array.name == prefixed_name ? array.local_name : array.name;
+}
+
 /// The lower-case texts that identify a coordinate.
 struct CoordinateLabels {
   explicit CoordinateLabels(const SourceArray& array)
-      : name(to_lower_case(array.name)),
+      : name(to_lower_case(get_name_without_group_prefix(array))),
         standard_name(to_lower_case(get_attribute_text(array.attributes, "standard_name"))),
         units(to_lower_case(get_attribute_text(array.attributes, "units"))),
         axis(to_lower_case(get_attribute_text(array.attributes, "axis"))) {}
@@ -44,7 +51,8 @@ struct CoordinateLabels {
       }
     }
     return is_one_of(name, {full_name, full_name.substr(0, 3)}) ||
-           (axis == axis_letter && units.starts_with("deg"));
+           (axis == axis_letter && units.starts_with("deg") &&
+            !standard_name.starts_with("projection_"));
   }
 
   std::string name;
@@ -78,7 +86,7 @@ int rank_coordinate(const SourceArray& array) {
   const AxisRole role = classify_coordinate(array);
   const CoordinateLabels labels(array);
   if (array.dimensions == std::vector{array.name} && role != AxisRole::time) {
-    return labels.units.empty() ? 1 : 5;
+    return labels.units.empty() ? 1 : 6;
   }
   if (role == AxisRole::none) {
     return 0;
@@ -86,20 +94,33 @@ int rank_coordinate(const SourceArray& array) {
   if (!labels.has_time_units()) {
     return role == AxisRole::time ? 1 : 2;
   }
-  return labels.standard_name == "time" ? 4 : (labels.name == "time" || labels.axis == "t" ? 3 : 2);
+  if (is_reference_time(array)) {
+    return 2;
+  }
+  return labels.standard_name == "time" ? 5 : (labels.name == "time" || labels.axis == "t" ? 4 : 3);
 }
 
+/// The group of `field` and its ancestors precede other groups, unless they have only indices.
 template <typename Predicate>
-const SourceArray* find_best_coordinate(const ArraySource& source, const Predicate& is_candidate) {
+const SourceArray* find_best_coordinate(const ArraySource& source, const SourceArray& field,
+                                        const Predicate& is_candidate) {
+  const std::vector<const SourceArray*> listed =
+      list_referenced_arrays(source, field, "coordinates");
   const SourceArray* best_array = nullptr;
-  std::pair best_rank(0, true);
+  std::tuple<bool, int, bool, bool> best_order;
   for (const SourceArray& array : source.arrays) {
-    if (!is_candidate(array)) {
+    const int rank = is_candidate(array) ? rank_coordinate(array) : 0;
+    if (rank == 0) {
       continue;
     }
-    if (const std::pair rank(rank_coordinate(array), array.dimensions == std::vector{array.name});
-        rank > best_rank) {
-      best_rank = rank;
+    const bool is_listed = std::ranges::count(listed, &array) > 0;
+    const bool is_in_scope =
+        is_listed || (compute_group_proximity(array, field) > 0 &&
+                      resolve_reference(source, field, array.local_name) == &array);
+    if (const std::tuple order(is_in_scope && rank > 1, rank,
+                               array.dimensions == std::vector{array.name}, is_listed);
+        order > best_order) {
+      best_order = order;
       best_array = &array;
     }
   }
@@ -110,7 +131,7 @@ SourceDimension describe_dimension(const ArraySource& source, const SourceArray&
                                    std::size_t dimension_index) {
   const std::string& name = array.dimensions[dimension_index];
   return {name, array.shape[dimension_index],
-          find_best_coordinate(source, [&](const SourceArray& candidate) {
+          find_best_coordinate(source, array, [&](const SourceArray& candidate) {
             return candidate.dimensions.size() == 1 && candidate.dimensions.front() == name;
           })};
 }
@@ -130,12 +151,20 @@ std::string format_array(const SourceArray& array) {
                      array.dimensions.empty() ? "" : join_names(array.dimensions));
 }
 
-/// Of several dimensions with one role, assigns the largest.
+/// Of several dimensions with one role, assigns the largest, and the valid time among times of one
+/// size.
 GriddedArray assign_dimensions(const ArraySource& source, const SourceArray& array) {
   std::map<AxisRole, std::optional<std::size_t>> indices;
+  const auto rank_time = [&](std::size_t index) {
+    const SourceArray* coordinate = describe_dimension(source, array, index).coordinate;
+    return coordinate == nullptr ? 0 : rank_coordinate(*coordinate);
+  };
   for (std::size_t index = 0; index < array.dimensions.size(); ++index) {
-    auto& assigned_index = indices[classify_dimension(describe_dimension(source, array, index))];
-    if (!assigned_index || array.shape[*assigned_index] < array.shape[index]) {
+    const AxisRole role = classify_dimension(describe_dimension(source, array, index));
+    auto& assigned_index = indices[role];
+    if (!assigned_index || array.shape[*assigned_index] < array.shape[index] ||
+        (role == AxisRole::time && array.shape[*assigned_index] == array.shape[index] &&
+         rank_time(*assigned_index) < rank_time(index))) {
       assigned_index = index;
     }
   }
@@ -147,11 +176,11 @@ GriddedArray assign_dimensions(const ArraySource& source, const SourceArray& arr
 /// The coordinates of a rotated grid may be named like true ones, and have the units "degrees".
 Status check_grid_mapping(const ArraySource& source, const SourceArray& array,
                           const SourceArray& latitude) {
-  const SourceArray* mapping =
-      source.find_array(get_attribute_text(array.attributes, "grid_mapping"));
+  const auto is_rotated = [](const SourceArray* mapping) {
+    return get_attribute_text(mapping->attributes, "grid_mapping_name").starts_with("rotated_");
+  };
   const CoordinateLabels labels(latitude);
-  if (mapping != nullptr &&
-      get_attribute_text(mapping->attributes, "grid_mapping_name").starts_with("rotated_") &&
+  if (std::ranges::any_of(list_referenced_arrays(source, array, "grid_mapping"), is_rotated) &&
       labels.standard_name != "latitude" && !labels.units.ends_with("north")) {
     return make_error(ErrorCode::invalid_argument,
                       "variable '{0}' is on a rotated grid; regrid it first or, if '{1}' holds "
@@ -243,6 +272,29 @@ Result<std::vector<GriddedArray>> select_arrays(const ArraySource& source,
   return selected;
 }
 
+/// Returns the coordinate with one time for each step of `gridded`, or nullptr. It may be a scalar,
+/// or have a second dimension of size 1, as valid_time(reference_time, period) does.
+const SourceArray* find_time_coordinate(const ArraySource& source, const GriddedArray& gridded) {
+  const SourceArray& field = *gridded.array;
+  const std::optional<std::size_t> index = gridded.dimension_indices.time;
+  const SourceDimension time =
+      index ? describe_dimension(source, field, *index) : SourceDimension{};
+  const bool may_be_scalar =
+      !index || (time.coordinate != nullptr && is_reference_time(*time.coordinate));
+  const auto is_other_dimension = [&](const std::string& name) {
+    return std::ranges::count(field.dimensions, name) == 0 ||
+           name == field.dimensions[*gridded.dimension_indices.lat];
+  };
+  return find_best_coordinate(source, field, [&](const SourceArray& array) {
+    const bool has_step_shape = array.shape.size() == 2
+                                    ? std::ranges::none_of(array.dimensions, is_other_dimension)
+                                    : array.shape.size() < 2 && time.size == 1 && may_be_scalar;
+    return &array == time.coordinate ||
+           (has_step_shape && count_elements(array.shape) == time.size &&
+            classify_coordinate(array) == AxisRole::time);
+  });
+}
+
 using DimensionIndexMember = std::optional<std::size_t> PerAxis<std::optional<std::size_t>>::*;
 
 /// Returns the distinct dimensions that `arrays` have for one axis, largest first.
@@ -250,11 +302,24 @@ std::vector<SourceDimension> list_dimensions(const ArraySource& source,
                                              const std::vector<GriddedArray>& arrays,
                                              DimensionIndexMember axis) {
   std::vector<SourceDimension> dimensions;
-  for (const auto& [array, indices] : arrays) {
-    const std::optional<std::size_t>& index = indices.*axis;
-    if (index &&
-        std::ranges::count(dimensions, array->dimensions[*index], &SourceDimension::name) == 0) {
-      dimensions.push_back(describe_dimension(source, *array, *index));
+  const bool is_time = axis == &PerAxis<std::optional<std::size_t>>::time;
+  const bool has_scalar_times =
+      is_time && std::ranges::none_of(arrays, [](const GriddedArray& gridded) {
+        return gridded.dimension_indices.time.has_value();
+      });
+  for (const GriddedArray& gridded : arrays) {
+    const std::optional<std::size_t>& index = gridded.dimension_indices.*axis;
+    SourceDimension dimension =
+        index ? describe_dimension(source, *gridded.array, *index) : SourceDimension{};
+    if (is_time && (index || has_scalar_times)) {
+      dimension.coordinate = find_time_coordinate(source, gridded);
+    }
+    const auto is_same = [&](const SourceDimension& other) {
+      return other.name == dimension.name && other.size == dimension.size &&
+             other.coordinate == dimension.coordinate;
+    };
+    if ((index || dimension.coordinate != nullptr) && std::ranges::none_of(dimensions, is_same)) {
+      dimensions.push_back(dimension);
     }
   }
   std::ranges::stable_sort(dimensions, std::greater(), &SourceDimension::size);
@@ -276,8 +341,8 @@ std::string get_scalar_coordinate_kind(const SourceArray& coordinate) {
 
 }  // namespace
 
-Result<GriddedArrays> select_gridded_arrays(const ArraySource& source,
-                                            const std::vector<std::string>& names) {
+Result<GriddedArrays> select_gridded_arrays(const ArraySource& source, const CfOptions& options) {
+  const std::vector<std::string>& names = options.variable_names;
   std::vector<std::string> unselected_names;
   NEARCUT_ASSIGN_OR_RETURN(std::vector<GriddedArray> arrays,
                            select_arrays(source, names, unselected_names));
@@ -289,10 +354,10 @@ Result<GriddedArrays> select_gridded_arrays(const ArraySource& source,
 
   // Repeating a surface field on every level multiplies its size, so the user must ask for it.
   const bool repeats_surface_field =
-      names.empty() && levels.front().size > 1 &&
-      std::ranges::any_of(arrays, [](const GriddedArray& gridded) {
+      levels.front().size > 1 && std::ranges::any_of(arrays, [&](const GriddedArray& gridded) {
         const auto& [array, indices] = gridded;
-        return indices.time && (!indices.level || array->shape[*indices.level] == 1);
+        return (names.empty() || options.implied_variable_names.contains(array->name)) &&
+               indices.time && (!indices.level || array->shape[*indices.level] == 1);
       });
   if (times.size() > 1 || latitudes.size() > 1 || longitudes.size() > 1 ||
       (levels.size() > 1 && levels[1].size > 1) || repeats_surface_field) {
@@ -302,7 +367,8 @@ Result<GriddedArrays> select_gridded_arrays(const ArraySource& source,
     }
     return make_error(
         ErrorCode::invalid_argument,
-        "the variables have different dimensions; select those of one grid with --variables: {}",
+        "the variables have different dimensions or coordinates; select those of one grid with "
+        "--variables: {}",
         join_names(descriptions));
   }
   // Different single levels, such as 2 m and 10 m, have no common coordinate.
@@ -313,11 +379,12 @@ Result<GriddedArrays> select_gridded_arrays(const ArraySource& source,
                        std::move(unselected_names)};
 }
 
-const SourceArray* find_scalar_time_coordinate(const ArraySource& source) {
-  return find_best_coordinate(source, [](const SourceArray& array) {
-    return array.shape.size() <= 1 && count_elements(array.shape) == 1 &&
-           classify_coordinate(array) == AxisRole::time;
-  });
+bool have_same_axis_role(const SourceArray& left, const SourceArray& right) {
+  return classify_coordinate(left) == classify_coordinate(right);
+}
+
+bool is_reference_time(const SourceArray& coordinate) {
+  return CoordinateLabels(coordinate).standard_name == "forecast_reference_time";
 }
 
 std::vector<std::string> list_arrays_without_grid(const ArraySource& source,
@@ -338,20 +405,22 @@ std::vector<std::string> list_arrays_without_grid(const ArraySource& source,
 }
 
 Attributes describe_scalar_coordinates(const ArraySource& source, const SourceArray& array) {
-  const std::string listed_names =
-      fmt::format(" {} ", get_attribute_text(array.attributes, "coordinates"));
+  const std::vector<const SourceArray*> listed =
+      list_referenced_arrays(source, array, "coordinates");
   Attributes attributes;
   for (const SourceArray& coordinate : source.arrays) {
     if (coordinate.shape.size() > 1 || count_elements(coordinate.shape) != 1) {
       continue;
     }
-    const bool is_attached = listed_names.find(" " + coordinate.name + " ") != std::string::npos ||
+    const bool is_attached = std::ranges::count(listed, &coordinate) > 0 ||
                              std::ranges::count(array.dimensions, coordinate.name) > 0;
     // Many producers omit the attribute `coordinates`.
     const CoordinateLabels labels(coordinate);
     const bool is_implied =
-        coordinate.shape.empty() && (labels.axis == "z" || labels.name == "depth" ||
-                                     coordinate.attributes.contains("positive"));
+        coordinate.shape.empty() &&
+        resolve_reference(source, array, coordinate.local_name) == &coordinate &&
+        (labels.axis == "z" || labels.name == "depth" ||
+         coordinate.attributes.contains("positive"));
     const std::string kind = get_scalar_coordinate_kind(coordinate);
     const std::string name = std::string(kScalarCoordinatePrefix) + kind;
     if (kind.empty() || !(is_attached || (is_implied && !attributes.contains(name)))) {

@@ -13,7 +13,7 @@ struct SourceDimension {
   /// Empty for an absent axis.
   std::string name;
   std::int64_t size = 1;
-  /// Not null for latitude and longitude.
+  /// Not null for latitude and longitude. An absent time axis may have a scalar coordinate.
   const SourceArray* coordinate = nullptr;
 };
 
@@ -31,13 +31,16 @@ struct GriddedArrays {
   std::vector<std::string> unselected_names;
 };
 
-/// Selects those of `names` that exist, or all variables with a latitude and a longitude dimension.
+/// Selects the variables of `options` that exist, or all with a latitude and a longitude dimension.
 /// Returns ErrorCode::invalid_argument if there is none, or if their dimensions differ.
 [[nodiscard]] Result<GriddedArrays> select_gridded_arrays(const ArraySource& source,
-                                                          const std::vector<std::string>& names);
+                                                          const CfOptions& options);
 
-/// Returns the time coordinate with a single value, or nullptr.
-[[nodiscard]] const SourceArray* find_scalar_time_coordinate(const ArraySource& source);
+/// Returns whether both are latitudes, longitudes, levels, times or none of these.
+[[nodiscard]] bool have_same_axis_role(const SourceArray& left, const SourceArray& right);
+
+/// Returns whether `coordinate` states the start of a forecast instead of the time of its values.
+[[nodiscard]] bool is_reference_time(const SourceArray& coordinate);
 
 /// Describes the arrays that resemble fields on the grid of `dimensions`, but cannot be selected.
 [[nodiscard]] std::vector<std::string> list_arrays_without_grid(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 #include <string>
 
 #include "grid/calendar.h"
@@ -12,11 +13,8 @@ namespace {
 constexpr std::string_view kFieldLetters = "YymdjHMS";
 
 /// A pattern precedes those that match a prefix of its matches.
-constexpr std::string_view kCommonPatterns[] = {
-    "%Y%m%d%H%M%S",   "%Y%m%d%H%M",    "%Y%m%d%H",    "%Y%m%dT%H%M%S",     "%Y%m%dT%H%M",
-    "%Y%m%dT%H",      "%Y%m%d_%H%M%S", "%Y%m%d",      "%Y-%m-%dT%H?%M?%S", "%Y-%m-%dT%H%M%S",
-    "%Y-%m-%dT%H?%M", "%Y-%m-%dT%H%M", "%Y-%m-%dT%H", "%Y-%m-%d",          "%Y_%m_%d",
-    "%Y.%m.%d",       "%Y%j"};
+constexpr std::string_view kCommonPatterns[] = {"%Y%m%d%H%M%S", "%Y%m%d%H%M", "%Y%m%d%H", "%Y%m%d",
+                                                "%Y-%m-%d",     "%Y_%m_%d",   "%Y.%m.%d", "%Y%j"};
 
 /// Maps the letter of each field to its value.
 using Fields = std::map<char, int>;
@@ -53,8 +51,9 @@ std::optional<FileNameTime> convert_fields(Fields fields) {
                       has_day ? std::nullopt : std::optional(period->exclusive_max)};
 }
 
-/// Matches `pattern` at `offset`. A match neither starts nor ends inside a number.
-std::optional<FileNameTime> match_pattern(std::string_view name, std::size_t offset,
+/// Matches `pattern` at `offset`, which it advances. A match neither starts nor ends inside a
+/// number.
+std::optional<FileNameTime> match_pattern(std::string_view name, std::size_t& offset,
                                           std::string_view pattern) {
   const auto is_inside_number = [&] {
     return offset > 0 && offset < name.size() && is_digit(name[offset - 1]) &&
@@ -82,6 +81,26 @@ std::optional<FileNameTime> match_pattern(std::string_view name, std::size_t off
     offset += width;
   }
   return is_inside_number() ? std::nullopt : convert_fields(std::move(fields));
+}
+
+/// Returns the seconds of the time of day with which `suffix`, the text after a date, starts, or 0.
+/// A number with units, such as 12km or 12.5km, is not a time.
+double parse_time_of_day(const std::string& suffix) {
+  static const std::regex pattern(
+      R"(^(?:[-_. ]?([Tt])|[-_. ]|-S)(\d\d)(?:([-_.:h]?)([0-5]\d)(?:(?:\3|m)([0-5]\d))?)?(?!\d))");
+  static const std::regex units_pattern(R"(^(?:\.\d+(?:k?m|deg)|(?!z|utc|gmt)[a-z]))",
+                                        std::regex::icase);
+  std::smatch match;
+  if (!std::regex_search(suffix, match, pattern) ||
+      (!match[1].matched && !match[5].matched &&
+       std::regex_search(match.suffix().str(), units_pattern))) {
+    return 0;
+  }
+  const auto get_field = [&](int index) {
+    return match[index].matched ? std::stoi(match[index]) : 0;
+  };
+  const int seconds = get_field(2) * 3600 + get_field(4) * 60 + get_field(5);
+  return seconds <= kSecondsPerDay ? seconds : 0;
 }
 
 Status check_pattern(std::string_view pattern) {
@@ -119,9 +138,13 @@ std::vector<FileNameTime> detect_file_name_times(std::string_view file_name) {
   std::vector<FileNameTime> times;
   for (std::size_t offset = 0; offset < file_name.size(); ++offset) {
     for (const std::string_view pattern : kCommonPatterns) {
-      const std::optional<FileNameTime> time = match_pattern(file_name, offset, pattern);
+      std::size_t end_offset = offset;
+      std::optional<FileNameTime> time = match_pattern(file_name, end_offset, pattern);
       if (time && time->start >= to_time_value(Calendar::standard, {1800}) &&
           time->start < to_time_value(Calendar::standard, {2200})) {
+        if (pattern.find('H') == std::string_view::npos) {
+          time->start += parse_time_of_day(std::string(file_name.substr(end_offset)));
+        }
         add_distinct_time(*time, times);
         break;
       }
@@ -134,7 +157,8 @@ Result<FileNameTime> parse_file_name_time(std::string_view file_name, std::strin
   NEARCUT_RETURN_IF_ERROR(check_pattern(pattern));
   std::vector<FileNameTime> times;
   for (std::size_t offset = 0; offset < file_name.size(); ++offset) {
-    if (const std::optional<FileNameTime> time = match_pattern(file_name, offset, pattern)) {
+    std::size_t end_offset = offset;
+    if (const std::optional<FileNameTime> time = match_pattern(file_name, end_offset, pattern)) {
       add_distinct_time(*time, times);
     }
   }

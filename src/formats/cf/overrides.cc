@@ -43,6 +43,7 @@ Status apply_overrides(const CfOptions& options, ArraySource& source) {
       dimension = get_new_name(options, dimension);
     }
     replace_attributes(options, array.name, array.attributes);
+    reinterpret_array(apply_unsigned_attribute(array.type, array.attributes), array);
   }
   for (const auto& [old_name, new_name] : options.new_names) {
     if (std::ranges::count(source.arrays, new_name, &SourceArray::name) > 1) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "formats/array/source_group.h"
 #include "formats/cf/axes.h"
 #include "formats/cf/file_name_time.h"
 #include "grid/axis_factory.h"
@@ -33,7 +34,9 @@ Result<double> decode_absolute_time(Calendar calendar, double coordinate) {
   const double date = std::floor(coordinate);
   NEARCUT_ASSIGN_OR_RETURN(const TimePeriod day,
                            parse_time_period(calendar, fmt::format("{:08.0f}", date)));
-  return day.inclusive_min + std::round((coordinate - date) * kSecondsPerDay);
+  // The date leaves the fraction 8 decimals.
+  const double fraction = std::round((coordinate - date) * 1e8) / 1e8;
+  return std::round(decode_time_coordinate({day.inclusive_min, kSecondsPerDay}, fraction, 0));
 }
 
 /// CF defines a calendar by its name, or by `month_lengths` and `leap_year`.
@@ -45,7 +48,7 @@ Result<Calendar> read_calendar(const SourceArray& coordinate) {
     return parse_calendar(name.empty() ? "standard" : name);
   }
   for (const Calendar calendar : {Calendar::noleap, Calendar::all_leap, Calendar::day_360}) {
-    std::vector<double> lengths;
+    std::vector<ExactNumber> lengths;
     for (int month = 1; month <= 12; ++month) {
       const double end = to_time_value(calendar, {month / 12, month % 12 + 1});
       lengths.push_back((end - to_time_value(calendar, {0, month})) / kSecondsPerDay);
@@ -126,10 +129,24 @@ Status decode_time_bounds(Calendar calendar, const SourceArray& coordinate,
   return {};
 }
 
+/// A record that was allocated but never written has the time 0, which sorts before all others.
+Status check_zeroed_record(const SourceArray& coordinate, const CfAxis& time) {
+  const std::vector<std::int64_t>& indices = time.source_indices;
+  if (indices.size() > 2 && time.axis.values.front() == 0 && indices.front() > 0 &&
+      std::is_sorted(indices.begin() + 1, indices.end())) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "coordinate '{}' increases except for the value 0 at index {}, so that record "
+        "was probably never written; remove it, or sort the file by time",
+        coordinate.name, indices.front());
+  }
+  return {};
+}
+
 Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceArray& coordinate,
                                         std::vector<std::string>& warnings) {
   const SourceAttributes& attributes = coordinate.attributes;
-  if (source.find_array(get_attribute_text(attributes, "climatology")) != nullptr) {
+  if (find_referenced_array(source, coordinate, "climatology") != nullptr) {
     return make_error(ErrorCode::invalid_argument,
                       "'{0}' has climatology bounds, so each step stands for several years; to "
                       "load the steps at their nominal dates, pass --attribute {0}:climatology=",
@@ -137,10 +154,16 @@ Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceA
   }
   NEARCUT_ASSIGN_OR_RETURN(const Calendar calendar, read_calendar(coordinate));
   NEARCUT_ASSIGN_OR_RETURN(CfAxis result, read_sorted_axis(source, coordinate, warnings));
+  NEARCUT_RETURN_IF_ERROR(check_zeroed_record(coordinate, result));
+  if (is_reference_time(coordinate)) {
+    warnings.push_back(fmt::format(
+        "no coordinate states one valid time per step, so the forecast reference time '{}' applies",
+        coordinate.name));
+  }
   Axis& axis = result.axis;
   NEARCUT_RETURN_IF_ERROR(decode_times(calendar, get_attribute_text(attributes, "units"),
                                        axis.stored_type, axis.values));
-  if (const SourceArray* bounds = source.find_array(get_attribute_text(attributes, "bounds"));
+  if (const SourceArray* bounds = find_referenced_array(source, coordinate, "bounds");
       bounds != nullptr && !axis.lower_bounds.empty()) {
     NEARCUT_RETURN_IF_ERROR(decode_time_bounds(calendar, coordinate, *bounds, axis, warnings));
   }
@@ -154,6 +177,11 @@ std::optional<TimePeriod> read_period(const SourceAttributes& attributes,
                                       std::vector<std::string>& warnings) {
   const std::string_view date = get_attribute_text(attributes, names.date);
   if (date.empty()) {
+    return std::nullopt;
+  }
+  if (names.date.ends_with("_time") && date.size() <= std::string_view("HHMMSS").size()) {
+    warnings.push_back(
+        fmt::format("attribute '{}' is ignored: '{}' may be a time of day", names.date, date));
     return std::nullopt;
   }
   const Result<TimePeriod> period = parse_time_period(
@@ -227,10 +255,8 @@ Result<CfTimeAxis> read_time_axis(const ArraySource& source, const SourceDimensi
     }
     return parse_file_name_time(file_name, time_pattern).map(make_file_name_axis);
   }
-  const SourceArray* coordinate =
-      dimension.name.empty() ? find_scalar_time_coordinate(source) : dimension.coordinate;
-  if (coordinate != nullptr) {
-    return read_time_coordinate(source, *coordinate, warnings);
+  if (dimension.coordinate != nullptr) {
+    return read_time_coordinate(source, *dimension.coordinate, warnings);
   }
   if (!dimension.name.empty()) {
     return make_error(ErrorCode::invalid_argument, "dimension '{}' has no coordinate variable",

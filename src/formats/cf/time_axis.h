@@ -13,8 +13,8 @@ struct CfTimeAxis {
   CfAxis axis;
 };
 
-/// Reads the coordinate of `dimension`. If that is absent, the axis has one step, from a scalar
-/// coordinate, global attributes or `file_name`. Without any, the axis is absent. A `time_pattern`
+/// Reads the coordinate of `dimension`. If that is absent, the axis has one step, from global
+/// attributes or `file_name`. Without any, the axis is absent. A `time_pattern`
 /// (see CfOptions) takes precedence over all of them.
 [[nodiscard]] Result<CfTimeAxis> read_time_axis(const ArraySource& source,
                                                 const SourceDimension& dimension,

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/text.h"
+#include "formats/cf/int64_validity.h"
 #include "grid/metadata_corrections.h"
 
 namespace nearcut {
@@ -43,17 +44,19 @@ std::pair<double, double> get_type_range(DataType type) {
 }
 
 /// Returns no numbers for an absent attribute. Some producers write numbers as text.
-Result<std::vector<double>> read_numbers(const SourceArray& array, std::string_view name) {
+template <typename Number = double>
+Result<std::vector<Number>> read_numbers(const SourceArray& array, std::string_view name) {
   const auto attribute = array.attributes.find(name);
   if (attribute == array.attributes.end()) {
     return {};
   }
-  std::vector<double> numbers = attribute->second.numbers;
+  std::vector<Number> numbers(attribute->second.numbers.begin(), attribute->second.numbers.end());
   const std::string& text = attribute->second.text;
   constexpr const char* kSeparators = " ,fF";
   for (std::size_t offset = text.find_first_not_of(kSeparators); offset != std::string::npos;) {
     char* end = nullptr;
-    numbers.push_back(std::strtod(&text[offset], &end));
+    numbers.push_back(std::is_same_v<Number, double> ? std::strtod(&text[offset], &end)
+                                                     : std::strtold(&text[offset], &end));
     if (end == &text[offset]) {
       return make_error(ErrorCode::invalid_argument, "attribute {}:{} is '{}', expected a number",
                         array.name, name, text);
@@ -159,7 +162,8 @@ Status read_missing_value_attributes(const SourceArray& array, Packing& packing)
   // Text such as "none" states that there is no missing value.
   add_stated_missing_values(
       array, read_numbers(array, "missing_value").value_or(std::vector<double>{}), packing);
-  if (const double fill_value = array.default_fill_value.value_or(0); fill_value != 0) {
+  if (const double fill_value = static_cast<double>(array.default_fill_value.value_or(0));
+      fill_value != 0) {
     add_missing_value(convert_to_stored_value(array, fill_value), packing);
   }
   add_floating_point_fill_value(array.type, packing);
@@ -175,9 +179,11 @@ Packing pack_valid_range(Packing packing, DataType type) {
   return packing;
 }
 
-bool has_range_attribute(const SourceArray& array, bool SourceAttribute::* property) {
+template <typename Predicate>
+bool has_range_attribute(const SourceArray& array, const Predicate& predicate) {
   return std::ranges::any_of(array.attributes, [&](const auto& entry) {
-    return entry.first.starts_with("valid_") && entry.second.*property;
+    return entry.first.starts_with("valid_") && !entry.second.numbers.empty() &&
+           std::invoke(predicate, entry.second);
   });
 }
 
@@ -195,19 +201,83 @@ bool does_range_fit_only_unpacked(const Packing& packing, DataType type) {
          is_range_within_type(pack_valid_range(packing, type), type);
 }
 
+/// Returns whether the finite bounds of the valid range are at most twice the maximum of `type`.
+bool is_range_plausible(const Packing& packing, DataType type) {
+  return std::ranges::all_of(std::array{packing.valid_min, packing.valid_max}, [&](double bound) {
+    return std::isinf(bound) || std::abs(bound) <= 2 * get_type_range(type).second;
+  });
+}
+
+Packing convert_range_to_stored_values(const SourceArray& array, Packing packing) {
+  packing.valid_min = convert_to_stored_value(array, packing.valid_min);
+  packing.valid_max = convert_to_stored_value(array, packing.valid_max);
+  return packing;
+}
+
 /// CF requires the range of packed integers to have their type. A range of another type that is
 /// plausible in unpacked units may be meant in either.
 bool is_valid_range_ambiguous(const SourceArray& array, const Packing& packing) {
   const bool has_other_type = has_range_attribute(array, &SourceAttribute::is_floating_point) ||
                               does_range_fit_only_unpacked(packing, array.type);
   const Packing converted = pack_valid_range(packing, array.type);
-  const double max_magnitude = 2 * get_type_range(array.type).second;
-  const auto is_plausible = [&](double bound) {
-    return std::isinf(bound) || std::abs(bound) <= max_magnitude;
-  };
   return has_other_type && !is_floating_point(array.type) && is_packed(packing) &&
-         is_plausible(converted.valid_min) && is_plausible(converted.valid_max) &&
+         is_range_plausible(converted, array.type) &&
          (converted.valid_min != packing.valid_min || converted.valid_max != packing.valid_max);
+}
+
+/// The values decide about a range that is_valid_range_ambiguous() accepts, but that does not have
+/// the type of the packed integers. Returns whether reading it in stored units would remove values
+/// that are valid in unpacked units: any value if the type holds the range in those units, and
+/// otherwise nearly all, as after a tool has packed the values to their own extremes.
+Result<bool> do_values_contradict_range(const SourceArray& array, const Packing& packing) {
+  constexpr std::int64_t kMinSampleCount = 1024;
+  constexpr std::int64_t kMaxRemovedPerValidValue = 10;
+  const auto has_other_type = [&](const SourceAttribute& attribute) {
+    return attribute.is_floating_point || attribute.element_bytes != get_element_bytes(array.type);
+  };
+  if (is_floating_point(array.type) || !is_packed(packing) ||
+      !has_range_attribute(array, has_other_type)) {
+    return false;
+  }
+  const Packing unpacked = pack_valid_range(packing, array.type);
+  const Packing stored = convert_range_to_stored_values(array, packing);
+  const auto [lowest, highest] = get_type_range(array.type);
+  if (stored.valid_min <= std::max(unpacked.valid_min, lowest) &&
+      std::min(unpacked.valid_max, highest) <= stored.valid_max) {
+    return false;
+  }
+  const auto is_removed = [&](double value) {
+    return stored.is_missing_value(value) && !unpacked.is_missing_value(value);
+  };
+  if (is_range_plausible(unpacked, array.type)) {
+    return contains_value(array, is_removed);
+  }
+  std::int64_t valid_count = 0;
+  std::int64_t removed_count = 0;
+  const auto is_mostly_removed = [&] {
+    return removed_count > kMaxRemovedPerValidValue * valid_count;
+  };
+  NEARCUT_RETURN_IF_ERROR(contains_value(array, [&](double value) {
+    valid_count += stored.is_missing_value(value) ? 0 : 1;
+    removed_count += is_removed(value) ? 1 : 0;
+    return valid_count >= kMinSampleCount && !is_mostly_removed();
+  }));
+  return is_mostly_removed();
+}
+
+Status check_range_of_packed_values(const SourceArray& array, const Packing& packing) {
+  NEARCUT_ASSIGN_OR_RETURN(const bool is_ambiguous,
+                           is_valid_range_ambiguous(array, packing)
+                               ? Result<bool>(true)
+                               : do_values_contradict_range(array, packing));
+  if (is_ambiguous) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "variable '{0}' is packed as {1}, but its valid range [{2}, {3}] has another type, so its "
+        "units are ambiguous; pass --valid-range {0}=unpacked, {0}=stored or {0}=ignore",
+        array.name, get_data_type_name(array.type), packing.valid_min, packing.valid_max);
+  }
+  return {};
 }
 
 /// Tools that unpack a variable leave its integer range unchanged. Producers also write ranges such
@@ -218,7 +288,10 @@ Status check_range_of_unpacked_values(const SourceArray& array, const Packing& p
       has_range_attribute(array, &SourceAttribute::is_floating_point)) {
     return {};
   }
-  if (!has_range_attribute(array, &SourceAttribute::is_narrow_integer)) {
+  const auto may_be_narrow = [](const SourceAttribute& attribute) {
+    return attribute.element_bytes <= 2;
+  };
+  if (!has_range_attribute(array, may_be_narrow)) {
     const auto is_valid = [&](double value) { return !packing.is_missing_value(value); };
     NEARCUT_ASSIGN_OR_RETURN(const bool has_valid_value, contains_value(array, is_valid));
     if (has_valid_value) {
@@ -255,20 +328,15 @@ Status read_valid_range(const SourceArray& array, const DecodingOptions& options
   } else if (mode != ValidRangeMode::ignore) {
     NEARCUT_RETURN_IF_ERROR(read_range_attributes(array, packing));
   }
-  if (mode == ValidRangeMode::automatic && is_valid_range_ambiguous(array, packing)) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        "variable '{0}' is packed as {1}, but its valid range [{2}, {3}] has another type, so its "
-        "units are ambiguous; pass --valid-range {0}=unpacked, {0}=stored or {0}=ignore",
-        array.name, get_data_type_name(array.type), packing.valid_min, packing.valid_max);
+  if (mode == ValidRangeMode::automatic) {
+    NEARCUT_RETURN_IF_ERROR(check_range_of_packed_values(array, packing));
   }
   if (mode == ValidRangeMode::unpacked &&
       (is_packed(packing) || (options.valid_range && !is_floating_point(array.type)))) {
     packing = pack_valid_range(packing, array.type);
     return {};
   }
-  packing.valid_min = convert_to_stored_value(array, packing.valid_min);
-  packing.valid_max = convert_to_stored_value(array, packing.valid_max);
+  packing = convert_range_to_stored_values(array, packing);
   const auto [lowest, highest] = get_type_range(array.type);
   if (!(std::max(packing.valid_min, lowest) <= std::min(packing.valid_max, highest))) {
     return make_error(
@@ -295,14 +363,15 @@ Result<Packing> read_scale_and_offset(const SourceArray& array) {
 Result<Packing> read_packing(const SourceArray& array, const DecodingOptions& options) {
   NEARCUT_ASSIGN_OR_RETURN(Packing packing, read_scale_and_offset(array));
   if (options.fill_values) {
-    for (const double number : *options.fill_values) {
+    const std::vector<double> numbers(options.fill_values->begin(), options.fill_values->end());
+    for (const double number : numbers) {
       if (!find_stored_value(array, packing, number)) {
         return make_error(ErrorCode::invalid_argument,
                           "--fill-value {}={} is not a value of the stored type {}", array.name,
                           number, get_data_type_name(array.type));
       }
     }
-    add_stated_missing_values(array, *options.fill_values, packing);
+    add_stated_missing_values(array, numbers, packing);
     add_floating_point_fill_value(array.type, packing);
   } else {
     NEARCUT_RETURN_IF_ERROR(read_missing_value_attributes(array, packing));
@@ -377,9 +446,49 @@ bool has_unsigned_attributes(const SourceArray& array, ValidRangeMode mode) {
   if (mode != ValidRangeMode::stored && is_valid_range_ambiguous(array, *packing)) {
     return false;
   }
+  // Without a minimum, 32768 is a common misstatement of the largest short.
+  if (std::isinf(packing->valid_min) && valid_max == highest + 1) {
+    return false;
+  }
   // An attribute of the signed type states 0 to 255 as 0 to -1.
   return (highest < valid_max && valid_max <= unsigned_max) ||
          (packing->valid_min == 0 && lowest <= valid_max && valid_max < 0);
+}
+
+Status check_absent_records(const SourceArray& array, const Packing& packing) {
+  const double value =
+      convert_to_stored_value(array, static_cast<double>(array.absent_record_value));
+  if (!array.has_absent_records || packing.is_missing_value(value)) {
+    return {};
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const bool has_absent_records, array.has_absent_records());
+  if (has_absent_records) {
+    return make_error(ErrorCode::invalid_argument,
+                      "variable '{0}' has fewer records than its unlimited dimension, so the file "
+                      "may be incomplete; to load them as missing, pass --fill-value {0}={1}",
+                      array.name,
+                      array.type == DataType::int64
+                          ? fmt::format("{}", static_cast<std::int64_t>(array.absent_record_value))
+                          : fmt::format("{}", value));
+  }
+  return {};
+}
+
+StatedValidity read_stated_validity(const SourceArray& array, const DecodingOptions& options) {
+  const auto read_attributes = [&](std::initializer_list<std::string_view> names) {
+    std::vector<ExactNumber> numbers;
+    for (const std::string_view name : names) {
+      std::ranges::copy(read_numbers<ExactNumber>(array, name).value_or(std::vector<ExactNumber>{}),
+                        std::back_inserter(numbers));
+    }
+    return numbers;
+  };
+  std::vector<ExactNumber> fill_values = read_attributes({"_FillValue", "missing_value"});
+  if (array.default_fill_value) {
+    fill_values.push_back(*array.default_fill_value);
+  }
+  return {options.fill_values.value_or(fill_values),
+          read_attributes({"valid_min", "valid_max", "valid_range"})};
 }
 
 }  // namespace
@@ -387,11 +496,13 @@ bool has_unsigned_attributes(const SourceArray& array, ValidRangeMode mode) {
 Attributes select_descriptive_attributes(const SourceAttributes& attributes) {
   Attributes result;
   for (const auto& [name, attribute] : attributes) {
-    const bool is_finite =
-        std::ranges::all_of(attribute.numbers, [](double number) { return std::isfinite(number); });
+    const bool is_finite = std::ranges::all_of(
+        attribute.numbers, [](ExactNumber number) { return std::isfinite(number); });
     if (is_finite && !name.starts_with('_') &&
         std::ranges::count(kNonDescriptiveAttributes, name) == 0) {
-      result[name] = attribute.numbers.empty() ? AttributeValue(attribute.text) : attribute.numbers;
+      result[name] = attribute.numbers.empty()
+                         ? AttributeValue(attribute.text)
+                         : std::vector<double>(attribute.numbers.begin(), attribute.numbers.end());
     }
   }
   return result;
@@ -431,10 +542,24 @@ Result<DatasetVariable> read_variable_metadata(const SourceArray& array,
   return variable;
 }
 
-Result<std::vector<double>> read_coordinate_values(const SourceArray& array) {
-  NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_array_values(array));
+Result<SourceChunkReader> make_variable_reader(const SourceArray& array,
+                                               const DecodingOptions& options,
+                                               const Packing& packing) {
+  NEARCUT_RETURN_IF_ERROR(check_absent_records(array, packing));
+  return array.type == DataType::int64
+             ? make_int64_reader(array, packing, read_stated_validity(array, options))
+             : *array.chunk_reader;
+}
+
+Result<Packing> read_coordinate_packing(const SourceArray& array) {
   NEARCUT_ASSIGN_OR_RETURN(Packing packing, read_scale_and_offset(array));
   NEARCUT_RETURN_IF_ERROR(read_missing_value_attributes(array, packing));
+  return packing;
+}
+
+Result<std::vector<double>> read_coordinate_values(const SourceArray& array) {
+  NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_array_values(array));
+  NEARCUT_ASSIGN_OR_RETURN(const Packing packing, read_coordinate_packing(array));
   for (double& value : values) {
     // Converters copy Zarr's default fill value 0, which is an ordinary coordinate, to _FillValue.
     if (!std::isfinite(value) || (value != 0 && packing.is_missing_value(value))) {

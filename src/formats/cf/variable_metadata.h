@@ -17,6 +17,15 @@ void infer_signedness(ValidRangeMode valid_range_mode, SourceArray& array);
 [[nodiscard]] Result<DatasetVariable> read_variable_metadata(const SourceArray& array,
                                                              const DecodingOptions& options);
 
+/// Returns the reader of the values to store for `array`, whose metadata has `packing`. Returns
+/// ErrorCode::invalid_argument if records that the file lacks would be valid values.
+[[nodiscard]] Result<SourceChunkReader> make_variable_reader(const SourceArray& array,
+                                                             const DecodingOptions& options,
+                                                             const Packing& packing);
+
+/// Returns the scale, offset and missing values of a coordinate, without a valid range.
+[[nodiscard]] Result<Packing> read_coordinate_packing(const SourceArray& array);
+
 /// Returns the unpacked values of a coordinate or its bounds, or ErrorCode::invalid_argument if one
 /// is missing. The valid range of a coordinate is often wrong, so it is not applied.
 [[nodiscard]] Result<std::vector<double>> read_coordinate_values(const SourceArray& array);

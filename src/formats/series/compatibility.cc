@@ -13,6 +13,8 @@
 namespace nearcut {
 namespace {
 
+constexpr std::string_view kAppendedPrefix = "appended_";
+
 Status check_units(std::string_view name, const Attributes& actual, const Attributes& expected) {
   const std::string actual_units = get_comparable_units(actual);
   const std::string expected_units = get_comparable_units(expected);
@@ -39,6 +41,40 @@ Status check_vertical_direction(const Attributes& actual, const Attributes& expe
                       direction, expected_direction);
   }
   return {};
+}
+
+Status check_level_attributes(const Axis& level, const Attributes& expected) {
+  NEARCUT_RETURN_IF_ERROR(check_units("level", level.attributes, expected));
+  const auto labels = get_attribute<std::string>(level.attributes, kLabelsAttribute);
+  const auto expected_labels = get_attribute<std::string>(expected, kLabelsAttribute);
+  if (!labels.empty() && !expected_labels.empty() && labels != expected_labels) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "its levels have the labels {0}, expected {1}; if both denote the same levels "
+        "in the same order, pass --attribute 'VARIABLE:{2}={1}'",
+        labels, expected_labels, kLabelsAttribute);
+  }
+  return level.values == std::vector{0.0} ? Status()
+                                          : check_vertical_direction(level.attributes, expected);
+}
+
+Attributes select_flag_attributes(Attributes attributes) {
+  std::erase_if(attributes, [](const auto& entry) { return !entry.first.starts_with("flag_"); });
+  return attributes;
+}
+
+/// Returns the attributes of a stored variable together with those that appended files have added.
+Attributes apply_appended_attributes(const Attributes& stored) {
+  const bool has_appended_flags = stored.contains(std::string(kAppendedPrefix) + "flag_meanings");
+  Attributes known;
+  for (const auto& [name, value] : stored) {
+    if (name.starts_with(kAppendedPrefix)) {
+      known.emplace(name.substr(kAppendedPrefix.size()), value);
+    } else if (!(has_appended_flags && name.starts_with("flag_")) && value != AttributeValue("")) {
+      known[name] = value;
+    }
+  }
+  return known;
 }
 
 Status check_time_axis(const CfFile& file, const Grid& grid) {
@@ -112,18 +148,67 @@ Status align_to_grid(CfFile& file, const Grid& grid) {
   NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.lon, *grid.lon, kFullCircle));
   if (const Axis& level = file.axes.level.axis;
       (level.is_dimension && grid.level->is_dimension) || level.size() != grid.level->size()) {
-    NEARCUT_RETURN_IF_ERROR(check_units("level", level.attributes, grid.level->attributes));
+    NEARCUT_RETURN_IF_ERROR(check_level_attributes(level, grid.level->attributes));
     NEARCUT_RETURN_IF_ERROR(align_axis(file.axes.level, *grid.level, kNoPeriod));
-    if (level.values != std::vector{0.0}) {
-      NEARCUT_RETURN_IF_ERROR(check_vertical_direction(level.attributes, grid.level->attributes));
-    }
   }
   return check_time_axis(file, grid);
 }
 
-Status merge_variable_metadata(const DatasetVariable& variable, DatasetVariable& merged) {
+Status MetadataMerger::merge_levels(const Axis& level) {
+  NEARCUT_RETURN_IF_ERROR(check_level_attributes(level, level_attributes_));
+  if (level.is_dimension) {
+    level_attributes_.insert(level.attributes.begin(), level.attributes.end());
+  }
+  return {};
+}
+
+Status MetadataMerger::merge_variable(const DatasetVariable& variable, DatasetVariable& merged) {
+  NEARCUT_RETURN_IF_ERROR(merge_attributes_and_type(variable, merged));
+  return check_widened_types(merged);
+}
+
+Status MetadataMerger::merge_stored_variable(const DatasetVariable& variable,
+                                             DatasetVariable& stored) {
+  const Attributes known = apply_appended_attributes(stored.attributes);
+  DatasetVariable merged{stored.name, stored.stored_type, stored.is_flag, known};
+  NEARCUT_RETURN_IF_ERROR(merge_attributes_and_type(variable, merged));
+  const bool has_new_flags =
+      select_flag_attributes(merged.attributes) != select_flag_attributes(known);
+  for (const auto& [name, value] : merged.attributes) {
+    if (!known.contains(name) || known.at(name) != value ||
+        (has_new_flags && name.starts_with("flag_"))) {
+      stored.attributes[std::string(kAppendedPrefix) + name] = value;
+    }
+  }
+  const Packing& packing = variable.packings.front();
+  const bool is_packed = packing.scale != 1 || packing.offset != 0;
+  stored.stored_type = merged.stored_type;
+  stored.is_flag &= !is_packed && !is_floating_point(merged.stored_type);
+  return check_widened_types(stored);
+}
+
+Status MetadataMerger::check_widened_types(const DatasetVariable& merged) {
+  for (const DataType type : histories_[merged.name].types) {
+    NEARCUT_RETURN_IF_ERROR(check_flag_widening(merged, type));
+  }
+  return {};
+}
+
+Status MetadataMerger::merge_attributes_and_type(const DatasetVariable& variable,
+                                                 DatasetVariable& merged) {
+  VariableHistory& history = histories_[merged.name];
+  history.types.insert({variable.stored_type, merged.stored_type});
   NEARCUT_RETURN_IF_ERROR(check_units(variable.name, variable.attributes, merged.attributes));
   NEARCUT_RETURN_IF_ERROR(merge_variable_meaning(variable, merged));
+  if (const DatasetVariable flags{.name = variable.name,
+                                  .attributes = select_flag_attributes(variable.attributes)};
+      std::ranges::count(history.flag_definitions, flags.attributes) == 0) {
+    for (const Attributes& definition : history.flag_definitions) {
+      DatasetVariable earlier{.attributes = definition};
+      NEARCUT_RETURN_IF_ERROR(merge_variable_meaning(flags, earlier));
+    }
+    history.flag_definitions.push_back(flags.attributes);
+  }
   const std::optional<DataType> type = find_common_type(variable.stored_type, merged.stored_type);
   if (!type) {
     return make_error(ErrorCode::invalid_argument,
@@ -133,8 +218,11 @@ Status merge_variable_metadata(const DatasetVariable& variable, DatasetVariable&
   }
   merged.stored_type = *type;
   merged.is_flag &= variable.is_flag;
-  if (const auto units = variable.attributes.find("units"); units != variable.attributes.end()) {
-    merged.attributes.insert(*units);
+  if (const auto units = variable.attributes.find("units");
+      units != variable.attributes.end() &&
+      get_attribute<std::string>(merged.attributes, "units").empty() &&
+      units->second != AttributeValue("")) {
+    merged.attributes["units"] = units->second;
   }
   return {};
 }

@@ -132,6 +132,8 @@ class SeriesBuilder {
     for (const auto& [warning, path] : warning_paths_) {
       series_.warnings.push_back(fmt::format("'{}': {}", path, warning));
     }
+    series_.options.implied_variable_names.insert(series_.unloaded_names.begin(),
+                                                  series_.unloaded_names.end());
     return std::move(series_);
   }
 
@@ -182,6 +184,7 @@ class SeriesBuilder {
     } else {
       NEARCUT_RETURN_IF_ERROR(align_to_grid(file, dataset.grid));
     }
+    NEARCUT_RETURN_IF_ERROR(merger_.merge_levels(file.axes.level.axis));
     for (CfVariable& variable : file.variables) {
       if (find_name(series_.options.replaced_standard_names, variable.metadata.name)) {
         variable.metadata.attributes.erase("standard_name");
@@ -207,21 +210,11 @@ class SeriesBuilder {
     const std::size_t index = find_variable_index(variable.name);
     if (index < variables.size()) {
       return index < series_.stored_variable_count
-                 ? widen_stored_variable(variable, variables[index])
-                 : merge_variable_metadata(variable, variables[index]);
+                 ? merger_.merge_stored_variable(variable, variables[index])
+                 : merger_.merge_variable(variable, variables[index]);
     }
     variables.emplace_back(variable).packings.clear();
     packings_.emplace_back();
-    return {};
-  }
-
-  static Status widen_stored_variable(const DatasetVariable& variable, DatasetVariable& stored) {
-    DatasetVariable merged{stored.name, stored.stored_type, stored.is_flag, stored.attributes};
-    NEARCUT_RETURN_IF_ERROR(merge_variable_metadata(variable, merged));
-    const Packing& packing = variable.packings.front();
-    const bool is_packed = packing.scale != 1 || packing.offset != 0;
-    stored.stored_type = merged.stored_type;
-    stored.is_flag &= !is_packed && !is_floating_point(merged.stored_type);
     return {};
   }
 
@@ -417,6 +410,7 @@ class SeriesBuilder {
   SourceSeries series_;
   /// For each variable, the packing that applies from a file index on.
   std::vector<std::map<std::int32_t, Packing>> packings_;
+  MetadataMerger merger_;
   std::map<double, Step> steps_;
   std::string earliest_path_;
   std::set<std::string> array_names_;

@@ -90,14 +90,30 @@ bool are_quantities_equal(const std::string& left, const std::string& right) {
   return std::abs(left_value - right_value) <= kRelativeCoordinateTolerance * std::abs(right_value);
 }
 
+/// Files may call one vertical coordinate depth, height or level. Returns the attribute of `merged`
+/// with which the scalar coordinate `name` of `attributes` is compared.
+std::string find_compared_coordinate(const std::string& name, const Attributes& attributes,
+                                     const Attributes& merged) {
+  const auto is_vertical = [](const std::string& text) {
+    return text.starts_with(kScalarCoordinatePrefix) &&
+           (text.ends_with("depth") || text.ends_with("height") || text.ends_with("level"));
+  };
+  const auto other = std::ranges::find_if(merged, [&](const auto& entry) {
+    return is_vertical(entry.first) && !attributes.contains(entry.first);
+  });
+  return is_vertical(name) && !merged.contains(name) && other != merged.end() ? other->first : name;
+}
+
 Status merge_scalar_coordinates(const DatasetVariable& variable, DatasetVariable& merged) {
   for (const auto& [name, value] : variable.attributes) {
+    const std::string merged_name =
+        find_compared_coordinate(name, variable.attributes, merged.attributes);
     if (!name.starts_with(kScalarCoordinatePrefix) ||
-        merged.attributes.emplace(name, value).second) {
+        merged.attributes.emplace(merged_name, value).second) {
       continue;
     }
     const auto actual = get_attribute<std::string>(variable.attributes, name);
-    const auto expected = get_attribute<std::string>(merged.attributes, name);
+    const auto expected = get_attribute<std::string>(merged.attributes, merged_name);
     if (actual != expected && !are_quantities_equal(actual, expected)) {
       return make_error(ErrorCode::invalid_argument,
                         "'{}' has the scalar coordinate {}={}, expected {}; ingest each into its "
@@ -109,7 +125,8 @@ Status merge_scalar_coordinates(const DatasetVariable& variable, DatasetVariable
   return {};
 }
 
-/// Returns the first method that `cell_methods` states for time, or "".
+/// Returns the first method that `cell_methods` states for time, or "". Stored datasets may have
+/// the name that their source gave the time dimension.
 std::string find_time_method(const Attributes& attributes) {
   std::istringstream words(to_lower_case(get_attribute<std::string>(attributes, "cell_methods")));
   bool follows_time = false;
@@ -117,7 +134,7 @@ std::string find_time_method(const Attributes& attributes) {
     if (follows_time && !word.ends_with(':')) {
       return word.substr(0, word.find('('));
     }
-    follows_time |= word == "time:";
+    follows_time |= word.ends_with("time:") || word == "t:" || word == "time_counter:";
   }
   return "";
 }
@@ -148,8 +165,36 @@ Status merge_variable_meaning(const DatasetVariable& variable, DatasetVariable& 
                       "quantity, pass --attribute '{0}:standard_name={2}'",
                       variable.name, name, expected_name);
   }
+  if (expected_method.empty() && !method.empty()) {
+    merged.attributes["cell_methods"] = variable.attributes.at("cell_methods");
+  }
+  if (expected_name.empty() && !name.empty()) {
+    merged.attributes["standard_name"] = name;
+  }
   NEARCUT_RETURN_IF_ERROR(merge_flags(variable, merged));
   return merge_scalar_coordinates(variable, merged);
+}
+
+Status check_flag_widening(const DatasetVariable& variable, DataType source_type) {
+  using enum DataType;
+  if (source_type == variable.stored_type ||
+      (source_type != int8 && source_type != int16 && source_type != int32)) {
+    return {};
+  }
+  const auto masks = get_attribute<std::vector<double>>(variable.attributes, "flag_masks");
+  const double sign_bit = std::ldexp(1, 8 * static_cast<int>(get_element_bytes(source_type)) - 1);
+  const auto has_sign_bit = [&](double mask) {
+    return std::fmod(std::floor(mask / sign_bit), 2) != 0;
+  };
+  const auto has_higher_bit = [&](double mask) { return std::abs(mask) >= 2 * sign_bit; };
+  if (std::ranges::any_of(masks, has_sign_bit) && std::ranges::any_of(masks, has_higher_bit)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "'{0}' is {1} in some files, whose sign bit would set the higher flag_masks of "
+        "{2}; pass --attribute {0}:_Unsigned=true",
+        variable.name, get_data_type_name(source_type), get_data_type_name(variable.stored_type));
+  }
+  return {};
 }
 
 }  // namespace nearcut

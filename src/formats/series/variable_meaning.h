@@ -6,9 +6,13 @@
 namespace nearcut {
 
 /// Checks that the flags, scalar coordinates and time statistic of a file's `variable` agree with
-/// those of `merged`, which gets the scalar coordinates and flags if it lacks them. Returns
+/// those of `merged`, which gets each of them, and the standard name, if it lacks it. Returns
 /// ErrorCode::invalid_argument with both values and the remedy.
 [[nodiscard]] Status merge_variable_meaning(const DatasetVariable& variable,
                                             DatasetVariable& merged);
+
+/// Returns ErrorCode::invalid_argument if widening a negative value of `source_type` would set
+/// other flags of `variable` than that of its sign bit.
+[[nodiscard]] Status check_flag_widening(const DatasetVariable& variable, DataType source_type);
 
 }  // namespace nearcut

@@ -14,11 +14,11 @@ namespace {
 constexpr std::size_t kSendBufferBytes = 32 * kKibibyte;
 constexpr std::int64_t kMaxExactInteger = std::int64_t{1} << 53;
 
-Status check_int64_values(ByteSpan values) {
+Status check_int64_values(ByteSpan values, std::optional<std::int64_t> fill_value) {
   for (std::size_t offset = 0; offset < values.size(); offset += sizeof(std::int64_t)) {
     std::int64_t value = 0;
     std::memcpy(&value, &values[offset], sizeof(value));
-    if ((value < -kMaxExactInteger && value != INT64_MIN) || value > kMaxExactInteger) {
+    if ((value < -kMaxExactInteger || value > kMaxExactInteger) && value != fill_value) {
       return make_error(ErrorCode::invalid_argument,
                         "DAP2 has no int64, and value={} is too large for float64", value);
     }
@@ -74,7 +74,8 @@ Status ArraySpool::write_frame(ByteSpan frame) {
   NEARCUT_ASSIGN_OR_RETURN(const auto buffer, parse_result_buffer(frame));
   NEARCUT_RETURN_IF_ERROR(check_result_buffer(buffer, description_));
   if (type_ == DataType::int64) {
-    NEARCUT_RETURN_IF_ERROR(check_int64_values(buffer.values));
+    NEARCUT_RETURN_IF_ERROR(
+        check_int64_values(buffer.values, description_.variables.front().fill_value));
   }
   const Region& region = buffer.header.region;
   const Region segment = description_.get_segment_region(buffer.header.segment_id);
