@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,10 +26,13 @@ struct FilterArguments {
   const DatasetResolver& resolve_dataset;
   /// The box that selected the input.
   Box box = {};
-  /// The dataset's time axis, if that of the input is a range of it.
-  const Axis* dataset_time = nullptr;
+  /// The whole series of which the input's time steps are a range: the dataset's time axis, unless
+  /// an earlier filter has changed it. Null stands for the input's own axis.
+  const Axis* time_series = nullptr;
   /// Asks `regrid` for the columns of filters/regrid/coverage.h.
   bool needs_coverage = false;
+  /// The midpoint of the first step in the query's box, if the input also has those of a baseline.
+  std::optional<double> first_box_midpoint;
 };
 
 struct FilterDefinition {

@@ -1,7 +1,11 @@
 // The filter `stride`: every n-th cell of each axis.
 
+#include <algorithm>
+#include <cmath>
+
 #include "filters/common/gather.h"
 #include "filters/registry.h"
+#include "filters/time/time_axis.h"
 #include "grid/axis_factory.h"
 
 namespace nearcut {
@@ -15,20 +19,24 @@ std::int64_t read_step(JsonObjectReader& parameters, std::string_view axis_name)
   return step;
 }
 
-std::vector<std::int64_t> list_kept_indices(const Axis& axis, std::int64_t step) {
-  std::vector<std::int64_t> indices((axis.size() - 1) / step + 1);
+/// Returns `kept_index` and the indices that differ from it by a multiple of `step`.
+std::vector<std::int64_t> list_kept_indices(const Axis& axis, std::int64_t step,
+                                            std::int64_t kept_index = 0) {
+  const std::int64_t first = kept_index % step;
+  std::vector<std::int64_t> indices((axis.size() - 1 - first) / step + 1);
   for (std::int64_t index = 0; index < std::ssize(indices); ++index) {
-    indices[index] = index * step;
+    indices[index] = first + index * step;
   }
   return indices;
 }
 
 /// Replaces a time or level axis. Returns the kept indices, or none if all are kept.
-std::vector<std::int64_t> subsample_axis(std::shared_ptr<const Axis>& axis, std::int64_t step) {
+std::vector<std::int64_t> subsample_axis(std::shared_ptr<const Axis>& axis, std::int64_t step,
+                                         std::int64_t kept_index = 0) {
   if (step == 1) {
     return {};
   }
-  std::vector<std::int64_t> indices = list_kept_indices(*axis, step);
+  std::vector<std::int64_t> indices = list_kept_indices(*axis, step, kept_index);
   axis = std::make_shared<Axis>(gather_axis(*axis, indices));
   return indices;
 }
@@ -85,7 +93,10 @@ Result<std::unique_ptr<FilterPlan>> create_stride_plan(const FilterArguments& ar
   NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
 
   Schema schema = arguments.input_schema;
-  GatherIndices indices{subsample_axis(schema.grid.time, time_step),
+  const std::int64_t first_box_step = std::min(
+      count_steps_before(*schema.grid.time, arguments.first_box_midpoint.value_or(-HUGE_VAL)),
+      schema.grid.time->size() - 1);
+  GatherIndices indices{subsample_axis(schema.grid.time, time_step, first_box_step),
                         subsample_axis(schema.grid.level, level_step)};
   if (lat_step > 1 || lon_step > 1) {
     NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(schema.grid, "stride"));

@@ -19,8 +19,9 @@ class BaselineExtension {
 
   [[nodiscard]] const Box& get_extended_box() const { return extended_box_; }
   [[nodiscard]] std::int64_t get_box_step_count() const { return box_step_count_; }
+  [[nodiscard]] double get_first_box_midpoint() const { return midpoints_.inclusive_min; }
 
-  /// Widens the crop to whole steps of `time`, by which a filter has replaced the time axis.
+  /// Widens the crop to whole steps of `time`, into which a filter has combined the steps.
   void align_with_axis(const Axis& time);
 
   [[nodiscard]] Result<std::unique_ptr<FilterPlan>> create_crop_plan(Schema schema) const;

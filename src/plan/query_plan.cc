@@ -282,7 +282,7 @@ class Planner {
     NEARCUT_RETURN_IF_ERROR(check_flag_order(filters_, source_schema));
     filters_.front().referenced_names = get_variable_names(source_schema);
     const Schema* schema = &source_schema;
-    const Axis* dataset_time = plan_.sources.front().scan.dataset->grid.time.get();
+    std::shared_ptr<const Axis> time_series = plan_.sources.front().scan.dataset->grid.time;
     for (std::size_t index = 0; index < filters_.size(); ++index) {
       FilterRequest& filter = filters_[index];
       Stage stage{.name = filter.definition.name,
@@ -293,9 +293,10 @@ class Planner {
           std::make_shared<const Schema>(project_schema(*schema, stage.input_columns));
       NEARCUT_RETURN_IF_ERROR(check_averaged_directions(filter, *stage.input_schema));
       NEARCUT_ASSIGN_OR_RETURN(const bool needs_coverage, needs_coverage_columns(filters_, index));
-      auto filter_plan =
-          filter.definition.create_plan({filter.parameters, *stage.input_schema, resolver,
-                                         query.box, dataset_time, needs_coverage});
+      auto filter_plan = filter.definition.create_plan(
+          {filter.parameters, *stage.input_schema, resolver, query.box, time_series.get(),
+           needs_coverage,
+           extension_ ? std::optional(extension_->get_first_box_midpoint()) : std::nullopt});
       if (!filter_plan) {
         if (index > 0 && stage.input_columns.empty()) {
           NEARCUT_RETURN_IF_ERROR(check_output_names(query));
@@ -312,10 +313,7 @@ class Planner {
       if (stage.name == "crop_time") {
         query.box = requested_box;
       } else if (schema->grid.time != stage.input_schema->grid.time) {
-        dataset_time = nullptr;
-        if (extension_) {
-          extension_->align_with_axis(*schema->grid.time);
-        }
+        time_series = follow_time_axis(filter, *time_series, schema->grid.time);
       }
       if (schema->variables.size() > kMaxVariableCount) {
         return make_error(ErrorCode::invalid_argument,
@@ -329,6 +327,19 @@ class Planner {
       }
     }
     return {};
+  }
+
+  /// Returns the series of which `time`, by which `filter` has replaced its axis, is a range.
+  std::shared_ptr<const Axis> follow_time_axis(FilterRequest& filter, const Axis& input_series,
+                                               const std::shared_ptr<const Axis>& time) {
+    if (filter.definition.name == "stride") {
+      return std::make_shared<Axis>(subsample_series(
+          input_series, *time, filter.parameters.get_required<std::int64_t>("time")));
+    }
+    if (extension_) {
+      extension_->align_with_axis(*time);
+    }
+    return time;
   }
 
   /// A stream holds only the variables that the query uses, so its list of choices is incomplete.

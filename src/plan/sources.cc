@@ -155,8 +155,7 @@ Status check_same_axis(const Axis& expected, const Axis& actual, const auto& is_
     if (!is_same_cell(index)) {
       return make_error(ErrorCode::invalid_argument,
                         "index {} of axis '{}' has the coordinates {} and {}", index, expected.name,
-                        format_coordinate(expected.values[index]),
-                        format_coordinate(actual.values[index]));
+                        format_coordinate(expected, index), format_coordinate(actual, index));
     }
   }
   return {};
@@ -170,27 +169,50 @@ Status check_same_coordinates(const Axis& expected, const Axis& actual) {
       [&](std::int64_t index) {
         return std::abs(expected.values[index] - actual.values[index]) <= tolerance;
       },
-      std::identity());
+      [](const Axis& axis, std::int64_t index) { return axis.values[index]; });
+}
+
+/// Returns whether the coordinate of a step of `bounded` names its period in a series without
+/// bounds too. The label at the end of a day or a longer period would name the next one.
+bool is_labelled_within_period(const Axis& bounded, std::int64_t step) {
+  const double lower = bounded.lower_bounds[step];
+  const double upper = bounded.upper_bounds[step];
+  return upper - lower < kMinPeriodSeconds ||
+         (lower <= bounded.values[step] && bounded.values[step] < upper);
 }
 
 /// Daily, monthly and annual products label the same period with different times.
-Status check_same_times(Calendar calendar, const Axis& expected, const Axis& actual) {
-  const std::optional<PeriodUnit> unit = infer_step_unit(expected);
+Status check_same_times(const Grid& grid, const Cadence& expected_cadence, const Axis& actual,
+                        const Cadence& actual_cadence) {
+  const Axis& expected = *grid.time;
+  const auto is_same_time = [&](std::int64_t step) {
+    if (expected.lower_bounds.empty() == actual.lower_bounds.empty()) {
+      return std::abs(get_step_midpoint(expected, step) - get_step_midpoint(actual, step)) <= 0.5;
+    }
+    return std::abs(expected.values[step] - actual.values[step]) <= 0.5 &&
+           is_labelled_within_period(actual.lower_bounds.empty() ? expected : actual, step);
+  };
+  const auto is_same_period = [&](std::int64_t step) {
+    const std::optional<PeriodUnit> unit = expected_cadence.get_period_unit(step);
+    return unit && unit == actual_cadence.get_period_unit(step) &&
+           get_period_number(grid.calendar, *unit, get_step_midpoint(expected, step)) ==
+               get_period_number(grid.calendar, *unit, get_step_midpoint(actual, step));
+  };
+  const auto format_step = [&](const Axis& time, std::int64_t step) {
+    const std::string label = format_time_value(grid.calendar, time.values[step]);
+    return time.lower_bounds.empty()
+               ? label
+               : fmt::format("{} (bounds {} to {})", label,
+                             format_time_value(grid.calendar, time.lower_bounds[step]),
+                             format_time_value(grid.calendar, time.upper_bounds[step]));
+  };
   return check_same_axis(
       expected, actual,
-      [&](std::int64_t step) {
-        const double distance =
-            expected.lower_bounds.empty() || actual.lower_bounds.empty()
-                ? expected.values[step] - actual.values[step]
-                : get_step_midpoint(expected, step) - get_step_midpoint(actual, step);
-        return std::abs(distance) <= 0.5 ||
-               (unit && get_period_number(calendar, *unit, get_step_midpoint(expected, step)) ==
-                            get_period_number(calendar, *unit, get_step_midpoint(actual, step)));
-      },
-      [&](double time_value) { return format_time_value(calendar, time_value); });
+      [&](std::int64_t step) { return is_same_time(step) || is_same_period(step); }, format_step);
 }
 
-Status check_same_grid(const Grid& expected, const Grid& actual) {
+Status check_same_grid(const Grid& expected, const Source& expected_source, const Grid& actual,
+                       const Source& actual_source) {
   const auto is_gregorian = [](Calendar calendar) {
     return calendar == Calendar::standard || calendar == Calendar::proleptic_gregorian;
   };
@@ -199,7 +221,12 @@ Status check_same_grid(const Grid& expected, const Grid& actual) {
     return make_error(ErrorCode::invalid_argument, "the calendars are '{}' and '{}'",
                       get_calendar_name(expected.calendar), get_calendar_name(actual.calendar));
   }
-  NEARCUT_RETURN_IF_ERROR(check_same_times(expected.calendar, *expected.time, *actual.time));
+  const auto make_cadence = [](const Grid& grid, const Source& source) {
+    return Cadence(grid.calendar, *source.scan.dataset->grid.time,
+                   shift_range({0, grid.time->size()}, source.time_offset));
+  };
+  NEARCUT_RETURN_IF_ERROR(check_same_times(expected, make_cadence(expected, expected_source),
+                                           *actual.time, make_cadence(actual, actual_source)));
   NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.level, *actual.level));
   NEARCUT_RETURN_IF_ERROR(check_same_coordinates(*expected.lat, *actual.lat));
   return check_same_coordinates(*expected.lon, *actual.lon);
@@ -229,12 +256,14 @@ Status add_second_source(const std::string& reference, const Query& query,
     box.lon = {west, west + kFullCircle};
   }
   NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_box(dataset->grid, box));
-  if (const Status status = check_same_grid(schema.grid, selection.grid); !status) {
+  Source source = make_source(dataset, selection);
+  if (const Status status =
+          check_same_grid(schema.grid, plan.sources.front(), selection.grid, source);
+      !status) {
     return make_error(ErrorCode::invalid_argument, "datasets '{}' and '{}' are not on one grid: {}",
                       query.dataset_name, dataset->name, status.error().message);
   }
-  add_variable(plan.sources.emplace_back(make_source(dataset, selection)), variable_index,
-               column_name,
+  add_variable(plan.sources.emplace_back(std::move(source)), variable_index, column_name,
                /*is_output=*/false, schema);
   return {};
 }

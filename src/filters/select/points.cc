@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <tuple>
 
 #include "filters/common/gather.h"
 #include "filters/registry.h"
@@ -117,36 +118,43 @@ Result<std::unique_ptr<FilterPlan>> create_points_plan(const FilterArguments& ar
                                    cells, /*is_track=*/false);
 }
 
-/// Returns half the median distance between time steps, or half a day for a single step.
-double get_default_time_tolerance(const Axis& time) {
-  std::vector<double> spacings(time.size());
-  std::adjacent_difference(time.values.begin(), time.values.end(), spacings.begin());
-  spacings.front() = time.size() == 1 ? kSecondsPerDay : 0;
-  const auto median = spacings.begin() + time.size() / 2;
-  std::ranges::nth_element(spacings, median);
-  return *median / 2;
-}
-
 /// Prefers a step whose bounds hold `time_value`, then the nearer step, then the later one.
-std::optional<std::int64_t> find_nearest_step(const Axis& time, double time_value,
-                                              double tolerance) {
+std::optional<std::int64_t> find_nearest_step(const Axis& time, const Cadence& cadence,
+                                              double time_value,
+                                              std::optional<double> tolerance_hours) {
   const auto get_cost = [&](std::int64_t step) {
     const bool is_outside = time.lower_bounds.empty() || time_value < time.lower_bounds[step] ||
                             time_value >= time.upper_bounds[step];
-    return std::pair(is_outside, std::abs(time.values[step] - time_value));
+    const double centre = is_outside ? get_step_midpoint(time, step) : time.values[step];
+    return std::tuple(is_outside, std::abs(centre - time_value), -step);
   };
-  const std::int64_t next = std::ranges::upper_bound(time.values, time_value) - time.values.begin();
-  const std::int64_t step = std::ranges::min(std::min(next, time.size() - 1),
-                                             std::max<std::int64_t>(next - 1, 0), {}, get_cost);
-  return get_cost(step) <= std::pair(true, tolerance) ? std::optional(step) : std::nullopt;
+  // A coordinate may lie outside its bounds, and bounds may overlap.
+  const std::int64_t next_by_midpoint = count_steps_before(time, time_value);
+  const std::int64_t next_by_coordinate =
+      std::ranges::upper_bound(time.values, time_value) - time.values.begin();
+  std::array<std::int64_t, 4> candidates = {next_by_midpoint - 1, next_by_midpoint,
+                                            next_by_coordinate - 1, next_by_coordinate};
+  for (std::int64_t& candidate : candidates) {
+    candidate = std::clamp<std::int64_t>(candidate, 0, time.size() - 1);
+  }
+  const std::int64_t step = std::ranges::min(candidates, {}, get_cost);
+  const auto [is_outside, distance, order] = get_cost(step);
+  const bool is_match =
+      !is_outside || (tolerance_hours ? distance <= *tolerance_hours * 3600
+                                      : cadence.is_nearest_step(step, time_value));
+  return is_match ? std::optional(step) : std::nullopt;
 }
 
 /// Sets the time step of each of `cells`, or clears the cell.
-Status match_times(const Grid& grid, std::span<const double> time_values, double tolerance,
+Status match_times(const FilterArguments& arguments, std::span<const double> time_values,
+                   std::optional<double> tolerance_hours,
                    std::span<std::optional<PointCell>> cells) {
+  const Grid& grid = arguments.input_schema.grid;
+  const Cadence cadence(arguments);
   for (std::size_t point = 0; point < cells.size(); ++point) {
     std::optional<PointCell>& cell = cells[point];
-    if (const auto step = find_nearest_step(*grid.time, time_values[point], tolerance);
+    if (const auto step =
+            find_nearest_step(*grid.time, cadence, time_values[point], tolerance_hours);
         step && cell) {
       cell->time_index = static_cast<std::int32_t>(*step);
     } else {
@@ -179,9 +187,7 @@ Result<std::unique_ptr<FilterPlan>> create_track_plan(const FilterArguments& arg
   NEARCUT_RETURN_IF_ERROR(parameters.check_members());
   NEARCUT_RETURN_IF_ERROR(check_time_axis(grid, "filter 'track'"));
   NEARCUT_ASSIGN_OR_RETURN(auto cells, find_nearest_cells(grid, "track", lat, lon));
-  const double tolerance =
-      tolerance_hours ? *tolerance_hours * 3600 : get_default_time_tolerance(*grid.time);
-  NEARCUT_RETURN_IF_ERROR(match_times(grid, time_values, tolerance, cells));
+  NEARCUT_RETURN_IF_ERROR(match_times(arguments, time_values, tolerance_hours, cells));
   Axis axis = make_point_axis(grid, cells, lat, lon);
   axis.auxiliary_coordinates.insert(
       axis.auxiliary_coordinates.begin(),

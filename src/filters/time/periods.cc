@@ -117,18 +117,19 @@ std::vector<std::int32_t> compute_phases(const Grid& grid, PeriodUnit unit) {
   return phases;
 }
 
-std::optional<PeriodUnit> infer_step_unit(const Axis& time) {
-  double days = time.size() == 1 ? 1 : kMaxTimeValue;
-  for (std::int64_t step = 1; step < time.size(); ++step) {
-    days = std::min(days, (time.values[step] - time.values[step - 1]) / kSecondsPerDay);
+double get_mean_seconds(Calendar calendar, PeriodUnit unit) {
+  return unit == PeriodUnit::day
+             ? kSecondsPerDay
+             : get_mean_days_per_year(calendar) * kSecondsPerDay / get_cycle_length(calendar, unit);
+}
+
+std::optional<PeriodUnit> find_period_unit(Calendar calendar, double seconds) {
+  for (const PeriodUnit unit : {PeriodUnit::day, PeriodUnit::month, PeriodUnit::year}) {
+    if (std::abs(seconds / get_mean_seconds(calendar, unit) - 1) <= 0.1) {
+      return unit;
+    }
   }
-  if (0.9 <= days && days <= 1.1) {
-    return PeriodUnit::day;
-  }
-  if (28 <= days && days <= 31) {
-    return PeriodUnit::month;
-  }
-  return 360 <= days && days <= 366 ? std::optional(PeriodUnit::year) : std::nullopt;
+  return std::nullopt;
 }
 
 std::optional<PeriodUnit> read_resample_unit(JsonObjectReader& parameters) {

@@ -30,9 +30,10 @@ inline constexpr int kMaxCycleLength = 366;
 [[nodiscard]] std::vector<std::int32_t> compute_phases(const Grid& grid, PeriodUnit unit);
 [[nodiscard]] std::int32_t get_phase(Calendar calendar, PeriodUnit unit, double time_value);
 
-/// Returns the period that each step stands for, if the closest steps are a day, a month or a year
-/// apart. A single step stands for a day.
-[[nodiscard]] std::optional<PeriodUnit> infer_step_unit(const Axis& time);
+[[nodiscard]] double get_mean_seconds(Calendar calendar, PeriodUnit unit);
+
+/// Returns the day, month or year if `seconds` is the length of one.
+[[nodiscard]] std::optional<PeriodUnit> find_period_unit(Calendar calendar, double seconds);
 
 /// Reads the member "resample".
 [[nodiscard]] std::optional<PeriodUnit> read_resample_unit(JsonObjectReader& parameters);

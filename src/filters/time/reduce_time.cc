@@ -83,11 +83,10 @@ Result<std::vector<double>> count_absent_steps(const FilterArguments& arguments,
   const bool is_climatology = parameters.group_unit != PeriodUnit::year;
   const auto unit = is_climatology ? parameters.group_unit : parameters.resample_unit;
   NEARCUT_ASSIGN_OR_RETURN(const TimePeriod extent, find_expected_extent(arguments, unit));
-  const std::vector<AbsentSteps> gaps = Cadence(arguments).list_absent_steps(extent);
-  if (!unit || gaps.empty()) {
-    for (const AbsentSteps& gap : gaps) {
-      counts.front() += gap.count;
-    }
+  const Cadence cadence(arguments);
+  NEARCUT_RETURN_IF_ERROR(cadence.check_periods("'min_valid_fraction'"));
+  if (const double total_count = cadence.count_absent_steps(extent); !unit || total_count == 0) {
+    counts.front() = total_count;
     return counts;
   }
   const auto get_period = [&](double time) {
@@ -107,15 +106,13 @@ Result<std::vector<double>> count_absent_steps(const FilterArguments& arguments,
   for (std::int64_t step = 0; step < grid.time->size(); ++step) {
     group_by_key[get_key(get_step_midpoint(*grid.time, step))] = groups.get_group(step);
   }
-  for (const AbsentSteps& gap : gaps) {
-    const std::int64_t last_period = get_period(gap.first_time + (gap.count - 1) * gap.spacing);
-    for (std::int64_t period = get_period(gap.first_time); period <= last_period; ++period) {
-      const double start = get_period_start(grid.calendar, *unit, period);
-      if (const auto entry = group_by_key.find(get_key(start)); entry != group_by_key.end()) {
-        counts[entry->second] +=
-            gap.count_steps_before(get_period_start(grid.calendar, *unit, period + 1)) -
-            gap.count_steps_before(start);
-      }
+  const std::int64_t last_period = get_period(extent.exclusive_max);
+  for (std::int64_t period = get_period(extent.inclusive_min); period <= last_period; ++period) {
+    const double start = get_period_start(grid.calendar, *unit, period);
+    if (const auto entry = group_by_key.find(get_key(start)); entry != group_by_key.end()) {
+      counts[entry->second] += cadence.count_absent_steps(
+          {std::max(start, extent.inclusive_min),
+           std::min(get_period_start(grid.calendar, *unit, period + 1), extent.exclusive_max)});
     }
   }
   return counts;
@@ -152,7 +149,7 @@ Result<std::unique_ptr<FilterPlan>> plan_reduction(const FilterArguments& argume
   ReductionDescription description{grouped.axis.name};
   if (parameters.has_duration_weights) {
     NEARCUT_RETURN_IF_ERROR(check_time_axis(input.grid, "weights='duration'"));
-    reduction.step_weights = compute_step_durations(input.grid, Cadence(arguments));
+    NEARCUT_ASSIGN_OR_RETURN(reduction.step_weights, compute_step_durations(arguments));
     description = {grouped.axis.name, "duration", "day"};
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto absent_counts,

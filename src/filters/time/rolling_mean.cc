@@ -193,6 +193,7 @@ Result<std::unique_ptr<FilterPlan>> create_rolling_mean_plan(const FilterArgumen
   NEARCUT_RETURN_IF_ERROR(check_time_axis(schema.grid, "filter 'rolling_mean'"));
   constexpr std::int64_t kMaxAbsentStepCount = 100000;
   const Cadence cadence(arguments);
+  NEARCUT_RETURN_IF_ERROR(cadence.check_periods("filter 'rolling_mean'"));
   const std::int64_t step_count = schema.grid.time->size();
   RollingWindow window{.length = parameters.get_required<std::int64_t>("window"), .positions = {0}};
   const auto max_distance =

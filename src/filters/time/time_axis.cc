@@ -1,11 +1,52 @@
 #include "filters/time/time_axis.h"
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "filters/time/periods.h"
 
 namespace nearcut {
+namespace {
+
+/// Moves `time_value` to the same month and offset in it, `year_count` years later.
+double add_years(Calendar calendar, double time_value, std::int64_t year_count) {
+  const std::int64_t month = get_period_number(calendar, PeriodUnit::month, time_value);
+  return time_value - get_period_start(calendar, PeriodUnit::month, month) +
+         get_period_start(calendar, PeriodUnit::month, month + 12 * year_count);
+}
+
+/// Refuses a baseline whose dates the dataset encloses, but whose years it largely lacks.
+Status check_baseline_years(const Grid& grid, const DateBounds& baseline) {
+  const Calendar calendar = grid.calendar;
+  const Axis& time = *grid.time;
+  NEARCUT_ASSIGN_OR_RETURN(const TimePeriod extent, parse_time_bounds(calendar, baseline));
+  NEARCUT_ASSIGN_OR_RETURN(const IndexRange steps, find_baseline_steps(grid, baseline));
+  const double first = get_step_midpoint(time, steps.begin);
+  const double last = get_step_midpoint(time, steps.end - 1);
+  const auto get_year = [&](double time_value) {
+    return get_period_number(calendar, PeriodUnit::year, time_value);
+  };
+  std::int64_t present_count = 1;
+  for (std::int64_t step = steps.begin + 1; step < steps.end; ++step) {
+    present_count +=
+        get_year(get_step_midpoint(time, step)) != get_year(get_step_midpoint(time, step - 1));
+  }
+  const auto [start, end] = extent;
+  if ((std::isinf(start) || first < add_years(calendar, start, 1)) &&
+      (std::isinf(end) || last >= add_years(calendar, end, -1)) &&
+      (std::isinf(end - start) || 2 * present_count > get_year(last) - get_year(first))) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "invalid 'baseline': [{}, {}] has time steps in only {} years, from {} to {}; "
+                    "choose a baseline that has steps in its first, its last and half of its years",
+                    baseline[0], baseline[1], present_count, format_time_value(calendar, first),
+                    format_time_value(calendar, last));
+}
+
+}  // namespace
 
 double get_mean_days_per_year(Calendar calendar) {
   const bool has_fixed_years = calendar == Calendar::noleap || calendar == Calendar::all_leap ||
@@ -23,33 +64,28 @@ Status check_time_axis(const Grid& grid, std::string_view user) {
                     user);
 }
 
-std::vector<double> compute_step_durations(const Grid& grid, const Cadence& cadence) {
-  const Axis& time = *grid.time;
-  const bool has_bounds = !time.lower_bounds.empty() &&
-                          std::ranges::equal(time.lower_bounds, time.upper_bounds, std::less());
-  const std::optional<PeriodUnit> unit = infer_step_unit(cadence.get_series());
-  const auto get_seconds = [&](std::int64_t step) {
-    if (has_bounds) {
-      return time.upper_bounds[step] - time.lower_bounds[step];
-    }
-    if (unit) {
-      const std::int64_t period = get_period_number(grid.calendar, *unit, time.values[step]);
-      return get_period_start(grid.calendar, *unit, period + 1) -
-             get_period_start(grid.calendar, *unit, period);
-    }
-    if (time.size() == 1) {
-      return infer_step_spacing(grid.calendar, cadence.get_series()).value_or(kSecondsPerDay);
-    }
-    const auto get_interval = [&](std::int64_t end_step) {
-      end_step = std::clamp<std::int64_t>(end_step, 1, time.size() - 1);
-      return (time.values[end_step] - time.values[end_step - 1]) /
-             static_cast<double>(cadence.count_intervals_before(end_step));
-    };
-    return (get_interval(step) + get_interval(step + 1)) / 2;
+std::int64_t count_steps_before(const Axis& time, double time_value) {
+  const auto steps = std::views::iota(std::int64_t{0}, time.size());
+  const auto is_before = [&](std::int64_t step) {
+    return get_step_midpoint(time, step) < time_value;
   };
+  return static_cast<std::int64_t>(std::ranges::partition_point(steps, is_before) - steps.begin());
+}
+
+Result<std::vector<double>> compute_step_durations(const FilterArguments& arguments) {
+  const Axis& time = *arguments.input_schema.grid.time;
   std::vector<double> durations(time.size());
+  if (!time.lower_bounds.empty() &&
+      std::ranges::equal(time.lower_bounds, time.upper_bounds, std::less())) {
+    for (std::int64_t step = 0; step < time.size(); ++step) {
+      durations[step] = (time.upper_bounds[step] - time.lower_bounds[step]) / kSecondsPerDay;
+    }
+    return durations;
+  }
+  const Cadence cadence(arguments);
+  NEARCUT_RETURN_IF_ERROR(cadence.check_periods("weights='duration'"));
   for (std::int64_t step = 0; step < time.size(); ++step) {
-    durations[step] = get_seconds(step) / kSecondsPerDay;
+    durations[step] = cadence.get_duration(step) / kSecondsPerDay;
   }
   return durations;
 }
@@ -99,19 +135,24 @@ Status check_baseline_extent(const Grid& dataset_grid, const DateBounds& baselin
   const Axis& time = *dataset_grid.time;
   const double first = get_step_midpoint(time, 0);
   const double last = get_step_midpoint(time, time.size() - 1);
-  const double spacing = infer_step_spacing(calendar, time)
-                             .value_or((last - first) / static_cast<double>(time.size()));
+  const Cadence cadence(calendar, time, {0, time.size()});
   NEARCUT_ASSIGN_OR_RETURN(const TimePeriod start,
                            parse_time_bounds(calendar, {baseline[0], baseline[0]}));
   NEARCUT_ASSIGN_OR_RETURN(const TimePeriod end,
                            parse_time_bounds(calendar, {baseline[1], baseline[1]}));
-  // A date as long as a step must hold one. A shorter one may lie within a step's period.
-  const auto get_tolerance = [&](TimePeriod period) {
-    return period.exclusive_max - period.inclusive_min > 0.9 * spacing ? 0 : 1.1 * spacing;
+  // A date that is shorter than a step may lie in the period of the outermost one.
+  const auto is_within_step = [&](std::int64_t step, TimePeriod date, TimePeriod margin) {
+    const double spacing = cadence.get_spacing(step);
+    return date.exclusive_max - date.inclusive_min <= 0.9 * spacing &&
+           (cadence.is_regular(step) ? cadence.count_absent_steps(margin) == 0
+                                     : margin.exclusive_max - margin.inclusive_min < spacing);
   };
-  if (start.exclusive_max + get_tolerance(start) > first &&
-      end.inclusive_min - get_tolerance(end) <= last) {
-    return {};
+  if ((start.exclusive_max > first || is_within_step(0, start, {start.inclusive_min, first})) &&
+      (end.inclusive_min <= last ||
+       is_within_step(time.size() - 1, end, {last, end.exclusive_max}))) {
+    const bool has_annual_steps =
+        cadence.get_spacing(0) <= (1 + kMaxJitter) * get_mean_seconds(calendar, PeriodUnit::year);
+    return has_annual_steps ? check_baseline_years(dataset_grid, baseline) : Status();
   }
   return make_error(ErrorCode::invalid_argument,
                     "invalid 'baseline': [{}, {}] reaches beyond the data; the dataset's extent is "

@@ -18,8 +18,11 @@ namespace nearcut {
 
 [[nodiscard]] double get_mean_days_per_year(Calendar calendar);
 
-/// Returns the duration of each time step in days, as docs/time-analysis.md defines it.
-[[nodiscard]] std::vector<double> compute_step_durations(const Grid& grid, const Cadence& cadence);
+/// Returns the number of steps whose midpoint precedes `time_value`.
+[[nodiscard]] std::int64_t count_steps_before(const Axis& time, double time_value);
+
+/// Returns the duration of each input step in days, as docs/time-analysis.md defines it.
+[[nodiscard]] Result<std::vector<double>> compute_step_durations(const FilterArguments& arguments);
 
 /// Returns the years from the midpoint of the first time step to that of each step.
 [[nodiscard]] std::vector<double> compute_elapsed_years(const Grid& grid);
@@ -39,7 +42,8 @@ using DateBounds = std::array<std::string, 2>;
                                                      const std::optional<DateBounds>& baseline);
 
 /// Returns ErrorCode::invalid_argument, stating the extent of `dataset_grid`, unless its steps
-/// reach into the periods of both dates of `baseline`.
+/// reach into the periods of both dates of `baseline`, and into its first, its last and most of its
+/// years. Requires that `baseline` holds a step.
 [[nodiscard]] Status check_baseline_extent(const Grid& dataset_grid, const DateBounds& baseline);
 
 /// Returns `region` with each longest range of its time steps for which `is_selected(step)` holds.
