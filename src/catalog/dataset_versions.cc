@@ -10,22 +10,35 @@ namespace {
 
 VersionRecord make_prefix_record(const VersionRecord& stored, std::int64_t version) {
   std::int64_t step_count = stored.shape(0);
-  std::int64_t undone_count = stored.version() - version;
-  for (auto appends = stored.appends().rbegin(); undone_count > 0; ++appends) {
-    step_count -= std::min(undone_count, appends->version_count()) * appends->step_count();
-    undone_count -= appends->version_count();
-  }
   VersionRecord prefix = stored;
+  for (std::int64_t remaining_count = stored.version() - version; remaining_count > 0;) {
+    VersionRecord::Appends& appends = *prefix.mutable_appends()->rbegin();
+    const std::int64_t undone_count = std::min(remaining_count, appends.version_count());
+    step_count -= undone_count * appends.step_count();
+    remaining_count -= undone_count;
+    appends.set_version_count(appends.version_count() - undone_count);
+    if (appends.version_count() == 0) {
+      prefix.mutable_appends()->RemoveLast();
+    }
+  }
   prefix.set_version(version);
   prefix.set_generation(fmt::format("{}-v{}", stored.generation(), version));
   prefix.set_shape(0, step_count);
   prefix.set_uncompressed_bytes(stored.uncompressed_bytes() / stored.shape(0) * step_count);
   prefix.set_is_prefix(true);
   prefix.clear_commit_time();
-  prefix.clear_appends();
-  prefix.clear_retained_versions();
   prefix.clear_tags();
   return prefix;
+}
+
+/// Release 0.1.0 stored a tagged prefix without its history. Returns whether `tagged` is such a
+/// record, and `retired` is the last one through which its predecessors are readable.
+bool has_history_of_tag(const VersionRecord& retired, const VersionRecord& tagged) {
+  const std::int64_t first_version = get_first_prefix_version(retired);
+  return !retired.is_extended() && first_version <= tagged.version() &&
+         tagged.version() < retired.version() &&
+         (first_version < get_first_prefix_version(tagged) ||
+          tagged.retained_versions_size() < retired.retained_versions_size());
 }
 
 }  // namespace
@@ -99,9 +112,10 @@ Result<std::int64_t> find_tagged_version(const DataSnapshot& snapshot, std::stri
 
 bool is_version_retained(const DataSnapshot& snapshot, const VersionRecord& retired) {
   return !retired.tags().empty() ||
-         std::ranges::any_of(snapshot.list_versions(), [&](const VersionRecord* later) {
-           return std::ranges::count(later->retained_versions(), retired.version()) > 0 &&
-                  later->name() == retired.name();
+         std::ranges::any_of(snapshot.list_versions(), [&](const VersionRecord* other) {
+           return (std::ranges::count(other->retained_versions(), retired.version()) > 0 ||
+                   (!other->tags().empty() && has_history_of_tag(retired, *other))) &&
+                  other->name() == retired.name();
          });
 }
 

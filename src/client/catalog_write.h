@@ -23,6 +23,8 @@ class CatalogWrite {
   [[nodiscard]] Result<Json> send_json(std::string_view method, std::string_view path,
                                        const Json& body) const;
 
+  [[nodiscard]] const std::string& get_token() const { return token_; }
+
  private:
   CatalogWrite(Connection connection, std::string token)
       : connection_(std::move(connection)), token_(std::move(token)) {}

@@ -65,10 +65,28 @@ Result<OpenedRemoval> open_removal(const StepRemovalRoute& route, HttpExchange& 
   return OpenedRemoval{dataset->version, state.generation()};
 }
 
+/// Returns a token that is outdated by the same writes as `token`, except for its own, which has
+/// opened the attempt.
+Result<WriteToken> derive_commit_token(EtcdClient& etcd, const std::string& name,
+                                       WriteToken token) {
+  NEARCUT_ASSIGN_OR_RETURN(const KeyValue log,
+                           read_write_log(etcd, get_write_log_key(ResourceKind::dataset, name)));
+  if (WriteLogRecord record; record.ParseFromString(log.value) && !record.receipts().empty()) {
+    const WriteLogRecord::Receipt& last = *record.receipts().rbegin();
+    if (last.write_id() == token.write_id && last.preceding_revision() <= token.revision) {
+      token.revision = log.mod_revision;
+    }
+  }
+  return token;
+}
+
 Status commit_removal(const StepRemovalRoute& route, HttpExchange& exchange,
-                      const std::string& generation) {
+                      const std::string& generation, const WriteToken& token) {
   const std::string& name = exchange.get_path_parameter("dataset");
-  const CommitRequest request{generation, /*commit_id=*/generation, name, exchange.get_user()};
+  NEARCUT_ASSIGN_OR_RETURN(const WriteToken commit_token,
+                           derive_commit_token(route.ingest.etcd, name, token));
+  const CommitRequest request{generation, /*commit_id=*/generation, name, exchange.get_user(),
+                              commit_token};
   NEARCUT_ASSIGN_OR_RETURN(const CommitProgress progress,
                            route.ingest.committer.advance_commit(request));
   if (progress.is_running()) {
@@ -95,7 +113,7 @@ Status remove_steps(const StepRemovalRoute& route, HttpExchange& exchange) {
       read_write_token(exchange, route.ingest.etcd, "remove steps " + format_json(bounds)));
   const Result<OpenedRemoval> removal = open_removal(route, exchange, bounds, token);
   if (removal && removal->generation) {
-    return commit_removal(route, exchange, *removal->generation);
+    return commit_removal(route, exchange, *removal->generation, token);
   }
   if (!removal && removal.error().code != ErrorCode::failed_precondition) {
     return tl::make_unexpected(removal.error());
@@ -105,11 +123,11 @@ Status remove_steps(const StepRemovalRoute& route, HttpExchange& exchange) {
                            route.ingest.catalog.read_write_response(
                                get_write_log_key(ResourceKind::dataset, name), token.write_id));
   if (generation) {
-    return commit_removal(route, exchange, *generation);
+    return commit_removal(route, exchange, *generation, token);
   }
   NEARCUT_RETURN_IF_ERROR(removal);
-  // A request with another token may have removed the steps, and failed before it published that.
-  NEARCUT_RETURN_IF_ERROR(route.lease.publish_writes());
+  NEARCUT_RETURN_IF_ERROR(
+      route.ingest.committer.commit_empty_change(name, removal->base_version, exchange.get_user()));
   return exchange.send_json(
       {{"name", name}, {"version", removal->base_version}, {"is_changed", false}});
 }

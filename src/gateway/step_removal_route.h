@@ -12,7 +12,6 @@ struct StepRemovalRoute {
 
   IngestRoutes ingest;
   VersionResolver& resolver;
-  CatalogLease& lease;
 };
 
 }  // namespace nearcut

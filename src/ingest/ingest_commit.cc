@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "catalog/data_transactions.h"
+#include "catalog/ingest_parts.h"
 #include "ingest/ingest_attempt.h"
 #include "replica/data_messages.h"
 #include "service/path_parameters.h"
@@ -21,6 +22,25 @@ Result<CommitProgress> IngestCommitter::advance_commit(const CommitRequest& requ
     NEARCUT_RETURN_IF_ERROR(lease_.publish_writes());
   }
   return progress;
+}
+
+Status IngestCommitter::commit_empty_change(const std::string& dataset_name, std::int64_t version,
+                                            const User& user) const {
+  const auto plan_write = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
+    NEARCUT_RETURN_IF_ERROR(
+        check_ingest_permission(snapshot, dataset_name, /*discards_data=*/false, user));
+    const DatasetRecord& record = snapshot.get_dataset(dataset_name);
+    if (!record.has_latest() || record.latest().version() != version) {
+      return make_changed_dataset_error(dataset_name, version);
+    }
+    return make_planned_write(
+        {.conditions = {snapshot.require_unchanged(get_dataset_key(dataset_name))}});
+  };
+  // `version` is the precondition, so the token has no revision.
+  NEARCUT_RETURN_IF_ERROR(
+      catalog_.commit_write(get_write_log_key(ResourceKind::dataset, dataset_name),
+                            {.write_id = generate_record_id()}, plan_write));
+  return lease_.publish_writes();
 }
 
 Result<CommitProgress> IngestCommitter::advance_open_attempt(const CommitRequest& request) const {
@@ -43,12 +63,13 @@ Result<CommitProgress> IngestCommitter::advance_open_attempt(const CommitRequest
     if (transaction.puts.empty()) {
       return make_error(ErrorCode::cancelled, "placement_epoch={} is outdated", map.epoch);
     }
+    NEARCUT_RETURN_IF_ERROR(add_part_record_deletion(etcd_, ingest, transaction));
     return PlannedWrite{std::move(transaction), std::to_string(version.version())};
   };
-  // The open attempt is the precondition, so the token has no revision.
-  const auto response =
-      catalog_.commit_write(get_write_log_key(ResourceKind::dataset, version.name()),
-                            {.write_id = request.generation}, plan_commit);
+  WriteToken token = request.token;
+  token.write_id = request.generation;
+  const auto response = catalog_.commit_write(
+      get_write_log_key(ResourceKind::dataset, version.name()), token, plan_commit);
   if (!response && response.error().code == ErrorCode::cancelled) {
     progress.set_is_running(true);
     return progress;

@@ -14,23 +14,33 @@ struct CommitRequest {
   /// If it is set, a commit is recognized even after its version has expired or was purged.
   std::string dataset_name;
   User user;
+  /// Proves that the client was waiting after the dataset's last write. Its `write_id` is unused.
+  WriteToken token;
 };
 
 /// Thread-safe and without state, so any gateway can continue a commit.
 class IngestCommitter {
  public:
-  IngestCommitter(DataCatalog& catalog, CatalogLease& lease, JobPoller poller)
-      : catalog_(catalog), lease_(lease), poller_(poller) {}
+  IngestCommitter(EtcdClient& etcd, DataCatalog& catalog, CatalogLease& lease, JobPoller poller)
+      : etcd_(etcd), catalog_(catalog), lease_(lease), poller_(poller) {}
 
   /// Polls the commit jobs of all storage nodes once, and publishes the version if every replica is
-  /// complete. Idempotent.
+  /// complete. Idempotent. Returns ErrorCode::failed_precondition if the attempt has ended or
+  /// `request.token` is outdated.
   [[nodiscard]] Result<CommitProgress> advance_commit(const CommitRequest& request) const;
+
+  /// Commits a write that found nothing to change in `version`: it outdates the tokens of earlier
+  /// requests, and publishes `version`. Open attempts stay open. Returns
+  /// ErrorCode::failed_precondition unless `version` is the latest.
+  [[nodiscard]] Status commit_empty_change(const std::string& dataset_name, std::int64_t version,
+                                           const User& user) const;
 
  private:
   [[nodiscard]] Result<CommitProgress> advance_open_attempt(const CommitRequest& request) const;
   /// Returns 0 unless an earlier request has committed the attempt.
   [[nodiscard]] Result<std::int64_t> find_earlier_commit(const CommitRequest& request) const;
 
+  EtcdClient& etcd_;
   DataCatalog& catalog_;
   CatalogLease& lease_;
   JobPoller poller_;

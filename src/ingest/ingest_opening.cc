@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "catalog/data_transactions.h"
+#include "catalog/dataset_changes.h"
 #include "catalog/dataset_codec.h"
 #include "catalog/dataset_validation.h"
 #include "catalog/placement_transactions.h"
@@ -32,6 +33,24 @@ std::string get_attempt_key(BeginIngestRequest request, const DatasetRecord& rec
   return get_ingest_key(fmt::format("{}-{}",
                                     compute_sha256(as_byte_span(request.SerializeAsString())),
                                     record.last_version() + 1 + record.abort_count()));
+}
+
+/// The attributes of a variable also describe its stored steps, so only the owner changes them. For
+/// other users, gives `source` those of `base`, and refuses another standard name.
+Status protect_stored_attributes(const DataSnapshot& snapshot, const Dataset& base,
+                                 const User& user, Dataset& source) {
+  Status ownership = check_version_owner(snapshot, snapshot.get_dataset(base.name).latest(), user,
+                                         "change a standard name of");
+  for (std::size_t index = 0; !ownership && index < base.variables.size(); ++index) {
+    const Attributes& stored = base.variables[index].attributes;
+    Attributes& requested = source.variables[index].attributes;
+    if (get_attribute<std::string>(stored, "standard_name") !=
+        get_attribute<std::string>(requested, "standard_name")) {
+      return ownership;
+    }
+    requested = stored;
+  }
+  return {};
 }
 
 }  // namespace
@@ -67,8 +86,11 @@ Result<IngestOpener::Planner> IngestOpener::prepare_creation(
   };
 }
 
-Result<IngestOpener::Planner> IngestOpener::prepare_change(
-    const DatasetRecord& record, Dataset source, const BeginIngestRequest& request) const {
+Result<IngestOpener::Planner> IngestOpener::prepare_change(const DataSnapshot& snapshot,
+                                                           Dataset source,
+                                                           const BeginIngestRequest& request,
+                                                           const User& user) const {
+  const DatasetRecord& record = snapshot.get_dataset(source.name);
   const VersionRecord& latest = record.latest();
   if (!record.has_latest() || latest.uuid() != source.uuid || latest.version() != source.version) {
     return make_changed_dataset_error(source.name, source.version);
@@ -85,6 +107,9 @@ Result<IngestOpener::Planner> IngestOpener::prepare_change(
   }
   NEARCUT_ASSIGN_OR_RETURN(auto base, resolver_.load_suffix(latest));
   NEARCUT_RETURN_IF_ERROR(validate_change(*base, change));
+  if (change.source) {
+    NEARCUT_RETURN_IF_ERROR(protect_stored_attributes(snapshot, *base, user, *change.source));
+  }
   if (!can_splice_suffix(*base, change)) {
     if (request.has_synthetic_seed()) {
       return make_error(ErrorCode::invalid_argument,
@@ -143,7 +168,7 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
                       "dataset '{}' lacks the grid or variables of synthetic data", name);
   }
   NEARCUT_ASSIGN_OR_RETURN(const Planner plan_attempt,
-                           is_change ? prepare_change(record, std::move(dataset), request)
+                           is_change ? prepare_change(*base, std::move(dataset), request, user)
                                      : prepare_creation(record, std::move(dataset), request));
   IngestRecord proposal = plan_attempt(generate_record_id(), generate_record_id()).record;
   if (proposal.change().discards_data()) {
@@ -187,7 +212,8 @@ Result<IngestState> IngestOpener::renew_attempt(const std::string& generation,
   IngestRecord ingest;
   const auto renew_if_due = [&](const DataSnapshot& snapshot) -> Result<Transaction> {
     NEARCUT_ASSIGN_OR_RETURN(ingest, find_permitted_ingest(snapshot, generation, user));
-    if (get_record_time() - ingest.renewal_time() < renewal_interval_seconds_) {
+    // The previous renewal may be from a gateway whose clock is ahead.
+    if (std::abs(get_record_time() - ingest.renewal_time()) < renewal_interval_seconds_) {
       return Transaction{};
     }
     ingest.set_renewal_time(get_record_time());

@@ -30,8 +30,9 @@ class IngestOpener {
   /// These two apply the rules on compatibility.
   [[nodiscard]] Result<Planner> prepare_creation(const DatasetRecord& record, Dataset dataset,
                                                  const BeginIngestRequest& request) const;
-  [[nodiscard]] Result<Planner> prepare_change(const DatasetRecord& record, Dataset source,
-                                               const BeginIngestRequest& request) const;
+  [[nodiscard]] Result<Planner> prepare_change(const DataSnapshot& snapshot, Dataset source,
+                                               const BeginIngestRequest& request,
+                                               const User& user) const;
 
   /// Writes the blobs of `plan` that `base` does not have. A request that joins the attempt
   /// writes them again, because the one that began it may have failed first.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/dataset_validation.h"
+#include "catalog/ingest_parts.h"
 #include "catalog/placement_transactions.h"
 #include "ingest/ingest_attempt.h"
 #include "replica/data_messages.h"
@@ -55,12 +57,51 @@ Status list_durable_segments(const IngestRoutes& routes, HttpExchange& exchange)
   return exchange.send_response(kBinaryContentType, segment_list);
 }
 
+Status report_part(const IngestRoutes& routes, HttpExchange& exchange) {
+  PartReport report;
+  NEARCUT_ASSIGN_OR_RETURN(report.part_index, get_path_index(exchange, "part_index"));
+  NEARCUT_ASSIGN_OR_RETURN(report.part_count, get_path_index(exchange, "part_count"));
+  NEARCUT_ASSIGN_OR_RETURN(report.is_finished, read_flag_parameter(exchange, "finished"));
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, routes.catalog.read_snapshot());
+  NEARCUT_ASSIGN_OR_RETURN(
+      const IngestRecord ingest,
+      find_permitted_ingest(*snapshot, exchange.get_path_parameter("generation"),
+                            exchange.get_user()));
+  NEARCUT_ASSIGN_OR_RETURN(const std::string states,
+                           record_part_state(routes.etcd, routes.catalog, ingest, report));
+  return exchange.send_response("text/plain", states);
+}
+
+Status commit_empty_ingest(const IngestRoutes& routes, HttpExchange& exchange) {
+  const std::string& name = exchange.get_path_parameter("dataset");
+  NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
+  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t version, get_path_index(exchange, "version"));
+  return routes.committer.commit_empty_change(name, version, exchange.get_user());
+}
+
 Status commit_ingest(const IngestRoutes& routes, HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
+                           read_write_token(exchange, routes.etcd, "commit"));
   const CommitRequest request{
       exchange.get_path_parameter("generation"), exchange.get_path_parameter("commit_id"),
-      exchange.find_query_parameter("dataset").value_or(""), exchange.get_user()};
-  NEARCUT_ASSIGN_OR_RETURN(const CommitProgress progress, routes.committer.advance_commit(request));
-  return exchange.send_response(kBinaryContentType, progress.SerializeAsString());
+      exchange.find_query_parameter("dataset").value_or(""), exchange.get_user(), token};
+  Result<CommitProgress> progress = routes.committer.advance_commit(request);
+  if (!progress && progress.error().code == ErrorCode::failed_precondition) {
+    NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, routes.catalog.read_snapshot());
+    NEARCUT_ASSIGN_OR_RETURN(const IngestRecord ingest,
+                             find_permitted_ingest(*snapshot, request.generation, request.user));
+    NEARCUT_ASSIGN_OR_RETURN(
+        const KeyValue log,
+        read_write_log(routes.etcd,
+                       get_write_log_key(ResourceKind::dataset, ingest.version().name())));
+    if (log.mod_revision > token.revision) {
+      // The attempt is still open, so a client that is still waiting continues with a new token.
+      progress = CommitProgress();
+      progress->set_is_running(true);
+    }
+  }
+  NEARCUT_RETURN_IF_ERROR(progress);
+  return exchange.send_response(kBinaryContentType, progress->SerializeAsString());
 }
 
 }  // namespace
@@ -73,6 +114,10 @@ void IngestRoutes::add_routes(HttpServer& server) const {
                    std::bind_front(list_durable_segments, *this));
   server.add_route("PUT", "/v1/ingests/{generation}/commits/{commit_id}", Role::ingest,
                    std::bind_front(commit_ingest, *this));
+  server.add_route("PUT", "/v1/ingests/{generation}/parts/{part_index}/{part_count}", Role::ingest,
+                   std::bind_front(report_part, *this));
+  server.add_route("POST", "/v1/empty-ingests/{dataset}/{version}", Role::ingest,
+                   std::bind_front(commit_empty_ingest, *this));
 }
 
 }  // namespace nearcut

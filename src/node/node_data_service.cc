@@ -116,9 +116,9 @@ class NodeDataService final : public DataService {
     const IngestRoutes ingest_routes{
         node.etcd, catalog_, node.rpc,
         IngestOpener(catalog_, node.membership, resolver_, blobs_, config.ingest_timeout),
-        IngestCommitter(catalog_, node.catalog_lease, poller)};
+        IngestCommitter(node.etcd, catalog_, node.catalog_lease, poller)};
     ingest_routes.add_routes(server);
-    StepRemovalRoute{ingest_routes, resolver_, node.catalog_lease}.add_route(server);
+    StepRemovalRoute{ingest_routes, resolver_}.add_route(server);
     const DatasetWriteRoutes dataset_routes{
         node.etcd,          node.catalog, catalog_,
         node.catalog_lease, resolver_,    {config.version_retention, config.discarded_retention}};

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "catalog/backup.h"
 #include "catalog/dataset_changes.h"
 #include "catalog/dataset_versions.h"
+#include "catalog/ingest_parts.h"
 #include "catalog/record_removal.h"
 
 namespace nearcut {
@@ -16,11 +18,44 @@ constexpr std::chrono::seconds kMaxReadmissionDelay{10};
 /// An ingest attempt that was not renewed for this long has no running client.
 constexpr std::int64_t kActiveIngestSeconds = 60;
 
-/// Returns the oldest map under which a running client may have uploaded uncommitted shards.
-std::int64_t find_oldest_upload_epoch(const DataSnapshot& snapshot) {
+/// A renewal or a new retirement changes the id, which restarts the timer.
+std::string get_timer_id(const IngestRecord& ingest) {
+  return fmt::format("ingest/{}/{}", ingest.extent().generation(), ingest.renewal_time());
+}
+
+std::string get_timer_id(const VersionRecord& version) {
+  return fmt::format("{}/{}", version.generation(), version.retirement_time());
+}
+
+/// Returns a timer for each record whose expiry discards data.
+std::map<std::string, ExpiryTimers::Timer> list_expiry_timers(const DataSnapshot& snapshot,
+                                                              const NodeConfig& config) {
+  std::map<std::string, ExpiryTimers::Timer> timers;
+  for (const auto& [key, ingest] : snapshot.ingests) {
+    timers[get_timer_id(ingest)].timeout = config.ingest_timeout;
+  }
+  for (const auto& [key, version] : snapshot.retired_versions) {
+    if (version.is_extended()) {
+      continue;
+    }
+    ExpiryTimers::Timer& timer = timers[get_timer_id(version)];
+    timer.timeout = config.discarded_retention;
+    // A backup has no ages, and the files of such a version may have been deleted already.
+    if (std::ranges::count(version.tags(), format_restore_tag(version.version())) > 0) {
+      timer.initial_age = std::chrono::seconds(get_record_time() - version.retirement_time());
+    }
+  }
+  return timers;
+}
+
+/// Returns the oldest map under which a running client or a finished part may have uploaded
+/// uncommitted shards.
+std::int64_t find_oldest_upload_epoch(const DataSnapshot& snapshot,
+                                      const std::set<std::string>& generations_with_parts) {
   std::int64_t epoch = snapshot.placement->epoch;
   for (const auto& [key, ingest] : snapshot.ingests) {
-    if (get_record_time() - ingest.renewal_time() < kActiveIngestSeconds) {
+    if (get_record_time() - ingest.renewal_time() < kActiveIngestSeconds ||
+        generations_with_parts.contains(ingest.extent().generation())) {
       epoch = std::min(epoch, ingest.placement_epoch());
     }
   }
@@ -76,13 +111,17 @@ Status CatalogController::expire_records() {
   const NodeConfig& config = node_.config;
   const std::int64_t now = get_record_time();
   const auto snapshot = node_.catalog.get_snapshot();
+  expiry_timers_.set_timers(list_expiry_timers(*snapshot, config));
+  NEARCUT_RETURN_IF_ERROR(expiry_timers_.synchronize_ages());
   const auto is_aborted = [&](const IngestRecord& ingest) {
-    return now - ingest.renewal_time() > config.ingest_timeout.count() ||
-           is_ingest_ended(*snapshot, ingest);
+    return expiry_timers_.is_expired(get_timer_id(ingest)) || is_ingest_ended(*snapshot, ingest);
   };
   const auto is_expired = [&](const VersionRecord& version) {
     const VersionRetention retention{config.version_retention, config.discarded_retention};
-    return (now > retention.get_expiry_time(version) && !is_version_retained(*snapshot, version)) ||
+    // An extended version stays readable without its record.
+    const bool is_due = version.is_extended() ? now > retention.get_expiry_time(version)
+                                              : expiry_timers_.is_expired(get_timer_id(version));
+    return (is_due && !is_version_retained(*snapshot, version)) ||
            is_version_purged(*snapshot, version);
   };
   if (Clock::now() - pruning_time_ >= kPruningInterval) {
@@ -96,14 +135,19 @@ Status CatalogController::control_placement() {
   const auto cached = node_.catalog.get_snapshot();
   const Transitions transitions = observe_liveness(*cached->placement);
   ReplicaReports reports;
+  std::set<std::string> generations_with_parts;
   if (!transitions.returned_nodes.empty() ||
       std::ranges::any_of(cached->placement->groups, &PlacementGroup::is_moving)) {
     NEARCUT_ASSIGN_OR_RETURN(reports, read_replica_reports(node_.etcd, node_.membership));
+    if (!cached->ingests.empty()) {
+      NEARCUT_ASSIGN_OR_RETURN(generations_with_parts,
+                               list_generations_with_finished_parts(node_.etcd));
+    }
   }
   Status exclusion_status;
   const auto build = [&](const DataSnapshot& snapshot) {
     const auto edit = [&](PlacementMap& map) {
-      finish_moves(map, reports, find_oldest_upload_epoch(snapshot));
+      finish_moves(map, reports, find_oldest_upload_epoch(snapshot, generations_with_parts));
       readmit_nodes(map, transitions.returned_nodes, reports);
       exclusion_status = exclude_nodes(map, transitions.lost_nodes);
       return Status{};

@@ -7,6 +7,7 @@
 #include "base/periodic_task.h"
 #include "catalog/placement_transactions.h"
 #include "catalog/record_removal.h"
+#include "replica/expiry_timers.h"
 #include "service/config.h"
 
 namespace nearcut {
@@ -51,6 +52,7 @@ class CatalogController {
   /// When each contradiction began, keyed by node id and liveness.
   std::map<std::pair<NodeId, bool>, Clock::time_point> contradiction_times_;
   Clock::time_point pruning_time_ = Clock::now();
+  ExpiryTimers expiry_timers_{node_.etcd};
   PeriodicTask task_;
 };
 

@@ -4,7 +4,10 @@
 
 #include "base/processors.h"
 #include "base/text.h"
+#include "catalog/data_transactions.h"
 #include "catalog/dataset_validation.h"
+#include "catalog/ingest_parts.h"
+#include "client/ingest/fingerprint.h"
 #include "client/ingest/overlap_check.h"
 #include "client/ingest/segment_upload.h"
 #include "formats/series/source_paths.h"
@@ -76,6 +79,28 @@ Result<PendingSegments> find_pending_segments(IngestSession& session, IndexRange
   return pending;
 }
 
+/// Explains why a commit lacks shards although every part has finished.
+tl::unexpected<Error> make_missing_shards_error(std::int64_t shard_count,
+                                                std::string_view part_states) {
+  std::vector<std::string> outdated_parts;
+  for (std::size_t index = 0; index < part_states.size(); ++index) {
+    if (part_states[index] == kPartOutdated) {
+      outdated_parts.push_back(fmt::format("{}/{}", index + 1, part_states.size()));
+    }
+  }
+  if (outdated_parts.empty()) {
+    return make_error(
+        ErrorCode::unavailable,
+        "{} shards were lost before the commit; repeat the command{} to send them again",
+        shard_count, part_states.size() > 1 ? " for each part" : "");
+  }
+  return make_error(ErrorCode::failed_precondition,
+                    "this part is stored, but no version is committed: other parts had different "
+                    "sources or options, have expired or were aborted, or preceded a change of the "
+                    "dataset; repeat the command with --part {}",
+                    join_names(outdated_parts));
+}
+
 class SourceIngest {
  public:
   SourceIngest(const Connection& connection, const IngestOptions& options)
@@ -83,7 +108,7 @@ class SourceIngest {
         options_(options),
         is_change_(options.mode != IngestMode::create && options.mode != IngestMode::replace) {}
 
-  Result<IngestSummary> run_ingest() {
+  Result<IngestSummary> run_ingest(int try_count = 1) {
     NEARCUT_RETURN_IF_ERROR(validate_dataset_name(options_.dataset_name));
     if (options_.memory_bytes < kMinIngestMemoryBytes) {
       return make_error(ErrorCode::invalid_argument, "--memory is {}, but ingest needs at least {}",
@@ -92,24 +117,40 @@ class SourceIngest {
     }
     NEARCUT_RETURN_IF_ERROR(is_change_ ? prepare_change() : prepare_new_version());
     if (summary_.new_step_count + summary_.replaced_step_count == 0) {
-      summary_.version = series_.dataset.version;
-      return summary_;
+      return finish_empty_change(try_count);
     }
     NEARCUT_ASSIGN_OR_RETURN(const auto session,
                              IngestSession::begin(connection_, build_request()));
     series_.dataset.omitted_step_count = session->get_dataset().omitted_step_count;
+    NEARCUT_RETURN_IF_ERROR(report_part(*session, /*is_finished=*/false));
     NEARCUT_RETURN_IF_ERROR(upload_part(*session));
     NEARCUT_RETURN_IF_ERROR(commit_version(*session));
     return summary_;
   }
 
  private:
+  Result<IngestSummary> finish_empty_change(int try_count) {
+    summary_.version = series_.dataset.version;
+    NEARCUT_RETURN_IF_ERROR(check_sources_unchanged());
+    NEARCUT_ASSIGN_OR_RETURN(
+        const bool is_committed,
+        commit_empty_change(connection_, options_.dataset_name, summary_.version));
+    if (is_committed) {
+      return summary_;
+    }
+    if (try_count == kMaxEmptyChangeTryCount) {
+      return make_changed_dataset_error(options_.dataset_name, summary_.version);
+    }
+    series_ = {};
+    return SourceIngest(connection_, options_).run_ingest(try_count + 1);
+  }
+
   IngestRequest build_request() const {
     IngestRequest request{
         .dataset = series_.dataset,
         .is_change = is_change_,
         .may_discard_data = options_.mode == IngestMode::replace,
-        .fingerprint = compute_fingerprint(),
+        .fingerprint = compute_fingerprint(series_),
         .confirm_replacement = options_.confirm_replacement,
         .is_variable_kept = series_.is_variable_kept,
         .has_all_variables = !is_change_ && options_.cf_options.variable_names.empty()};
@@ -328,19 +369,19 @@ class SourceIngest {
     return {};
   }
 
-  /// Does not depend on the order or the directories of the files, which may differ between hosts.
-  std::string compute_fingerprint() const {
-    std::string fingerprint;
-    std::vector<bool> is_included(series_.files.size());
-    for (const std::vector<std::int32_t>& file_indices : series_.file_indices) {
-      for (const std::int32_t index : file_indices) {
-        if (index != kNoSourceFile && !is_included[index]) {
-          is_included[index] = true;
-          fingerprint.append(series_.files[index].signature).push_back('/');
-        }
-      }
+  /// Returns the states of all parts.
+  Result<std::string> report_part(IngestSession& session, bool is_finished) const {
+    if (options_.part_count == 1) {
+      return std::string{is_finished ? kPartFinished : kPartUnfinished};
     }
-    return fingerprint;
+    return session.report_part(options_.part_index, options_.part_count, is_finished);
+  }
+
+  Status check_sources_unchanged() const {
+    for (const SourceFile& file : series_.files) {
+      NEARCUT_RETURN_IF_ERROR(check_source_unchanged(file));
+    }
+    return {};
   }
 
   Status upload_part(IngestSession& session) {
@@ -373,17 +414,14 @@ class SourceIngest {
   }
 
   Status commit_version(IngestSession& session) {
-    for (const SourceFile& file : series_.files) {
-      NEARCUT_RETURN_IF_ERROR(check_source_unchanged(file));
-    }
+    NEARCUT_RETURN_IF_ERROR(check_sources_unchanged());
+    NEARCUT_ASSIGN_OR_RETURN(const std::string part_states,
+                             report_part(session, /*is_finished=*/true));
     NEARCUT_ASSIGN_OR_RETURN(const IngestOutcome outcome, session.commit([this](std::int64_t) {
       options_.report_progress(1, "committing");
     }));
-    if (outcome.committed_version == 0 && options_.part_count == 1) {
-      return make_error(
-          ErrorCode::unavailable,
-          "{} shards were lost before the commit; repeat the command to send them again",
-          outcome.missing_shard_count);
+    if (outcome.committed_version == 0 && part_states.find(kPartUnfinished) == std::string::npos) {
+      return make_missing_shards_error(outcome.missing_shard_count, part_states);
     }
     summary_.version = outcome.committed_version;
     summary_.missing_shard_count = outcome.missing_shard_count;

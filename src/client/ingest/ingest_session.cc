@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "base/thread.h"
 #include "catalog/dataset_codec.h"
+#include "catalog/write_log.h"
 #include "client/catalog_write.h"
 #include "client/ingest/shard_uploader.h"
 #include "client/retry.h"
@@ -137,6 +138,21 @@ class HttpIngestSession final : public IngestSession {
     return uploader_.upload_shard(position, shard);
   }
 
+  Result<std::string> report_part(std::int64_t part_index, std::int64_t part_count,
+                                  bool is_finished) override {
+    NEARCUT_RETURN_IF_ERROR(uploader_.flush_batches());
+    const std::string url =
+        fmt::format("{}/parts/{}/{}?finished={}", path_, part_index, part_count, is_finished);
+    const auto response =
+        send_during_failover(connection_, make_binary_request({.method = "PUT", .url = url}));
+    // Another part may have committed the attempt, which commit() finds out.
+    if (!response && response.error().code == ErrorCode::failed_precondition) {
+      return "";
+    }
+    NEARCUT_RETURN_IF_ERROR(response);
+    return response->body;
+  }
+
   Status synthesize_shards(const JobProgressHandler& on_progress) override {
     NEARCUT_RETURN_IF_ERROR(await_job(path_ + "/syntheses/" + generate_random_hex(8), on_progress));
     return {};
@@ -165,16 +181,27 @@ class HttpIngestSession final : public IngestSession {
   Result<CommitProgress> poll_job(const std::string& url, const JobProgressHandler& on_progress) {
     const auto end_time = std::chrono::steady_clock::now() + kMinHealthyJobDuration;
     while (true) {
-      NEARCUT_ASSIGN_OR_RETURN(
-          const HttpResponse response,
-          connection_.send_to_gateway(make_binary_request({.method = "PUT", .url = url})));
-      NEARCUT_RETURN_IF_ERROR(check_retryable_response(response));
+      NEARCUT_ASSIGN_OR_RETURN(const HttpResponse response, send_poll(url));
       auto progress = parse_message<CommitProgress>(response);
       if (!progress || !progress->is_running() || std::chrono::steady_clock::now() >= end_time) {
         return progress;
       }
       on_progress(progress->written_replica_count());
     }
+  }
+
+  /// Each poll has a new write token, which its retries share. A poll that arrives after this
+  /// client has ended therefore cannot undo a later write.
+  Result<HttpResponse> send_poll(const std::string& url) {
+    if (!poll_write_) {
+      NEARCUT_ASSIGN_OR_RETURN(poll_write_, CatalogWrite::begin(connection_, Role::ingest));
+    }
+    HttpRequest request = make_binary_request({.method = "PUT", .url = url});
+    request.headers.emplace(kWriteTokenHeader, poll_write_->get_token());
+    NEARCUT_ASSIGN_OR_RETURN(HttpResponse response, connection_.send_to_gateway(request));
+    NEARCUT_RETURN_IF_ERROR(check_retryable_response(response));
+    poll_write_.reset();
+    return response;
   }
 
   /// A failed renewal is not reported: if the attempt expires, the next upload or the commit fails.
@@ -193,6 +220,7 @@ class HttpIngestSession final : public IngestSession {
   IngestRequest request_;
   ShardUploader uploader_{connection_, request_.dataset};
   std::string path_;
+  std::optional<CatalogWrite> poll_write_;
   bool is_joined_ = false;
   std::jthread renewal_thread_;
 };
@@ -220,6 +248,18 @@ Result<Dataset> fetch_dataset(const Connection& connection, const std::string& n
 Result<Json> fetch_version_listing(const Connection& connection, const std::string& name) {
   const HttpRequest request{.url = "/v1/datasets/" + encode_url_component(name) + "/versions"};
   return send_during_failover(connection, request).and_then(parse_json_response);
+}
+
+Result<bool> commit_empty_change(const Connection& connection, const std::string& name,
+                                 std::int64_t version) {
+  const std::string url =
+      fmt::format("/v1/empty-ingests/{}/{}", encode_url_component(name), version);
+  const auto response =
+      send_during_failover(connection, make_binary_request({.method = "POST", .url = url}));
+  if (!response && response.error().code != ErrorCode::failed_precondition) {
+    return tl::make_unexpected(response.error());
+  }
+  return response.has_value();
 }
 
 Result<std::unique_ptr<IngestSession>> IngestSession::begin(const Connection& connection,

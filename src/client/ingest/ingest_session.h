@@ -28,6 +28,15 @@ namespace nearcut {
 [[nodiscard]] Result<Json> fetch_version_listing(const Connection& connection,
                                                  const std::string& name);
 
+/// Completes a command that found nothing to change in `version`. Afterwards every gateway has that
+/// version, and no late request of an earlier command takes effect. Returns false if `version` is
+/// no longer the latest, so that the command must start again.
+[[nodiscard]] Result<bool> commit_empty_change(const Connection& connection,
+                                               const std::string& name, std::int64_t version);
+
+/// How often a command starts while commit_empty_change() returns false.
+inline constexpr int kMaxEmptyChangeTryCount = 5;
+
 struct IngestRequest {
   /// The time steps to upload; `extents` is ignored. For a change, `uuid` and `version` are those
   /// of the latest version, whose variables come first. Otherwise the new version replaces any
@@ -91,6 +100,12 @@ class IngestSession {
   /// before the call returns. Call it from several threads to keep all nodes busy.
   [[nodiscard]] virtual Status upload_shard(const SegmentPosition& position,
                                             const ShardInput& shard) = 0;
+
+  /// Sends the remaining batches, and returns the result of record_part_state(), or "" if the
+  /// attempt has ended. No upload may be running.
+  [[nodiscard]] virtual Result<std::string> report_part(std::int64_t part_index,
+                                                        std::int64_t part_count,
+                                                        bool is_finished) = 0;
 
   /// Makes the storage nodes generate one replica of each shard. Idempotent.
   [[nodiscard]] virtual Status synthesize_shards(const JobProgressHandler& on_progress) = 0;
