@@ -27,7 +27,7 @@ std::string compute_fingerprint(const SourceSeries& series) {
     for (const std::int32_t index : file_indices) {
       if (index != kNoSourceFile && !is_included[index]) {
         is_included[index] = true;
-        fingerprint.append("/").append(series.files[index].signature);
+        fingerprint.append("/").append(series.files[index].stamp.signature);
       }
     }
   }

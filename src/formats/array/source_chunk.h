@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
@@ -67,7 +68,12 @@ class SourceChunk {
   void copy_elements(std::int64_t first_index, std::int64_t stride, std::int64_t count,
                      DataType destination_type, void* destination) const;
 
+  /// The file within a store from which the chunk was read, or whose absence it stands for.
+  [[nodiscard]] const std::string& get_object_path() const { return object_path_; }
+  void set_object_path(std::string path) { object_path_ = std::move(path); }
+
  private:
+  std::string object_path_;
   MutableByteSpan select_buffer(std::size_t buffer_index, std::size_t byte_count);
 
   std::array<Block, 2> buffers_;

@@ -51,6 +51,7 @@ class ZarrArrayReader {
       position[dimension] /= chunk_count;
     }
     const std::string key = format_key(position);
+    chunk.set_object_path(layout_.array_directory / key);
     const Status status = read_object(key, index_in_shard, chunk);
     if (!status && status.error().code == ErrorCode::not_found) {
       if (is_dangling_link(layout_.array_directory / key)) {

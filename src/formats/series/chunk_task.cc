@@ -18,13 +18,20 @@ std::vector<IndexRange> split_at_units(IndexRange range, std::int64_t unit,
 
 Status ChunkTaskReader::read_cells(const ChunkTask& task, const CellConsumer& consume_cells) {
   const DatasetVariable& variable = series_.dataset.variables[task.variable_index];
-  if (Status status = task.source_variable
-                          ? task.source_variable->read_chunk(task.chunk_position, chunk_)
-                          : Status();
-      !status) {
-    status.error().message =
-        fmt::format("cannot read '{}': {}", variable.name, status.error().message);
-    return tl::make_unexpected(add_source_path(series_.files[task.file_index], status.error()));
+  if (task.source_variable) {
+    const SourceFile& file = series_.files[task.file_index];
+    chunk_.set_object_path("");
+    Status status = task.source_variable->read_chunk(task.chunk_position, chunk_);
+    // Other runs reuse and commit the uploaded shards, so no cell of a changed source may reach
+    // one.
+    if (!is_read_consistent(file.path, file.stamp, chunk_.get_object_path())) {
+      return make_modified_source_error(file.path);
+    }
+    if (!status) {
+      status.error().message =
+          fmt::format("cannot read '{}': {}", variable.name, status.error().message);
+      return tl::make_unexpected(add_source_path(file, status.error()));
+    }
   }
   const std::size_t element_bytes = get_element_bytes(variable.stored_type);
   for (const auto& [position, region, first_index, strides] : task.pieces) {

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/file.h"
-#include "base/hash.h"
 #include "base/lines.h"
 #include "base/text.h"
 #include "formats/array/netcdf_source.h"
@@ -104,11 +103,6 @@ class PathCollector {
   std::set<std::string> paths_;
 };
 
-std::string describe_file(const fs::path& path, const fs::path& name) {
-  return fmt::format("{} {} {}", name.string(), fs::file_size(path),
-                     fs::last_write_time(path).time_since_epoch().count());
-}
-
 }  // namespace
 
 Result<std::vector<fs::path>> find_source_paths(const std::vector<std::string>& arguments) {
@@ -121,28 +115,6 @@ Result<std::vector<fs::path>> find_source_paths(const std::vector<std::string>& 
     }
   }
   return collector.get_paths();
-}
-
-Result<std::string> compute_source_signature(const fs::path& path) {
-  try {
-    if (!fs::is_directory(path)) {
-      return describe_file(path, path.filename());
-    }
-    // A sum does not depend on the order of the directory entries.
-    std::uint64_t digest_sum = 0;
-    for (const fs::directory_entry& entry :
-         fs::recursive_directory_iterator(path, fs::directory_options::follow_directory_symlink)) {
-      if (entry.is_regular_file()) {
-        const std::string description =
-            describe_file(entry.path(), entry.path().lexically_relative(path));
-        digest_sum +=
-            std::stoull(compute_sha256(as_byte_span(description)).substr(0, 16), nullptr, 16);
-      }
-    }
-    return fmt::format("{} {}", path.filename().string(), digest_sum);
-  } catch (const fs::filesystem_error& exception) {
-    return convert_exception(exception, path);
-  }
 }
 
 }  // namespace nearcut

@@ -14,8 +14,4 @@ namespace nearcut {
 [[nodiscard]] Result<std::vector<std::filesystem::path>> find_source_paths(
     const std::vector<std::string>& arguments);
 
-/// Returns a text that changes with the name, size or modification time of any file of the source,
-/// but not with the directory that holds it.
-[[nodiscard]] Result<std::string> compute_source_signature(const std::filesystem::path& path);
-
 }  // namespace nearcut

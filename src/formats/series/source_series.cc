@@ -80,8 +80,8 @@ class SeriesBuilder {
   }
 
   Status add_file(const std::filesystem::path& path) {
-    NEARCUT_ASSIGN_OR_RETURN(std::string signature, compute_source_signature(path));
-    const SourceFile& source = series_.files.emplace_back(SourceFile{path, std::move(signature)});
+    NEARCUT_ASSIGN_OR_RETURN(SourceStamp stamp, read_source_stamp(path));
+    const SourceFile& source = series_.files.emplace_back(SourceFile{path, std::move(stamp)});
     Result<CfFile> file = open_cf_file(path, series_.options);
     if (!file) {
       return tl::make_unexpected(add_source_path(source, file.error()));
@@ -453,10 +453,9 @@ Result<CfFile> open_series_file(const SourceSeries& series, std::int32_t file_in
 }
 
 Status check_source_unchanged(const SourceFile& file) {
-  NEARCUT_ASSIGN_OR_RETURN(const std::string signature, compute_source_signature(file.path));
-  if (signature != file.signature) {
-    return make_error(ErrorCode::failed_precondition,
-                      "'{}' was modified during the ingest; run the command again", file.path);
+  NEARCUT_ASSIGN_OR_RETURN(const SourceStamp stamp, read_source_stamp(file.path));
+  if (stamp != file.stamp) {
+    return make_modified_source_error(file.path);
   }
   return {};
 }

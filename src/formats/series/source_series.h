@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "formats/cf/cf_file.h"
+#include "formats/series/source_stamp.h"
 
 namespace nearcut {
 
@@ -17,8 +18,8 @@ inline constexpr std::int32_t kNoSourceFile = -1;
 
 struct SourceFile {
   std::string path;
-  /// The result of compute_source_signature() before the file was first read.
-  std::string signature;
+  /// From before the file was first read.
+  SourceStamp stamp;
 };
 
 /// Source files that form one dataset. Holds no file open.
@@ -69,7 +70,7 @@ struct ExistingDataset {
 /// Opens a file of the series, aligned to its grid, and checks that it has not changed.
 [[nodiscard]] Result<CfFile> open_series_file(const SourceSeries& series, std::int32_t file_index);
 
-/// Returns ErrorCode::failed_precondition if the signature of `file` has changed.
+/// Returns ErrorCode::failed_precondition if the stamp of `file` has changed.
 [[nodiscard]] Status check_source_unchanged(const SourceFile& file);
 
 /// Prefixes the message of `error` with the path of `file`.

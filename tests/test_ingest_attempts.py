@@ -1,0 +1,208 @@
+"""An attempt commits only what its sources hold, and never undoes a later command."""
+
+import contextlib
+import fcntl
+import json
+import os
+import shutil
+import signal
+import threading
+from http.server import ThreadingHTTPServer
+
+import numpy as np
+import pytest
+from ingest_support import (
+    assert_dataset_equals,
+    assert_ingest_refused,
+    make_source,
+    run_with_config,
+    write_netcdf,
+)
+from test_late_writes import ProxyHandler, run_through_proxy
+
+from harness.cluster import wait_until
+from harness.gateway import list_gateway_clients
+
+SEGMENT_SHAPE = ["--segment-shape", "1,13,18"]
+
+
+class InterceptingHandler(ProxyHandler):
+    def forward_request(self):
+        if self.server.trigger_path in self.path and self.server.actions:
+            self.server.actions.pop()()
+        super().forward_request()
+
+    do_GET = do_PUT = do_POST = forward_request  # noqa: N815
+
+
+def run_with_action(cluster, tmp_path, arguments, trigger_path, action):
+    """Calls `action` before the command's first request to `trigger_path` reaches the gateway."""
+    with ThreadingHTTPServer(("127.0.0.1", 0), InterceptingHandler) as proxy:
+        proxy.gateway = list_gateway_clients(cluster)[0]
+        proxy.selected_path, proxy.trigger_path, proxy.actions = "\n", trigger_path, [action]
+        endpoints = [f"http://127.0.0.1:{proxy.server_port}"]
+        config_path = tmp_path / "proxy.json"
+        config_path.write_text(json.dumps({"endpoints": endpoints, "token": proxy.gateway.token}))
+        threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(proxy.shutdown)
+            process = run_with_config(cluster, config_path, *arguments)
+    assert not proxy.actions, process.stderr
+    return process
+
+
+def test_source_that_is_overwritten_with_its_modification_time_fails_the_ingest(
+    cluster, dataset_name, tmp_path
+):
+    source = make_source(range(4))
+    original_path = write_netcdf(source, tmp_path / "original.nc")
+    path = shutil.copy2(original_path, tmp_path / "source.nc")
+    arguments = ["ingest", dataset_name, path]
+
+    process = run_with_action(
+        cluster, tmp_path, arguments, "/v1/ingests", lambda: shutil.copy2(original_path, path)
+    )
+
+    assert process.returncode == 1 and "was modified during the ingest" in process.stderr
+    cluster.run(*arguments)
+    assert_dataset_equals(cluster, dataset_name, source)
+
+
+@pytest.mark.parametrize("moved_name", ["mount", "mount/source.zarr/wind/3.0.0"])
+def test_briefly_absent_chunks_are_not_uploaded_as_fill_values(
+    cluster, dataset_name, tmp_path, moved_name
+):
+    """A lease on chunk 1 holds the only reader in open(), while a later chunk disappears."""
+    source = make_source(range(5), lat=np.arange(300) * 0.25, lon=np.arange(400) * 0.25)[["wind"]]
+    store_path = tmp_path / "mount/source.zarr"
+    source.to_zarr(store_path, encoding={"wind": {"chunks": (1, 300, 400)}}, zarr_format=2)
+    arguments = ["ingest", dataset_name, store_path, "--readers", 1, "--segment-shape", "1,300,400"]
+    with (store_path / "wind/1.0.0").open("rb") as chunk_file:
+        fcntl.fcntl(chunk_file, fcntl.F_SETSIG, signal.SIGURG)  # Ignored by default, unlike SIGIO.
+        fcntl.fcntl(chunk_file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        process = cluster.spawn(*arguments)
+        wait_until(
+            lambda: fcntl.fcntl(chunk_file, fcntl.F_GETLEASE) != fcntl.F_WRLCK,
+            "the ingest opens the chunk",
+        )
+        moved_path = (tmp_path / moved_name).rename(tmp_path / "moved")
+    process.communicate()
+    moved_path.rename(tmp_path / moved_name)
+
+    cluster.run(*arguments)
+
+    assert process.returncode == 1
+    assert_dataset_equals(cluster, dataset_name, source)
+
+
+def test_attempt_is_not_continued_with_another_renaming(cluster, dataset_name, tmp_path):
+    first, day, night = (
+        make_source(days, seed)[["wind"]] for seed, days in enumerate([[0], [1, 2], [1, 2]])
+    )
+    cluster.run("ingest", dataset_name, write_netcdf(first, tmp_path / "0.nc"), *SEGMENT_SHAPE)
+    path = write_netcdf(day.rename(wind="day").assign(night=night.wind), tmp_path / "1.nc")
+    arguments = ["ingest", dataset_name, path, "--append", "--variables", "wind", "--rename"]
+    cluster.run(*arguments, "day=wind", "--part", "1/2")
+
+    cluster.run(*arguments, "night=wind")
+
+    assert_dataset_equals(cluster, dataset_name, first, night)
+
+
+@pytest.mark.parametrize("command", ["update", "remove-steps", "remove-steps route"])
+def test_late_commit_does_not_undo_a_command_without_changes(
+    cluster, dataset_name, tmp_path, command
+):
+    source = make_source([0, 1])
+    path = write_netcdf(source, tmp_path / "right.nc")
+    cluster.run("ingest", dataset_name, path)
+    wrong_source = make_source([1 if command == "update" else 9], seed=1)
+    arguments = ["ingest", dataset_name, write_netcdf(wrong_source, tmp_path / "wrong.nc")]
+    _, [commit] = run_through_proxy(
+        cluster, "delayed_request", [*arguments, "--update"], "/commits/"
+    )
+    gateway = list_gateway_clients(cluster)[0]
+    if command == "update":
+        cluster.run("ingest", dataset_name, path, "--update")
+    elif command == "remove-steps":
+        cluster.run("dataset", "remove-steps", dataset_name, "--time", "2020-01-10")
+    else:
+        route = f"/v1/datasets/{dataset_name}/remove-steps"
+        gateway.request_json("POST", route, {"time": "2020-01-10"})
+
+    for _ in range(5):  # The first requests may find the commit jobs still running.
+        gateway.send_request(*commit).read()
+
+    assert_dataset_equals(cluster, dataset_name, source)
+
+
+def test_running_ingest_commits_after_a_command_without_changes(cluster, dataset_name, tmp_path):
+    sources = [make_source([day]) for day in range(2)]
+    paths = [write_netcdf(source, tmp_path / f"{day}.nc") for day, source in enumerate(sources)]
+    cluster.run("ingest", dataset_name, paths[0])
+
+    process = run_with_action(
+        cluster,
+        tmp_path,
+        ["ingest", dataset_name, paths[1], "--append"],
+        "/commits/",
+        lambda: cluster.run("ingest", dataset_name, paths[0], "--append"),
+    )
+
+    assert process.returncode == 0, process.stderr
+    assert_dataset_equals(cluster, dataset_name, *sources)
+
+
+def test_command_without_changes_starts_again_after_a_concurrent_commit(
+    cluster, dataset_name, tmp_path
+):
+    source = make_source([0])
+    cluster.run("ingest", dataset_name, write_netcdf(source, tmp_path / "0.nc"))
+    path = write_netcdf(make_source([9]), tmp_path / "9.nc")
+
+    process = run_with_action(
+        cluster,
+        tmp_path,
+        ["dataset", "remove-steps", dataset_name, "--time", "2020-01-10"],
+        "/v1/empty-ingests/",
+        lambda: cluster.run("ingest", dataset_name, path, "--append"),
+    )
+
+    assert process.returncode == 0, process.stderr
+    assert_dataset_equals(cluster, dataset_name, source)
+
+
+@pytest.mark.parametrize("event", ["append", "abort", "touch"])
+def test_last_part_names_the_parts_of_another_attempt(cluster, dataset_name, tmp_path, event):
+    old_path = write_netcdf(make_source(range(4)), tmp_path / "old.nc")
+    cluster.run("ingest", dataset_name, old_path, *SEGMENT_SHAPE)
+    sources = [make_source(range(4), seed=1)]
+    path = write_netcdf(sources[0], tmp_path / "new.nc")
+    arguments = [path, "--update", "--part"]
+    cluster.run("ingest", dataset_name, *arguments, "1/2")
+    if event == "append":
+        sources.append(make_source([4]))
+        cluster.run("ingest", dataset_name, write_netcdf(sources[1], tmp_path / "4.nc"), "--append")
+    elif event == "abort":
+        cluster.run("dataset", "abort", dataset_name)
+    else:
+        os.utime(path, (0, 0))
+
+    assert_ingest_refused(cluster, dataset_name, [*arguments, "2/2"], "with --part 1/2")
+
+    cluster.run("ingest", dataset_name, *arguments, "1/2")
+    assert_dataset_equals(cluster, dataset_name, *sources)
+
+
+def test_only_the_owner_changes_a_standard_name(cluster, dataset_name, tmp_path):
+    paths = [write_netcdf(make_source([day]), tmp_path / f"{day}.nc") for day in range(2)]
+    cluster.run("ingest", dataset_name, paths[0])
+    cluster.run("user", "add", dataset_name, "--roles", "ingest", "-o", tmp_path / "user")
+    arguments = ["ingest", dataset_name, paths[1], "--append"]
+    arguments += ["--standard-name", "sst=sea_surface_temperature_anomaly"]
+
+    process = run_with_config(cluster, tmp_path / "user", *arguments)
+
+    cluster.run("user", "delete", dataset_name)
+    assert process.returncode == 1 and "may change a standard name" in process.stderr
+    cluster.run(*arguments)
