@@ -6,6 +6,7 @@ import os
 import signal
 
 import pytest
+from ingest_support import make_source, write_netcdf
 
 import nearcut
 from harness.cluster import REPOSITORY_DIRECTORY, start_cluster, wait_until
@@ -81,6 +82,24 @@ def test_d11_gateway_and_storage_node_without_etcd_read_the_latest_versions(own_
             generate_dataset(own_cluster, 2, name)
 
             assert client.query(QUERY | {"dataset": name}).to_xarray().sizes["time"] == 2
+
+
+def test_repeated_append_is_visible_at_a_partitioned_gateway(own_cluster, tmp_path):
+    """The first run is killed while its commit waits for the lease of gateway 0."""
+    paths = [write_netcdf(make_source([day]), tmp_path / f"{day}.nc") for day in range(2)]
+    own_cluster.run("ingest", "feed", paths[0])
+    arguments = ["ingest", "feed", paths[1], "--append", "--skip-existing"]
+    partitioned_gateway, gateway = list_gateway_clients(own_cluster)
+    node, *peers = own_cluster.get_nodes("compute") + own_cluster.get_nodes("storage", "metadata")
+    with own_cluster.spawn(*arguments) as process, partition_node(own_cluster, node, peers):
+        while gateway.request_json("GET", "/v1/datasets/feed").get("version") != 2:
+            assert process.poll() in (None, 0)
+        process.kill()
+        own_cluster.run(*arguments)
+
+        response = partitioned_gateway.send_request("GET", "/v1/datasets/feed")
+
+        assert response.status == 503 or json.load(response)["version"] == 2
 
 
 def test_d20_gateway_without_etcd_resumes_a_cursor_of_a_newer_retained_version(own_cluster):

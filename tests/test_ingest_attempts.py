@@ -172,6 +172,20 @@ def test_command_without_changes_starts_again_after_a_concurrent_commit(
     assert_dataset_equals(cluster, dataset_name, source)
 
 
+def test_append_starts_again_after_the_commit_of_an_earlier_run(cluster, dataset_name, tmp_path):
+    sources = [make_source([day]) for day in range(2)]
+    paths = [write_netcdf(source, tmp_path / f"{day}.nc") for day, source in enumerate(sources)]
+    cluster.run("ingest", dataset_name, paths[0])
+    arguments = ["ingest", dataset_name, paths[1], "--append"]
+
+    process = run_with_action(
+        cluster, tmp_path, arguments, "/v1/ingests", lambda: cluster.run(*arguments)
+    )
+
+    assert process.returncode == 0, process.stderr
+    assert_dataset_equals(cluster, dataset_name, *sources)
+
+
 @pytest.mark.parametrize("event", ["append", "abort", "touch"])
 def test_last_part_names_the_parts_of_another_attempt(cluster, dataset_name, tmp_path, event):
     old_path = write_netcdf(make_source(range(4)), tmp_path / "old.nc")
@@ -206,3 +220,22 @@ def test_only_the_owner_changes_a_standard_name(cluster, dataset_name, tmp_path)
     cluster.run("user", "delete", dataset_name)
     assert process.returncode == 1 and "may change a standard name" in process.stderr
     cluster.run(*arguments)
+
+
+def test_append_of_another_user_records_the_attributes_that_it_adds(
+    cluster, dataset_name, tmp_path
+):
+    sources = [make_source([day])[["wind"]] for day in range(3)]
+    for source, attributes in zip(sources, [{}, {"units": "K"}, {"units": "degC"}], strict=True):
+        source.wind.attrs = attributes
+    paths = [write_netcdf(source, tmp_path / f"{day}.nc") for day, source in enumerate(sources)]
+    cluster.run("ingest", dataset_name, paths[0])
+    cluster.run("user", "add", dataset_name, "--roles", "ingest", "-o", tmp_path / "user")
+
+    process = run_with_config(
+        cluster, tmp_path / "user", "ingest", dataset_name, paths[1], "--append"
+    )
+
+    cluster.run("user", "delete", dataset_name)
+    assert process.returncode == 0, process.stderr
+    assert_ingest_refused(cluster, dataset_name, [paths[2], "--append"], "has units 'degC'")

@@ -20,6 +20,8 @@ INGEST_OPERATIONS = (
     "listDurableSegments",
     "synthesizeShards",
     "commitIngest",
+    "reportIngestPart",
+    "commitEmptyIngest",
     "uploadShard",
     "uploadShards",
     "abortIngests",

@@ -8,6 +8,7 @@
 #include "catalog/dataset_codec.h"
 #include "catalog/dataset_validation.h"
 #include "catalog/placement_transactions.h"
+#include "grid/appended_attributes.h"
 #include "ingest/ingest_attempt.h"
 
 namespace nearcut {
@@ -36,7 +37,8 @@ std::string get_attempt_key(BeginIngestRequest request, const DatasetRecord& rec
 }
 
 /// The attributes of a variable also describe its stored steps, so only the owner changes them. For
-/// other users, gives `source` those of `base`, and refuses another standard name.
+/// other users, gives `source` those of `base` and its own with kAppendedPrefix, and refuses another
+/// standard name.
 Status protect_stored_attributes(const DataSnapshot& snapshot, const Dataset& base,
                                  const User& user, Dataset& source) {
   Status ownership = check_version_owner(snapshot, snapshot.get_dataset(base.name).latest(), user,
@@ -48,7 +50,9 @@ Status protect_stored_attributes(const DataSnapshot& snapshot, const Dataset& ba
         get_attribute<std::string>(requested, "standard_name")) {
       return ownership;
     }
-    requested = stored;
+    std::erase_if(requested,
+                  [](const auto& entry) { return !entry.first.starts_with(kAppendedPrefix); });
+    requested.insert(stored.begin(), stored.end());
   }
   return {};
 }

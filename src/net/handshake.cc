@@ -10,7 +10,7 @@
 namespace nearcut {
 namespace {
 
-constexpr std::uint32_t kProtocolVersion = 2;
+constexpr std::uint32_t kProtocolVersion = 3;
 constexpr std::size_t kNonceBytes = 16;
 
 }  // namespace

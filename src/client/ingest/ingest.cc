@@ -103,9 +103,12 @@ tl::unexpected<Error> make_missing_shards_error(std::int64_t shard_count,
 
 class SourceIngest {
  public:
-  SourceIngest(const Connection& connection, const IngestOptions& options)
+  /// `paths` is empty at first. It outlasts a restart, because standard input is read only once.
+  SourceIngest(const Connection& connection, const IngestOptions& options,
+               std::vector<std::filesystem::path> paths = {})
       : connection_(connection),
         options_(options),
+        paths_(std::move(paths)),
         is_change_(options.mode != IngestMode::create && options.mode != IngestMode::replace) {}
 
   Result<IngestSummary> run_ingest(int try_count = 1) {
@@ -119,8 +122,16 @@ class SourceIngest {
     if (summary_.new_step_count + summary_.replaced_step_count == 0) {
       return finish_empty_change(try_count);
     }
-    NEARCUT_ASSIGN_OR_RETURN(const auto session,
-                             IngestSession::begin(connection_, build_request()));
+    const auto opened_session = IngestSession::begin(connection_, build_request());
+    if (!opened_session) {
+      // The other write may be the late commit of an earlier run of this command.
+      const Error& error = opened_session.error();
+      const bool is_append = is_change_ && summary_.replaced_step_count == 0;
+      return is_append && error.code == ErrorCode::failed_precondition
+                 ? restart_ingest(try_count, error)
+                 : tl::make_unexpected(error);
+    }
+    const std::unique_ptr<IngestSession>& session = *opened_session;
     series_.dataset.omitted_step_count = session->get_dataset().omitted_step_count;
     NEARCUT_RETURN_IF_ERROR(report_part(*session, /*is_finished=*/false));
     NEARCUT_RETURN_IF_ERROR(upload_part(*session));
@@ -138,11 +149,17 @@ class SourceIngest {
     if (is_committed) {
       return summary_;
     }
-    if (try_count == kMaxEmptyChangeTryCount) {
-      return make_changed_dataset_error(options_.dataset_name, summary_.version);
+    return restart_ingest(
+        try_count, make_changed_dataset_error(options_.dataset_name, summary_.version).value());
+  }
+
+  /// Starts again from the latest version, after another write has caused `conflict`.
+  Result<IngestSummary> restart_ingest(int try_count, const Error& conflict) {
+    if (try_count == kMaxChangeTryCount) {
+      return tl::make_unexpected(conflict);
     }
     series_ = {};
-    return SourceIngest(connection_, options_).run_ingest(try_count + 1);
+    return SourceIngest(connection_, options_, std::move(paths_)).run_ingest(try_count + 1);
   }
 
   IngestRequest build_request() const {
@@ -181,31 +198,33 @@ class SourceIngest {
   }
 
   Status scan_sources(const std::optional<ExistingDataset>& existing_dataset) {
-    NEARCUT_ASSIGN_OR_RETURN(const auto paths, find_source_paths(options_.path_arguments));
+    if (paths_.empty()) {
+      NEARCUT_ASSIGN_OR_RETURN(paths_, find_source_paths(options_.path_arguments));
+    }
     const auto report_progress = [&](std::size_t scanned_count) {
       options_.report_progress(
-          static_cast<double>(scanned_count) / static_cast<double>(paths.size()),
-          fmt::format("checking file {} of {}", scanned_count, paths.size()));
+          static_cast<double>(scanned_count) / static_cast<double>(paths_.size()),
+          fmt::format("checking file {} of {}", scanned_count, paths_.size()));
     };
     CfOptions cf_options = options_.cf_options;
     for (const auto& [variable_name, standard_name] : options_.standard_names) {
       cf_options.replaced_standard_names.push_back(variable_name);
     }
     NEARCUT_ASSIGN_OR_RETURN(
-        series_, scan_source_series(paths, cf_options, existing_dataset, report_progress));
+        series_, scan_source_series(paths_, cf_options, existing_dataset, report_progress));
     NEARCUT_ASSIGN_OR_RETURN(const bool should_scan_again, should_load_new_variables());
     if (should_scan_again) {
       cf_options = series_.options;
       std::ranges::copy(series_.unloaded_names, std::back_inserter(cf_options.variable_names));
       NEARCUT_ASSIGN_OR_RETURN(
-          series_, scan_source_series(paths, cf_options, existing_dataset, report_progress));
+          series_, scan_source_series(paths_, cf_options, existing_dataset, report_progress));
     }
     std::ranges::for_each(series_.warnings, options_.report_warning);
     plan_ = plan_ingest_resources(options_.memory_bytes, count_usable_processors(),
                                   series_.max_chunk_bytes);
     plan_.reader_count = std::min<std::size_t>(
         plan_.reader_count, options_.max_reader_count.value_or(plan_.reader_count));
-    summary_.file_count = paths.size();
+    summary_.file_count = paths_.size();
     summary_.new_step_count = std::ranges::count(series_.is_step_stored, false);
     for (const DatasetVariable& variable : series_.dataset.variables) {
       summary_.variable_names.push_back(variable.name);
@@ -430,6 +449,7 @@ class SourceIngest {
 
   const Connection& connection_;
   const IngestOptions& options_;
+  std::vector<std::filesystem::path> paths_;
   const bool is_change_;
   SourceSeries series_;
   /// For each step of the scanned series, whether a change uploads it.

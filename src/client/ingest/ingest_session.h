@@ -34,8 +34,8 @@ namespace nearcut {
 [[nodiscard]] Result<bool> commit_empty_change(const Connection& connection,
                                                const std::string& name, std::int64_t version);
 
-/// How often a command starts while commit_empty_change() returns false.
-inline constexpr int kMaxEmptyChangeTryCount = 5;
+/// How often a command starts while other writes change its dataset before it has begun to write.
+inline constexpr int kMaxChangeTryCount = 5;
 
 struct IngestRequest {
   /// The time steps to upload; `extents` is ignored. For a change, `uuid` and `version` are those

@@ -12,7 +12,7 @@ Result<StepRemoval> remove_time_steps(const Connection& connection, const std::s
   Dataset suffix;
   IndexRange steps;
   for (int try_count = 0; steps.empty(); ++try_count) {
-    if (try_count == kMaxEmptyChangeTryCount) {
+    if (try_count == kMaxChangeTryCount) {
       return make_changed_dataset_error(dataset_name, suffix.version);
     }
     NEARCUT_ASSIGN_OR_RETURN(suffix, fetch_dataset_suffix(connection, dataset_name));

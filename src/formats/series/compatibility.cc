@@ -6,14 +6,13 @@
 
 #include "base/text.h"
 #include "formats/series/variable_meaning.h"
+#include "grid/appended_attributes.h"
 #include "grid/axis_factory.h"
 #include "grid/type_widening.h"
 #include "grid/units.h"
 
 namespace nearcut {
 namespace {
-
-constexpr std::string_view kAppendedPrefix = "appended_";
 
 Status check_units(std::string_view name, const Attributes& actual, const Attributes& expected) {
   const std::string actual_units = get_comparable_units(actual);
