@@ -74,6 +74,14 @@ class GatewayClient:
         """Returns the parsed body, also that of an error."""
         return json.load(self.send_request(method, path, body))
 
+    def fetch_write_headers(self, role: str = "ingest") -> dict[str, str]:
+        token = self.send_request("GET", f"/v1/write-tokens/{role}").read().decode()
+        return {"Nearcut-Write-Token": token}
+
+    def write_json(self, method: str, path: str, body: Any = None) -> Any:
+        """Like request_json(), with a new write token of the role `ingest`."""
+        return json.load(self.send_request(method, path, body, self.fetch_write_headers()))
+
     def get_opendap_url(self, dataset: str) -> str:
         return f"{self.url}/opendap/{dataset}".replace("://", f"://token:{self.token}@")
 

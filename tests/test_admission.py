@@ -1,6 +1,7 @@
 """Slots, queues, per-user limits, cancellation and memory. A stalled client holds its slot."""
 
 import json
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -140,6 +141,34 @@ def test_cancelled_command_exits_without_output(cluster, gateways, tmp_path):
     assert process.returncode != 0
     assert not (tmp_path / "output.nc").exists()
     assert all(holder.skip_to_frame("buffer") for holder in holders)
+
+
+def test_resumption_of_a_query_that_was_never_accepted_waits_for_the_queue(
+    cluster, gateways, tmp_path
+):
+    holders = [gateway.start_query(LARGE_QUERY) for gateway in gateways for _ in range(3)]
+    config_path = tmp_path / "silent.json"
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        endpoints = [f"http://127.0.0.1:{listener.getsockname()[1]}"]
+        config_path.write_text(json.dumps({"endpoints": endpoints, "token": gateways[0].token}))
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setitem(cluster.environment, "NEARCUT_CONFIG", str(config_path))
+            process = cluster.spawn("query", "--dataset", "sst", "-o", tmp_path / "output.nc")
+        with process, listener.accept()[0]:
+            process.kill()
+
+    def count_refusals():
+        jobs = gateways[0].request_json("GET", "/v1/jobs?finished=100")["jobs"]
+        return len({job["job_id"] for job in jobs if job["state"] == "refused"})
+
+    refusal_count = count_refusals()
+    process = cluster.spawn("resume", tmp_path / "output.nc")
+    wait_until(lambda: count_refusals() > refusal_count, "the resumption is refused")
+    for holder in holders:
+        holder.close()
+
+    stderr = process.communicate()[1]
+    assert process.returncode == 0, stderr
 
 
 def test_queued_queries_move_to_gateway_with_free_slot(cluster, gateways, tmp_path):

@@ -126,7 +126,7 @@ def test_long_removal_continues_through_another_gateway():
         request = ("POST", "/v1/datasets/sst/remove-steps", {"time": "2020-01-05"})
 
         running_count = 0
-        while (response := next(gateways).request_json(*request)).get("is_running"):
+        while (response := next(gateways).write_json(*request)).get("is_running"):
             running_count += 1
 
         assert running_count > 0

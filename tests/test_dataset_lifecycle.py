@@ -92,7 +92,8 @@ def test_a_restricted_dataset_is_denied_to_other_users(cluster, dataset_name, tm
 
     for command in commands:
         assert run_with_config(cluster, tmp_path / allowed_user, *command).returncode == 0
-    for command in [*commands, ["dataset", "delete", dataset_name]]:
+    absent_version_query = [*commands[-1], "--dataset-version", 99]
+    for command in [*commands, absent_version_query, ["dataset", "delete", dataset_name]]:
         assert "restricted" in run_with_config(cluster, tmp_path / other_user, *command).stderr
     assert (
         dataset_name

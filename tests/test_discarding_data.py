@@ -62,15 +62,28 @@ def test_only_the_owner_deletes_or_replaces_a_dataset(cluster, dataset_name, tmp
         assert run_as("data-owner", *command).returncode == 0, command
 
 
+def test_the_name_of_a_restorable_dataset_is_reserved(dataset_name, run_as):
+    generate = ["generate", dataset_name, *GENERATE_OPTIONS]
+    run_as("data-owner", *generate)
+    run_as("data-owner", "dataset", "delete", dataset_name)
+
+    assert "user 'data-owner'" in run_as("data-colleague", *generate).stderr
+
+    assert run_as("data-owner", "dataset", "restore", dataset_name, "--version", 1).returncode == 0
+    run_as("data-owner", "dataset", "delete", dataset_name, "--purge")
+    assert run_as("data-colleague", *generate).returncode == 0
+
+
 def test_reusing_a_name_gives_no_right_to_its_deleted_versions(cluster, dataset_name, run_as):
     run_as("data-owner", "generate", dataset_name, *GENERATE_OPTIONS)
     run_as("data-owner", "dataset", "delete", dataset_name)
-    run_as("data-colleague", "generate", dataset_name, *GENERATE_OPTIONS)
+    cluster.run("generate", dataset_name, *GENERATE_OPTIONS)
     purge = ["dataset", "delete", dataset_name, "--purge"]
     restore = ["dataset", "restore", dataset_name, "--version", 1]
 
     assert "user 'data-owner'" in run_as("data-colleague", *purge).stderr
-    assert "user 'data-colleague'" in run_as("data-owner", *restore).stderr
+    assert "user 'root'" in run_as("data-owner", *purge).stderr
+    assert "user 'root'" in run_as("data-owner", *restore).stderr
 
     transfer = ["dataset", "transfer", dataset_name]
     assert "unknown user" in cluster.run(*transfer, "nobody", check=False).stderr

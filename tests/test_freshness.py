@@ -102,6 +102,21 @@ def test_repeated_append_is_visible_at_a_partitioned_gateway(own_cluster, tmp_pa
         assert response.status == 503 or json.load(response)["version"] == 2
 
 
+def test_node_without_etcd_does_not_deny_a_version_that_may_be_unpublished(own_cluster):
+    register_constant_filter(own_cluster, 1)
+    queries = [QUERY | {"version": 2}, QUERY | {"filters": [{"name": "constant", "version": 2}]}]
+    with cut_off_from_etcd(own_cluster, "compute"):
+        codes = [
+            [
+                gateway.request_json("POST", "/v1/explain", query)["error"]["code"]
+                for query in queries
+            ]
+            for gateway in list_gateway_clients(own_cluster)
+        ]
+
+    assert codes == [["unavailable", "unavailable"], ["not_found", "invalid_argument"]]
+
+
 def test_d20_gateway_without_etcd_resumes_a_cursor_of_a_newer_retained_version(own_cluster):
     with cut_off_from_etcd(own_cluster, "compute"):
         generate_dataset(own_cluster, 9)

@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import threading
+import time
 from http.server import ThreadingHTTPServer
 
 import numpy as np
@@ -20,7 +21,7 @@ from ingest_support import (
 )
 from test_late_writes import ProxyHandler, run_through_proxy
 
-from harness.cluster import wait_until
+from harness.cluster import start_cluster, wait_until
 from harness.gateway import list_gateway_clients
 
 SEGMENT_SHAPE = ["--segment-shape", "1,13,18"]
@@ -72,11 +73,14 @@ def test_source_that_is_overwritten_with_its_modification_time_fails_the_ingest(
 def test_briefly_absent_chunks_are_not_uploaded_as_fill_values(
     cluster, dataset_name, tmp_path, moved_name
 ):
-    """A lease on chunk 1 holds the only reader in open(), while a later chunk disappears."""
+    """A lease on chunk 1 holds the only reader in open(), while a later chunk disappears.
+
+    The earlier chunks make the shard so large that it is sent at once, not with a batch.
+    """
     source = make_source(range(5), lat=np.arange(300) * 0.25, lon=np.arange(400) * 0.25)[["wind"]]
     store_path = tmp_path / "mount/source.zarr"
     source.to_zarr(store_path, encoding={"wind": {"chunks": (1, 300, 400)}}, zarr_format=2)
-    arguments = ["ingest", dataset_name, store_path, "--readers", 1, "--segment-shape", "1,300,400"]
+    arguments = ["ingest", dataset_name, store_path, "--readers", 1, "--segment-shape", "4,300,400"]
     with (store_path / "wind/1.0.0").open("rb") as chunk_file:
         fcntl.fcntl(chunk_file, fcntl.F_SETSIG, signal.SIGURG)  # Ignored by default, unlike SIGIO.
         fcntl.fcntl(chunk_file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
@@ -128,7 +132,7 @@ def test_late_commit_does_not_undo_a_command_without_changes(
         cluster.run("dataset", "remove-steps", dataset_name, "--time", "2020-01-10")
     else:
         route = f"/v1/datasets/{dataset_name}/remove-steps"
-        gateway.request_json("POST", route, {"time": "2020-01-10"})
+        gateway.write_json("POST", route, {"time": "2020-01-10"})
 
     for _ in range(5):  # The first requests may find the commit jobs still running.
         gateway.send_request(*commit).read()
@@ -239,3 +243,17 @@ def test_append_of_another_user_records_the_attributes_that_it_adds(
     cluster.run("user", "delete", dataset_name)
     assert process.returncode == 0, process.stderr
     assert_ingest_refused(cluster, dataset_name, [paths[2], "--append"], "has units 'degC'")
+
+
+def test_paused_node_delays_only_the_first_listing_of_a_continued_ingest(tmp_path):
+    source = make_source(range(60))
+    arguments = ["ingest", "sst", write_netcdf(source, tmp_path / "source.nc"), *SEGMENT_SHAPE]
+    with start_cluster(3, 1, settings={"repair_delay_seconds": 600}) as cluster:
+        cluster.run(*arguments, "--part", "1/2")
+        start_time = time.monotonic()
+
+        with cluster.pause_node(cluster.get_nodes("storage")[2]):
+            cluster.run(*arguments, "--part", "2/2")
+
+        assert time.monotonic() - start_time < 60, "30 listings of 5 s each take 150 s"
+        assert_dataset_equals(cluster, "sst", source)

@@ -215,6 +215,24 @@ def test_a_request_without_a_token_does_not_outlast_a_paused_gateway(
     assert cluster.query({"dataset": dataset_name}).sizes["time"] == 2
 
 
+@pytest.mark.parametrize(
+    "name", ["purge", "delete", "restore", "abort", "transfer", "rotate", "update", "register"]
+)
+def test_a_late_request_without_a_token_undoes_no_later_write(
+    cluster, dataset_name, split_command, name
+):
+    scenario = SCENARIOS[name]
+    for command in scenario.setup:
+        cluster.run(*split_command(command))
+    _, requests = run_through_proxy(cluster, "delayed_request", split_command(scenario.write))
+    for command in scenario.later_writes:
+        cluster.run(*split_command(command))
+    for *_, headers in requests:
+        del headers["Nearcut-Write-Token"]
+
+    assert assert_requests_change_nothing(cluster, dataset_name, requests) == 412
+
+
 def test_a_repeated_node_removal_succeeds(cluster):
     node = cluster.get_nodes("compute")[2]
     cluster.kill_node(node)

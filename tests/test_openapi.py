@@ -80,8 +80,10 @@ class ValidatingClient:
                 body, operation["requestBody"]["content"]["application/json"]["schema"]
             )
         target = f"{operation['path'].format(**arguments)}?{urlencode(query)}"
+        has_token = any(item["name"] == "Nearcut-Write-Token" for item in operation["parameters"])
+        headers = self.gateway.fetch_write_headers() if has_token else {}
 
-        response = self.gateway.send_request(operation["method"], target, body)
+        response = self.gateway.send_request(operation["method"], target, body, headers)
 
         payload = response.read()
         assert (response.status >= 400) == is_failure, (operation_id, payload)

@@ -50,7 +50,7 @@ def test_wrong_clock_ends_no_retention_and_no_attempt(
     cluster.run(*arguments, "1/2")
 
     set_clock_offset(node_id, offset_days * DAY_SECONDS)
-    list_gateway_clients(cluster)[0].request_json("DELETE", f"/v1/datasets/{dataset_name}")
+    list_gateway_clients(cluster)[0].write_json("DELETE", f"/v1/datasets/{dataset_name}")
     time.sleep(CONTROLLER_WAIT_SECONDS)
     set_clock_offset(node_id, 0)
 
@@ -59,7 +59,7 @@ def test_wrong_clock_ends_no_retention_and_no_attempt(
     assert "committed version 1" in cluster.run(*arguments, "2/2").stderr
 
 
-def test_finished_part_outlasts_the_addition_of_nodes(skewed_cluster, dataset_name, tmp_path):
+def test_finished_part_outlasts_the_replacement_of_nodes(skewed_cluster, dataset_name, tmp_path):
     """The gateway's clock makes the first part an hour old."""
     cluster, set_clock_offset = skewed_cluster
     source = make_source(range(400))
@@ -69,11 +69,17 @@ def test_finished_part_outlasts_the_addition_of_nodes(skewed_cluster, dataset_na
     cluster.run(*arguments, "--part", "1/2")
     set_clock_offset("compute-0", 0)
 
+    old_ids = [node["id"] for node in cluster.get_nodes("storage")]
+
     def are_nodes_complete():
-        nodes = get_replication(cluster)["nodes"]
-        return sum(node["state"] == "complete" and node["group_count"] > 0 for node in nodes) == 6
+        nodes = [node for node in get_replication(cluster)["nodes"] if node["id"] not in old_ids]
+        return sum(node["state"] == "complete" and node["group_count"] > 0 for node in nodes) == 3
 
     cluster.run("cluster", "up", "--dir", cluster.directory, "--storage", 6)
+    gateway = list_gateway_clients(cluster)[0]
+    for node_id in old_ids:
+        route = f"/v1/replication/draining/{node_id}"
+        assert gateway.send_request("PUT", route, None, gateway.fetch_write_headers()).status < 300
     wait_until(are_nodes_complete, "the new nodes have their groups", timeout_seconds=120)
     time.sleep(CONTROLLER_WAIT_SECONDS)
 

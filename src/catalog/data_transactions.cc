@@ -132,7 +132,7 @@ IngestPlan plan_change_attempt(const VersionRecord& base_record, const Dataset& 
   }
   plan.record.mutable_version()->set_has_all_variables(base_record.has_all_variables());
   if (spliced.is_append) {
-    record_append(base_record, *plan.record.mutable_version());
+    record_append(base_record, spliced.has_corrected_bounds, *plan.record.mutable_version());
   }
   return plan;
 }

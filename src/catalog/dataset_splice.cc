@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "grid/metadata_corrections.h"
 #include "grid/step_copying.h"
 #include "grid/time_segments.h"
 #include "storage/shard_descriptor.h"
@@ -55,6 +56,7 @@ class Splicer {
     divide_segments();
     result_.upload_time = shift_range({0, source_steps_.size()}, choose_upload_begin());
     build_dataset();
+    correct_first_bounds();
     add_version_stamp();
     return std::move(result_);
   }
@@ -310,6 +312,22 @@ class Splicer {
     if (has_translated_extents(base_) ? has_new_run_ || !result_.is_append
                                       : std::ranges::any_of(dataset.extents, is_translated)) {
       dataset.free_segment_time = free_position_;
+    }
+  }
+
+  /// Only a second step shows that the first one, from 1 to 31 January, is a month.
+  void correct_first_bounds() {
+    Grid& grid = result_.dataset.grid;
+    if (base_count_ != 1 || grid.time->upper_bounds.empty()) {
+      return;
+    }
+    Axis corrected = *grid.time;
+    correct_time_axis(grid.calendar, corrected);
+    if (corrected.upper_bounds != grid.time->upper_bounds) {
+      const auto time = std::make_shared<Axis>(*grid.time);
+      time->upper_bounds = std::move(corrected.upper_bounds);
+      grid.time = time;
+      result_.has_corrected_bounds = true;
     }
   }
 

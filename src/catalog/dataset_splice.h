@@ -29,6 +29,8 @@ struct SplicedDataset {
   bool discards_data = false;
   /// True if the change only adds steps after the last one.
   bool is_append = false;
+  /// True if a step of the base has other time bounds now.
+  bool has_corrected_bounds = false;
 };
 
 /// Returns whether splice_dataset() needs no more of the base than `suffix`, which has its last

@@ -43,10 +43,10 @@ bool has_history_of_tag(const VersionRecord& retired, const VersionRecord& tagge
 
 }  // namespace
 
-void record_append(const VersionRecord& base, VersionRecord& appended) {
+void record_append(const VersionRecord& base, bool has_corrected_bounds, VersionRecord& appended) {
   *appended.mutable_retained_versions() = base.retained_versions();
-  // A prefix would have the new header, with its variables and attributes.
-  if (base.blob_ids(0) != appended.blob_ids(0)) {
+  // A prefix would have the new header, with its variables and attributes, or the new bounds.
+  if (has_corrected_bounds || base.blob_ids(0) != appended.blob_ids(0)) {
     appended.add_retained_versions(base.version());
     return;
   }
@@ -108,6 +108,23 @@ Result<std::int64_t> find_tagged_version(const DataSnapshot& snapshot, std::stri
   return make_error(ErrorCode::not_found,
                     "dataset '{}' has no version with the tag '{:.80}'; valid tags: {}", name, tag,
                     tags.empty() ? "none" : join_names(tags));
+}
+
+VersionRecord select_longest_lived_record(const DataSnapshot& snapshot,
+                                          const VersionRecord& version) {
+  const VersionRecord* selected = &version;
+  for (const VersionRecord* record : list_readable_versions(snapshot, version.name())) {
+    if (get_first_prefix_version(*record) <= version.version() &&
+        version.version() <= record->version()) {
+      selected = record;
+      if (!record->is_extended() || !record->tags().empty()) {
+        break;
+      }
+    }
+  }
+  return selected->version() == version.version()
+             ? *selected
+             : make_prefix_record(*selected, version.version());
 }
 
 bool is_version_retained(const DataSnapshot& snapshot, const VersionRecord& retired) {

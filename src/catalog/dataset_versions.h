@@ -18,7 +18,7 @@ struct ReadableVersion {
 };
 
 /// Makes `base`, and all versions that it keeps readable, readable as long as `appended` is.
-void record_append(const VersionRecord& base, VersionRecord& appended);
+void record_append(const VersionRecord& base, bool has_corrected_bounds, VersionRecord& appended);
 
 /// The versions from the result up to `version` are prefixes of `version`.
 [[nodiscard]] std::int64_t get_first_prefix_version(const VersionRecord& version);
@@ -32,6 +32,11 @@ void record_append(const VersionRecord& base, VersionRecord& appended);
                                                             std::int64_t version);
 [[nodiscard]] Result<std::int64_t> find_tagged_version(const DataSnapshot& snapshot,
                                                        std::string_view name, std::string_view tag);
+
+/// Returns `version` as a prefix of the record that expires last. The tail shards of an extended
+/// version's own record may be deleted at any time, although the version stays readable.
+[[nodiscard]] VersionRecord select_longest_lived_record(const DataSnapshot& snapshot,
+                                                        const VersionRecord& version);
 
 /// Returns whether a tag or a later version exempts the record `retired` from expiry.
 [[nodiscard]] bool is_version_retained(const DataSnapshot& snapshot, const VersionRecord& retired);

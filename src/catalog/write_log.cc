@@ -38,6 +38,13 @@ tl::unexpected<Error> make_outdated_write_error(std::string_view log_key, bool i
                                      : "and it is no longer known whether this one was applied");
 }
 
+Result<PlannedWrite> make_missing_token_error() {
+  return make_error(ErrorCode::failed_precondition,
+                    "this request was not applied, because it has no {} header and could undo a "
+                    "later one; send the result of GET {}ROLE in that header",
+                    kWriteTokenHeader, kWriteTokenPath);
+}
+
 }  // namespace
 
 std::string get_write_log_key(ResourceKind kind, std::string_view name) {
@@ -88,6 +95,9 @@ Result<PlannedWrite> guard_write(const KeyValue& log, const WriteToken& token,
   NEARCUT_ASSIGN_OR_RETURN(WriteLogRecord record, parse_write_log(log));
   const std::int64_t seen_revision = token.revision.value_or(log.mod_revision);
   if (log.mod_revision > seen_revision && !(planned && planned->has_own_precondition)) {
+    if (seen_revision == 0) {
+      return planned ? make_missing_token_error() : std::move(planned);
+    }
     return make_outdated_write_error(log.key,
                                      record.receipts(0).preceding_revision() <= seen_revision);
   }

@@ -23,11 +23,11 @@ constexpr std::size_t kMaxBodyBytes = 64 * kKibibyte;
 Result<std::string> write_dataset(const DatasetWriteRoutes& routes, const HttpExchange& exchange,
                                   const std::string& operation,
                                   const DataCatalog::WritePlanner& plan_write,
-                                  ResourceKind kind = ResourceKind::dataset) {
+                                  ResourceKind kind = ResourceKind::dataset,
+                                  decltype(&read_write_token) read_token = read_write_token) {
   const std::string& name = exchange.get_path_parameter("dataset");
   NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
-  NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
-                           read_write_token(exchange, routes.etcd, operation));
+  NEARCUT_ASSIGN_OR_RETURN(const WriteToken token, read_token(exchange, routes.etcd, operation));
   const auto plan_if_permitted = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
     NEARCUT_RETURN_IF_ERROR(check_dataset_access(snapshot, name, exchange.get_user()));
     return plan_write(snapshot);
@@ -162,7 +162,8 @@ Status tag_version(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
       requested_version ? fmt::format("version {}", *requested_version) : "the latest version",
       tag);
   NEARCUT_ASSIGN_OR_RETURN(const std::string response,
-                           write_dataset(routes, exchange, operation, plan_tag));
+                           write_dataset(routes, exchange, operation, plan_tag,
+                                         ResourceKind::dataset, read_optional_write_token));
   return exchange.send_response(kJsonContentType, response);
 }
 

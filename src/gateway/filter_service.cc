@@ -97,6 +97,12 @@ Result<Json> FilterService::find_record(const std::string& name,
   if (!find_version()) {
     NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.confirm_catalog());
   }
+  // A gateway may have pinned a version that is committed, but not published yet.
+  if (version && !find_version() && !catalog.refresh_quickly(get_filter_prefix(name))) {
+    return make_error(ErrorCode::unavailable,
+                      "node '{}' lacks version {} of filter '{}', and cannot reach etcd",
+                      context_.self.id, *version, name);
+  }
   if (const CatalogCache::Entry entry = find_version()) {
     return parse_record(entry);
   }

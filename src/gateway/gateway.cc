@@ -220,7 +220,7 @@ class QueryRun {
 
   void start_coordinator() {
     // Clients choose job ids, so the suffix keeps the partials of users and computations apart.
-    const std::string scope = format_plan_identity(job_->get_plan()) + user_.name;
+    const std::string scope = job_->get_plan().computation_id + user_.name;
     const Membership& membership = gateway_.context.membership;
     JobRequest request{
         .coordinator_id = std::stoull(generate_random_hex(sizeof(CoordinatorId)), nullptr, 16) | 1U,
@@ -270,6 +270,10 @@ class QueryRun {
     statistics_ = std::move(outcome.statistics);
     if (outcome.status || outcome.unreadable_segment_ids.empty()) {
       return outcome.status;
+    }
+    if (gateway_.plans.has_outdated_extents(job_->get_plan())) {
+      return make_error(ErrorCode::unavailable, "tail shards were merged while the query ran: {}",
+                        outcome.status.error().message);
     }
     failure_ = describe_unreadable_segments(
         job_->get_plan().sources, outcome.unreadable_segment_ids, outcome.status.error().message);

@@ -2,6 +2,7 @@
 
 #include "catalog/data_transactions.h"
 #include "catalog/dataset_changes.h"
+#include "catalog/dataset_versions.h"
 
 namespace nearcut {
 
@@ -36,9 +37,19 @@ Status check_ingest_permission(const DataSnapshot& snapshot, const std::string& 
                                bool discards_data, const User& user) {
   NEARCUT_RETURN_IF_ERROR(check_dataset_access(snapshot, name, user));
   const DatasetRecord& record = snapshot.get_dataset(name);
-  return !discards_data || !record.has_latest()
-             ? Status{}
-             : check_version_owner(snapshot, record.latest(), user, "replace");
+  if (!discards_data) {
+    return {};
+  }
+  if (record.has_latest()) {
+    return check_version_owner(snapshot, record.latest(), user, "replace");
+  }
+  // The owner of a deleted dataset could not restore it over the dataset of another user.
+  const auto deleted = find_readable_version(snapshot, name, record.last_version());
+  if (!deleted || get_version_owner(record, record.last_version()).empty()) {
+    return {};
+  }
+  return check_version_owner(snapshot, deleted->record, user,
+                             "reuse its name until it has expired, or purge");
 }
 
 }  // namespace nearcut

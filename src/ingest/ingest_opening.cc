@@ -37,8 +37,8 @@ std::string get_attempt_key(BeginIngestRequest request, const DatasetRecord& rec
 }
 
 /// The attributes of a variable also describe its stored steps, so only the owner changes them. For
-/// other users, gives `source` those of `base` and its own with kAppendedPrefix, and refuses another
-/// standard name.
+/// other users, gives `source` those of `base` and its own with kAppendedPrefix, and refuses
+/// another standard name.
 Status protect_stored_attributes(const DataSnapshot& snapshot, const Dataset& base,
                                  const User& user, Dataset& source) {
   Status ownership = check_version_owner(snapshot, snapshot.get_dataset(base.name).latest(), user,

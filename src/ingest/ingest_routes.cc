@@ -5,6 +5,7 @@
 #include "catalog/dataset_validation.h"
 #include "catalog/ingest_parts.h"
 #include "catalog/placement_transactions.h"
+#include "catalog/upload_format.h"
 #include "ingest/ingest_attempt.h"
 #include "replica/data_messages.h"
 #include "service/path_parameters.h"
@@ -21,7 +22,8 @@ Status begin_ingest(const IngestRoutes& routes, HttpExchange& exchange) {
   if (!request.ParseFromString(body)) {
     return make_error(ErrorCode::invalid_argument, "the body is not a BeginIngestRequest");
   }
-  NEARCUT_ASSIGN_OR_RETURN(const WriteToken token, read_write_token(exchange, routes.etcd, body));
+  NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
+                           read_optional_write_token(exchange, routes.etcd, body));
   NEARCUT_ASSIGN_OR_RETURN(
       const IngestState state,
       routes.opener.open_attempt(std::move(request), exchange.get_user(), token));
@@ -46,14 +48,25 @@ Status list_durable_segments(const IngestRoutes& routes, HttpExchange& exchange)
   ListSegmentsRequest request;
   request.set_generation(ingest.extent().generation());
   request.set_time_index(std::min(time_index, ingest.extent().time_end()));
-  const std::set<NodeId> nodes = list_replica_nodes(*snapshot->placement);
+  // The client returns the nodes that did not answer, so that they delay only its first request.
+  std::string skipped_ids = exchange.find_header(kSkippedNodesHeader).value_or(",");
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(list_replica_nodes(*snapshot->placement), std::back_inserter(nodes),
+                       [&](const NodeId& id) {
+                         return skipped_ids.find(fmt::format(",{},", id)) == std::string::npos;
+                       });
+  const auto responses = routes.rpc.call_all_and_wait(
+      nodes, kListSegments, request.SerializeAsString(), kWriteRequestTimeout);
   // The concatenation of protobuf messages is a message with the elements of all.
   std::string segment_list;
-  for (const auto& response :
-       routes.rpc.call_all_and_wait({nodes.begin(), nodes.end()}, kListSegments,
-                                    request.SerializeAsString(), kWriteRequestTimeout)) {
-    segment_list += response ? response->header : "";
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (responses[index]) {
+      segment_list += responses[index]->header;
+    } else {
+      skipped_ids += nodes[index] + ",";
+    }
   }
+  exchange.set_header(kSkippedNodesHeader, skipped_ids);
   return exchange.send_response(kBinaryContentType, segment_list);
 }
 
@@ -81,7 +94,7 @@ Status commit_empty_ingest(const IngestRoutes& routes, HttpExchange& exchange) {
 
 Status commit_ingest(const IngestRoutes& routes, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
-                           read_write_token(exchange, routes.etcd, "commit"));
+                           read_optional_write_token(exchange, routes.etcd, "commit"));
   const CommitRequest request{
       exchange.get_path_parameter("generation"), exchange.get_path_parameter("commit_id"),
       exchange.find_query_parameter("dataset").value_or(""), exchange.get_user(), token};

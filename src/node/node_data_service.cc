@@ -1,6 +1,7 @@
 #include "node/node_data_service.h"
 
 #include "base/periodic_task.h"
+#include "catalog/dataset_versions.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_write_routes.h"
 #include "gateway/step_removal_route.h"
@@ -70,7 +71,8 @@ class NodeDataService final : public DataService {
   Result<std::shared_ptr<const Dataset>> resolve_dataset(
       const std::string& name, std::optional<std::int64_t> version) override {
     NEARCUT_ASSIGN_OR_RETURN(const VersionRecord record, resolver_.find_version(name, version));
-    return resolver_.load_version(record);
+    return resolver_.load_version(
+        version ? select_longest_lived_record(*catalog_.get_snapshot(), record) : record);
   }
 
   Result<std::int64_t> resolve_tag(const User& user, const std::string& name,
@@ -130,7 +132,8 @@ class NodeDataService final : public DataService {
   PeerStatusTable peer_statuses_;
   HedgedCaller caller_{node_.rpc, peer_statuses_};
   BlobService blobs_{node_.rpc, node_.membership, node_.disks, catalog_, caller_};
-  VersionResolver resolver_{catalog_, node_.catalog_lease, blobs_, node_.config.memory_bytes};
+  VersionResolver resolver_{node_.catalog, catalog_, node_.catalog_lease, blobs_,
+                            node_.config.memory_bytes};
   const ReplicationDependencies replication_{node_.etcd,       node_.catalog,       catalog_,
                                              node_.membership, node_.catalog_lease, node_.rpc};
   /// Null on a compute node.

@@ -15,6 +15,8 @@ constexpr std::chrono::milliseconds kInterval{500};
 constexpr std::chrono::hours kPruningInterval{1};
 /// Lets the commit that excluded a live but partly cut-off node finish before the node returns.
 constexpr std::chrono::seconds kMaxReadmissionDelay{10};
+/// A commit finds within this time that a readmitted node is still cut off.
+constexpr std::chrono::seconds kMaxReexclusionDelay{30};
 /// An ingest attempt that was not renewed for this long has no running client.
 constexpr std::int64_t kActiveIngestSeconds = 60;
 
@@ -48,13 +50,17 @@ std::map<std::string, ExpiryTimers::Timer> list_expiry_timers(const DataSnapshot
   return timers;
 }
 
+bool has_running_client(const IngestRecord& ingest) {
+  return get_record_time() - ingest.renewal_time() < kActiveIngestSeconds;
+}
+
 /// Returns the oldest map under which a running client or a finished part may have uploaded
 /// uncommitted shards.
 std::int64_t find_oldest_upload_epoch(const DataSnapshot& snapshot,
                                       const std::set<std::string>& generations_with_parts) {
   std::int64_t epoch = snapshot.placement->epoch;
   for (const auto& [key, ingest] : snapshot.ingests) {
-    if (get_record_time() - ingest.renewal_time() < kActiveIngestSeconds ||
+    if (has_running_client(ingest) ||
         generations_with_parts.contains(ingest.extent().generation())) {
       epoch = std::min(epoch, ingest.placement_epoch());
     }
@@ -133,7 +139,7 @@ Status CatalogController::expire_records() {
 
 Status CatalogController::control_placement() {
   const auto cached = node_.catalog.get_snapshot();
-  const Transitions transitions = observe_liveness(*cached->placement);
+  const Transitions transitions = observe_liveness(*cached);
   ReplicaReports reports;
   std::set<std::string> generations_with_parts;
   if (!transitions.returned_nodes.empty() ||
@@ -157,12 +163,30 @@ Status CatalogController::control_placement() {
   // An idle cluster sends etcd no requests.
   NEARCUT_ASSIGN_OR_RETURN(const Transaction transaction, build(*cached));
   if (!transaction.puts.empty()) {
-    NEARCUT_RETURN_IF_ERROR(node_.catalog.update_records(build));
+    NEARCUT_ASSIGN_OR_RETURN(const auto updated, node_.catalog.update_records(build));
+    for (const NodeId& id : transitions.returned_nodes) {
+      if (!updated->placement->excluded_nodes.contains(id)) {
+        readmissions_[id] = {Clock::now(), cached->placement->excluded_nodes.at(id)};
+      }
+    }
   }
   return exclusion_status;
 }
 
-CatalogController::Transitions CatalogController::observe_liveness(const PlacementMap& map) {
+bool CatalogController::is_excluded_by_commit(const DataSnapshot& snapshot, const NodeId& id,
+                                              Clock::time_point exclusion_time) const {
+  const auto entry = readmissions_.find(id);
+  if (entry == readmissions_.end() || exclusion_time - entry->second.time > kMaxReexclusionDelay) {
+    return false;
+  }
+  return std::ranges::any_of(snapshot.ingests, [&](const auto& keyed_ingest) {
+    const IngestRecord& ingest = keyed_ingest.second;
+    return has_running_client(ingest) && ingest.placement_epoch() < entry->second.exclusion_epoch;
+  });
+}
+
+CatalogController::Transitions CatalogController::observe_liveness(const DataSnapshot& snapshot) {
+  const PlacementMap& map = *snapshot.placement;
   const std::chrono::seconds repair_delay = node_.config.repair_delay;
   auto previous_times = std::exchange(contradiction_times_, {});
   Transitions transitions;
@@ -176,7 +200,8 @@ CatalogController::Transitions CatalogController::observe_liveness(const Placeme
     const auto begin_time = previous_times.try_emplace(key, Clock::now()).first->second;
     contradiction_times_[key] = begin_time;
     const auto delay = member.is_live ? std::min(repair_delay, kMaxReadmissionDelay) : repair_delay;
-    if (Clock::now() - begin_time >= delay) {
+    if (Clock::now() - begin_time >= delay &&
+        !(member.is_live && is_excluded_by_commit(snapshot, member.id, begin_time))) {
       (member.is_live ? transitions.returned_nodes : transitions.lost_nodes).insert(member.id);
     }
   }

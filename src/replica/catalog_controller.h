@@ -42,15 +42,27 @@ class CatalogController {
     std::set<NodeId> returned_nodes;
   };
 
+  struct Readmission {
+    Clock::time_point time;
+    /// The placement epoch at which the node had been excluded.
+    std::int64_t exclusion_epoch = 0;
+  };
+
   [[nodiscard]] Status control_catalog();
   [[nodiscard]] Status expire_records();
   [[nodiscard]] Status control_placement();
-  /// Returns the nodes whose liveness has contradicted `map` for long enough.
-  [[nodiscard]] Transitions observe_liveness(const PlacementMap& map);
+  /// Returns the nodes whose liveness has contradicted the placement map for long enough.
+  [[nodiscard]] Transitions observe_liveness(const DataSnapshot& snapshot);
+  /// Returns whether node `id` was excluded again right after its readmission, and an ingest that
+  /// preceded both is still running. Each readmission would restart its commit.
+  [[nodiscard]] bool is_excluded_by_commit(const DataSnapshot& snapshot, const NodeId& id,
+                                           Clock::time_point exclusion_time) const;
 
   const Dependencies node_;
   /// When each contradiction began, keyed by node id and liveness.
   std::map<std::pair<NodeId, bool>, Clock::time_point> contradiction_times_;
+  /// The last one of each node.
+  std::map<NodeId, Readmission> readmissions_;
   Clock::time_point pruning_time_ = Clock::now();
   ExpiryTimers expiry_timers_{node_.etcd};
   PeriodicTask task_;

@@ -37,6 +37,13 @@ Result<VersionRecord> VersionResolver::find_version(const std::string& name,
                                                     std::optional<std::int64_t> version) {
   NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
   NEARCUT_RETURN_IF_ERROR(lease_.confirm_catalog());
+  // Another gateway may have pinned a version that is committed, but not published yet.
+  if (version > catalog_.get_snapshot()->get_dataset(name).last_version() &&
+      !catalog_cache_.refresh_quickly(get_dataset_key(name))) {
+    return make_error(ErrorCode::unavailable,
+                      "this gateway lacks version {} of dataset '{}', and cannot reach etcd",
+                      *version, name);
+  }
   const auto snapshot = catalog_.get_snapshot();
   const DatasetRecord& record = snapshot->get_dataset(name);
   if (!version && record.has_latest()) {

@@ -18,9 +18,13 @@ namespace nearcut {
 class VersionResolver {
  public:
   /// The references must outlive the resolver.
-  VersionResolver(const DataCatalog& catalog, CatalogLease& lease, BlobService& blobs,
-                  std::size_t node_memory_bytes)
-      : catalog_(catalog), lease_(lease), blobs_(blobs), node_memory_bytes_(node_memory_bytes) {}
+  VersionResolver(CatalogCache& catalog_cache, const DataCatalog& catalog, CatalogLease& lease,
+                  BlobService& blobs, std::size_t node_memory_bytes)
+      : catalog_cache_(catalog_cache),
+        catalog_(catalog),
+        lease_(lease),
+        blobs_(blobs),
+        node_memory_bytes_(node_memory_bytes) {}
 
   /// See DataService::resolve_dataset().
   [[nodiscard]] Result<VersionRecord> find_version(const std::string& name,
@@ -58,6 +62,7 @@ class VersionResolver {
   [[nodiscard]] std::shared_ptr<const Dataset> find_cached(const CacheKey& key);
   void add_to_cache(CacheEntry entry);
 
+  CatalogCache& catalog_cache_;
   const DataCatalog& catalog_;
   CatalogLease& lease_;
   BlobService& blobs_;

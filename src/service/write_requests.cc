@@ -26,6 +26,15 @@ void add_write_token_routes(HttpServer& server, EtcdClient& etcd) {
 
 Result<WriteToken> read_write_token(const HttpExchange& exchange, EtcdClient& etcd,
                                     std::string_view operation) {
+  NEARCUT_ASSIGN_OR_RETURN(WriteToken token, read_optional_write_token(exchange, etcd, operation));
+  if (!exchange.find_header(kWriteTokenHeader)) {
+    token.revision = 0;
+  }
+  return token;
+}
+
+Result<WriteToken> read_optional_write_token(const HttpExchange& exchange, EtcdClient& etcd,
+                                             std::string_view operation) {
   if (const auto text = exchange.find_header(kWriteTokenHeader)) {
     NEARCUT_ASSIGN_OR_RETURN(WriteToken token, parse_write_token(trim_whitespace(*text)));
     const std::string identity = fmt::format("{} {} {}", token.write_id, exchange.get_user().name,

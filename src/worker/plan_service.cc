@@ -100,6 +100,13 @@ bool PlanService::has_room_for_plan(std::size_t plan_bytes, bool is_small) {
   return cache_.try_reserve_plan(plan_bytes, is_small).has_value();
 }
 
+bool PlanService::has_outdated_extents(const QueryPlan& plan) {
+  return std::ranges::any_of(plan.datasets, [this](const auto& dataset) {
+    const auto current = data_.resolve_dataset(dataset->name, dataset->version);
+    return current && get_last_generation(**current) != get_last_generation(*dataset);
+  });
+}
+
 void PlanService::join_threads() {
   planning_threads_.stop();
   small_rebuilding_threads_.stop();
@@ -113,8 +120,9 @@ PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
   const auto resolve_dataset =
       [&](const std::string& name,
           std::optional<std::int64_t> version) -> Result<std::shared_ptr<const Dataset>> {
-    NEARCUT_ASSIGN_OR_RETURN(auto dataset, data_.resolve_dataset(name, version));
-    NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(dataset->name, user));
+    // The error of a restricted dataset must not list its versions.
+    auto dataset = data_.resolve_dataset(name, version);
+    NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(name, user));
     return dataset;
   };
   NEARCUT_ASSIGN_OR_RETURN(

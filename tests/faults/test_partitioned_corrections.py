@@ -1,5 +1,6 @@
 """A node that rewrites corrected segments cannot reach the holders of the uploaded steps."""
 
+import numpy as np
 from ingest_support import assert_dataset_equals, make_source, write_netcdf
 
 from harness.cluster import start_cluster
@@ -21,3 +22,24 @@ def test_insertion_succeeds_while_a_storage_node_is_cut_from_two_others(tmp_path
             cluster.run("ingest", "sst", late_path, "--update")
 
         assert_dataset_equals(cluster, "sst", source)
+
+
+@requires_partitions
+def test_long_rewrite_commits_while_a_storage_node_is_cut_from_the_gateway(tmp_path):
+    """The node keeps its lease. Each rewrite outlasts `repair_delay_seconds`, which readmits it."""
+    grid = {"lat": np.arange(90.0), "lon": np.arange(180.0)}
+    source, correction = (make_source(days, **grid)[["wind"]] for days in (range(64), [63]))
+    settings = {"disk_read_bytes_per_second": 700_000, "repair_delay_seconds": 1}
+    with enter_network_namespace(), start_cluster(3, 1, settings=settings) as cluster:
+        path = write_netcdf(source, tmp_path / "source.nc")
+        cluster.run("ingest", "sst", path, "--segment-shape", "64,30,60")
+
+        with partition_node(cluster, cluster.get_nodes("storage")[1], cluster.get_nodes("compute")):
+            process = cluster.spawn("ingest", "sst", write_netcdf(correction, path), "--update")
+            try:
+                stderr = process.communicate(timeout=120)[1]
+            finally:
+                process.kill()
+
+        assert process.returncode == 0, stderr
+        assert_dataset_equals(cluster, "sst", source.isel(time=range(63)), correction)

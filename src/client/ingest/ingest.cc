@@ -219,6 +219,9 @@ class SourceIngest {
       NEARCUT_ASSIGN_OR_RETURN(
           series_, scan_source_series(paths_, cf_options, existing_dataset, report_progress));
     }
+    if (series_.skipped_file_error) {
+      return tl::make_unexpected(*series_.skipped_file_error);
+    }
     std::ranges::for_each(series_.warnings, options_.report_warning);
     plan_ = plan_ingest_resources(options_.memory_bytes, count_usable_processors(),
                                   series_.max_chunk_bytes);

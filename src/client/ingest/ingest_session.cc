@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "base/thread.h"
 #include "catalog/dataset_codec.h"
+#include "catalog/upload_format.h"
 #include "catalog/write_log.h"
 #include "client/catalog_write.h"
 #include "client/ingest/shard_uploader.h"
@@ -123,10 +124,7 @@ class HttpIngestSession final : public IngestSession {
     for (std::int64_t time = times.begin; is_joined_ && time < times.end; ++time) {
       const std::int64_t time_index =
           std::max(time * dataset.layout.segment_shape.time, extent.begin);
-      NEARCUT_ASSIGN_OR_RETURN(
-          const auto list,
-          request_message<SegmentList>(connection_,
-                                       {.url = fmt::format("{}/segments/{}", path_, time_index)}));
+      NEARCUT_ASSIGN_OR_RETURN(const SegmentList list, fetch_segment_list(time_index));
       for (const std::int64_t segment_id : list.segment_ids()) {
         positions.insert(get_segment_position(dataset, segment_id));
       }
@@ -168,6 +166,19 @@ class HttpIngestSession final : public IngestSession {
   }
 
  private:
+  Result<SegmentList> fetch_segment_list(std::int64_t time_index) {
+    HttpRequest request =
+        make_binary_request({.url = fmt::format("{}/segments/{}", path_, time_index)});
+    request.headers.emplace(kSkippedNodesHeader, skipped_node_ids_);
+    NEARCUT_ASSIGN_OR_RETURN(const HttpResponse response,
+                             send_during_failover(connection_, request));
+    if (const auto header = response.headers.find(kSkippedNodesHeader);
+        header != response.headers.end()) {
+      skipped_node_ids_ = header->second;
+    }
+    return parse_message<SegmentList>(response);
+  }
+
   Result<CommitProgress> await_job(const std::string& url, const JobProgressHandler& on_progress) {
     Result<CommitProgress> progress;
     do {
@@ -221,6 +232,7 @@ class HttpIngestSession final : public IngestSession {
   ShardUploader uploader_{connection_, request_.dataset};
   std::string path_;
   std::optional<CatalogWrite> poll_write_;
+  std::string skipped_node_ids_ = ",";
   bool is_joined_ = false;
   std::jthread renewal_thread_;
 };

@@ -11,6 +11,7 @@
 #include "client/query/query_stream.h"
 #include "formats/cf/int64_validity.h"
 #include "grid/step_copying.h"
+#include "plan/query.h"
 
 namespace nearcut {
 namespace {
@@ -102,18 +103,17 @@ class StepDigests {
   std::vector<std::atomic<std::uint64_t>> digests_;
 };
 
-std::span<const DatasetVariable> get_stored_variables(const SourceSeries& series) {
-  return std::span(series.dataset.variables).first(series.stored_variable_count);
-}
-
-/// Adds the result of make_subset_query() to StepDigests.
+/// Adds the results of make_subset_query() to StepDigests, for consecutive lists of variables.
 class DigestConsumer final : public ResultConsumer {
  public:
   DigestConsumer(const SourceSeries& series, IndexRange time, StepDigests& digests)
-      : dataset_(series.dataset),
-        stored_variables_(get_stored_variables(series)),
-        time_(time),
-        digests_(digests) {}
+      : dataset_(series.dataset), time_(time), digests_(digests) {}
+
+  /// Precedes each query.
+  void expect_variables(std::span<const DatasetVariable> variables) {
+    first_variable_index_ = variables_.size();
+    stored_variables_ = variables;
+  }
 
   Status accept_description(const ResultDescription& description) override {
     if (description.origin.dataset_uuid != dataset_.uuid ||
@@ -124,7 +124,8 @@ class DigestConsumer final : public ResultConsumer {
                         "dataset '{}' changed during the append; run the command again",
                         dataset_.name);
     }
-    variables_ = description.variables;
+    variables_.resize(first_variable_index_);
+    std::ranges::copy(description.variables, std::back_inserter(variables_));
     return {};
   }
 
@@ -133,11 +134,12 @@ class DigestConsumer final : public ResultConsumer {
   Status accept_buffer(const ResultBufferView& buffer, Block /*frame*/) override {
     Region region = buffer.header.region;
     region.time = shift_range(region.time, time_.begin);
-    const ResultVariable& variable = variables_[buffer.header.variable_index];
-    digests_.add_cells(buffer.header.variable_index, variable.type,
-                       {.fill_value = variable.fill_value,
-                        .is_integer = is_integer_variable(buffer.header.variable_index)},
-                       region, buffer.values);
+    const std::size_t variable_index = first_variable_index_ + buffer.header.variable_index;
+    const ResultVariable& variable = variables_[variable_index];
+    digests_.add_cells(
+        variable_index, variable.type,
+        {.fill_value = variable.fill_value, .is_integer = is_integer_variable(variable_index)},
+        region, buffer.values);
     return {};
   }
 
@@ -148,20 +150,21 @@ class DigestConsumer final : public ResultConsumer {
 
  private:
   const Dataset& dataset_;
-  const std::span<const DatasetVariable> stored_variables_;
+  std::span<const DatasetVariable> stored_variables_;
+  std::size_t first_variable_index_ = 0;
   const IndexRange time_;
   StepDigests& digests_;
   std::vector<ResultVariable> variables_;
 };
 
-QueryRequest make_subset_query(const SourceSeries& series, IndexRange time) {
-  const Dataset& dataset = series.dataset;
+QueryRequest make_subset_query(const Dataset& dataset, std::span<const DatasetVariable> variables,
+                               IndexRange time) {
   const Grid& grid = dataset.grid;
   Json query = {{"dataset", dataset.name}, {"version", dataset.version}, {"dtype", "float64"}};
   query["box"]["time"] =
       Json::array({format_time_value(grid.calendar, get_time_value(dataset, time.begin)),
                    format_time_value(grid.calendar, get_time_value(dataset, time.end - 1))});
-  for (const DatasetVariable& variable : get_stored_variables(series)) {
+  for (const DatasetVariable& variable : variables) {
     query["variables"].push_back(variable.name);
   }
   return {.query_text = format_json(query), .job_id = generate_job_id()};
@@ -176,8 +179,14 @@ Result<std::vector<StepDifference>> compare_overlapping_steps(const Connection& 
   const Dataset& dataset = series.dataset;
   StepDigests stored_digests(dataset, time);
   DigestConsumer consumer(series, time, stored_digests);
-  QueryRequest request = make_subset_query(series, time);
-  NEARCUT_RETURN_IF_ERROR(stream_query(connection, request, consumer, [] { return false; }));
+  for (std::size_t index = 0; index < series.stored_variable_count; index += kMaxVariableCount) {
+    const auto variables =
+        std::span(dataset.variables)
+            .subspan(index, std::min(kMaxVariableCount, series.stored_variable_count - index));
+    consumer.expect_variables(variables);
+    QueryRequest request = make_subset_query(dataset, variables, time);
+    NEARCUT_RETURN_IF_ERROR(stream_query(connection, request, consumer, [] { return false; }));
+  }
 
   StepDigests source_digests(dataset, time);
   ChunkWorkers workers(

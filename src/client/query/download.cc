@@ -45,8 +45,9 @@ class Download final : private ResultConsumer {
     if (!destination_.partial_output.has_request()) {
       NEARCUT_RETURN_IF_ERROR(begin_request());
     }
-    NEARCUT_ASSIGN_OR_RETURN(Json statistics,
-                             stream_query(connection, request_, *this, options_.is_interrupted));
+    NEARCUT_ASSIGN_OR_RETURN(
+        Json statistics,
+        stream_query(connection, request_, *this, options_.is_interrupted, is_resumption_));
     NEARCUT_RETURN_IF_ERROR(writer_->finish_output());
     NEARCUT_RETURN_IF_ERROR(check_replaceable(destination_.path, destination_.format));
     NEARCUT_RETURN_IF_ERROR(destination_.partial_output.commit_output());

@@ -26,9 +26,9 @@ constexpr auto kMaxMonitoredTimeout = 2 * ReconnectPolicy::kMinStallTimeout;
 /// One request to one gateway.
 class QueryTry final : private ResultConsumer {
  public:
-  QueryTry(QueryRequest& request, ResultConsumer& consumer, bool may_move)
+  QueryTry(QueryRequest& request, ResultConsumer& consumer, bool may_move, bool is_resumption)
       : body_(format_query_request(request)),
-        was_accepted_before_(request.cursor.has_value()),
+        was_accepted_before_(request.cursor.has_value() || is_resumption),
         may_move_(may_move),
         consumer_(consumer),
         decoder_(request.cursor, *this) {}
@@ -193,7 +193,8 @@ void add_to_counter(Json& statistics, const char* key, std::uint64_t amount) {
 std::string generate_job_id() { return generate_random_hex(/*byte_count=*/8); }
 
 Result<Json> stream_query(const Connection& connection, QueryRequest& request,
-                          ResultConsumer& consumer, const std::function<bool()>& is_interrupted) {
+                          ResultConsumer& consumer, const std::function<bool()>& is_interrupted,
+                          bool is_resumption) {
   const FailedGateways& failed_gateways = connection.get_failed_gateways();
   const std::vector<std::string> endpoints =
       failed_gateways.order_endpoints(connection.get_config().endpoints);
@@ -204,7 +205,8 @@ Result<Json> stream_query(const Connection& connection, QueryRequest& request,
   NEARCUT_ASSIGN_OR_RETURN(const HttpHeaders headers, make_compression_headers());
   for (std::size_t try_index = 0; !is_interrupted(); ++try_index) {
     QueryTry query_try(request, consumer,
-                       /*may_move=*/endpoints.size() > 1 && try_index < kMaxMoveCount);
+                       /*may_move=*/endpoints.size() > 1 && try_index < kMaxMoveCount,
+                       is_resumption);
     const std::size_t gateway_index = try_index % endpoints.size();
     StallDetector detector(connection, endpoints, gateway_index, kProbeDelay);
     const Result<ResultManifest> manifest =

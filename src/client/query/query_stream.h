@@ -15,9 +15,11 @@ namespace nearcut {
 /// `consumer` has been given.
 ///
 /// Returns the statistics as a JSON object once the manifest is verified. Returns
-/// ErrorCode::cancelled soon after `is_interrupted` returns true.
+/// ErrorCode::cancelled soon after `is_interrupted` returns true. A full queue is no error if
+/// `request` has a cursor or `is_resumption` is true.
 [[nodiscard]] Result<Json> stream_query(const Connection& connection, QueryRequest& request,
                                         ResultConsumer& consumer,
-                                        const std::function<bool()>& is_interrupted);
+                                        const std::function<bool()>& is_interrupted,
+                                        bool is_resumption = false);
 
 }  // namespace nearcut

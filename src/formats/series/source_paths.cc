@@ -1,6 +1,9 @@
 #include "formats/series/source_paths.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "base/file.h"
@@ -20,10 +23,49 @@ bool has_extension(const fs::path& path, std::initializer_list<std::string_view>
                              [&](std::string_view extension) { return name.ends_with(extension); });
 }
 
-/// An empty or gzipped NetCDF file counts, so that it is refused instead of silently left out.
-bool is_netcdf_file(const fs::path& path) {
-  return has_extension(path, {".nc", ".nc3", ".nc4", ".cdf", ".netcdf", ".nc.gz", ".nc.bz2"}) ||
-         has_netcdf_signature(path);
+bool has_source_extension(fs::path path) {
+  while (has_extension(path, {".gz", ".bz2", ".xz", ".zst", ".z", ".zip", ".7z", ".tar", ".tgz"}) &&
+         path.has_extension()) {
+    path.replace_extension();
+  }
+  return has_extension(path,
+                       {".nc", ".nc3", ".nc4", ".cdf", ".netcdf", ".h5", ".he5", ".hdf5", ".zarr"});
+}
+
+/// Includes a dangling link.
+bool is_unreadable_file(const fs::directory_entry& entry) {
+  if (!entry.is_regular_file()) {
+    return !entry.exists();
+  }
+  std::array<std::byte, 1> first_byte{};
+  const Result<File> file = File::open(entry.path(), O_RDONLY);
+  return !file || (entry.file_size() > 0 && !file->read_at(0, first_byte));
+}
+
+/// Returns the subdirectories of `directory`, and its files that are or may be sources. An empty,
+/// compressed or unreadable one counts, so that it is refused instead of silently left out.
+std::vector<fs::path> list_source_candidates(const fs::path& directory) {
+  std::vector<fs::path> candidates;
+  std::vector<fs::path> other_files;
+  std::set<fs::path> source_extensions;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    const fs::path& path = entry.path();
+    if (path.filename().string().starts_with('.')) {
+      continue;
+    }
+    if (entry.is_directory() || has_source_extension(path) || is_unreadable_file(entry)) {
+      candidates.push_back(path);
+    } else if (has_netcdf_signature(path)) {
+      candidates.push_back(path);
+      source_extensions.insert(path.extension());
+    } else if (path.has_extension()) {
+      other_files.push_back(path);
+    }
+  }
+  std::ranges::copy_if(other_files, std::back_inserter(candidates), [&](const fs::path& path) {
+    return source_extensions.contains(path.extension());
+  });
+  return candidates;
 }
 
 tl::unexpected<Error> convert_exception(const fs::filesystem_error& exception,
@@ -70,18 +112,16 @@ class PathCollector {
   }
 
   Status add_path(const fs::path& path) {
-    if (!add_sources(path.has_filename() ? path : path.parent_path())) {
-      return make_error(
-          ErrorCode::invalid_argument, "directory '{}' {}", path.string(),
-          fs::exists(path / ".zarray")
-              ? "is a single Zarr array; name its group, and select it with --variables"
-              : "contains no NetCDF file and no Zarr store");
-    }
-    return {};
+    NEARCUT_ASSIGN_OR_RETURN(const bool has_source,
+                             add_sources(path.has_filename() ? path : path.parent_path()));
+    return has_source ? Status()
+                      : make_error(ErrorCode::invalid_argument,
+                                   "directory '{}' contains no NetCDF file and no Zarr store",
+                                   path.string());
   }
 
   /// Returns false for a new directory without sources.
-  bool add_sources(const fs::path& path) {
+  Result<bool> add_sources(const fs::path& path) {
     if (!visited_paths_.insert(fs::canonical(path)).second) {
       return true;
     }
@@ -89,12 +129,21 @@ class PathCollector {
       paths_.insert(path);
       return true;
     }
+    if (fs::exists(path / ".zarray")) {
+      return make_error(ErrorCode::invalid_argument,
+                        "directory '{}' is a single Zarr array; name its group, and select it with "
+                        "--variables; if the group lacks .zgroup, its copy is incomplete",
+                        path.string());
+    }
     bool has_source = false;
-    for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
-      const bool is_hidden = entry.path().filename().string().starts_with('.');
-      if (!is_hidden && (entry.is_directory() || is_netcdf_file(entry.path()))) {
-        has_source |= add_sources(entry.path());
-      }
+    for (const fs::path& candidate : list_source_candidates(path)) {
+      NEARCUT_ASSIGN_OR_RETURN(const bool is_source, add_sources(candidate));
+      has_source |= is_source;
+    }
+    if (!has_source && has_extension(path, {".zarr"})) {
+      return make_error(ErrorCode::invalid_argument,
+                        "Zarr store '{}' has neither zarr.json nor .zgroup; copy it again",
+                        path.string());
     }
     return has_source;
   }

@@ -7,7 +7,7 @@
 #include "base/text.h"
 #include "formats/cf/overrides.h"
 #include "formats/series/compatibility.h"
-#include "formats/series/source_paths.h"
+#include "formats/series/duplicate_steps.h"
 #include "grid/metadata_corrections.h"
 #include "grid/step_copying.h"
 
@@ -22,20 +22,14 @@ std::vector<std::string> list_variable_names(const Dataset& dataset) {
   return names;
 }
 
-/// Returns the distance in seconds within which the time of another source denotes step `index` of
-/// `times`. Float32 days since 1970 have errors of more than a minute.
-double compute_step_tolerance(const std::vector<double>& times, std::size_t index) {
-  const double spacing = get_step_spacing(times, index);
-  return std::isinf(spacing) ? 0.5 : std::min(spacing / 100, 90.0);
-}
-
 /// Returns the index of the step of `times` that `time_value` denotes, if any.
 std::optional<std::int64_t> find_equal_step(const std::vector<double>& times, double time_value) {
   if (times.empty()) {
     return std::nullopt;
   }
   const std::int64_t index = find_nearest_step(times, time_value);
-  return std::abs(times[index] - time_value) <= compute_step_tolerance(times, index)
+  return std::abs(times[index] - time_value) <=
+                 compute_step_tolerance(get_step_spacing(times, index))
              ? std::optional(index)
              : std::nullopt;
 }
@@ -84,7 +78,7 @@ class SeriesBuilder {
     const SourceFile& source = series_.files.emplace_back(SourceFile{path, std::move(stamp)});
     Result<CfFile> file = open_cf_file(path, series_.options);
     if (!file) {
-      return tl::make_unexpected(add_source_path(source, file.error()));
+      return skip_file_of_new_variables(add_source_path(source, file.error()));
     }
     const std::string reference = is_append_ ? fmt::format("dataset '{}'", series_.dataset.name)
                                              : fmt::format("'{}'", earliest_path_);
@@ -108,6 +102,10 @@ class SeriesBuilder {
   }
 
   Result<SourceSeries> finish_series() {
+    if (series_.skipped_file_error) {
+      return steps_.empty() ? tl::make_unexpected(*series_.skipped_file_error)
+                            : Result<SourceSeries>(release_series());
+    }
     if (series_.files.empty()) {
       return make_error(ErrorCode::invalid_argument, "found no NetCDF file and no Zarr store");
     }
@@ -124,7 +122,8 @@ class SeriesBuilder {
       }
     }
     if (series_.dataset.omitted_step_count > 0 &&
-        (steps_.begin()->first <= series_.dataset.grid.time->values.front() ||
+        (series_.dataset.grid.time->size() < kMinSuffixStepCount ||
+         steps_.begin()->first <= series_.dataset.grid.time->values.front() ||
          !are_steps_complete())) {
       NEARCUT_RETURN_IF_ERROR(load_omitted_steps());
     }
@@ -132,13 +131,13 @@ class SeriesBuilder {
     for (const auto& [warning, path] : warning_paths_) {
       series_.warnings.push_back(fmt::format("'{}': {}", path, warning));
     }
-    series_.options.implied_variable_names.insert(series_.unloaded_names.begin(),
-                                                  series_.unloaded_names.end());
-    return std::move(series_);
+    return release_series();
   }
 
  private:
   static constexpr std::size_t kMaxWarningCount = 10;
+  /// Fewer steps do not show the spacing that decides whether a time is that of a stored step.
+  static constexpr std::int64_t kMinSuffixStepCount = 3;
 
   struct Step {
     std::optional<std::pair<double, double>> bounds;
@@ -148,6 +147,34 @@ class SeriesBuilder {
 
     [[nodiscard]] std::int32_t get_file_index() const { return std::ranges::max(file_indices); }
   };
+
+  SourceSeries release_series() {
+    series_.options.implied_variable_names.insert(series_.unloaded_names.begin(),
+                                                  series_.unloaded_names.end());
+    return std::move(series_);
+  }
+
+  /// Returns `error`, with which the last file was refused, unless that file has only variables
+  /// that the existing dataset lacks.
+  Status skip_file_of_new_variables(Error error) {
+    if (!is_append_ || has_variable_selection_) {
+      return tl::make_unexpected(std::move(error));
+    }
+    CfOptions options = series_.options;
+    options.variable_names.clear();
+    const Result<CfFile> file = open_cf_file(series_.files.back().path, options);
+    const auto is_selected = [&](const CfVariable& variable) {
+      return find_name(series_.options.variable_names, variable.metadata.name).has_value();
+    };
+    if (!file || std::ranges::any_of(file->variables, is_selected)) {
+      return tl::make_unexpected(std::move(error));
+    }
+    for (const CfVariable& variable : file->variables) {
+      series_.unloaded_names.insert(variable.metadata.name);
+    }
+    series_.skipped_file_error = series_.skipped_file_error.value_or(std::move(error));
+    return {};
+  }
 
   bool are_steps_complete() const {
     return std::ranges::all_of(steps_, [this](const auto& entry) {
@@ -236,7 +263,8 @@ class SeriesBuilder {
         std::max(series_.max_chunk_bytes, count_elements(variable.chunk_shape) *
                                               get_element_bytes(variable.metadata.stored_type));
     for (std::int64_t index = 0; index < time.size(); ++index) {
-      Step& step = find_or_add_step(time.values[index], compute_step_tolerance(time.values, index));
+      Step& step = find_or_add_step(time.values[index],
+                                    compute_step_tolerance(get_step_spacing(time.values, index)));
       step.file_indices.resize(packings_.size(), kNoSourceFile);
       if (const std::int32_t other_index =
               std::exchange(step.file_indices[variable_index], file_index);
@@ -296,9 +324,9 @@ class SeriesBuilder {
     for (std::size_t index = 0; index < packings_.size(); ++index) {
       NEARCUT_RETURN_IF_ERROR(assign_files(index));
     }
+    NEARCUT_RETURN_IF_ERROR(check_steps_are_distinct());
     std::optional<double> last_duration = find_first_duration();
     for (const auto& [time_value, step] : steps_) {
-      NEARCUT_RETURN_IF_ERROR(check_period_is_new(time_value, step, time));
       append_time_step(time_value, step, last_duration, time);
       series_.is_step_stored.push_back(step.is_stored);
     }
@@ -360,33 +388,38 @@ class SeriesBuilder {
     return file_index == kNoSourceFile ? series_.dataset.name : series_.files[file_index].path;
   }
 
-  /// Refuses a step whose period equals that of the last step of `time` or, if they come from
-  /// different files, contains it or lies within it. Running means overlap only in part.
-  Status check_period_is_new(double time_value, const Step& step, const Axis& time) const {
-    if (!step.bounds || time.lower_bounds.empty()) {
-      return {};
+  Status check_steps_are_distinct() const {
+    std::vector<StepTime> steps;
+    for (const auto& [time_value, step] : steps_) {
+      steps.push_back({time_value, step.bounds, step.get_file_index(), step.is_stored});
     }
-    const Step& previous = steps_.at(time.values.back());
-    if (!previous.bounds || (previous.is_stored && step.is_stored)) {
-      return {};
-    }
-    const auto [lower, upper] = *step.bounds;
-    const double previous_lower = time.lower_bounds.back();
-    const double previous_upper = time.upper_bounds.back();
-    const bool is_repeated = step.get_file_index() == previous.get_file_index()
-                                 ? lower == previous_lower && upper == previous_upper
-                                 : (lower - previous_lower) * (upper - previous_upper) <= 0;
-    if (!is_repeated || lower == upper || previous_lower == previous_upper) {
-      return {};
-    }
+    const auto describe_pair = [&](std::size_t index) {
+      const double first_time = steps[index - 1].value;
+      const double second_time = steps[index].value;
+      return fmt::format("{} in '{}' and {} in '{}'", describe_step(first_time),
+                         describe_origin(steps_.at(first_time)), describe_step(second_time),
+                         describe_origin(steps_.at(second_time)));
+    };
     const Calendar calendar = series_.dataset.grid.calendar;
-    return make_error(
-        ErrorCode::invalid_argument,
-        "duplicate period: {} in '{}' and {} in '{}' both cover {} to {}; omit one or, if the "
-        "bounds are wrong, remove them as in --attribute time:bounds=",
-        describe_step(time.values.back()), describe_origin(previous), describe_step(time_value),
-        describe_origin(step), format_time_value(calendar, std::max(lower, previous_lower)),
-        format_time_value(calendar, std::min(upper, previous_upper)));
+    for (std::size_t index = 1; index < steps.size(); ++index) {
+      if (const auto period = find_repeated_period(steps[index - 1], steps[index])) {
+        return make_error(
+            ErrorCode::invalid_argument,
+            "duplicate period: {} both cover {} to {}; omit one or, if the bounds are "
+            "wrong, remove them as in --attribute time:bounds=",
+            describe_pair(index), format_time_value(calendar, period->first),
+            format_time_value(calendar, period->second));
+      }
+    }
+    if (const auto index = find_repeated_step(calendar, steps)) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "duplicate step: {} are much closer than their neighbours; omit one file, or remove the "
+          "stored step with `nearcut dataset remove-steps`; if the series becomes more frequent, "
+          "pass the files of both and of the next two steps in one command",
+          describe_pair(*index));
+    }
+    return {};
   }
 
   /// `last_duration` is absent for an axis without bounds. On another axis, a step without bounds

@@ -39,6 +39,9 @@ struct SourceSeries {
   std::vector<bool> is_variable_kept;
   /// The variables of the files that were not loaded only because the existing dataset lacks them.
   std::set<std::string> unloaded_names;
+  /// Is set if a file has only `unloaded_names`. The series is then incomplete: the caller must
+  /// scan again with those names, or return this error.
+  std::optional<Error> skipped_file_error;
   CfOptions options;
   /// The decompressed size of the largest source chunk.
   std::size_t max_chunk_bytes = 0;
@@ -49,7 +52,7 @@ struct SourceSeries {
 struct ExistingDataset {
   /// May omit early steps.
   Dataset suffix;
-  /// Is called only if a source has a step before those of `suffix`.
+  /// Is called only if a source has a step before those of `suffix`, or `suffix` is very short.
   std::function<Result<Dataset>()> load_all_steps;
 };
 

@@ -27,6 +27,15 @@ bool is_valid_command(const JobDescription& job, const wire::Command& command) {
           (start.cut_index() > 0 && start.cut_index() < job.get_chain_profile().task_stage_count));
 }
 
+std::shared_ptr<const JobIdentity> make_job_identity(const wire::OpenSession& request) {
+  return std::make_shared<const JobIdentity>(
+      JobIdentity{request.job_id(), request.user(), request.is_small(), request.specification()});
+}
+
+bool has_current_description(const WorkerJob& job) {
+  return job.description && !job.is_description_outdated;
+}
+
 }  // namespace
 
 Worker::Worker(SchedulerContext& context)
@@ -93,9 +102,14 @@ void Worker::handle_job_prepared(const std::string& job_id,
     return;
   }
   const JobPointer job = entry->second;
+  if (std::exchange(job->is_preparation_outdated, false)) {
+    context_.host.prepare_job(job->identity, job->coordinator_node_id);
+    return;
+  }
   job->is_preparing = false;
   if (description) {
     job->description = *std::move(description);
+    job->is_description_outdated = false;
     for (const wire::Command& command : std::exchange(job->deferred_commands, {})) {
       submit_command(job, command);
     }
@@ -218,8 +232,7 @@ Worker::JobPointer Worker::find_or_add_job(const wire::OpenSession& request) {
   if (!job) {
     job = std::make_shared<WorkerJob>();
     job->reporting_coordinator_ids = &reporting_coordinator_ids_;
-    job->identity = std::make_shared<const JobIdentity>(
-        JobIdentity{request.job_id(), request.user(), request.is_small(), request.specification()});
+    job->identity = make_job_identity(request);
     std::shared_ptr<ResourceUsage>& usage = usage_by_user_[request.user()];
     job->user_usage = usage = usage ? usage : std::make_shared<ResourceUsage>();
   }
@@ -259,10 +272,16 @@ void Worker::open_session(const std::string& node_id, CoordinatorId coordinator_
   for (const auto& [leaf, work_id] : job->orphan_work_ids) {
     encode_subtree(leaf, *job->add_event().mutable_orphan());
   }
+  if (request.specification() != job->identity->specification) {
+    // The same computation can have another placement, or read merged tail shards.
+    job->identity = make_job_identity(request);
+    job->is_description_outdated = true;
+    job->is_preparation_outdated = job->is_preparing;
+  }
   if (local_description) {
     job->description = std::move(local_description);
-    job->is_preparing = false;
-  } else if (request.should_prepare() && !job->description &&
+    job->is_preparing = job->is_preparation_outdated = job->is_description_outdated = false;
+  } else if (request.should_prepare() && !has_current_description(*job) &&
              !std::exchange(job->is_preparing, true)) {
     context_.host.prepare_job(job->identity, node_id);
   }
@@ -301,7 +320,7 @@ void Worker::erase_job(const JobPointer& job) {
 }
 
 void Worker::submit_command(const JobPointer& job, const wire::Command& command) {
-  if (job->description && job->deferred_commands.empty()) {
+  if (has_current_description(*job) && job->deferred_commands.empty()) {
     const auto run = [&] { run_command(job, command); };
     if (!command.has_start_execution() && !command.has_open_segment()) {
       run();

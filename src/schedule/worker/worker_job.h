@@ -46,6 +46,10 @@ struct WorkerJob {
   /// Null until the host has prepared the job.
   std::shared_ptr<const JobDescription> description;
   bool is_preparing = false;
+  /// The specification has changed since `description` was prepared. It serves only running work.
+  bool is_description_outdated = false;
+  /// The specification has changed since the running preparation began.
+  bool is_preparation_outdated = false;
   std::shared_ptr<ResourceUsage> user_usage;
   ResourceUsage usage;
 
