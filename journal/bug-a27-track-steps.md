@@ -9,7 +9,8 @@ times within 12 hours of the label matched.
 the box.
 
 **Fix.** The steps with adjacent midpoints are candidates too. The default tolerance comes from the `Cadence` of the
-dataset, and distances are measured from the midpoint, so a month does not reach into the one before its label.
+dataset and counts from the midpoint, so a month does not reach into the one before its label. A first attempt also
+counted `tolerance_hours` from there; random queries showed that this dropped documented matches.
 
 **Cost.** In a daily series with long gaps, the default tolerance is half a day instead of half the median distance.
 

@@ -192,6 +192,14 @@ def test_track_follows_bounds_that_precede_the_label(ingest_series):
     assert_values(stamped.select().track(time=times, lat=[0, 0], lon=[0, 0]), "sst", [4, 4])
 
 
+def test_explicit_track_tolerance_counts_from_coordinate(ingest_series):
+    months = ingest_series(MONTH_STARTS[:-1], bounds=to_bounds(MONTH_STARTS)).select()
+    times = np.array(["2019-12-30T12", "2019-12-31T12", "2020-01-20"], "M8[us]")
+    positions = {"time": times, "lat": [0] * 3, "lon": [0] * 3}
+
+    assert_values(months.track(**positions, tolerance_hours=24), "sst", [np.nan, 0, 0])
+
+
 @pytest.mark.parametrize("has_bounds", [False, True])
 def test_track_matches_the_same_times_in_any_box(ingest_series, has_bounds):
     bounds = to_bounds(MONTH_STARTS) if has_bounds else None

@@ -125,7 +125,8 @@ std::optional<std::int64_t> find_nearest_step(const Axis& time, const Cadence& c
   const auto get_cost = [&](std::int64_t step) {
     const bool is_outside = time.lower_bounds.empty() || time_value < time.lower_bounds[step] ||
                             time_value >= time.upper_bounds[step];
-    const double centre = is_outside ? get_step_midpoint(time, step) : time.values[step];
+    const double centre =
+        is_outside && !tolerance_hours ? get_step_midpoint(time, step) : time.values[step];
     return std::tuple(is_outside, std::abs(centre - time_value), -step);
   };
   // A coordinate may lie outside its bounds, and bounds may overlap.
