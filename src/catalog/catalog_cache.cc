@@ -11,6 +11,7 @@
 #include "catalog/membership.h"
 #include "catalog/publication.h"
 #include "disk/disk_file.h"
+#include "disk/disk_usage.h"
 
 namespace nearcut {
 namespace {
@@ -131,12 +132,13 @@ Status CatalogCache::load_entries() {
 }
 
 Status CatalogCache::write_snapshot_file(std::string_view name, CatalogSnapshot snapshot) const {
-  NEARCUT_ASSIGN_OR_RETURN(Disk* const disk, options_.disks->find_healthy_disk());
-  return disk->run_request(
-      DiskAccess::sync,
-      [path = disk->get_path() / name, contents = serialize_catalog_snapshot(std::move(snapshot))] {
-        return write_file_atomically(path, contents, kOwnerOnlyMode);
-      });
+  const auto contents =
+      std::make_shared<const std::string>(serialize_catalog_snapshot(std::move(snapshot)));
+  return write_to_disk_with_space(*options_.disks, [&](Disk& disk) {
+    return disk.run_request(DiskAccess::sync, [path = disk.get_path() / name, contents] {
+      return write_file_atomically(path, *contents, kOwnerOnlyMode);
+    });
+  });
 }
 
 void CatalogCache::stop() {

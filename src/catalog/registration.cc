@@ -25,6 +25,16 @@ Status check_unique_id(const Membership& membership, const NodeRecord& record) {
   return {};
 }
 
+Status check_incarnation(const Membership& membership, const NodeId& id,
+                         std::string_view incarnation) {
+  const auto member = membership.find_member(id);
+  if (member && member->incarnation != incarnation) {
+    return make_error(ErrorCode::unavailable, "the id '{}' is registered by another process at {}",
+                      id, format_address(member->transport_address));
+  }
+  return {};
+}
+
 Status check_live_releases(const CatalogCache& catalog, const Membership& membership) {
   // A node of this release becomes live together with the format key, so the key is read last.
   const auto members = membership.get_members();
@@ -38,11 +48,13 @@ Status check_live_releases(const CatalogCache& catalog, const Membership& member
 }
 
 NodeRegistration::NodeRegistration(EtcdOptions etcd_options, const CatalogCache& catalog,
-                                   const Membership& membership, const NodeRecord& record)
+                                   const Membership& membership, const NodeRecord& record,
+                                   std::function<void(const Error&)> on_superseded)
     : etcd_(std::move(etcd_options)),
       catalog_(catalog),
       membership_(membership),
       record_(record),
+      on_superseded_(std::move(on_superseded)),
       thread_(std::bind_front(&NodeRegistration::maintain_lease, this)) {}
 
 NodeRegistration::~NodeRegistration() {
@@ -61,6 +73,10 @@ void NodeRegistration::maintain_lease(const std::stop_token& stop_token) {
     // The lease in a rolled-back etcd must expire, because a restore waits for that.
     status = catalog_.check_conflict().and_then(
         [this] { return lease_id_ != 0 ? etcd_.renew_lease(lease_id_) : publish_record(); });
+    if (!status && status.error().code == ErrorCode::already_exists) {
+      on_superseded_(status.error());
+      return;
+    }
     if (!status && status.error().code == ErrorCode::not_found) {
       lease_id_ = 0;
     }
@@ -74,11 +90,20 @@ Status NodeRegistration::publish_record() {
   if (!catalog_.is_synchronized()) {
     return make_error(ErrorCode::unavailable, "the catalog (etcd) is unavailable");
   }
-  NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
-  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
-  // The condition keeps an attempt that arrives late from replacing a newer record or lease.
   const std::string key = get_node_record_key(record_.id);
   NEARCUT_ASSIGN_OR_RETURN(const std::optional<KeyValue> previous, etcd_.get_key(key));
+  if (previous && previous->mod_revision > catalog_.get_revision()) {
+    return make_error(ErrorCode::unavailable, "the cached catalog lacks the last write of '{}'",
+                      key);
+  }
+  NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
+  if (const auto member = membership_.find_member(record_.id);
+      has_published_record_ && member && member->transport_address != record_.transport_address) {
+    return make_error(ErrorCode::already_exists, "a node at {} has taken over the id '{}'",
+                      format_address(member->transport_address), record_.id);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
+  // The condition keeps an attempt that arrives late from replacing a newer record or lease.
   Transaction transaction{.conditions = {{key, previous ? previous->mod_revision : 0}},
                           .puts = {{key, serialize_node_record(record_)},
                                    {get_node_liveness_key(record_.id), "", lease_id}}};
@@ -91,6 +116,7 @@ Status NodeRegistration::publish_record() {
     return make_error(ErrorCode::unavailable, "an earlier attempt has changed the key '{}'", key);
   }
   lease_id_ = lease_id;
+  has_published_record_ = true;
   return {};
 }
 

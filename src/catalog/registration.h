@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <thread>
 
 #include "catalog/membership.h"
@@ -11,6 +12,11 @@ namespace nearcut {
 /// Returns ErrorCode::already_exists if a live node at another address has the id of `record`.
 [[nodiscard]] Status check_unique_id(const Membership& membership, const NodeRecord& record);
 
+/// Returns ErrorCode::unavailable if the record of node `id` belongs to another process, which is
+/// an earlier one until this process is registered.
+[[nodiscard]] Status check_incarnation(const Membership& membership, const NodeId& id,
+                                       std::string_view incarnation);
+
 /// Returns ErrorCode::unavailable while nodes of an earlier release are live.
 [[nodiscard]] Status check_live_releases(const CatalogCache& catalog, const Membership& membership);
 
@@ -18,8 +24,10 @@ namespace nearcut {
 /// revokes the lease. The referenced objects must outlive it.
 class NodeRegistration {
  public:
+  /// `on_superseded` is called, and the registration ends, if another host has taken the id.
   NodeRegistration(EtcdOptions etcd_options, const CatalogCache& catalog,
-                   const Membership& membership, const NodeRecord& record);
+                   const Membership& membership, const NodeRecord& record,
+                   std::function<void(const Error&)> on_superseded);
   ~NodeRegistration();
 
  private:
@@ -31,6 +39,9 @@ class NodeRegistration {
   const CatalogCache& catalog_;
   const Membership& membership_;
   const NodeRecord& record_;
+  const std::function<void(const Error&)> on_superseded_;
+  /// Belongs to `thread_`.
+  bool has_published_record_ = false;
   /// 0 until the record is published.
   std::atomic<std::int64_t> lease_id_ = 0;
   std::jthread thread_;

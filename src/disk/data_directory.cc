@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
-#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -12,6 +11,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "disk/disk_usage.h"
 #include "disk/page_cache.h"
 
 namespace nearcut {
@@ -250,12 +250,9 @@ Status DataDirectory::verify_label() const {
 }
 
 Status DataDirectory::measure_usage() {
-  struct statvfs status = {};
-  if (::statvfs(path_.c_str(), &status) != 0) {
-    return make_errno_error("measure the file system of", path_);
-  }
+  NEARCUT_ASSIGN_OR_RETURN(const DiskUsage usage, measure_disk_usage(path_));
   const std::lock_guard lock(mutex_);
-  usage_ = {status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+  usage_ = usage;
   return {};
 }
 

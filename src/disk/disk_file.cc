@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstdio>
 
+#include "disk/disk_usage.h"
 #include "stream/block_pool.h"
 
 namespace nearcut {
@@ -48,6 +49,17 @@ ByteRanges list_uncached_ranges(const File& file, const ByteRanges& ranges) {
   }
   coalesce_ranges(uncached_ranges);
   return uncached_ranges;
+}
+
+Status check_unreserved_space(const std::filesystem::path& directory, std::uint64_t byte_count) {
+  NEARCUT_ASSIGN_OR_RETURN(const DiskUsage usage, measure_disk_usage(directory));
+  if (usage.available_bytes < get_reserved_bytes(usage) + byte_count) {
+    return make_error(ErrorCode::resource_exhausted,
+                      "cannot write to '{}': No space left on device (available_bytes={}, of which "
+                      "{} are reserved for the catalog)",
+                      directory.string(), usage.available_bytes, get_reserved_bytes(usage));
+  }
+  return {};
 }
 
 /// Lists a directory in several requests.
@@ -139,9 +151,12 @@ Status DiskFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
   while (!bytes.empty()) {
     const auto piece = std::make_shared<Block>(
         copy_to_block(bytes.first(std::min(bytes.size(), kDiskPieceBytes))));
-    NEARCUT_RETURN_IF_ERROR(disk_->run_request(DiskAccess::write, [file = file_, offset, piece] {
+    const auto write_piece = [file = file_, directory = disk_->get_path(), offset,
+                              piece]() -> Status {
+      NEARCUT_RETURN_IF_ERROR(check_unreserved_space(directory, piece->size()));
       return file->write_at(offset, piece->get_bytes());
-    }));
+    };
+    NEARCUT_RETURN_IF_ERROR(disk_->run_request(DiskAccess::write, write_piece));
     offset += piece->size();
     bytes = bytes.subspan(piece->size());
   }
@@ -174,6 +189,13 @@ bool DiskFile::is_cached(IndexRange range) const {
   const CacheAccess cache_access = disk_->get_directory().get_cache_access();
   return range.empty() || cache_access == CacheAccess::memory_only ||
          (cache_access == CacheAccess::nonblocking_calls && is_range_cached(*file_, range));
+}
+
+Status DiskFile::evict_cached_pages() const {
+  return disk_->run_request(DiskAccess::read, [file = file_] {
+    ::posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    return Status{};
+  });
 }
 
 Status DiskFile::load_ranges(ByteRanges ranges) const {

@@ -21,6 +21,7 @@ class DiskFile {
 
   /// Like File::read_at(). It reads nothing ahead.
   [[nodiscard]] Status read_at(std::uint64_t offset, MutableByteSpan destination) const;
+  /// Returns ErrorCode::resource_exhausted if less than get_reserved_bytes() would stay free.
   [[nodiscard]] Status write_at(std::uint64_t offset, ByteSpan bytes) const;
 
   /// Asks for contiguous blocks for the first `byte_count` bytes, unless the disk is nearly full.
@@ -30,6 +31,9 @@ class DiskFile {
 
   /// Returns whether the part of `range` within the file is cached or being read. Never blocks.
   [[nodiscard]] bool is_cached(IndexRange range) const;
+
+  /// Makes the next reads of synced bytes access the device.
+  [[nodiscard]] Status evict_cached_pages() const;
 
   /// Reads `ranges`, in any order, into the page cache with few large operations.
   [[nodiscard]] Status load_ranges(ByteRanges ranges) const;

@@ -178,6 +178,13 @@ void add_storage_problems(Json& cluster) {
                                        disk.value("reason", "")));
       }
     }
+    if (storage.value("is_full", false)) {
+      problems.push_back(
+          fmt::format("the disks of node '{}' are full, so it cannot store new or repaired "
+                      "replicas; add a disk "
+                      "or nodes, drain it, or purge datasets",
+                      id));
+    }
     if (const std::int64_t count = storage.at("missing_file_count"); count > 0) {
       problems.push_back(fmt::format(
           "node '{}' lacks {} files that no reachable node can supply; start the nodes that are "
@@ -190,10 +197,36 @@ void add_storage_problems(Json& cluster) {
   }
 }
 
+/// The balancer prefers two replicas in one rack to one replica, if no other rack is usable.
+void add_rack_problem(const ReplicationDependencies& node, Json& cluster) {
+  std::map<NodeId, std::string> racks;
+  std::set<std::string> rack_names;
+  const auto members = node.membership.get_members();
+  for (const Member& member : *members) {
+    if (member.role == NodeRole::storage) {
+      racks[member.id] = member.rack;
+      rack_names.insert(member.rack);
+    }
+  }
+  const auto map = node.catalog.get_snapshot()->placement;
+  const auto group_count = std::ranges::count_if(map->groups, [&](const PlacementGroup& group) {
+    const std::string& rack = racks[group.replicas[0]];
+    return !rack.empty() && rack == racks[group.replicas[1]];
+  });
+  if (rack_names.size() > 1 && group_count > 0) {
+    cluster["problems"].push_back(
+        fmt::format("{} placement groups have both replicas in one rack; start or add a storage "
+                    "node in another "
+                    "rack",
+                    group_count));
+  }
+}
+
 }  // namespace
 
 void add_replication_status(const ReplicationDependencies& node, Json& cluster) {
   add_storage_problems(cluster);
+  add_rack_problem(node, cluster);
   const Result<Json> replication = describe_replication(node);
   cluster["replication"] =
       replication ? *replication

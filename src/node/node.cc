@@ -144,7 +144,14 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
     NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
   }
   NEARCUT_RETURN_IF_ERROR(start_services());
-  const NodeRegistration registration(make_etcd_options(config_), catalog_, membership_, record_);
+  std::atomic<bool> is_superseded = false;
+  const auto stop_superseded_node = [&is_superseded](const Error& error) {
+    log_warning("{}", error.message);
+    is_superseded = true;
+    request_shutdown();
+  };
+  const NodeRegistration registration(make_etcd_options(config_), catalog_, membership_, record_,
+                                      stop_superseded_node);
   const RefusalAnnouncer announcer(make_etcd_options(config_), catalog_, record_, [this] {
     has_false_catalog_ = true;
     request_shutdown();
@@ -154,6 +161,11 @@ Status Node::serve_until_signal(const ShutdownSignals& signals) {
            format_byte_size(record_.memory_bytes), record_.worker_threads);
   signals.wait_for_signal();
   log_info("node '{}' is stopping", record_.id);
+  if (is_superseded) {
+    return make_error(ErrorCode::already_exists,
+                      "another host has replaced node '{}'; uninstall this one, or change its id",
+                      record_.id);
+  }
   return {};
 }
 

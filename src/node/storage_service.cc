@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "catalog/registration.h"
+#include "disk/disk_usage.h"
 #include "ingest/replica_completion.h"
 #include "ingest/segment_synthesis.h"
 #include "ingest/upload_handlers.h"
@@ -13,6 +15,7 @@ namespace {
 /// The cache of shard indexes takes this fraction of the read pool.
 constexpr std::size_t kShardCacheDivisor = 4;
 constexpr std::size_t kMaxCachedFileCount = 256;
+constexpr std::chrono::milliseconds kRegistrationPollInterval{20};
 
 }  // namespace
 
@@ -51,9 +54,15 @@ StorageService::StorageService(NodeContext& node, DataCatalog& catalog, BlobServ
       SegmentSynthesizer{node.self.id, *store_, node.memory.ingest, node.config.worker_threads});
   const ReplicaSources replicas{node.self.id, catalog, caller, store_.get(),
                                 std::bind_front(&StorageService::report_bad_shard, this)};
-  attempt_jobs_.add_job_type(
-      kRunCommitJob,
-      std::bind_front(complete_replicas, copying_, std::ref(blobs), std::ref(resolver), replicas));
+  attempt_jobs_.add_job_type(kRunCommitJob, [this, replicas](const IngestAttempt& attempt,
+                                                             WriteMeter& meter,
+                                                             const std::stop_token& stop_token) {
+    // A successor that registers after the attempt was opened checks its files after the commit.
+    return wait_for_registration(stop_token).and_then([&] {
+      return complete_replicas(copying_, blobs_, resolver_, replicas, attempt, meter, stop_token);
+    });
+  });
+  blobs.set_bad_blob_handler(std::bind_front(&ReplicaMaintainer::report_bad_blob, &maintainer_));
   add_metrics();
 }
 
@@ -61,6 +70,7 @@ Status StorageService::start() {
   repairer_.start();
   scrubber_.start();
   maintainer_.start();
+  auditor_.start();
   controller_.start();
   return {};
 }
@@ -70,6 +80,7 @@ void StorageService::stop() {
   read_server_.stop();
   attempt_jobs_.stop();
   controller_.stop();
+  auditor_.stop();
   maintainer_.stop();
   scrubber_.stop();
   repairer_.stop();
@@ -79,7 +90,7 @@ Status StorageService::check_ready() const { return maintainer_.check_caught_up(
 
 void StorageService::report_bad_shard(const ShardDescriptor& shard, const Error& error) {
   if (error.code != ErrorCode::cancelled) {
-    repairer_.request_repair(shard);
+    repairer_.request_repair(shard.key);
   }
 }
 
@@ -87,6 +98,7 @@ void StorageService::describe_status(Json& status) const {
   const DiskUsage usage = node_.disks.get_usage();
   status["storage"] = {{"disk_capacity_bytes", usage.capacity_bytes},
                        {"disk_available_bytes", usage.available_bytes},
+                       {"is_full", are_disks_full(node_.disks) || maintainer_.lacks_space()},
                        {"read_bytes", store_->get_read_bytes()},
                        {"is_repairing", maintainer_.is_checking()},
                        {"missing_file_count", maintainer_.get_missing_file_count()},
@@ -128,6 +140,16 @@ void StorageService::add_metrics() {
                     [this] { return node_.disks.get_usage().capacity_bytes; });
   metrics.add_gauge("nearcut_disk_available_bytes", "Free space of the data file systems",
                     [this] { return node_.disks.get_usage().available_bytes; });
+}
+
+Status StorageService::wait_for_registration(const std::stop_token& stop_token) const {
+  const auto deadline = std::chrono::steady_clock::now() + kWriteRequestTimeout;
+  Status status;
+  do {
+    status = check_incarnation(node_.membership, node_.self.id, node_.self.incarnation);
+  } while (!status && std::chrono::steady_clock::now() < deadline &&
+           sleep_unless_stopped(stop_token, kRegistrationPollInterval));
+  return status;
 }
 
 void StorageService::handle_defect(ShardDefect defect) {

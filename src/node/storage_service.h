@@ -5,6 +5,7 @@
 #include "ingest/attempt_jobs.h"
 #include "replica/catalog_controller.h"
 #include "replica/read_server.h"
+#include "replica/replica_auditor.h"
 #include "replica/replica_maintainer.h"
 #include "replica/scrubber.h"
 #include "replica/version_resolver.h"
@@ -38,6 +39,8 @@ class StorageService final : public Service {
 
   void add_metrics();
   void handle_defect(ShardDefect defect);
+  /// Returns an error unless this process is, or soon becomes, the registered one of its node id.
+  [[nodiscard]] Status wait_for_registration(const std::stop_token& stop_token) const;
 
   NodeContext& node_;
   DataCatalog& catalog_;
@@ -55,7 +58,10 @@ class StorageService final : public Service {
                       [this] { maintainer_.request_full_check(); }}};
   ReplicaMaintainer maintainer_{{node_.config, node_.self.incarnation, node_.etcd, node_.catalog,
                                  node_.membership, load_version_, blobs_, copying_, repair_meter_,
-                                 repairer_, node_.catalog_lease}};
+                                 repairer_, node_.catalog_lease,
+                                 [this] { scrubber_.request_pass(); }}};
+  ReplicaAuditor auditor_{{node_.self.id, catalog_, load_version_, blobs_.get_local_store(),
+                           *store_, repairer_, maintainer_}};
   CatalogController controller_{
       {node_.config, node_.etcd, node_.catalog, catalog_, node_.membership, load_version_}};
   AttemptJobs attempt_jobs_{node_.loop, node_.rpc, catalog_, resolver_, node_.disks};

@@ -11,6 +11,10 @@ namespace {
 
 constexpr std::chrono::seconds kSearchTimeout{2};
 
+bool is_corruption(const Error& error) {
+  return error.code == ErrorCode::data_loss || error.code == ErrorCode::io_error;
+}
+
 }  // namespace
 
 BlobService::BlobService(Rpc& rpc, const Membership& membership, const DiskSet& disks,
@@ -23,7 +27,7 @@ BlobService::BlobService(Rpc& rpc, const Membership& membership, const DiskSet& 
       });
   set_blocking_handler(
       rpc, kGetBlob, pool_, [this](const IncomingMessage& request) -> Result<RpcResponse> {
-        NEARCUT_ASSIGN_OR_RETURN(const std::string bytes, store_.read_blob(request.header));
+        NEARCUT_ASSIGN_OR_RETURN(const std::string bytes, read_local_blob(request.header));
         return RpcResponse{.payload = copy_to_block(as_byte_span(bytes)),
                            .lane = Lane::interactive};
       });
@@ -50,9 +54,19 @@ Result<std::string> BlobService::store_blob(std::string_view bytes) {
   return blob_id;
 }
 
+Result<std::string> BlobService::read_local_blob(const std::string& blob_id) {
+  Result<std::string> bytes = store_.read_blob(blob_id);
+  if (!bytes && on_bad_blob_ &&
+      (bytes.error().code == ErrorCode::not_found || is_corruption(bytes.error()))) {
+    on_bad_blob_(blob_id);
+  }
+  return bytes;
+}
+
 Result<std::string> BlobService::load_blob(const std::string& blob_id) {
-  if (Result<std::string> bytes = store_.read_blob(blob_id)) {
-    return bytes;
+  Result<std::string> local_bytes = read_local_blob(blob_id);
+  if (local_bytes) {
+    return local_bytes;
   }
   const auto map = catalog_.get_snapshot()->placement;
   if (map->groups.empty()) {
@@ -72,7 +86,12 @@ Result<std::string> BlobService::load_blob(const std::string& blob_id) {
     return make_error(ErrorCode::data_loss, "blob {} from node '{}' is corrupt", blob_id,
                       response->sender);
   }
-  return std::string(as_string_view(response->payload.get_bytes()));
+  std::string bytes(as_string_view(response->payload.get_bytes()));
+  if (!on_bad_blob_ && is_corruption(local_bytes.error())) {
+    // mirror_blobs() copies only absent blobs. After an error, the next read tries again.
+    std::ignore = store_.write_blob(bytes);
+  }
+  return bytes;
 }
 
 Result<IncomingMessage> BlobService::search_blob(const std::vector<NodeId>& holders,
@@ -88,6 +107,18 @@ Result<IncomingMessage> BlobService::search_blob(const std::vector<NodeId>& hold
     if (response.error().code != ErrorCode::not_found &&
         response.error().code != ErrorCode::data_loss) {
       code = ErrorCode::unavailable;
+    }
+  }
+  const auto members = membership_.get_members();
+  std::vector<NodeId> gateways;
+  for (const Member& member : *members) {
+    if (member.role == NodeRole::compute && member.is_live) {
+      gateways.push_back(member.id);
+    }
+  }
+  for (auto& response : rpc_.call_all_and_wait(gateways, kGetBlob, blob_id, kSearchTimeout)) {
+    if (response) {
+      return std::move(response);
     }
   }
   return tl::make_unexpected(Error{code});

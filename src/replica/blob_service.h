@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -19,6 +20,12 @@ class BlobService {
  public:
   BlobService(Rpc& rpc, const Membership& membership, const DiskSet& disks, DataCatalog& catalog,
               HedgedCaller& caller);
+
+  /// `handler` gets the id of each blob that a read finds absent or corrupt on this node. It must
+  /// be set before the node serves requests.
+  void set_bad_blob_handler(std::function<void(const std::string&)> handler) {
+    on_bad_blob_ = std::move(handler);
+  }
 
   /// See DataService::store_blob() and DataService::load_blob().
   [[nodiscard]] Result<std::string> store_blob(std::string_view bytes);
@@ -42,8 +49,10 @@ class BlobService {
   void stop() { pool_.stop(); }
 
  private:
-  /// Asks every live storage node. Returns ErrorCode::data_loss if all of them, including all
-  /// `holders`, answer that they have no intact copy.
+  [[nodiscard]] Result<std::string> read_local_blob(const std::string& blob_id);
+
+  /// Asks every live storage node, and then the gateways. Returns ErrorCode::data_loss if none has
+  /// an intact copy, and all those storage nodes, including all `holders`, have answered.
   [[nodiscard]] Result<IncomingMessage> search_blob(const std::vector<NodeId>& holders,
                                                     const std::string& blob_id);
 
@@ -52,6 +61,7 @@ class BlobService {
   DataCatalog& catalog_;
   HedgedCaller& caller_;
   BlobStore store_;
+  std::function<void(const std::string&)> on_bad_blob_;
   ThreadPool pool_{"blobs", 4};
 };
 

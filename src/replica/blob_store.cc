@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "disk/disk_usage.h"
 #include "storage/shard_descriptor.h"
 
 namespace nearcut {
@@ -34,8 +35,9 @@ Status BlobStore::write_blob(std::string_view bytes) {
 
 Status BlobStore::stage_blob(std::string_view bytes, FileBatch& batch) {
   const std::string blob_id = compute_sha256(as_byte_span(bytes));
-  NEARCUT_ASSIGN_OR_RETURN(Disk* const disk, disks_.find_healthy_disk());
-  return batch.add_file(*disk, get_blob_path(*disk, blob_id), bytes);
+  return write_to_disk_with_space(disks_, [&](Disk& disk) {
+    return batch.add_file(disk, get_blob_path(disk, blob_id), bytes);
+  });
 }
 
 Status BlobStore::commit_blobs(FileBatch& batch) {
@@ -61,6 +63,14 @@ bool BlobStore::contains_blob(const std::string& blob_id) const {
   return std::ranges::any_of(disks_.list_healthy_disks(), [&](Disk* disk) {
     return read_verified_blob(*disk, blob_id).has_value();
   });
+}
+
+void BlobStore::evict_cached_pages(const std::string& blob_id) const {
+  for (Disk* disk : disks_.list_healthy_disks()) {
+    if (const Result<DiskFile> file = DiskFile::open(*disk, get_blob_path(*disk, blob_id))) {
+      std::ignore = file->evict_cached_pages();
+    }
+  }
 }
 
 std::vector<std::string> BlobStore::list_blob_ids() const {

@@ -13,7 +13,7 @@
 namespace nearcut {
 
 /// The blob files of one node, each named by its SHA-256 digest. New ones go to the first
-/// healthy disk. Listings and deletions skip failed disks. Thread-safe.
+/// healthy disk with space. Listings and deletions skip failed disks. Thread-safe.
 class BlobStore {
  public:
   explicit BlobStore(const DiskSet& disks) : disks_(disks) {}
@@ -32,6 +32,10 @@ class BlobStore {
   /// Returns whether a healthy disk has the intact blob.
   [[nodiscard]] bool contains_blob(const std::string& blob_id) const;
 
+  /// Makes the next read of the blob access the device.
+  void evict_cached_pages(const std::string& blob_id) const;
+
+  /// The result is sorted.
   [[nodiscard]] std::vector<std::string> list_blob_ids() const;
 
   /// Deletes a blob that no record needed at `check_time`. One that was written since, or shortly

@@ -105,7 +105,9 @@ Result<RpcResponse> ReadServer::build_response(const IncomingMessage& message,
   NEARCUT_ASSIGN_OR_RETURN(reservation,
                            node_.memory.read.reserve_bytes(memory_bytes, kMemoryTimeout));
   if (message.type == kFetchShards) {
-    return serve_shard_request(store_, message, report_bad_shard_);
+    return serve_shard_request(store_, message, [this](const ShardKey& key) {
+      report_bad_shard_({.key = key}, Error{ErrorCode::data_loss});
+    });
   }
   NEARCUT_ASSIGN_OR_RETURN(Block reply, serve_read_request(store_, header, report_bad_shard_));
   return RpcResponse{.payload = std::move(reply)};

@@ -1,11 +1,12 @@
 #include "replica/replica_maintainer.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/log.h"
 #include "catalog/placement_transactions.h"
+#include "catalog/registration.h"
 #include "grid/time_segments.h"
+#include "replica/extent_visitor.h"
 
 namespace nearcut {
 namespace {
@@ -18,26 +19,9 @@ constexpr std::chrono::seconds kReportVerificationInterval{60};
 /// metadata.
 constexpr std::chrono::seconds kPersistentFailureDelay{4};
 
-/// Calls `visitor` once for each distinct extent of the readable versions, and stops at its first
-/// error. A version that cannot be loaded is skipped, and its error is returned at the end.
-Status visit_extents(const VersionLoader& load_version, const DataSnapshot& snapshot,
-                     const std::function<Status(const Dataset&, const TimeExtent&)>& visitor) {
-  std::set<std::tuple<std::string, std::int64_t, std::int64_t>> visited_extents;
-  Status metadata_status;
-  for (const VersionRecord* version : snapshot.list_versions()) {
-    const auto dataset = load_version(*version);
-    if (!dataset) {
-      metadata_status = tl::make_unexpected(dataset.error());
-      continue;
-    }
-    for (const TimeExtent& extent : (*dataset)->extents) {
-      const IndexRange time = get_stored_time(extent);
-      if (visited_extents.emplace(extent.generation, time.begin, time.end).second) {
-        NEARCUT_RETURN_IF_ERROR(visitor(**dataset, extent));
-      }
-    }
-  }
-  return metadata_status;
+bool has_draining_holder(const PlacementMap& map, std::size_t group_index) {
+  return std::ranges::any_of(map.groups[group_index].former_replicas,
+                             [&](const NodeId& id) { return map.draining_nodes.contains(id); });
 }
 
 }  // namespace
@@ -50,6 +34,8 @@ ReplicaMaintainer::ReplicaMaintainer(Dependencies dependencies)
 void ReplicaMaintainer::start() {
   collection_time_ = Clock::now();
   node_.cache.subscribe(get_placement_key(), [this] { check_task_.request_run(); });
+  node_.cache.subscribe(get_node_record_key(node_.config.id),
+                        [this] { check_task_.request_run(); });
   report_task_.start("replica-report", kInterval,
                      [this](const std::stop_token&) { return publish_report(); });
   check_task_.start("replicas", kInterval,
@@ -79,6 +65,23 @@ void ReplicaMaintainer::request_full_check() {
   check_task_.request_run();
 }
 
+bool ReplicaMaintainer::is_group_complete(const PlacementMap& map, std::size_t group_index) {
+  const std::uint64_t file_epoch = get_file_epoch();
+  const std::lock_guard lock(mutex_);
+  return map.groups[group_index].has_replica(node_.config.id) && check_.file_epoch == file_epoch &&
+         check_.confirms_group(map, group_index);
+}
+
+void ReplicaMaintainer::report_bad_blob(const std::string& blob_id) {
+  const auto snapshot = catalog_.get_snapshot();
+  const PlacementMap& map = *snapshot->placement;
+  if (!map.groups.empty() && is_group_complete(map, map.get_group_index(blob_id)) &&
+      snapshot->list_committed_blob_ids().contains(blob_id)) {
+    log_warning("checking all replicas, because blob {} is absent or corrupt", blob_id);
+    request_full_check();
+  }
+}
+
 std::uint64_t ReplicaMaintainer::get_file_epoch() const {
   return disks_.get_epoch() + full_check_request_count_;
 }
@@ -101,6 +104,11 @@ Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
     caught_up_file_epoch_ = get_file_epoch();
     return {};
   }
+  if (!check_incarnation(node_.membership, node_.config.id, node_.incarnation)) {
+    // The other process may confirm commits until this one is registered.
+    ++full_check_request_count_;
+    return {};
+  }
   if (is_repair_delayed()) {
     return {};
   }
@@ -116,6 +124,9 @@ Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
     } while (!status && status.error().code == ErrorCode::cancelled &&
              file_epoch == get_file_epoch() && !stop_token.stop_requested());
     is_checking_ = false;
+    if (std::exchange(has_lost_shards_, false)) {
+      node_.on_file_loss();
+    }
   }
   if (Clock::now() - collection_time_ >= node_.config.garbage_collection_interval) {
     collection_time_ = Clock::now();
@@ -184,6 +195,9 @@ Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
       inherited_attempts_.push_back(ingest.extent().generation());
     }
   }
+  if (map.draining_nodes.empty() || check_.file_epoch != file_epoch) {
+    verified_counts_.clear();
+  }
   ReplicaCheck check{.map = snapshot->placement, .file_epoch = file_epoch};
   for (const std::size_t index : map.list_node_groups(node_.config.id)) {
     if (is_full_check || map.groups[index].epoch > check_.map->epoch ||
@@ -199,10 +213,11 @@ Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
 }
 
 void ReplicaMaintainer::record_check(ReplicaCheck check, const Status& status) {
+  lacks_space_ =
+      !status && status.error().code == ErrorCode::resource_exhausted && store_.is_low_on_space();
   if (status) {
     std::erase_if(check.missing_counts, [](const auto& entry) { return entry.second == 0; });
-  } else if (status.error().code == ErrorCode::resource_exhausted && disks_.has_failed_disk() &&
-             store_.is_low_on_space()) {
+  } else if (lacks_space_ && disks_.has_failed_disk()) {
     overfull_disk_epoch_ = disks_.get_epoch();
   }
   retry_delay_ = check.missing_counts.empty()
@@ -236,7 +251,8 @@ Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
   copier.set_fallback_sources(list_live_storage_nodes(node_.membership));
   const auto copy_extent = [&](const Dataset& dataset, const TimeExtent& extent) -> Status {
     for (const auto& [group_index, missing_count] : missing_counts) {
-      NEARCUT_RETURN_IF_ERROR(copier.add_absent_shards(group_index, dataset, extent));
+      NEARCUT_RETURN_IF_ERROR(
+          check_shards(*snapshot.placement, group_index, dataset, extent, copier, stop_token));
     }
     return {};
   };
@@ -250,6 +266,36 @@ Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
   NEARCUT_RETURN_IF_ERROR(copier.check_running());
   NEARCUT_RETURN_IF_ERROR(write_zarr_metadata(snapshot));
   return copy_status;
+}
+
+Status ReplicaMaintainer::check_shards(const PlacementMap& map, std::size_t group_index,
+                                       const Dataset& dataset, const TimeExtent& extent,
+                                       ShardCopier& copier, const std::stop_token& stop_token) {
+  NEARCUT_RETURN_IF_ERROR(copier.check_running());
+  std::int64_t* const verified_count =
+      has_draining_holder(map, group_index)
+          ? &verified_counts_[{group_index, map.groups[group_index].epoch, extent.generation,
+                               get_stored_time(extent).begin}]
+          : nullptr;
+  std::int64_t shard_count = 0;
+  const auto check_shard = [&](const ShardDescriptor& shard) -> Status {
+    ++shard_count;
+    const bool needs_verification = verified_count != nullptr && shard_count > *verified_count;
+    if (!store_.contains_shard(shard.key)) {
+      has_lost_shards_ |= check_.confirms_group(map, group_index) && !disks_.has_failed_disk();
+      NEARCUT_RETURN_IF_ERROR(copier.add_shard(group_index, shard));
+    } else if (needs_verification) {
+      NEARCUT_RETURN_IF_ERROR(copier.check_running());
+      if (!verify_local_shard(store_, shard, node_.meter.bytes, stop_token)) {
+        NEARCUT_RETURN_IF_ERROR(node_.repairer.repair_and_wait(shard.key, stop_token));
+      }
+    }
+    if (needs_verification) {
+      *verified_count = shard_count;
+    }
+    return {};
+  };
+  return map.visit_group_shards(group_index, dataset, extent, check_shard);
 }
 
 void ReplicaMaintainer::copy_missing_blobs(const DataSnapshot& snapshot,
@@ -279,12 +325,16 @@ Status ReplicaMaintainer::write_zarr_metadata(const DataSnapshot& snapshot) {
 }
 
 Status ReplicaMaintainer::publish_report() {
+  if (!check_incarnation(node_.membership, node_.config.id, node_.incarnation)) {
+    published_report_.clear();
+    return {};
+  }
   std::unique_lock lock(mutex_);
   const ReplicaCheck check = check_;
   lock.unlock();
   ReplicaReport report;
   if (check_capacity()) {
-    if (check.map->groups.empty()) {
+    if (check.map->groups.empty() || !node_.repairer.has_examined_saved_shards()) {
       return {};
     }
     report = build_replica_report(node_.config.id, check, get_file_epoch(),

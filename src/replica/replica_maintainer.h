@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include "base/periodic_task.h"
 #include "replica/blob_service.h"
@@ -33,8 +34,10 @@ class ReplicaMaintainer {
     BlobService& blobs;
     ShardCopier::Dependencies copying;
     WriteMeter& meter;
-    const ShardRepairer& repairer;
+    ShardRepairer& repairer;
     CatalogLease& lease;
+    /// Called after a check that found a complete group to have lost shards.
+    std::function<void()> on_file_loss;
   };
 
   explicit ReplicaMaintainer(Dependencies dependencies);
@@ -47,7 +50,13 @@ class ReplicaMaintainer {
   [[nodiscard]] Status check_caught_up() const;
   /// Reports every group as incomplete until it has been checked again.
   void request_full_check();
+  /// Returns whether the last check found all files of a group of `map`, and is still valid.
+  [[nodiscard]] bool is_group_complete(const PlacementMap& map, std::size_t group_index);
+  /// Requests a check if this node counts as a replica of the absent or corrupt blob.
+  void report_bad_blob(const std::string& blob_id);
   [[nodiscard]] bool is_checking() const { return is_checking_; }
+  /// Returns true if the last check had no disk space for its copies.
+  [[nodiscard]] bool lacks_space() const { return lacks_space_; }
   /// Returns the number of files that are needed here and that no other node could supply.
   [[nodiscard]] std::int64_t get_missing_file_count() const { return missing_file_count_; }
   [[nodiscard]] std::int64_t get_failed_collection_count() const {
@@ -80,6 +89,11 @@ class ReplicaMaintainer {
   [[nodiscard]] Status copy_missing_files(const DataSnapshot& snapshot,
                                           MissingCounts& missing_counts,
                                           const std::stop_token& stop_token);
+  /// Queues the absent shards of one group and extent. If the group is leaving a draining node,
+  /// also verifies the others, because that node may be removed as soon as the move ends.
+  [[nodiscard]] Status check_shards(const PlacementMap& map, std::size_t group_index,
+                                    const Dataset& dataset, const TimeExtent& extent,
+                                    ShardCopier& copier, const std::stop_token& stop_token);
   void copy_missing_blobs(const DataSnapshot& snapshot, MissingCounts& missing_counts);
   [[nodiscard]] Status write_zarr_metadata(const DataSnapshot& snapshot);
   [[nodiscard]] Status publish_report();
@@ -89,6 +103,7 @@ class ReplicaMaintainer {
   SegmentStore& store_ = node_.copying.store;
   const DiskSet& disks_ = store_.get_disks();
   std::atomic<bool> is_checking_ = false;
+  std::atomic<bool> lacks_space_ = false;
   std::atomic<std::int64_t> missing_file_count_ = 0;
   std::atomic<std::int64_t> failed_collection_count_ = 0;
   std::atomic<std::uint64_t> full_check_request_count_ = 0;
@@ -113,6 +128,11 @@ class ReplicaMaintainer {
   std::shared_ptr<const std::vector<Member>> members_;
   std::optional<Clock::time_point> disk_failure_time_;
   bool has_unreachable_source_ = false;
+  bool has_lost_shards_ = false;
+  /// How many shards check_shards() has passed, so that a repeated check does not read them again.
+  /// The key is a group's index and epoch, and an extent's generation and first stored step.
+  std::map<std::tuple<std::size_t, std::int64_t, std::string, std::int64_t>, std::int64_t>
+      verified_counts_;
   Clock::duration retry_delay_{};
   Clock::time_point retry_time_;
   PeriodicTask report_task_;

@@ -4,6 +4,11 @@
 
 namespace nearcut {
 
+bool ReplicaCheck::confirms_group(const PlacementMap& current_map, std::size_t group_index) const {
+  return !map->groups.empty() && current_map.groups[group_index].epoch <= map->epoch &&
+         !missing_counts.contains(group_index % map->groups.size());
+}
+
 ReplicaReport build_replica_report(const std::string& node_id, const ReplicaCheck& check,
                                    std::uint64_t file_epoch, const GroupDefects& defects) {
   std::map<std::size_t, std::int64_t> missing_counts = check.missing_counts;

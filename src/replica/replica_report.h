@@ -16,6 +16,9 @@ struct ReplicaCheck {
   std::map<std::size_t, std::int64_t> missing_counts;
   /// The node's file epoch when the search began. It increases whenever files may have been lost.
   std::uint64_t file_epoch = 0;
+
+  /// Returns whether the search found all files of a group that `current_map` gives the node.
+  [[nodiscard]] bool confirms_group(const PlacementMap& current_map, std::size_t group_index) const;
 };
 
 /// The shards of one group that reads and scrubs have found and that could not be repaired.

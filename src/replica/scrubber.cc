@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/log.h"
+#include "disk/state_file.h"
 #include "replica/segment_times.h"
 
 namespace nearcut {
@@ -27,9 +28,11 @@ bool includes_shard(const SegmentTimes& segment_times, const ShardKey& key) {
 
 Scrubber::Scrubber(Dependencies dependencies)
     : node_(std::move(dependencies)), meter_(node_.config.scrub_bytes_per_second) {
-  const Result<std::string> progress = node_.store.get_disks().find_healthy_disk().and_then(
-      [](Disk* disk) { return read_file(*disk, disk->get_path() / kProgressFile); });
-  std::istringstream(progress.value_or("")) >> previous_pass_time_ >> next_group_index_;
+  const std::vector<std::string> files = read_state_files(node_.store.get_disks(), kProgressFile);
+  bool is_pass_due = false;
+  std::istringstream(files.empty() ? "" : files.front()) >> previous_pass_time_ >>
+      next_group_index_ >> is_pass_due;
+  is_pass_requested_ = is_pass_due;
 }
 
 void Scrubber::start() {
@@ -44,27 +47,31 @@ void Scrubber::request_pass() {
 }
 
 Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
-  if (previous_pass_time_ == 0) {
-    previous_pass_time_ = get_record_time();
-    NEARCUT_RETURN_IF_ERROR(save_progress());
-  }
-  if (next_group_index_ == 0 && !is_pass_requested_.exchange(false) &&
-      get_record_time() - previous_pass_time_ < node_.config.scrub_interval.count()) {
-    return {};
-  }
   // Only a stop ends the pass, so that an error does not delay the other files.
   Status last_failure;
   const auto record_status = [&](const Status& status) {
     last_failure = status ? last_failure : status;
     return check_running(stop_token);
   };
+  if (previous_pass_time_ == 0) {
+    previous_pass_time_ = get_record_time();
+    NEARCUT_RETURN_IF_ERROR(record_status(save_progress(is_pass_requested_)));
+  }
+  if (next_group_index_ == 0) {
+    if (is_pass_requested_.exchange(false)) {
+      NEARCUT_RETURN_IF_ERROR(record_status(save_progress(/*is_pass_due=*/true)));
+    } else if (std::abs(get_record_time() - previous_pass_time_) <
+               node_.config.scrub_interval.count()) {
+      return last_failure;
+    }
+  }
   for (auto snapshot = node_.catalog.get_snapshot();
        next_group_index_ < snapshot->placement->groups.size();
        snapshot = node_.catalog.get_snapshot()) {
     const std::size_t group_index = next_group_index_++;
     if (snapshot->placement->groups[group_index].has_replica(node_.config.id)) {
       NEARCUT_RETURN_IF_ERROR(record_status(scrub_group(*snapshot, group_index, stop_token)));
-      NEARCUT_RETURN_IF_ERROR(save_progress());
+      NEARCUT_RETURN_IF_ERROR(record_status(save_progress(is_pass_requested_)));
     }
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto uuids, node_.store.list_dataset_uuids());
@@ -73,7 +80,7 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
   }
   previous_pass_time_ = get_record_time();
   next_group_index_ = 0;
-  NEARCUT_RETURN_IF_ERROR(save_progress());
+  NEARCUT_RETURN_IF_ERROR(save_progress(is_pass_requested_));
   return last_failure;
 }
 
@@ -82,6 +89,9 @@ Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_ind
   const PlacementMap& map = *snapshot.placement;
   std::set<std::string> blob_ids = snapshot.list_committed_blob_ids();
   std::erase_if(blob_ids, [&](const auto& id) { return map.get_group_index(id) != group_index; });
+  for (const std::string& blob_id : blob_ids) {
+    node_.blobs.get_local_store().evict_cached_pages(blob_id);
+  }
   // Lost metadata of one dataset must not keep the others from being scrubbed.
   Status metadata_status = node_.blobs.replicate_blobs(blob_ids);
   // Versions share most of their shards.
@@ -105,8 +115,9 @@ Status Scrubber::scrub_group(const DataSnapshot& snapshot, std::size_t group_ind
 }
 
 Status Scrubber::scrub_shard(const ShardDescriptor& shard, const std::stop_token& stop_token) {
-  if (!verify_local_shard(node_.store, shard, meter_, stop_token)) {
-    while (!node_.repairer.request_repair(shard) &&
+  if (!verify_local_shard(node_.store, shard, meter_, stop_token) ||
+      !verify_duplicates(node_.store, shard, meter_, stop_token)) {
+    while (!node_.repairer.request_repair(shard.key) &&
            sleep_unless_stopped(stop_token, kRepairQueuePollInterval)) {
     }
   }
@@ -160,13 +171,10 @@ Result<std::function<bool(const ShardKey&)>> Scrubber::load_assignment(
   };
 }
 
-Status Scrubber::save_progress() const {
-  NEARCUT_ASSIGN_OR_RETURN(Disk* const disk, node_.store.get_disks().find_healthy_disk());
-  FileBatch batch;
-  NEARCUT_RETURN_IF_ERROR(
-      batch.add_file(*disk, disk->get_path() / kProgressFile,
-                     fmt::format("{} {}\n", previous_pass_time_, next_group_index_)));
-  return batch.commit_files();
+Status Scrubber::save_progress(bool is_pass_due) const {
+  return write_state_files(
+      node_.store.get_disks(), kProgressFile,
+      fmt::format("{} {} {:d}\n", previous_pass_time_, next_group_index_, is_pass_due));
 }
 
 }  // namespace nearcut

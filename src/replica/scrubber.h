@@ -46,7 +46,8 @@ class Scrubber {
   /// The result tells whether scrub_group() visits a shard of the dataset `uuid`.
   [[nodiscard]] Result<std::function<bool(const ShardKey&)>> load_assignment(
       const std::string& uuid) const;
-  [[nodiscard]] Status save_progress() const;
+  /// With `is_pass_due`, the next process starts a pass at once, or after the interrupted one.
+  [[nodiscard]] Status save_progress(bool is_pass_due) const;
 
   const Dependencies node_;
   ReadMeter meter_;

@@ -160,7 +160,11 @@ Result<ShardCopier::Piece> ShardCopier::fetch_piece(const NodeId& source,
 
 Result<bool> ShardCopier::store_shard(const NodeId& source, const QueuedShard& shard,
                                       std::uint64_t size, ByteSpan first_bytes) {
-  if (size == 0 || size > get_max_shard_bytes(shard.descriptor)) {
+  if (size == 0) {
+    return false;
+  }
+  if (size > get_max_shard_bytes(shard.descriptor)) {
+    request_verification(node_.rpc, source, shard.descriptor.key);
     return false;
   }
   NEARCUT_ASSIGN_OR_RETURN(StagedShard staged, node_.store.stage_shard(shard.descriptor.key, size));

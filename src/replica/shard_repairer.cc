@@ -4,7 +4,10 @@
 
 #include "base/log.h"
 #include "base/thread.h"
+#include "catalog/checked_file.h"
 #include "catalog/placement_transactions.h"
+#include "disk/state_file.h"
+#include "replica/data_messages.h"
 
 namespace nearcut {
 namespace {
@@ -17,42 +20,42 @@ constexpr std::chrono::seconds kInterval{1};
 constexpr std::chrono::seconds kMinRetryDelay{4};
 constexpr std::chrono::milliseconds kRetryDelayPerShard{10};
 constexpr std::chrono::seconds kMinLogInterval{10};
+constexpr std::chrono::milliseconds kPollInterval{10};
+constexpr std::string_view kCorruptKeysFile = "corrupt-shards";
+/// The body is a ShardRequest.
+constexpr FileFormat kCorruptKeysFormat{"nearcut corrupt shards", 1};
 
 }  // namespace
 
-Result<ShardDescriptor> verify_local_file(SegmentStore& store, const ShardKey& key,
-                                          ReadMeter& meter, const std::stop_token& stop_token) {
-  const DiskClientScope disk_client({IoClass::background});
-  NEARCUT_ASSIGN_OR_RETURN(const auto file, store.open_shard(key));
-  const ShardInput input = file->get_input();
-  const auto read_at = [&](std::uint64_t offset, MutableByteSpan destination) {
-    sleep_unless_stopped(stop_token,
-                         meter.schedule_read(destination.size(), ReadMeter::Clock::now()));
-    return input.read_at(offset, destination);
-  };
-  return verify_shard({file->get_size(), read_at});
-}
-
-Status verify_local_shard(SegmentStore& store, const ShardDescriptor& shard, ReadMeter& meter,
-                          const std::stop_token& stop_token) {
-  NEARCUT_ASSIGN_OR_RETURN(const ShardDescriptor actual,
-                           verify_local_file(store, shard.key, meter, stop_token));
-  return check_shard_identity(actual, shard);
-}
-
 void ShardRepairer::start() {
+  load_corrupt_keys();
   task_.start("shard-repair", kInterval, std::bind_front(&ShardRepairer::repair_shards, this));
 }
 
-bool ShardRepairer::request_repair(const ShardDescriptor& shard) {
+bool ShardRepairer::request_repair(const ShardKey& key) {
   const std::lock_guard lock(mutex_);
-  if (unrepaired_shards_.contains_shard(shard.key)) {
+  if (unrepaired_shards_.contains_shard(key)) {
     return true;
   }
-  if (new_shards_.size() < kMaxWaitingShardCount && new_shards_.emplace(shard.key, shard).second) {
+  if (new_shards_.size() < kMaxWaitingShardCount && new_shards_.insert(key).second) {
     task_.request_run();
   }
-  return new_shards_.contains(shard.key);
+  return new_shards_.contains(key);
+}
+
+Status ShardRepairer::repair_and_wait(const ShardKey& key, const std::stop_token& stop_token) {
+  bool is_requested = false;
+  while (sleep_unless_stopped(stop_token, kPollInterval)) {
+    is_requested = is_requested || request_repair(key);
+    const std::lock_guard lock(mutex_);
+    if (deferred_shards_.contains(key)) {
+      break;
+    }
+    if (is_requested && !new_shards_.contains(key)) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::unavailable, "cannot examine shard [{}]", format_shard_key(key));
 }
 
 GroupDefects ShardRepairer::count_defects(const PlacementMap& map) const {
@@ -69,47 +72,53 @@ GroupDefects ShardRepairer::count_defects(const PlacementMap& map) const {
 }
 
 Status ShardRepairer::repair_shards(const std::stop_token& stop_token) {
-  for (std::vector<ShardDescriptor> batch = select_next_batch();
+  for (std::vector<ShardKey> batch = select_next_batch();
        !batch.empty() && !stop_token.stop_requested(); batch = select_next_batch()) {
     if (Status status = repair_batch(batch, stop_token); !status) {
       last_failure_ = std::move(status);
     }
-    // A shard that could not be examined is reported again by its next read or scrub.
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     copying_shards_ = {};
-    for (const ShardDescriptor& shard : batch) {
-      new_shards_.erase(shard.key);
+    for (const ShardKey& key : batch) {
+      new_shards_.erase(key);
+    }
+    if (std::ranges::none_of(saved_keys_,
+                             [&](const auto& key) { return new_shards_.contains(key); })) {
+      has_examined_saved_shards_ = true;
+    }
+    lock.unlock();
+    if (Status status = has_examined_saved_shards_ ? save_corrupt_keys() : Status{}; !status) {
+      last_failure_ = std::move(status);
     }
   }
   log_defects_if_due();
   return last_failure_;
 }
 
-std::vector<ShardDescriptor> ShardRepairer::select_next_batch() {
+std::vector<ShardKey> ShardRepairer::select_next_batch() {
   const std::lock_guard lock(mutex_);
-  std::vector<ShardDescriptor> batch;
-  for (auto entry = new_shards_.begin();
-       entry != new_shards_.end() && batch.size() < kMaxBatchShardCount; ++entry) {
-    batch.push_back(entry->second);
-  }
+  std::vector<ShardKey> batch(
+      new_shards_.begin(),
+      std::ranges::next(new_shards_.begin(), kMaxBatchShardCount, new_shards_.end()));
   if (!batch.empty() || Clock::now() < retry_time_) {
     return batch;
   }
   for (const CorruptShard& shard : unrepaired_shards_.list_next_shards(
            last_retried_shard_ ? &*last_retried_shard_ : nullptr, kMaxBatchShardCount)) {
-    batch.push_back(shard.descriptor);
+    batch.push_back(shard.descriptor.key);
     last_retried_shard_ = shard;
   }
   retried_shard_count_ += std::ssize(batch);
   if (batch.empty()) {
     last_retried_shard_.reset();
+    new_shards_.insert(deferred_shards_.begin(), deferred_shards_.end());
     retry_time_ = Clock::now() + kMinRetryDelay +
                   kRetryDelayPerShard * std::exchange(retried_shard_count_, 0);
   }
   return batch;
 }
 
-Status ShardRepairer::repair_batch(const std::vector<ShardDescriptor>& batch,
+Status ShardRepairer::repair_batch(const std::vector<ShardKey>& batch,
                                    const std::stop_token& stop_token) {
   // The ReplicaMaintainer handles the failure of all disks.
   if (!node_.store.get_disks().find_healthy_disk()) {
@@ -118,13 +127,19 @@ Status ShardRepairer::repair_batch(const std::vector<ShardDescriptor>& batch,
   const auto snapshot = node_.catalog.get_snapshot();
   Status last_failure;
   std::vector<CorruptShard> replaceable_shards;
-  for (const ShardDescriptor& descriptor : batch) {
-    const auto result = examine_shard(*snapshot, descriptor, stop_token);
+  for (const ShardKey& key : batch) {
+    const auto result = examine_shard(*snapshot, key, stop_token);
     const std::lock_guard lock(mutex_);
+    deferred_shards_.erase(key);
     if (!result) {
       last_failure = tl::make_unexpected(result.error());
+      if (deferred_shards_.size() == kMaxBatchShardCount) {
+        // Its next read, audit or scrub reports it again.
+        deferred_shards_.erase(deferred_shards_.begin());
+      }
+      deferred_shards_.insert(key);
     } else if (const std::optional<CorruptShard>& shard = *result; !shard) {
-      unrepaired_shards_.erase_shard(descriptor.key);
+      unrepaired_shards_.erase_shard(key);
     } else if (shard->defect == ShardDefect::unknown_format) {
       unrepaired_shards_.insert_shard(*shard);
     } else {
@@ -137,14 +152,18 @@ Status ShardRepairer::repair_batch(const std::vector<ShardDescriptor>& batch,
 }
 
 Result<std::optional<CorruptShard>> ShardRepairer::examine_shard(
-    const DataSnapshot& snapshot, const ShardDescriptor& shard, const std::stop_token& stop_token) {
+    const DataSnapshot& snapshot, const ShardKey& key, const std::stop_token& stop_token) {
   const DiskClientScope disk_client({IoClass::background});
+  NEARCUT_ASSIGN_OR_RETURN(const auto candidate, find_shard(snapshot, key));
+  if (!candidate) {
+    return std::nullopt;
+  }
+  const ShardDescriptor& shard = candidate->descriptor;
   // Also on a node that is no replica, because the replicas may have no other source.
-  NEARCUT_RETURN_IF_ERROR(node_.store.delete_corrupt_duplicates(shard));
+  NEARCUT_RETURN_IF_ERROR(verify_duplicates(node_.store, shard, meter_.bytes, stop_token));
   const PlacementMap& map = *snapshot.placement;
-  NEARCUT_ASSIGN_OR_RETURN(auto dataset, find_dataset(snapshot, shard));
-  if (!dataset ||
-      !map.groups[map.get_group_index(*dataset, shard.key.position)].has_replica(node_.node_id)) {
+  if (!map.groups[map.get_group_index(*candidate->dataset, key.position)].has_replica(
+          node_.node_id)) {
     return std::nullopt;
   }
   const Status verification = verify_local_shard(node_.store, shard, meter_.bytes, stop_token);
@@ -161,7 +180,7 @@ Result<std::optional<CorruptShard>> ShardRepairer::examine_shard(
     return tl::make_unexpected(error);
   }
   report_if_new(shard.key, defect, error);
-  return CorruptShard{shard, std::move(dataset), defect};
+  return CorruptShard{shard, candidate->dataset, defect};
 }
 
 Status ShardRepairer::replace_shards(const std::shared_ptr<const PlacementMap>& map,
@@ -217,20 +236,73 @@ void ShardRepairer::log_defects_if_due() {
   }
 }
 
-Result<std::shared_ptr<const Dataset>> ShardRepairer::find_dataset(const DataSnapshot& snapshot,
-                                                                   const ShardDescriptor& shard) {
+Result<std::optional<CorruptShard>> ShardRepairer::find_shard(const DataSnapshot& snapshot,
+                                                              const ShardKey& key) {
+  Status metadata_status;
   for (const VersionRecord* version : snapshot.list_versions()) {
-    if (version->uuid() == shard.key.dataset_uuid) {
-      NEARCUT_ASSIGN_OR_RETURN(auto dataset, load_version_(*version));
-      if (std::ranges::any_of(dataset->extents, [&](const TimeExtent& extent) {
-            return extent.generation == shard.key.generation &&
-                   get_segment_times(*dataset, extent).contains(shard.key.position.time);
-          })) {
-        return dataset;
+    if (version->uuid() != key.dataset_uuid) {
+      continue;
+    }
+    const auto result = load_version_(*version);
+    if (!result) {
+      metadata_status = tl::make_unexpected(result.error());
+      continue;
+    }
+    const Dataset& dataset = **result;
+    for (const TimeExtent& extent : dataset.extents) {
+      if (extent.generation == key.generation &&
+          get_segment_times(dataset, extent).contains(key.position.time) &&
+          key.variable_index < dataset.variables.size() &&
+          find_stored_type(dataset, extent, key.variable_index)) {
+        return CorruptShard{describe_shard(dataset, key.variable_index, key.position, extent),
+                            *result};
       }
     }
   }
-  return nullptr;
+  NEARCUT_RETURN_IF_ERROR(metadata_status);
+  return std::nullopt;
+}
+
+void ShardRepairer::load_corrupt_keys() {
+  for (const std::string& contents : read_state_files(node_.store.get_disks(), kCorruptKeysFile)) {
+    ShardRequest list;
+    if (const Status status =
+            parse_checked_file(kCorruptKeysFormat, contents, kCorruptKeysFile, list);
+        !status) {
+      log_warning("{}", status.error().message);
+      on_defect_(ShardDefect::invalid);
+      continue;
+    }
+    for (const ShardRequest::Key& key : list.keys()) {
+      saved_keys_.insert(decode_shard_key(key));
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  new_shards_.insert(saved_keys_.begin(), saved_keys_.end());
+  has_examined_saved_shards_ = saved_keys_.empty();
+}
+
+/// The first keys are enough, because a corrupt one starts a scrub, which finds the others.
+Status ShardRepairer::save_corrupt_keys() {
+  std::unique_lock lock(mutex_);
+  std::set<ShardKey> keys = deferred_shards_;
+  for (const CorruptShard& shard :
+       unrepaired_shards_.list_next_shards(nullptr, kMaxWaitingShardCount)) {
+    keys.insert(shard.descriptor.key);
+  }
+  lock.unlock();
+  if (keys == saved_keys_) {
+    return {};
+  }
+  ShardRequest list;
+  for (const ShardKey& key : keys) {
+    add_shard_key(list, key);
+  }
+  NEARCUT_RETURN_IF_ERROR(
+      write_state_files(node_.store.get_disks(), kCorruptKeysFile,
+                        add_file_header(kCorruptKeysFormat, list.SerializeAsString())));
+  saved_keys_ = std::move(keys);
+  return {};
 }
 
 }  // namespace nearcut

@@ -2,9 +2,9 @@
 
 #include <chrono>
 #include <functional>
-#include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,21 +14,13 @@
 #include "replica/corrupt_shards.h"
 #include "replica/replica_report.h"
 #include "replica/shard_copier.h"
+#include "replica/shard_verification.h"
 
 namespace nearcut {
 
-/// Checks every checksum of a local shard, at the rate of `meter`.
-[[nodiscard]] Result<ShardDescriptor> verify_local_file(SegmentStore& store, const ShardKey& key,
-                                                        ReadMeter& meter,
-                                                        const std::stop_token& stop_token);
-
-/// Also checks the shard's identity.
-[[nodiscard]] Status verify_local_shard(SegmentStore& store, const ShardDescriptor& shard,
-                                        ReadMeter& meter, const std::stop_token& stop_token);
-
 /// Replaces local shards that a read or a scrub found missing, stale or corrupt. A corrupt file
 /// stays until its replacement is verified. Shards that cannot be repaired are retried whenever no
-/// new one waits. Thread-safe.
+/// new one waits, also after a restart. Thread-safe.
 class ShardRepairer {
  public:
   /// `on_defect` is called once for each shard whose defect is confirmed.
@@ -45,7 +37,14 @@ class ShardRepairer {
   void stop() { task_.stop(); }
 
   /// Never blocks. Returns false if too many new shards are waiting already.
-  bool request_repair(const ShardDescriptor& shard);
+  bool request_repair(const ShardKey& key);
+
+  /// Waits for one attempt to repair the shard. Afterwards it is intact, not needed, or counted by
+  /// count_defects(). Otherwise returns ErrorCode::unavailable.
+  [[nodiscard]] Status repair_and_wait(const ShardKey& key, const std::stop_token& stop_token);
+
+  /// Returns false until count_defects() covers the corrupt shards that the previous process knew.
+  [[nodiscard]] bool has_examined_saved_shards() const { return has_examined_saved_shards_; }
 
   [[nodiscard]] GroupDefects count_defects(const PlacementMap& map) const;
 
@@ -54,21 +53,22 @@ class ShardRepairer {
 
   [[nodiscard]] Status repair_shards(const std::stop_token& stop_token);
   /// Returns new shards, or else the next unrepaired ones if their retry is due.
-  [[nodiscard]] std::vector<ShardDescriptor> select_next_batch();
-  [[nodiscard]] Status repair_batch(const std::vector<ShardDescriptor>& batch,
+  [[nodiscard]] std::vector<ShardKey> select_next_batch();
+  [[nodiscard]] Status repair_batch(const std::vector<ShardKey>& batch,
                                     const std::stop_token& stop_token);
   /// Returns nothing if the shard is intact or no longer needed here.
   [[nodiscard]] Result<std::optional<CorruptShard>> examine_shard(
-      const DataSnapshot& snapshot, const ShardDescriptor& shard,
-      const std::stop_token& stop_token);
+      const DataSnapshot& snapshot, const ShardKey& key, const std::stop_token& stop_token);
   [[nodiscard]] Status replace_shards(const std::shared_ptr<const PlacementMap>& map,
                                       const std::vector<CorruptShard>& shards,
                                       const std::stop_token& stop_token);
   void report_if_new(const ShardKey& key, ShardDefect defect, const Error& error);
   void log_defects_if_due();
-  /// Returns null if no version contains the shard.
-  [[nodiscard]] Result<std::shared_ptr<const Dataset>> find_dataset(const DataSnapshot& snapshot,
-                                                                    const ShardDescriptor& shard);
+  /// Returns the descriptor and the dataset of `key`, or nothing if no version contains it.
+  [[nodiscard]] Result<std::optional<CorruptShard>> find_shard(const DataSnapshot& snapshot,
+                                                               const ShardKey& key);
+  void load_corrupt_keys();
+  [[nodiscard]] Status save_corrupt_keys();
 
   const ShardCopier::Dependencies node_;
   const Membership& membership_;
@@ -77,11 +77,15 @@ class ShardRepairer {
   const std::function<void(ShardDefect)> on_defect_;
   mutable std::mutex mutex_;
   /// A shard stays here until its first repair has ended.
-  std::map<ShardKey, ShardDescriptor> new_shards_;
+  std::set<ShardKey> new_shards_;
+  /// Shards whose examination failed. They become new shards at the next retry.
+  std::set<ShardKey> deferred_shards_;
   CorruptShardSet copying_shards_;
   CorruptShardSet unrepaired_shards_;
+  std::atomic<bool> has_examined_saved_shards_ = false;
 
   /// The remaining members belong to the task's thread.
+  std::set<ShardKey> saved_keys_;
   std::optional<CorruptShard> last_retried_shard_;
   std::int64_t retried_shard_count_ = 0;
   /// Outlasts a run, so that the task logs it once and not at each retry.

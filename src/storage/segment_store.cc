@@ -224,8 +224,8 @@ Status SegmentStore::visit_shards(const std::string& dataset_uuid, const std::st
                                     visit_variable);
 }
 
-Status SegmentStore::delete_corrupt_duplicates(const ShardDescriptor& shard) {
-  const ShardKey& key = shard.key;
+Status SegmentStore::delete_corrupt_duplicates(
+    const ShardKey& key, const std::function<Status(const ShardFile&)>& verify) {
   NEARCUT_RETURN_IF_ERROR(validate_identifiers(key.dataset_uuid, key.generation));
   std::vector<Disk*> disks;
   for (std::size_t probe = 0; probe < get_disk_count(); ++probe) {
@@ -234,14 +234,25 @@ Status SegmentStore::delete_corrupt_duplicates(const ShardDescriptor& shard) {
       disks.push_back(&disk);
     }
   }
-  const auto has_intact_file = [&](Disk* disk) {
-    return verify_file(*disk, key)
-        .and_then([&](const auto& actual) { return check_shard_identity(actual, shard); })
-        .has_value();
-  };
-  const auto intact = disks.size() > 1 ? std::ranges::find_if(disks, has_intact_file) : disks.end();
-  if (intact != disks.end()) {
-    for (Disk* disk : std::span(disks.begin(), intact)) {
+  if (disks.size() < 2) {
+    return {};
+  }
+  bool has_intact_file = false;
+  std::vector<Disk*> corrupt_disks;
+  for (Disk* disk : disks) {
+    const Status status =
+        cache_->open_file(*disk, get_shard_path(*disk, key)).and_then([&](const auto& file) {
+          return verify(*file);
+        });
+    if (status) {
+      has_intact_file = true;
+    } else if (status.error().code == ErrorCode::data_loss ||
+               status.error().code == ErrorCode::io_error) {
+      corrupt_disks.push_back(disk);
+    }
+  }
+  if (has_intact_file) {
+    for (Disk* disk : corrupt_disks) {
       const std::string path = get_shard_path(*disk, key);
       log_warning("deleting the corrupt file '{}', of which another disk has an intact copy", path);
       NEARCUT_RETURN_IF_ERROR(delete_path(*disk, path));
@@ -296,7 +307,9 @@ Status SegmentStore::add_zarr_metadata(const Dataset& dataset, const TimeExtent&
     if (variable_index >= dataset.variables.size() || find_file_version(disk, path)) {
       return Status();
     }
-    return batch.add_file(disk, path, format_shard_array_metadata(dataset, variable_index, extent));
+    const Status status =
+        batch.add_file(disk, path, format_shard_array_metadata(dataset, variable_index, extent));
+    return !status && status.error().code == ErrorCode::resource_exhausted ? Status() : status;
   };
   return visit_variable_directories(disks_.list_healthy_disks(), dataset.uuid, extent.generation,
                                     add_metadata);

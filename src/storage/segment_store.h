@@ -93,8 +93,9 @@ class SegmentStore {
                                     const std::function<Status(const ShardKey&)>& visitor) const;
 
   /// A disk that recovers after its repair leaves two files of a shard, and reads find only one.
-  /// Deletes the corrupt files that hide an intact one. Reads nothing unless there are several.
-  [[nodiscard]] Status delete_corrupt_duplicates(const ShardDescriptor& shard);
+  /// Deletes the corrupt files if `verify` accepts another. Reads nothing unless there are several.
+  [[nodiscard]] Status delete_corrupt_duplicates(
+      const ShardKey& key, const std::function<Status(const ShardFile&)>& verify);
 
   /// Adds the prefix "corrupt-" to the name of each corrupt file of the shard, so that it no longer
   /// counts as a copy. The file stays as long as its generation.
@@ -108,7 +109,8 @@ class SegmentStore {
   [[nodiscard]] Status delete_dataset(const std::string& dataset_uuid);
 
   /// Adds a `zarr.json` to `batch` for each directory of shards of `extent` that has none, which
-  /// makes it an array that Zarr libraries open. nearcut does not read these files.
+  /// makes it an array that Zarr libraries open. nearcut does not read these files, so a full disk
+  /// is skipped.
   [[nodiscard]] Status add_zarr_metadata(const Dataset& dataset, const TimeExtent& extent,
                                          FileBatch& batch) const;
 

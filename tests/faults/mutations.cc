@@ -6,6 +6,7 @@
 #include "formats/result/stream_encoder.h"
 #include "ingest/replica_completion.h"
 #include "plan/executor.h"
+#include "replica/replica_auditor.h"
 
 namespace nearcut {
 
@@ -18,6 +19,10 @@ WriteBuffer drop_buffer asm("__wrap_" WRITE_BUFFER_SYMBOL);
 
 decltype(complete_replicas) call_complete_replicas asm("__real_" COMPLETE_REPLICAS_SYMBOL);
 decltype(complete_replicas) omit_second_replica asm("__wrap_" COMPLETE_REPLICAS_SYMBOL);
+
+using StartAudit = void(ReplicaAuditor*);
+StartAudit call_start_audit asm("__real_" START_AUDIT_SYMBOL);
+StartAudit omit_audit asm("__wrap_" START_AUDIT_SYMBOL);
 
 namespace {
 
@@ -72,6 +77,13 @@ Result<std::int64_t> omit_second_replica(const ShardCopier::Dependencies& node, 
     }
   }
   return missing_count;
+}
+
+/// The audit would restore the omitted replicas before the checker misses them.
+void omit_audit(ReplicaAuditor* auditor) {
+  if (!is_selected("omit_second_replica")) {
+    call_start_audit(auditor);
+  }
 }
 
 }  // namespace nearcut

@@ -1023,6 +1023,7 @@ components:
                   state: {enum: [healthy, unwritable, slow, blocked, failing, replaced]}
                   reason: *text
             read_bytes: *count
+            is_full: *flag
             is_repairing: *flag
             missing_file_count: *count
             unknown_path_count: *count
