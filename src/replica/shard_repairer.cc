@@ -7,6 +7,7 @@
 #include "catalog/checked_file.h"
 #include "catalog/placement_transactions.h"
 #include "disk/state_file.h"
+#include "grid/time_segments.h"
 #include "replica/data_messages.h"
 
 namespace nearcut {

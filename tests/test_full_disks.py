@@ -1,0 +1,68 @@
+"""Full disks are reported, and neither freeing nor adding space needs free space."""
+
+import contextlib
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import start_cluster, wait_until
+from harness.disk_faults import add_data_directory
+from harness.replicas import list_shards
+
+DISK_BYTES = 4 << 20
+
+
+@contextlib.contextmanager
+def start_cluster_with_small_disks(directory, storage_count):
+    with contextlib.ExitStack() as cleanup:
+        for index in range(storage_count):
+            disk = directory / "data" / f"storage-{index}"
+            disk.mkdir(parents=True)
+            options = f"size={DISK_BYTES},mode=700"
+            if subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", disk]).returncode:
+                pytest.skip("mounting a small file system needs privileges")
+            cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=True)
+        settings = {"garbage_collection_interval_seconds": 1, "repair_delay_seconds": 3}
+        yield cleanup.enter_context(
+            start_cluster(storage_count, 1, settings=settings, kept_directory=directory)
+        )
+
+
+def generate_dataset(cluster, name):
+    cluster.run("generate", name, "--days", 4, "--resolution", 4, "--segment-shape", "1,15,15")
+
+
+def test_a_purge_frees_disks_that_a_repair_has_filled(tmp_path):
+    with start_cluster_with_small_disks(tmp_path, 3) as cluster:
+        *nodes, lost_node = cluster.get_nodes("storage")
+        names = []
+        while shutil.disk_usage(lost_node["data_dir"]).used < 0.72 * DISK_BYTES:
+            names.append(f"sst-{len(names)}")
+            generate_dataset(cluster, names[-1])
+
+        def are_full_disks_reported():
+            status = cluster.run("cluster", "status", "--json", check=False).stdout
+            return all(f"node '{node['id']}' are full" in status for node in nodes)
+
+        cluster.kill_node(lost_node)
+        wait_until(are_full_disks_reported, "the status names both full nodes")
+        for name in names:
+            cluster.run("dataset", "delete", name, "--purge")
+
+        wait_until(lambda: not any(map(list_shards, nodes)), "the shards are collected")
+        generate_dataset(cluster, "new")
+
+
+def test_a_node_whose_first_disk_is_full_writes_to_an_added_disk(tmp_path):
+    with start_cluster_with_small_disks(tmp_path, 2) as cluster:
+        generate_dataset(cluster, "first")
+        for node in cluster.get_nodes("storage"):
+            with cluster.pause_node(node), pytest.raises(OSError, match="No space left"):
+                Path(node["data_dir"], "other-data").write_bytes(bytes(DISK_BYTES))
+            second_directory = add_data_directory(cluster, node)
+
+        generate_dataset(cluster, "second")
+
+        assert list(second_directory.glob("blobs/*"))
