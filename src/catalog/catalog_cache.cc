@@ -134,11 +134,20 @@ Status CatalogCache::load_entries() {
 Status CatalogCache::write_snapshot_file(std::string_view name, CatalogSnapshot snapshot) const {
   const auto contents =
       std::make_shared<const std::string>(serialize_catalog_snapshot(std::move(snapshot)));
-  return write_to_disk_with_space(*options_.disks, [&](Disk& disk) {
-    return disk.run_request(DiskAccess::sync, [path = disk.get_path() / name, contents] {
-      return write_file_atomically(path, *contents, kOwnerOnlyMode);
+  const auto write_with = [&](const auto& write_file) {
+    return write_to_disk_with_space(*options_.disks, [&](Disk& disk) {
+      return disk.run_request(DiskAccess::sync, [write_file, path = disk.get_path() / name,
+                                                 contents] { return write_file(path, *contents); });
     });
+  };
+  Status status = write_with([](const std::filesystem::path& path, std::string_view bytes) {
+    return write_file_atomically(path, bytes, kOwnerOnlyMode);
   });
+  // No file is collected before the catalog is saved, so that must not need free space. A crash
+  // during this write leaves a file with a wrong checksum, which counts as absent.
+  return !status && status.error().code == ErrorCode::resource_exhausted
+             ? write_with(&overwrite_file)
+             : status;
 }
 
 void CatalogCache::stop() {
@@ -553,9 +562,11 @@ void CatalogCache::save_snapshots(const std::stop_token& stop_token) {
     change_count = change_count_;
     lock.unlock();
     const std::uint64_t disk_epoch = options_.disks->get_epoch();
-    const Result<Disk*> disk = options_.disks->find_healthy_disk();
-    if (std::exchange(saved_disk_epoch, disk_epoch) != disk_epoch || !disk ||
-        !find_file_version(**disk, (*disk)->get_path() / kCatalogSnapshotFile)) {
+    const auto has_snapshot = [](Disk* disk) {
+      return find_file_version(*disk, disk->get_path() / kCatalogSnapshotFile).has_value();
+    };
+    if (std::exchange(saved_disk_epoch, disk_epoch) != disk_epoch ||
+        std::ranges::none_of(options_.disks->list_healthy_disks(), has_snapshot)) {
       const std::lock_guard save_lock(save_mutex_);
       saved_change_count_ = 0;
     }

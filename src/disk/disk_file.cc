@@ -53,7 +53,7 @@ ByteRanges list_uncached_ranges(const File& file, const ByteRanges& ranges) {
 
 Status check_unreserved_space(const std::filesystem::path& directory, std::uint64_t byte_count) {
   NEARCUT_ASSIGN_OR_RETURN(const DiskUsage usage, measure_disk_usage(directory));
-  if (usage.available_bytes < get_reserved_bytes(usage) + byte_count) {
+  if (!has_unreserved_space(usage, byte_count)) {
     return make_error(ErrorCode::resource_exhausted,
                       "cannot write to '{}': No space left on device (available_bytes={}, of which "
                       "{} are reserved for the catalog)",

@@ -181,8 +181,7 @@ void add_storage_problems(Json& cluster) {
     if (storage.value("is_full", false)) {
       problems.push_back(
           fmt::format("the disks of node '{}' are full, so it cannot store new or repaired "
-                      "replicas; add a disk "
-                      "or nodes, drain it, or purge datasets",
+                      "replicas; add a disk or nodes, drain it, or purge datasets",
                       id));
     }
     if (const std::int64_t count = storage.at("missing_file_count"); count > 0) {
