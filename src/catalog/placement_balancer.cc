@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
+#include <span>
 #include <tuple>
 
 namespace nearcut {
@@ -23,14 +24,15 @@ std::uint64_t compute_rank(std::uint64_t first, std::uint64_t second) {
 /// the other replica.
 class Balancer {
  public:
-  Balancer(const std::vector<PlacementGroup>& groups, const std::vector<StorageNode>& nodes)
-      : groups_(groups),
+  Balancer(const PlacementMap& map, const std::vector<StorageNode>& nodes)
+      : groups_(map.groups),
         nodes_(nodes),
-        slots_(groups.size() * kReplicaCount, kNoNode),
+        slots_(map.groups.size() * kReplicaCount, kNoNode),
         loads_(nodes.size()),
         shared_group_counts_(nodes.size()) {
     for (std::size_t node = 0; node < nodes.size(); ++node) {
       node_indices_[nodes[node].id] = node;
+      is_full_.push_back(map.full_nodes.contains(nodes[node].id));
       has_several_racks_ = has_several_racks_ || nodes[node].rack != nodes.front().rack;
     }
   }
@@ -44,6 +46,7 @@ class Balancer {
       }
     }
     undo_unfinished_moves();
+    redirect_moves_to_full_nodes();
     level_loads();
     return slots_;
   }
@@ -90,10 +93,12 @@ class Balancer {
     std::size_t best_node = kNoNode;
     std::tuple<int, int, std::uint64_t> best_cost{std::numeric_limits<int>::max(), 0, 0};
     for (std::size_t node = 0; node < nodes_.size(); ++node) {
-      if (loads_[node] > std::get<0>(best_cost) || !is_allowed(slot, node)) {
+      // No load reaches the slot count, so a full node ranks after all others.
+      const int load = loads_[node] + (is_full_[node] ? static_cast<int>(slots_.size()) : 0);
+      if (load > std::get<0>(best_cost) || !is_allowed(slot, node)) {
         continue;
       }
-      const std::tuple cost{loads_[node], count_shared_groups(node, slots_[slot ^ 1]),
+      const std::tuple cost{load, count_shared_groups(node, slots_[slot ^ 1]),
                             compute_rank(slot, node)};
       if (cost < best_cost) {
         best_cost = cost;
@@ -104,7 +109,7 @@ class Balancer {
   }
 
   void move_if_more_even(std::size_t slot, std::size_t node) {
-    if (is_allowed(slot, node) && loads_[node] + 1 < loads_[slots_[slot]]) {
+    if (is_allowed(slot, node) && !is_full_[node] && loads_[node] + 1 < loads_[slots_[slot]]) {
       assign_slot(slot, node);
     }
   }
@@ -129,6 +134,20 @@ class Balancer {
     }
   }
 
+  /// A full node keeps the groups that it had before their move, because it has their files.
+  void redirect_moves_to_full_nodes() {
+    for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
+      const std::vector<std::string>& former = groups_[slot / kReplicaCount].former_replicas;
+      if (!is_full_[slots_[slot]] || former.size() < kReplicaCount ||
+          std::ranges::count(std::span(former).first(kReplicaCount), nodes_[slots_[slot]].id) > 0) {
+        continue;
+      }
+      if (const std::size_t node = choose_node(slot); !is_full_[node]) {
+        assign_slot(slot, node);
+      }
+    }
+  }
+
   /// Takes from the fullest nodes first, in an order that scatters a new node over the groups.
   void level_loads() {
     std::vector<std::size_t> order(slots_.size());
@@ -146,6 +165,7 @@ class Balancer {
   const std::vector<PlacementGroup>& groups_;
   const std::vector<StorageNode>& nodes_;
   std::map<std::string_view, std::size_t> node_indices_;
+  std::vector<bool> is_full_;
   bool has_several_racks_ = false;
   std::vector<std::size_t> slots_;
   std::vector<int> loads_;
@@ -184,7 +204,7 @@ Status balance_placement(PlacementMap& map, std::vector<StorageNode> nodes,
                       kReplicaCount, nodes.size(), unusable_count);
   }
   add_groups(map.groups, nodes.size());
-  const std::vector<std::size_t> slots = Balancer(map.groups, nodes).assign_slots();
+  const std::vector<std::size_t> slots = Balancer(map, nodes).assign_slots();
   for (std::size_t index = 0; index < map.groups.size(); ++index) {
     PlacementGroup& group = map.groups[index];
     const std::array replicas{nodes[slots[index * kReplicaCount]].id,

@@ -165,6 +165,7 @@ std::string serialize_placement_map(const PlacementMap& map) {
     exclusion.set_epoch(epoch);
   }
   record.mutable_draining_node_ids()->Add(map.draining_nodes.begin(), map.draining_nodes.end());
+  record.mutable_full_node_ids()->Add(map.full_nodes.begin(), map.full_nodes.end());
   return record.SerializeAsString();
 }
 
@@ -183,6 +184,7 @@ Result<PlacementMap> parse_placement_map(std::string_view bytes) {
     map.excluded_nodes[exclusion.node_id()] = exclusion.epoch();
   }
   map.draining_nodes.insert(record.draining_node_ids().begin(), record.draining_node_ids().end());
+  map.full_nodes.insert(record.full_node_ids().begin(), record.full_node_ids().end());
   return map;
 }
 

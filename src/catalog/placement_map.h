@@ -48,6 +48,8 @@ struct PlacementMap {
   std::map<std::string, std::int64_t> excluded_nodes;
   /// The nodes that get no groups at an operator's request.
   std::set<std::string> draining_nodes;
+  /// The nodes that had no space for a copy. They get new groups only if no other node can.
+  std::set<std::string> full_nodes;
 
   /// These require `groups` not to be empty, which holds whenever a dataset exists.
   [[nodiscard]] std::size_t get_group_index(const Dataset& dataset,

@@ -31,6 +31,7 @@ Result<Transaction> build_placement_transaction(const DataSnapshot& snapshot,
     return std::ranges::find(nodes, id, &StorageNode::id) == nodes.end();
   };
   std::erase_if(map.draining_nodes, is_removed);
+  std::erase_if(map.full_nodes, is_removed);
   std::erase_if(map.excluded_nodes, [&](const auto& entry) { return is_removed(entry.first); });
   if (map.excluded_nodes != current.excluded_nodes) {
     map.epoch = current.epoch + 1;

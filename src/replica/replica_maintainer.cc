@@ -128,6 +128,9 @@ Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
       node_.on_file_loss();
     }
   }
+  if (Status marker_status = full_marker_.update_marker(lacks_space_); status) {
+    status = std::move(marker_status);
+  }
   if (Clock::now() - collection_time_ >= node_.config.garbage_collection_interval) {
     collection_time_ = Clock::now();
     const Status collection_status = collector_.collect_garbage(stop_token);

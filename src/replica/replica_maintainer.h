@@ -12,6 +12,7 @@
 
 #include "base/periodic_task.h"
 #include "replica/blob_service.h"
+#include "replica/full_node_marker.h"
 #include "replica/garbage_collector.h"
 #include "replica/shard_repairer.h"
 
@@ -122,6 +123,7 @@ class ReplicaMaintainer {
 
   /// The remaining members belong to the thread of `check_task_`.
   GarbageCollector collector_;
+  FullNodeMarker full_marker_{node_.config.id, catalog_, node_.membership, disks_};
   Clock::time_point collection_time_;
   /// The ingest attempts that were open during the last check of a new file epoch.
   std::vector<std::string> inherited_attempts_;
