@@ -55,6 +55,29 @@ Json describe_nodes(const PlacementMap& map, const std::vector<Member>& members,
   return nodes;
 }
 
+/// Returns the groups whose replicas share a rack although the cluster has several. The balancer
+/// prefers that to a single replica while all nodes of the other racks are excluded.
+std::set<std::size_t> find_single_rack_groups(const PlacementMap& map,
+                                              const Membership& membership) {
+  std::map<NodeId, std::string> racks;
+  std::set<std::string> rack_names;
+  const auto members = membership.get_members();
+  for (const Member& member : *members) {
+    if (member.role == NodeRole::storage && !map.draining_nodes.contains(member.id)) {
+      racks[member.id] = member.rack;
+      rack_names.insert(member.rack);
+    }
+  }
+  std::set<std::size_t> group_indices;
+  for (std::size_t index = 0; rack_names.size() > 1 && index < map.groups.size(); ++index) {
+    const auto& [first_id, second_id] = map.groups[index].replicas;
+    if (!racks[first_id].empty() && racks[first_id] == racks[second_id]) {
+      group_indices.insert(index);
+    }
+  }
+  return group_indices;
+}
+
 Result<Json> describe_replication(const ReplicationDependencies& node) {
   if (!node.cache.refresh_quickly(kCatalogPrefix)) {
     return make_error(ErrorCode::unavailable, "the replication state needs etcd");
@@ -64,9 +87,10 @@ Result<Json> describe_replication(const ReplicationDependencies& node) {
                            read_replica_reports(node.etcd, node.membership));
   const PlacementMap& map = *snapshot->placement;
   std::map<NodeId, NodeGroupCounts> counts;
+  const std::set<std::size_t> single_rack_groups = find_single_rack_groups(map, node.membership);
   std::int64_t degraded_count = 0;
   for (std::size_t index = 0; index < map.groups.size(); ++index) {
-    bool is_degraded = false;
+    bool is_degraded = single_rack_groups.contains(index);
     for (const NodeId& id : map.groups[index].get_holders()) {
       const bool is_replica = map.groups[index].has_replica(id);
       ++(is_replica ? counts[id].assigned : counts[id].outgoing);
@@ -196,27 +220,13 @@ void add_storage_problems(Json& cluster) {
   }
 }
 
-/// The balancer prefers two replicas in one rack to one replica, if no other rack is usable.
 void add_rack_problem(const ReplicationDependencies& node, Json& cluster) {
-  std::map<NodeId, std::string> racks;
-  std::set<std::string> rack_names;
-  const auto members = node.membership.get_members();
-  for (const Member& member : *members) {
-    if (member.role == NodeRole::storage) {
-      racks[member.id] = member.rack;
-      rack_names.insert(member.rack);
-    }
-  }
-  const auto map = node.catalog.get_snapshot()->placement;
-  const auto group_count = std::ranges::count_if(map->groups, [&](const PlacementGroup& group) {
-    const std::string& rack = racks[group.replicas[0]];
-    return !rack.empty() && rack == racks[group.replicas[1]];
-  });
-  if (rack_names.size() > 1 && group_count > 0) {
+  const std::size_t group_count =
+      find_single_rack_groups(*node.catalog.get_snapshot()->placement, node.membership).size();
+  if (group_count > 0) {
     cluster["problems"].push_back(
         fmt::format("{} placement groups have both replicas in one rack; start or add a storage "
-                    "node in another "
-                    "rack",
+                    "node in another rack, or remove the nodes of the other racks",
                     group_count));
   }
 }
