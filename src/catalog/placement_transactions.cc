@@ -11,6 +11,21 @@ namespace {
 /// Outside kCatalogPrefix, because few nodes read reports.
 constexpr std::string_view kReportPrefix = "replica-reports/v1/";
 
+bool holds_any_group(const PlacementMap& map, const NodeId& id) {
+  return std::ranges::any_of(map.groups,
+                             [&](const PlacementGroup& group) { return group.has_holder(id); });
+}
+
+/// Like balance_placement(), but also uses the nodes whose drain has not finished.
+Status balance_with_draining_nodes(PlacementMap& map, const std::vector<StorageNode>& nodes,
+                                   std::int64_t next_epoch) {
+  std::set<NodeId> draining_nodes = map.draining_nodes;
+  std::erase_if(map.draining_nodes, [&](const NodeId& id) { return holds_any_group(map, id); });
+  Status status = balance_placement(map, nodes, next_epoch);
+  map.draining_nodes = std::move(draining_nodes);
+  return status;
+}
+
 }  // namespace
 
 Result<Transaction> build_placement_transaction(const DataSnapshot& snapshot,
@@ -36,7 +51,13 @@ Result<Transaction> build_placement_transaction(const DataSnapshot& snapshot,
   if (map.excluded_nodes != current.excluded_nodes) {
     map.epoch = current.epoch + 1;
   }
-  NEARCUT_RETURN_IF_ERROR(balance_placement(map, nodes, current.epoch + 1));
+  Status status = balance_placement(map, nodes, current.epoch + 1);
+  // A failure suspends a running drain, but a new drain needs two other nodes.
+  if (!status && !map.excluded_nodes.empty() &&
+      std::ranges::includes(current.draining_nodes, map.draining_nodes)) {
+    status = balance_with_draining_nodes(map, nodes, current.epoch + 1);
+  }
+  NEARCUT_RETURN_IF_ERROR(status);
   if (map == current) {
     return Transaction{};
   }
@@ -73,7 +94,13 @@ std::vector<NodeId> list_live_storage_nodes(const Membership& membership) {
 }
 
 Status exclude_nodes(PlacementMap& map, const std::set<NodeId>& node_ids) {
-  const std::set<NodeId> replica_nodes = list_replica_nodes(map);
+  std::set<NodeId> replica_nodes = list_replica_nodes(map);
+  for (const NodeId& id : map.draining_nodes) {
+    if (replica_nodes.size() == kReplicaCount && !map.excluded_nodes.contains(id) &&
+        holds_any_group(map, id)) {
+      replica_nodes.insert(id);
+    }
+  }
   std::vector<NodeId> failed_nodes;
   std::ranges::set_intersection(node_ids, replica_nodes, std::back_inserter(failed_nodes));
   if (2 * failed_nodes.size() >= replica_nodes.size()) {
