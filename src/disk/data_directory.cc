@@ -25,6 +25,10 @@ constexpr std::string_view kVersion1Prefix = "nearcut data directory version=1 "
 /// Releases that delete the files that they do not understand refuse a label with this prefix.
 constexpr std::string_view kVersion2Prefix = "nearcut data directory version=2 ";
 constexpr std::string_view kProbeFile = "probe";
+/// Marks a bare mount point for later processes. The mounted file system hides it.
+constexpr std::string_view kMountPointFile = "not-mounted";
+/// A new data directory may have a staging directory with the files of another program.
+constexpr std::string_view kStagedNamePrefix = "nearcut-";
 constexpr std::size_t kSectorBytes = 4096;
 /// Lets the program that empties or exchanges a directory finish before it is attached again.
 constexpr int kMismatchCountBeforeAttaching = 8;
@@ -97,7 +101,22 @@ CacheAccess detect_cache_access(const File& file) {
              : CacheAccess::none;
 }
 
+void delete_staged_files(const fs::path& staging_directory) {
+  std::error_code error;
+  for (fs::directory_iterator entry(staging_directory, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (entry->path().filename().native().starts_with(kStagedNamePrefix)) {
+      fs::remove_all(entry->path(), error);
+    }
+  }
+}
+
 }  // namespace
+
+fs::path generate_staging_path(const fs::path& data_directory) {
+  return data_directory / kStagingDirectory /
+         (std::string(kStagedNamePrefix) + generate_random_hex(12));
+}
 
 Result<FileVersion> read_file_version(const File& file, const std::string& path) {
   struct stat status = {};
@@ -110,6 +129,12 @@ Result<FileVersion> read_file_version(const File& file, const std::string& path)
 
 Status DataDirectory::attach_directory() {
   NEARCUT_RETURN_IF_ERROR(lock_directory());
+  std::unique_lock lock(mutex_);
+  const std::function<Status()> hook = attach_hook_;
+  lock.unlock();
+  if (hook) {
+    NEARCUT_RETURN_IF_ERROR(hook());
+  }
   const fs::path label_path = path_ / kLabelFile;
   NEARCUT_ASSIGN_OR_RETURN(std::string label, read_or_create_label(label_path, node_id_));
   NEARCUT_ASSIGN_OR_RETURN(const File label_file, File::open(label_path, O_RDONLY));
@@ -118,15 +143,20 @@ Status DataDirectory::attach_directory() {
   cache_access_ = detect_cache_access(label_file);
   max_load_bytes_ = find_max_load_bytes(version.device);
   // An unwritable disk is still attached for reading, and probe_writes() reports it.
+  delete_staged_files(path_ / kStagingDirectory);
   std::error_code ignored_error;
-  fs::remove_all(path_ / kStagingDirectory, ignored_error);
   fs::create_directory(path_ / kStagingDirectory, ignored_error);
   has_probe_file_ = File::open(path_ / kProbeFile, O_WRONLY | O_CREAT, kOwnerOnlyMode).has_value();
-  const std::lock_guard lock(mutex_);
+  lock.lock();
   label_ = std::move(label);
   label_version_ = version;
   watched_paths_.fill({});
   return {};
+}
+
+void DataDirectory::set_attach_hook(std::function<Status()> hook) {
+  const std::lock_guard lock(mutex_);
+  attach_hook_ = std::move(hook);
 }
 
 Status DataDirectory::check_identity() const {
@@ -202,11 +232,18 @@ DiskUsage DataDirectory::get_usage() const {
 Status DataDirectory::lock_directory() {
   locked_directory_.reset();
   const std::vector<dev_t> devices = list_path_devices(path_);
+  const fs::path marker_path = path_ / kMountPointFile;
+  const bool is_unmounted = !devices.empty() && enclosing_devices_.contains(devices.front());
+  if (is_unmounted) {
+    std::ignore = File::open(marker_path, O_WRONLY | O_CREAT, kOwnerOnlyMode);
+  }
+  if (is_unmounted || ::access(marker_path.c_str(), F_OK) == 0) {
+    return make_error(ErrorCode::not_found,
+                      "the file system of '{}' is not mounted; mount it, or, to use the enclosing "
+                      "one, stop the node and delete '{}'",
+                      path_.string(), marker_path.string());
+  }
   if (!devices.empty()) {
-    if (enclosing_devices_.contains(devices.front())) {
-      return make_error(ErrorCode::failed_precondition, "the file system of '{}' is not mounted",
-                        path_.string());
-    }
     enclosing_devices_ = {devices.begin(), devices.end()};
     enclosing_devices_.erase(devices.front());
   }

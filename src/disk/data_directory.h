@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -14,8 +15,13 @@
 
 namespace nearcut {
 
-/// Holds the files that are being written. It is emptied when the directory is attached.
+/// Holds the files that are being written.
 inline constexpr std::string_view kStagingDirectory = "staging";
+
+/// Returns a unique path in the staging directory of `data_directory`. Whatever is created there is
+/// deleted when the directory is attached again.
+[[nodiscard]] std::filesystem::path generate_staging_path(
+    const std::filesystem::path& data_directory);
 
 struct DiskUsage {
   std::uint64_t capacity_bytes = 0;
@@ -45,8 +51,12 @@ class DataDirectory {
       : path_(std::move(path)), node_id_(std::move(node_id)) {}
 
   /// Creates, locks and labels the directory. Returns ErrorCode::failed_precondition if another
-  /// process uses it, if it belongs to another node, or if its file system has been unmounted.
+  /// process uses it, or if it belongs to another node, and not_found if it is a bare mount point.
   [[nodiscard]] Status attach_directory();
+
+  /// Later calls of attach_directory() run `hook` before they label the directory, and return its
+  /// error. It must own everything that it uses.
+  void set_attach_hook(std::function<Status()> hook);
 
   /// Returns ErrorCode::not_found or failed_precondition unless the label is the attached file.
   [[nodiscard]] Status check_identity() const;
@@ -93,6 +103,7 @@ class DataDirectory {
 
   /// Never held during a system call.
   mutable std::mutex mutex_;
+  std::function<Status()> attach_hook_;
   std::string label_;
   FileVersion label_version_;
   DiskUsage usage_;

@@ -97,6 +97,10 @@ class Disk {
   /// The disk keeps the tracker's reused ranges in the page cache during scans.
   [[nodiscard]] ReuseTracker& get_reuse_tracker() { return reuse_tracker_; }
 
+  /// See DataDirectory.
+  void set_attach_hook(std::function<Status()> hook) {
+    directory_->set_attach_hook(std::move(hook));
+  }
   /// See DataDirectory. A file must be unwatched before it is deleted.
   void watch_file(const std::string& path) { directory_->watch_file(path); }
   void unwatch_files(std::string_view path_prefix) { directory_->unwatch_files(path_prefix); }

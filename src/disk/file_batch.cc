@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
-
 namespace nearcut {
 namespace {
 
@@ -96,7 +94,7 @@ StagedPath::~StagedPath() {
 }
 
 Result<StagedFile> StagedFile::create(Disk& disk) {
-  std::string path = disk.get_path() / kStagingDirectory / generate_random_hex(12);
+  std::string path = generate_staging_path(disk.get_path());
   NEARCUT_ASSIGN_OR_RETURN(DiskFile file, DiskFile::create(disk, path));
   return StagedFile{{disk, std::move(path)}, std::move(file)};
 }

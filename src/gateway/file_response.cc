@@ -3,8 +3,8 @@
 #include <fcntl.h>
 
 #include "base/file.h"
-#include "base/hash.h"
 #include "base/text.h"
+#include "disk/disk_usage.h"
 #include "formats/output/result_writer.h"
 #include "formats/plot/plot_file.h"
 #include "gateway/routes.h"
@@ -168,12 +168,7 @@ Status check_client_connection(const HttpExchange& exchange) {
 }
 
 FileResponder::FileResponder(Gateway& gateway)
-    : gateway_(gateway),
-      directory_(gateway.context.config.data_directories.front() / "downloads"),
-      disk_budget_("download files", kMaxDiskBytes) {
-  std::error_code ignored_error;
-  std::filesystem::remove_all(directory_, ignored_error);
-}
+    : gateway_(gateway), disk_budget_("download files", kMaxDiskBytes) {}
 
 Status FileResponder::serve_query(QueryRequest request, std::string_view format_name,
                                   HttpExchange& exchange) {
@@ -185,7 +180,8 @@ Status FileResponder::serve_query(QueryRequest request, std::string_view format_
   const std::size_t limit_bytes = gateway_.context.memory.request.get_limit_bytes();
   NEARCUT_RETURN_IF_ERROR(check_memory_demand(
       {"request", format.writer_memory_bytes, limit_bytes, gateway_.context.self.id}));
-  FileSink sink(format, directory_ / generate_random_hex(16), disk_budget_, exchange);
+  NEARCUT_ASSIGN_OR_RETURN(const Disk* const disk, find_emptiest_disk(gateway_.context.disks));
+  FileSink sink(format, generate_staging_path(disk->get_path()), disk_budget_, exchange);
   if (const auto outcome = run_query(gateway_, exchange, std::move(request), sink); !outcome) {
     return send_failure(exchange, outcome.error());
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <string_view>
 
 #include "base/file.h"
@@ -16,7 +15,6 @@ namespace nearcut {
 /// Thread-safe.
 class FileResponder {
  public:
-  /// Removes the files that an earlier process left.
   explicit FileResponder(Gateway& gateway);
 
   [[nodiscard]] Status serve_query(QueryRequest request, std::string_view format_name,
@@ -24,7 +22,6 @@ class FileResponder {
 
  private:
   Gateway& gateway_;
-  const std::filesystem::path directory_;
   MemoryBudget disk_budget_;
 };
 

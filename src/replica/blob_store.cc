@@ -16,6 +16,12 @@ std::string get_blob_path(const Disk& disk, const std::string& blob_id) {
   return disk.get_path() / kBlobDirectory / blob_id;
 }
 
+/// Earlier releases added a suffix to the names of unfinished files. Other files are not blobs.
+bool starts_with_blob_id(std::string_view name) {
+  constexpr std::size_t kBlobIdLength = 64;
+  return std::min(name.find_first_not_of("0123456789abcdef"), name.size()) == kBlobIdLength;
+}
+
 Result<std::string> read_verified_blob(Disk& disk, const std::string& blob_id) {
   NEARCUT_RETURN_IF_ERROR(validate_identifier("blob_id", blob_id));
   NEARCUT_ASSIGN_OR_RETURN(std::string bytes, read_file(disk, get_blob_path(disk, blob_id)));
@@ -78,7 +84,9 @@ std::vector<std::string> BlobStore::list_blob_ids() const {
   for (Disk* disk : disks_.list_healthy_disks()) {
     std::ignore =
         visit_directory(*disk, disk->get_path() / kBlobDirectory, [&](const std::string& name) {
-          ids.insert(name);
+          if (starts_with_blob_id(name)) {
+            ids.insert(name);
+          }
           return Status{};
         });
   }

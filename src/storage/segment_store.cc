@@ -1,6 +1,9 @@
 #include "storage/segment_store.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <cerrno>
 #include <charconv>
 #include <optional>
 #include <set>
@@ -295,7 +298,12 @@ Status SegmentStore::delete_generation(const std::string& dataset_uuid,
 Status SegmentStore::delete_dataset(const std::string& dataset_uuid) {
   NEARCUT_RETURN_IF_ERROR(validate_identifier("dataset_uuid", dataset_uuid));
   for (Disk* disk : disks_.list_healthy_disks()) {
-    NEARCUT_RETURN_IF_ERROR(delete_entry(*disk, join_path(*disk, dataset_uuid)));
+    const auto delete_if_empty = [path = join_path(*disk, dataset_uuid)] {
+      return ::rmdir(path.c_str()) == 0 || errno == ENOENT || errno == ENOTEMPTY || errno == ENOTDIR
+                 ? Status()
+                 : make_errno_error("delete", path);
+    };
+    NEARCUT_RETURN_IF_ERROR(disk->run_request(DiskAccess::write, delete_if_empty));
   }
   return {};
 }

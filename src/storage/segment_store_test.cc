@@ -59,7 +59,7 @@ TEST_F(SegmentStoreTest, RefusesAnIncompleteShardAndOneWithAnotherKey) {
 }
 
 TEST_F(SegmentStoreTest, RemovesStagedFilesOfAnEarlierProcess) {
-  get_value(write_file_atomically(directory / "0/staging/orphan", "bytes"));
+  get_value(write_file_atomically(directory / "0/staging/nearcut-orphan", "bytes"));
   reopen_store(1);
   EXPECT_EQ(count_entries(directory / "0/staging"), 0);
 }
