@@ -46,14 +46,15 @@ Status write_to_disk_with_space(const DiskSet& disks, const std::function<Status
   return status;
 }
 
-Result<Disk*> find_emptiest_disk(const DiskSet& disks) {
-  const std::vector<Disk*> healthy_disks = disks.list_healthy_disks();
-  if (healthy_disks.empty()) {
-    return disks.find_healthy_disk();
+Result<std::filesystem::path> choose_temporary_directory(const DiskSet& disks) {
+  NEARCUT_ASSIGN_OR_RETURN(const Disk* emptiest_disk, disks.find_healthy_disk());
+  for (const Disk* disk : disks.list_healthy_disks()) {
+    if (disk->get_directory().get_usage().available_bytes >
+        emptiest_disk->get_directory().get_usage().available_bytes) {
+      emptiest_disk = disk;
+    }
   }
-  return std::ranges::max(healthy_disks, {}, [](const Disk* disk) {
-    return disk->get_directory().get_usage().available_bytes;
-  });
+  return emptiest_disk->get_path();
 }
 
 Status overwrite_file(const std::filesystem::path& path, std::string_view contents) {

@@ -23,8 +23,9 @@ namespace nearcut {
 [[nodiscard]] Status write_to_disk_with_space(const DiskSet& disks,
                                               const std::function<Status(Disk&)>& write);
 
-/// Returns the healthy disk with the most available bytes, or ErrorCode::unavailable. Never blocks.
-[[nodiscard]] Result<Disk*> find_emptiest_disk(const DiskSet& disks);
+/// Returns the path of the healthy disk with the most available bytes, or ErrorCode::unavailable.
+/// Never blocks.
+[[nodiscard]] Result<std::filesystem::path> choose_temporary_directory(const DiskSet& disks);
 
 /// Replaces the contents of `path` durably but not atomically, and allocates blocks only for the
 /// bytes beyond its size. Returns ErrorCode::resource_exhausted, with the file unchanged, if those

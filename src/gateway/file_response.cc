@@ -180,8 +180,9 @@ Status FileResponder::serve_query(QueryRequest request, std::string_view format_
   const std::size_t limit_bytes = gateway_.context.memory.request.get_limit_bytes();
   NEARCUT_RETURN_IF_ERROR(check_memory_demand(
       {"request", format.writer_memory_bytes, limit_bytes, gateway_.context.self.id}));
-  NEARCUT_ASSIGN_OR_RETURN(const Disk* const disk, find_emptiest_disk(gateway_.context.disks));
-  FileSink sink(format, generate_staging_path(disk->get_path()), disk_budget_, exchange);
+  NEARCUT_ASSIGN_OR_RETURN(const auto directory,
+                           choose_temporary_directory(gateway_.context.disks));
+  FileSink sink(format, generate_staging_path(directory), disk_budget_, exchange);
   if (const auto outcome = run_query(gateway_, exchange, std::move(request), sink); !outcome) {
     return send_failure(exchange, outcome.error());
   }

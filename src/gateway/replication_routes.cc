@@ -189,11 +189,8 @@ Status remove_node(const ReplicationDependencies& node, HttpExchange& exchange) 
 void add_storage_problems(Json& cluster) {
   std::vector<std::string> problems;
   for (const Json& node : cluster.at("nodes")) {
-    if (!node.contains("storage")) {
-      continue;
-    }
     const std::string id = node.at("id");
-    const Json& storage = node.at("storage");
+    const Json& storage = node.contains("storage") ? node.at("storage") : node;
     for (const Json& disk : storage.value("disks", Json::array())) {
       if (disk.at("state") != "healthy") {
         problems.push_back(fmt::format("disk '{}' of node '{}' is {} ({}); repair or replace it",
@@ -208,7 +205,8 @@ void add_storage_problems(Json& cluster) {
                       "replicas; add a disk or nodes, drain it, or purge datasets",
                       id));
     }
-    if (const std::int64_t count = storage.at("missing_file_count"); count > 0) {
+    if (const std::int64_t count = storage.value("missing_file_count", std::int64_t{0});
+        count > 0) {
       problems.push_back(fmt::format(
           "node '{}' lacks {} files that no reachable node can supply; start the nodes that are "
           "down, or restore the files from a backup",

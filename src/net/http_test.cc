@@ -21,7 +21,7 @@ class HttpTest : public testing::Test {
   /// Serves `handler` at POST /test to the token "valid".
   void start_server(HttpHandler handler, HttpServerOptions options = {}) {
     options.request_memory = &request_memory_;
-    options.spool = {&spool_memory_, std::filesystem::temp_directory_path()};
+    options.spool = {&spool_memory_, [] { return std::filesystem::temp_directory_path(); }};
     server_ = HttpServer::create(std::move(options)).value();
     server_->add_route("POST", "/test", Role::read, std::move(handler));
     server_->add_route("GET", "/items/{name}/{rest...}", kPublicRoute, [](HttpExchange& exchange) {
@@ -277,7 +277,8 @@ TEST_F(HttpTest, ReservesMemoryForRouteThatDeclaresNone) {
 }
 
 TEST_F(HttpTest, LimitsEachUserToHalfOfTheSpoolFiles) {
-  SpoolStore store({&spool_memory_, std::filesystem::temp_directory_path(), 4 * kMebibyte});
+  SpoolStore store(
+      {&spool_memory_, [] { return std::filesystem::temp_directory_path(); }, 4 * kMebibyte});
   const Result<Spool> first_spool = store.create_spool("alice", 2 * kMebibyte);
 
   ASSERT_TRUE(first_spool);

@@ -78,7 +78,7 @@ Status SpoolStore::attach_file(const std::string& user_name, std::size_t capacit
   lock.unlock();
   NEARCUT_ASSIGN_OR_RETURN(spool.user_reservation_, user_budget.reserve_bytes(capacity_bytes));
   NEARCUT_ASSIGN_OR_RETURN(spool.reservation_, file_budget_.reserve_bytes(capacity_bytes));
-  NEARCUT_ASSIGN_OR_RETURN(spool.file_, create_unlinked_file(options_.directory));
+  NEARCUT_ASSIGN_OR_RETURN(spool.file_, options_.choose_directory().and_then(create_unlinked_file));
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -40,7 +41,8 @@ class Spool {
 struct SpoolOptions {
   /// Spools leave half of it to its other users. If it is null, all spools are in memory.
   MemoryBudget* memory = nullptr;
-  std::filesystem::path directory;
+  /// Is called for each new file, and must not block.
+  std::function<Result<std::filesystem::path>()> choose_directory;
   /// The limit of all files together. One user gets half of it.
   std::size_t max_file_bytes = 4 * kGibibyte;
 };

@@ -10,7 +10,7 @@
 #include "catalog/catalog_files.h"
 #include "catalog/registration.h"
 #include "disk/disk_file.h"
-#include "disk/disk_set.h"
+#include "disk/disk_usage.h"
 #include "node/authenticator.h"
 #include "node/catalog_refusal.h"
 #include "node/services.h"
@@ -202,12 +202,13 @@ Status Node::open_listeners() {
                                                          .key_file = files.key_file}));
   }
   NEARCUT_ASSIGN_OR_RETURN(
-      http_server_,
-      HttpServer::create({.listen_address = config_.http_address,
-                          .tls = http_tls,
-                          .max_connection_count = layout_.max_http_connection_count,
-                          .request_memory = &memory_.request,
-                          .spool = {&memory_.spool, config_.data_directories.front()}}));
+      http_server_, HttpServer::create({.listen_address = config_.http_address,
+                                        .tls = http_tls,
+                                        .max_connection_count = layout_.max_http_connection_count,
+                                        .request_memory = &memory_.request,
+                                        .spool = {&memory_.spool, [this] {
+                                                    return choose_temporary_directory(disks_);
+                                                  }}}));
   NEARCUT_ASSIGN_OR_RETURN(
       transport_, Transport::create(loop_, {.node_id = config_.id,
                                             .listen_address = config_.transport_address,

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "disk/disk_set.h"
 #include "net/certificate_expiry.h"
 #include "node/catalog_refusal.h"
 #include "node/connectivity_check.h"
@@ -78,12 +79,29 @@ std::time_t add_certificate_metrics(NodeContext& context) {
   return earliest_time;
 }
 
+Json describe_disks(const DiskSet& disks) {
+  Json descriptions = Json::array();
+  for (const auto& disk : disks.get_disks()) {
+    const auto [state, reason] = disk->get_status();
+    Json description{{"path", disk->get_path().string()}, {"state", get_disk_state_name(state)}};
+    if (state != DiskState::healthy) {
+      description["reason"] = reason;
+    }
+    descriptions.push_back(std::move(description));
+  }
+  return descriptions;
+}
+
 class StatusService final : public Service {
  public:
   StatusService(NodeContext& context, const ServiceList& services)
       : context_(context), services_(services) {
     add_process_metrics(context);
     add_network_metrics(context);
+    context.metrics.add_gauge("nearcut_failed_disks", "Data directories that are not healthy",
+                              [&disks = context.disks] {
+                                return disks.get_disks().size() - disks.list_healthy_disks().size();
+                              });
     context.metrics.add_gauge("nearcut_ready", "1 if every service of the node is ready, else 0",
                               [this] { return check_services().has_value(); });
     context.rpc.set_handler(kDescribeNode, [this](IncomingMessage, const Rpc::Responder& respond) {
@@ -162,6 +180,8 @@ class StatusService final : public Service {
     for (const auto& service : services_) {
       service->describe_status(status);
     }
+    (context_.self.role == NodeRole::storage ? status["storage"] : status)["disks"] =
+        describe_disks(context_.disks);
     return status;
   }
 

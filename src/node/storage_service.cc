@@ -105,14 +105,6 @@ void StorageService::describe_status(Json& status) const {
                        {"unknown_path_count", maintainer_.get_unknown_path_count()},
                        {"repaired_shard_count", repair_meter_.shard_count.load()},
                        {"scrubbed_bytes", scrubber_.get_scrubbed_bytes()}};
-  for (const auto& disk : node_.disks.get_disks()) {
-    const auto [state, reason] = disk->get_status();
-    Json description{{"path", disk->get_path().string()}, {"state", get_disk_state_name(state)}};
-    if (state != DiskState::healthy) {
-      description["reason"] = reason;
-    }
-    status["storage"]["disks"].push_back(std::move(description));
-  }
 }
 
 void StorageService::add_metrics() {
@@ -133,9 +125,6 @@ void StorageService::add_metrics() {
   metrics.add_counter("nearcut_garbage_collection_failures_total",
                       "Garbage collections that failed or were not permitted to delete files",
                       [this] { return maintainer_.get_failed_collection_count(); });
-  metrics.add_gauge("nearcut_failed_disks", "Data directories that are not healthy", [this] {
-    return node_.disks.get_disks().size() - node_.disks.list_healthy_disks().size();
-  });
   metrics.add_gauge("nearcut_disk_capacity_bytes", "Size of the data file systems",
                     [this] { return node_.disks.get_usage().capacity_bytes; });
   metrics.add_gauge("nearcut_disk_available_bytes", "Free space of the data file systems",

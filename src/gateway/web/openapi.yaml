@@ -1014,7 +1014,7 @@ components:
           properties:
             disk_capacity_bytes: *count
             disk_available_bytes: *count
-            disks:
+            disks: &disks
               type: array
               items:
                 type: object
@@ -1029,6 +1029,7 @@ components:
             unknown_path_count: *count
             repaired_shard_count: *count
             scrubbed_bytes: *count
+        disks: *disks
         is_leader: *flag
         has_leader: *flag
         alarms: *texts
