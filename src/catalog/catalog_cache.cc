@@ -84,6 +84,10 @@ Status CatalogCache::start() {
   if (options_.disks != nullptr) {
     snapshot_thread_ = std::jthread(std::bind_front(&CatalogCache::save_snapshots, this));
     for (const auto& disk : options_.disks->get_disks()) {
+      const auto add_label = std::bind_front(label_data_directory, disk->get_path(), get_label());
+      disk->set_attach_hook(add_label);
+      // A disk that fails here runs the hook when it is attached, or else save_labels() retries.
+      std::ignore = disk->run_request(DiskAccess::sync, add_label);
       label_threads_.emplace_back(std::bind_front(&CatalogCache::save_labels, this),
                                   std::ref(*disk));
     }
@@ -596,6 +600,7 @@ void CatalogCache::save_labels(const std::stop_token& stop_token, Disk& disk) {
     }
     label = make_label();
     lock.unlock();
+    disk.set_attach_hook(std::bind_front(label_data_directory, disk.get_path(), label));
     // The disk may have been emptied, or have recovered from a failure.
     if (is_outdated || !status || !find_file_version(disk, path)) {
       const auto write_label = std::bind_front(write_catalog_label, path, label);

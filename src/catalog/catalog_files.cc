@@ -60,10 +60,14 @@ Result<CatalogFiles> read_catalog_files(const DiskSet& disks) {
     }
   }
   std::string identity = files.snapshot ? make_catalog_label(*files.snapshot).identity : "";
+  Status version_status;
   for (const auto& disk : disks.get_disks()) {
     const fs::path& directory = disk->get_path();
-    NEARCUT_ASSIGN_OR_RETURN(const auto label,
-                             read_if_readable(*disk, kCatalogLabelFile, read_catalog_label));
+    const auto result = read_if_readable(*disk, kCatalogLabelFile, read_catalog_label);
+    if (!result) {
+      version_status = tl::make_unexpected(result.error());
+    }
+    const std::optional<CatalogLabel> label = result.value_or(std::nullopt);
     if (!label) {
       continue;
     }
@@ -77,9 +81,28 @@ Result<CatalogFiles> read_catalog_files(const DiskSet& disks) {
     identity = label->identity;
     files.labels[directory] = *label;
   }
+  // The checksum omits the version. A later release would have rewritten the labels of all disks.
+  if (files.labels.empty()) {
+    NEARCUT_RETURN_IF_ERROR(version_status);
+  }
   files.has_unlabeled_data =
       identity.empty() && std::ranges::any_of(disks.get_disks(), has_stored_data);
   return files;
+}
+
+Status label_data_directory(const fs::path& directory, const CatalogLabel& label) {
+  const Result<CatalogLabel> stored = read_catalog_label(directory / kCatalogLabelFile);
+  if (stored && stored->identity != label.identity) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the data directory '{}' belongs to the catalog {}, but this node belongs to "
+                      "{}; remove the disk of the other cluster",
+                      directory.string(), stored->identity, label.identity);
+  }
+  if (!stored) {
+    // A full or read-only disk stays readable, and accepts no other file either.
+    std::ignore = write_catalog_label(directory / kCatalogLabelFile, label);
+  }
+  return {};
 }
 
 }  // namespace nearcut

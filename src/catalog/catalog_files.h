@@ -10,7 +10,7 @@
 
 namespace nearcut {
 
-/// The file on a node's first healthy disk that holds its copy of the catalog.
+/// The file on a node's first healthy disk with space that holds its copy of the catalog.
 inline constexpr std::string_view kCatalogSnapshotFile = "catalog.snapshot";
 
 /// What the data directories of one node record of the catalog.
@@ -26,5 +26,10 @@ struct CatalogFiles {
 /// Skips unreadable files with a warning. Returns ErrorCode::failed_precondition if a file has an
 /// unknown format version, or if the directories belong to different catalogs.
 [[nodiscard]] Result<CatalogFiles> read_catalog_files(const DiskSet& disks);
+
+/// Writes `label` to `directory` unless that has an intact label. Returns
+/// ErrorCode::failed_precondition if that label belongs to another catalog.
+[[nodiscard]] Status label_data_directory(const std::filesystem::path& directory,
+                                          const CatalogLabel& label);
 
 }  // namespace nearcut

@@ -129,14 +129,14 @@ Result<FileVersion> read_file_version(const File& file, const std::string& path)
 
 Status DataDirectory::attach_directory() {
   NEARCUT_RETURN_IF_ERROR(lock_directory());
+  const fs::path label_path = path_ / kLabelFile;
+  NEARCUT_ASSIGN_OR_RETURN(std::string label, read_or_create_label(label_path, node_id_));
   std::unique_lock lock(mutex_);
   const std::function<Status()> hook = attach_hook_;
   lock.unlock();
   if (hook) {
     NEARCUT_RETURN_IF_ERROR(hook());
   }
-  const fs::path label_path = path_ / kLabelFile;
-  NEARCUT_ASSIGN_OR_RETURN(std::string label, read_or_create_label(label_path, node_id_));
   NEARCUT_ASSIGN_OR_RETURN(const File label_file, File::open(label_path, O_RDONLY));
   NEARCUT_ASSIGN_OR_RETURN(const FileVersion version, read_file_version(label_file, label_path));
   NEARCUT_RETURN_IF_ERROR(measure_usage());

@@ -54,7 +54,7 @@ class DataDirectory {
   /// process uses it, or if it belongs to another node, and not_found if it is a bare mount point.
   [[nodiscard]] Status attach_directory();
 
-  /// Later calls of attach_directory() run `hook` before they label the directory, and return its
+  /// Later calls of attach_directory() run `hook` before the directory is used, and return its
   /// error. It must own everything that it uses.
   void set_attach_hook(std::function<Status()> hook);
 
