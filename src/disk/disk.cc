@@ -201,8 +201,13 @@ void Disk::monitor_health() {
   }
   collect_probe(reads_);
   collect_probe(writes_);
+  // Other writes can complete while every sync stalls, but then the probe's own sync stalls too.
+  if (writes_.probe && writes_.health.get_state() == DiskState::healthy &&
+      writes_.probe->running_time >= kWriteStallTickCount * options_.tick_interval) {
+    writes_.health.record_failure(DiskState::blocked, "a write or sync of one sector has stalled");
+  }
   publish_state();
-  start_probes();
+  start_probes(write_sample.is_syncing);
   protect_reused_ranges(read_sample.loaded_bytes);
   ++tick_count_;
 }
@@ -239,7 +244,7 @@ void Disk::collect_probe(Channel& channel) {
   }
 }
 
-void Disk::start_probes() {
+void Disk::start_probes(bool is_syncing) {
   const auto start_if_due = [this](Channel& channel, int interval_tick_count, DiskAccess access,
                                    std::function<Status()> function) {
     if (!channel.probe &&
@@ -254,7 +259,7 @@ void Disk::start_probes() {
   if (reads_.health.get_state() == DiskState::healthy) {
     start_if_due(writes_, kWriteProbeTickCount, DiskAccess::write,
                  std::bind_front(&DataDirectory::probe_writes, directory_,
-                                 /*should_sync=*/writes_.health.needs_probes()));
+                                 /*should_sync=*/is_syncing || writes_.health.needs_probes()));
   }
 }
 

@@ -122,7 +122,7 @@ class Disk {
   /// These require `mutex_`.
   void record_failure(Channel& channel, const Error& error);
   void collect_probe(Channel& channel);
-  void start_probes();
+  void start_probes(bool is_syncing);
   void publish_state();
   void protect_reused_ranges(std::int64_t loaded_bytes);
 
