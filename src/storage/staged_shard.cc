@@ -94,7 +94,11 @@ Result<ShardDescriptor> StagedShard::seal() {
       NEARCUT_RETURN_IF_ERROR(state_->staged.file.truncate_to(state_->size));
     }
     const auto read_at = [this](std::uint64_t offset, MutableByteSpan destination) {
-      return state_->staged.file.read_at(offset, destination);
+      // The device has failed, not the shard, so the writer can repeat it or use another node.
+      return state_->staged.file.read_at(offset, destination).map_error([](Error error) {
+        error.code = error.code == ErrorCode::io_error ? ErrorCode::unavailable : error.code;
+        return error;
+      });
     };
     NEARCUT_ASSIGN_OR_RETURN(ShardDescriptor descriptor, verify_shard({state_->size, read_at}));
     NEARCUT_RETURN_IF_ERROR(check_shard_key(descriptor.key, state_->key));
