@@ -89,7 +89,9 @@ void StorageService::stop() {
 Status StorageService::check_ready() const { return maintainer_.check_caught_up(); }
 
 void StorageService::report_bad_shard(const ShardDescriptor& shard, const Error& error) {
-  if (error.code != ErrorCode::cancelled) {
+  const bool is_pending_upload = catalog_.get_snapshot()->find_ingest(shard.key.generation) &&
+                                 !store_->contains_shard(shard.key);
+  if (error.code != ErrorCode::cancelled && !is_pending_upload) {
     repairer_.request_repair(shard.key);
   }
 }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "ingest/attempt_jobs.h"
+#include "ingest/upload_repair.h"
 #include "replica/catalog_controller.h"
 #include "replica/read_server.h"
 #include "replica/replica_auditor.h"
@@ -56,12 +57,15 @@ class StorageService final : public Service {
                           std::bind_front(&StorageService::handle_defect, this)};
   Scrubber scrubber_{{node_.config, catalog_, load_version_, blobs_, *store_, repairer_,
                       [this] { maintainer_.request_full_check(); }}};
+  const ReplicaMaintainer::UploadCopier copy_uploads_ =
+      std::bind_front(copy_missed_uploads, copying_, std::ref(blobs_), std::ref(resolver_),
+                      std::ref(repair_meter_));
   ReplicaMaintainer maintainer_{{node_.config, node_.self.incarnation, node_.etcd, node_.catalog,
                                  node_.membership, load_version_, blobs_, copying_, repair_meter_,
                                  repairer_, node_.catalog_lease,
-                                 [this] { scrubber_.request_pass(); }}};
+                                 [this] { scrubber_.request_pass(); }, copy_uploads_}};
   ReplicaAuditor auditor_{{node_.self.id, catalog_, load_version_, blobs_.get_local_store(),
-                           *store_, repairer_, maintainer_}};
+                           *store_, repairer_, maintainer_, copy_uploads_}};
   CatalogController controller_{
       {node_.config, node_.etcd, node_.catalog, catalog_, node_.membership, load_version_}};
   AttemptJobs attempt_jobs_{node_.loop, node_.rpc, catalog_, resolver_, node_.disks};

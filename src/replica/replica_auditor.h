@@ -7,7 +7,8 @@
 namespace nearcut {
 
 /// Continuously tests that every file of the groups that this node reports as complete still
-/// exists, and requests the repair of the others. It reads no shard.
+/// exists, and requests the repair of the others. It also copies the uploads that this node has
+/// missed.
 class ReplicaAuditor {
  public:
   struct Dependencies {
@@ -18,6 +19,7 @@ class ReplicaAuditor {
     const SegmentStore& store;
     ShardRepairer& repairer;
     ReplicaMaintainer& maintainer;
+    ReplicaMaintainer::UploadCopier copy_uploads;
   };
 
   explicit ReplicaAuditor(Dependencies dependencies) : node_(std::move(dependencies)) {}

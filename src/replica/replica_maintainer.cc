@@ -192,7 +192,8 @@ Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
   const bool is_full_check = is_full_check_needed(*snapshot);
   std::erase_if(inherited_attempts_,
                 [&](const std::string& generation) { return !snapshot->find_ingest(generation); });
-  if (check_.map->groups.empty() || check_.file_epoch != file_epoch) {
+  const bool is_new_file_epoch = check_.map->groups.empty() || check_.file_epoch != file_epoch;
+  if (is_new_file_epoch) {
     inherited_attempts_.clear();
     for (const auto& [key, ingest] : snapshot->ingests) {
       inherited_attempts_.push_back(ingest.extent().generation());
@@ -211,6 +212,10 @@ Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
   const Status status = check.missing_counts.empty()
                             ? Status{}
                             : copy_missing_files(*snapshot, check.missing_counts, stop_token);
+  if (status && is_new_file_epoch) {
+    // The ReplicaAuditor repeats this, and the commit copies whatever is still absent.
+    std::ignore = node_.copy_uploads(stop_token, [] { return Status{}; });
+  }
   record_check(std::move(check), status);
   return status;
 }

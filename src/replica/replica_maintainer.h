@@ -25,6 +25,10 @@ namespace nearcut {
 /// that a long check never delays the report of a failure.
 class ReplicaMaintainer {
  public:
+  /// See copy_missed_uploads().
+  using UploadCopier =
+      std::function<Status(const std::stop_token&, const std::function<Status()>& limit_rate)>;
+
   struct Dependencies {
     const NodeConfig& config;
     std::string incarnation;
@@ -39,6 +43,7 @@ class ReplicaMaintainer {
     CatalogLease& lease;
     /// Called after a check that found a complete group to have lost shards.
     std::function<void()> on_file_loss;
+    UploadCopier copy_uploads;
   };
 
   explicit ReplicaMaintainer(Dependencies dependencies);

@@ -157,6 +157,10 @@ Result<std::optional<CorruptShard>> ShardRepairer::examine_shard(
   const DiskClientScope disk_client({IoClass::background});
   NEARCUT_ASSIGN_OR_RETURN(const auto candidate, find_shard(snapshot, key));
   if (!candidate) {
+    if (snapshot.find_ingest(key.generation)) {
+      // The commit then copies the upload from another node, or else the client sends it again.
+      NEARCUT_RETURN_IF_ERROR(node_.store.quarantine_corrupt_files(key));
+    }
     return std::nullopt;
   }
   const ShardDescriptor& shard = candidate->descriptor;
