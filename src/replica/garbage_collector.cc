@@ -1,6 +1,7 @@
 #include "replica/garbage_collector.h"
 
 #include <algorithm>
+#include <future>
 
 #include "base/log.h"
 #include "catalog/backup.h"
@@ -14,7 +15,9 @@ constexpr std::uint64_t kMaxPendingBytes = 32 * kMebibyte;
 /// The replicas read every moved shard, and replica checks wait meanwhile. A pass therefore leaves
 /// the remaining moved shards to the next one after this time.
 constexpr std::chrono::seconds kMaxVerificationTime{10};
-constexpr std::chrono::seconds kConfirmationTimeout{30};
+/// A node that stops answering is excluded or disconnected much earlier.
+constexpr std::chrono::hours kConfirmationTimeout{1};
+constexpr std::chrono::milliseconds kConfirmationPollInterval{100};
 
 bool belongs_to_open_attempt(const DataSnapshot& snapshot, const std::string& generation) {
   // The generation of compacted shards extends that of their attempt.
@@ -159,7 +162,7 @@ Status GarbageCollector::collect_generation(Pass& pass, const Dataset& dataset,
                           "further moved shards wait for the next garbage collection");
       }
       const auto start_time = std::chrono::steady_clock::now();
-      const Status status = delete_moved_shards(map.groups[group_index], keys);
+      const Status status = delete_moved_shards(pass, map.groups[group_index], keys);
       pass.verification_time += std::chrono::steady_clock::now() - start_time;
       NEARCUT_RETURN_IF_ERROR(status);
     }
@@ -193,7 +196,24 @@ Status GarbageCollector::collect_generation(Pass& pass, const Dataset& dataset,
   return status ? delete_moved() : status;
 }
 
-Status GarbageCollector::delete_moved_shards(const PlacementGroup& group,
+Result<IncomingMessage> GarbageCollector::request_confirmation(const Pass& pass,
+                                                               const NodeId& node_id,
+                                                               std::string header) {
+  const auto promise = std::make_shared<std::promise<Result<IncomingMessage>>>();
+  std::future<Result<IncomingMessage>> response = promise->get_future();
+  node_.rpc.call(
+      node_id, {kFetchShards, std::move(header)}, kConfirmationTimeout,
+      [promise](Result<IncomingMessage> message) { promise->set_value(std::move(message)); });
+  while (response.wait_for(kConfirmationPollInterval) != std::future_status::ready) {
+    if (pass.stop_token.stop_requested() || node_.shards.get_disks().get_epoch() != disk_epoch_ ||
+        node_.catalog.get_snapshot()->placement->epoch != pass.snapshot->placement->epoch) {
+      return make_error(ErrorCode::cancelled, "garbage collection was stopped");
+    }
+  }
+  return response.get();
+}
+
+Status GarbageCollector::delete_moved_shards(const Pass& pass, const PlacementGroup& group,
                                              const std::vector<ShardKey>& keys) {
   ShardRequest request;
   request.set_is_size_only(true);
@@ -202,9 +222,8 @@ Status GarbageCollector::delete_moved_shards(const PlacementGroup& group,
     add_shard_key(request, key);
   }
   for (const NodeId& id : group.replicas) {
-    NEARCUT_ASSIGN_OR_RETURN(
-        const auto message, node_.rpc.call_and_wait(id, {kFetchShards, request.SerializeAsString()},
-                                                    kConfirmationTimeout));
+    NEARCUT_ASSIGN_OR_RETURN(const auto message,
+                             request_confirmation(pass, id, request.SerializeAsString()));
     NEARCUT_ASSIGN_OR_RETURN(const auto response, parse_header<ShardResponse>(message));
     if (response.sizes_size() - std::ranges::count(response.sizes(), 0U) != std::ssize(keys)) {
       return make_error(

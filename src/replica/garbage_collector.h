@@ -74,8 +74,13 @@ class GarbageCollector {
   [[nodiscard]] Status collect_generation(Pass& pass, const Dataset& dataset,
                                           const std::string& generation,
                                           const std::set<std::int64_t>& segment_times);
-  [[nodiscard]] Status delete_moved_shards(const PlacementGroup& group,
+  [[nodiscard]] Status delete_moved_shards(const Pass& pass, const PlacementGroup& group,
                                            const std::vector<ShardKey>& keys);
+  /// Waits for any time that the verification takes, unless the pass is stopped or a check of the
+  /// replicas becomes due.
+  [[nodiscard]] Result<IncomingMessage> request_confirmation(const Pass& pass,
+                                                             const NodeId& node_id,
+                                                             std::string header);
   [[nodiscard]] Status collect_blobs(Pass& pass, const std::vector<std::string>& blob_ids);
   /// Returns the reason for deleting `path`, or else adds it to the unknown paths.
   [[nodiscard]] Result<std::optional<std::string>> find_removal_reason(Pass& pass,
