@@ -217,13 +217,23 @@ std::vector<Result<IncomingMessage>> Rpc::call_all_and_wait(const std::vector<No
                                                             MessageType type,
                                                             const std::string& header,
                                                             std::chrono::milliseconds timeout) {
-  std::vector<std::future<Result<IncomingMessage>>> futures;
+  std::vector<std::pair<NodeId, OutgoingMessage>> requests;
   for (const NodeId& peer : peers) {
-    futures.push_back(start_call(*this, peer, {type, header}, timeout));
+    requests.emplace_back(peer, OutgoingMessage{type, header});
+  }
+  return call_all_and_wait(std::move(requests), timeout);
+}
+
+std::vector<Result<IncomingMessage>> Rpc::call_all_and_wait(
+    std::vector<std::pair<NodeId, OutgoingMessage>> requests, std::chrono::milliseconds timeout) {
+  std::vector<std::future<Result<IncomingMessage>>> futures;
+  for (auto& [peer, request] : requests) {
+    futures.push_back(start_call(*this, peer, std::move(request), timeout));
   }
   std::vector<Result<IncomingMessage>> responses;
-  for (std::size_t index = 0; index < peers.size(); ++index) {
-    responses.push_back(wait_for_response(std::move(futures[index]), peers[index], check_silence_));
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    responses.push_back(
+        wait_for_response(std::move(futures[index]), requests[index].first, check_silence_));
   }
   return responses;
 }

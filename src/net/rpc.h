@@ -57,6 +57,11 @@ class Rpc {
       const std::vector<NodeId>& peers, MessageType type, const std::string& header,
       std::chrono::milliseconds timeout);
 
+  /// Sends all `requests` concurrently, each to its peer, and returns the results in the same
+  /// order.
+  [[nodiscard]] std::vector<Result<IncomingMessage>> call_all_and_wait(
+      std::vector<std::pair<NodeId, OutgoingMessage>> requests, std::chrono::milliseconds timeout);
+
   /// Fails the pending calls and all later ones with ErrorCode::unavailable.
   void stop();
 

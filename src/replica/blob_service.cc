@@ -1,5 +1,7 @@
 #include "replica/blob_service.h"
 
+#include <span>
+
 #include "base/hash.h"
 #include "catalog/placement_transactions.h"
 #include "replica/data_messages.h"
@@ -10,6 +12,11 @@ namespace nearcut {
 namespace {
 
 constexpr std::chrono::seconds kSearchTimeout{2};
+/// The blobs that one sender has in flight. A node stores those that it gets with shared syncs.
+constexpr std::size_t kMaxPendingBlobCount = 128;
+constexpr std::size_t kMaxPendingBlobBytes = kMebibyte;
+/// Extends the timeout, because a small batch syncs each file.
+constexpr std::chrono::milliseconds kTimeoutPerBlob{250};
 
 bool is_corruption(const Error& error) {
   return error.code == ErrorCode::data_loss || error.code == ErrorCode::io_error;
@@ -20,11 +27,12 @@ bool is_corruption(const Error& error) {
 BlobService::BlobService(Rpc& rpc, const Membership& membership, const DiskSet& disks,
                          DataCatalog& catalog, HedgedCaller& caller)
     : rpc_(rpc), membership_(membership), catalog_(catalog), caller_(caller), store_(disks) {
-  set_blocking_handler(
-      rpc, kPutBlob, pool_, [this](const IncomingMessage& request) -> Result<RpcResponse> {
-        NEARCUT_RETURN_IF_ERROR(store_.write_blob(as_string_view(request.payload.get_bytes())));
-        return RpcResponse{};
-      });
+  rpc.set_handler(kPutBlob, [this](IncomingMessage request, Rpc::Responder respond) {
+    std::unique_lock lock(mutex_);
+    pending_writes_.push_back({std::move(request), std::move(respond)});
+    lock.unlock();
+    write_pool_.post([this] { write_pending_blobs(); });
+  });
   set_blocking_handler(
       rpc, kGetBlob, pool_, [this](const IncomingMessage& request) -> Result<RpcResponse> {
         NEARCUT_ASSIGN_OR_RETURN(const std::string bytes, read_local_blob(request.header));
@@ -127,21 +135,34 @@ Result<IncomingMessage> BlobService::search_blob(const std::vector<NodeId>& hold
 Result<std::set<NodeId>> BlobService::send_blobs(const PlacementMap& map,
                                                  const std::vector<std::string_view>& blobs) {
   std::set<NodeId> unreachable;
-  const auto is_unreachable = [&unreachable](const NodeId& id) { return unreachable.contains(id); };
-  for (const std::string_view blob : blobs) {
-    if (blob.size() > kMaxBlobBytes) {
-      return make_error(ErrorCode::invalid_argument, "blob_bytes={} exceeds the limit of {}",
-                        blob.size(), kMaxBlobBytes);
-    }
-    const auto block = std::make_shared<Block>(copy_to_block(as_byte_span(blob)));
-    const auto& replicas =
-        map.groups[map.get_group_index(compute_sha256(block->get_bytes()))].replicas;
-    for (const NodeId& id : replicas) {
-      if (is_unreachable(id)) {
-        continue;
+  for (std::span remaining_blobs(blobs); !remaining_blobs.empty();) {
+    std::vector<std::pair<NodeId, OutgoingMessage>> requests;
+    std::vector<NodeId> recipients;
+    std::vector<const PlacementGroup*> groups;
+    for (std::size_t sent_bytes = 0;
+         !remaining_blobs.empty() && sent_bytes < kMaxPendingBlobBytes &&
+         groups.size() < kMaxPendingBlobCount;
+         remaining_blobs = remaining_blobs.subspan(1)) {
+      const std::string_view blob = remaining_blobs.front();
+      if (blob.size() > kMaxBlobBytes) {
+        return make_error(ErrorCode::invalid_argument, "blob_bytes={} exceeds the limit of {}",
+                          blob.size(), kMaxBlobBytes);
       }
-      const auto response =
-          rpc_.call_and_wait(id, {.type = kPutBlob, .payload = block}, kWriteRequestTimeout);
+      const auto block = std::make_shared<Block>(copy_to_block(as_byte_span(blob)));
+      groups.push_back(&map.groups[map.get_group_index(compute_sha256(block->get_bytes()))]);
+      sent_bytes += blob.size();
+      for (const NodeId& id : groups.back()->replicas) {
+        if (!unreachable.contains(id)) {
+          requests.emplace_back(id, OutgoingMessage{.type = kPutBlob, .payload = block});
+          recipients.push_back(id);
+        }
+      }
+    }
+    const auto responses = rpc_.call_all_and_wait(
+        std::move(requests), kWriteRequestTimeout + kTimeoutPerBlob * (std::ssize(groups) - 1));
+    for (std::size_t index = 0; index < responses.size(); ++index) {
+      const NodeId& id = recipients[index];
+      const Result<IncomingMessage>& response = responses[index];
       if (!response && response.error().code != ErrorCode::unavailable) {
         return make_error(response.error().code, "node '{}': {}", id, response.error().message);
       }
@@ -149,12 +170,35 @@ Result<std::set<NodeId>> BlobService::send_blobs(const PlacementMap& map,
         unreachable.insert(id);
       }
     }
-    if (std::ranges::all_of(replicas, is_unreachable)) {
-      return make_error(ErrorCode::unavailable, "storage nodes '{}' and '{}' are both unreachable",
-                        replicas[0], replicas[1]);
+    for (const PlacementGroup* group : groups) {
+      const auto& [first_id, second_id] = group->replicas;
+      if (unreachable.contains(first_id) && unreachable.contains(second_id)) {
+        return make_error(ErrorCode::unavailable,
+                          "storage nodes '{}' and '{}' are both unreachable", first_id, second_id);
+      }
     }
   }
   return unreachable;
+}
+
+void BlobService::write_pending_blobs() {
+  std::unique_lock lock(mutex_);
+  const std::vector<PendingWrite> writes = std::exchange(pending_writes_, {});
+  lock.unlock();
+  if (writes.empty()) {
+    return;
+  }
+  FileBatch batch;
+  std::vector<Status> statuses;
+  statuses.reserve(writes.size());
+  for (const PendingWrite& write : writes) {
+    statuses.push_back(store_.stage_blob(as_string_view(write.request.payload.get_bytes()), batch));
+  }
+  const Status commit_status = store_.commit_blobs(batch);
+  for (std::size_t index = 0; index < writes.size(); ++index) {
+    writes[index].respond(
+        (statuses[index] ? commit_status : statuses[index]).map([] { return RpcResponse{}; }));
+  }
 }
 
 Status BlobService::replicate_blobs(const std::set<std::string>& blob_ids) {

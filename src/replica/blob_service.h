@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <set>
 #include <string>
 #include <string_view>
@@ -46,9 +47,19 @@ class BlobService {
 
   [[nodiscard]] BlobStore& get_local_store() { return store_; }
 
-  void stop() { pool_.stop(); }
+  void stop() {
+    write_pool_.stop();
+    pool_.stop();
+  }
 
  private:
+  struct PendingWrite {
+    IncomingMessage request;
+    Rpc::Responder respond;
+  };
+
+  /// Stores all pending blobs with shared syncs, and answers their requests.
+  void write_pending_blobs();
   [[nodiscard]] Result<std::string> read_local_blob(const std::string& blob_id);
 
   /// Asks every live storage node, and then the gateways. Returns ErrorCode::data_loss if none has
@@ -62,6 +73,10 @@ class BlobService {
   HedgedCaller& caller_;
   BlobStore store_;
   std::function<void(const std::string&)> on_bad_blob_;
+  std::mutex mutex_;
+  std::vector<PendingWrite> pending_writes_;
+  /// Has one thread, so that the requests that arrive during a write form one batch.
+  ThreadPool write_pool_{"blob-write", 1};
   ThreadPool pool_{"blobs", 4};
 };
 
