@@ -20,7 +20,17 @@
 #include <unistd.h>
 
 // These match disk_faults.py.
-enum Mode { kNone, kEio, kUnwritable, kBlocked, kSlow, kBlockedReads, kBlockedSyncs };
+enum Mode {
+  kNone,
+  kEio,
+  kUnwritable,
+  kBlocked,
+  kSlow,
+  kBlockedReads,
+  kBlockedSyncs,
+  kUnreadable,
+  kSlowSyncs
+};
 enum { kFaultCount = 16, kPathBytes = 1008 };
 
 struct Fault {
@@ -86,7 +96,8 @@ static int inject_fault(enum Operation operation, int descriptor, const char* pa
   if (operation == kCachedRead) {
     // Nothing of a disk with faulty reads is in the page cache.
     const int mode = fault->mode;
-    return mode == kEio || mode == kSlow || is_blocked(mode, kRead) ? EAGAIN : 0;
+    const bool has_read_errors = mode == kEio || mode == kUnreadable;
+    return has_read_errors || mode == kSlow || is_blocked(mode, kRead) ? EAGAIN : 0;
   }
   if (is_blocked(fault->mode, operation)) {
     ++fault->blocked_call_count;
@@ -96,11 +107,11 @@ static int inject_fault(enum Operation operation, int descriptor, const char* pa
     --fault->blocked_call_count;
   }
   const int mode = fault->mode;
-  if (mode == kSlow) {
+  if (mode == kSlow || (mode == kSlowSyncs && operation == kSync)) {
     usleep(1000 * fault->delay_milliseconds);
   }
   const int error_count = fault->writeback_error_count;
-  if (mode == kEio ||
+  if (mode == kEio || (mode == kUnreadable && operation == kRead) ||
       (operation == kSync && descriptor < kMaxDescriptorCount &&
        atomic_exchange(&seen_error_counts[descriptor], error_count) < error_count)) {
     return EIO;

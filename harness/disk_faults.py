@@ -17,7 +17,17 @@ from pathlib import Path
 from harness.cluster import Cluster, JsonObject
 
 # These match disk_faults.c.
-MODES = ("none", "eio", "unwritable", "blocked", "slow", "blocked_reads", "blocked_syncs")
+MODES = (
+    "none",
+    "eio",
+    "unwritable",
+    "blocked",
+    "slow",
+    "blocked_reads",
+    "blocked_syncs",
+    "unreadable",
+    "slow_syncs",
+)
 FAULT_COUNT = 16
 
 
@@ -52,7 +62,7 @@ class DiskFaults:
     def inject_fault(
         self, directory: Path | str, mode: str, delay_seconds: float = 1
     ) -> Iterator[None]:
-        """Applies one of MODES below `directory`. "slow" delays each call by `delay_seconds`."""
+        """Applies one of MODES below `directory`. The slow modes sleep for `delay_seconds`."""
         fault = self._get_fault(directory)
         fault.delay_milliseconds = round(1000 * delay_seconds)
         fault.mode = MODES.index(mode)

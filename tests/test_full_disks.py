@@ -9,21 +9,26 @@ import pytest
 
 from harness.cluster import start_cluster, wait_until
 from harness.disk_faults import add_data_directory
-from harness.replicas import list_shards
+from harness.replicas import (
+    count_replicas,
+    list_shards,
+    wait_until_replicated,
+    wait_until_stored_twice,
+)
 
 DISK_BYTES = 4 << 20
 
 
 @contextlib.contextmanager
-def start_cluster_with_small_disks(directory, storage_count):
+def start_cluster_with_small_disks(directory, storage_count, small_disk_count=None):
     with contextlib.ExitStack() as cleanup:
-        for index in range(storage_count):
+        for index in range(small_disk_count or storage_count):
             disk = directory / "data" / f"storage-{index}"
             disk.mkdir(parents=True)
             options = f"size={DISK_BYTES},mode=700"
             if subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", disk]).returncode:
                 pytest.skip("mounting a small file system needs privileges")
-            cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=True)
+            cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=False)
         settings = {"garbage_collection_interval_seconds": 1, "repair_delay_seconds": 3}
         yield cleanup.enter_context(
             start_cluster(storage_count, 1, settings=settings, kept_directory=directory)
@@ -32,6 +37,52 @@ def start_cluster_with_small_disks(directory, storage_count):
 
 def generate_dataset(cluster, name):
     cluster.run("generate", name, "--days", 4, "--resolution", 4, "--segment-shape", "1,15,15")
+
+
+def fill_disk(cluster, node):
+    with cluster.pause_node(node), pytest.raises(OSError, match="No space left"):
+        Path(node["data_dir"], "other-data").write_bytes(bytes(DISK_BYTES))
+
+
+def test_a_purge_frees_disks_without_any_free_block(tmp_path):
+    with start_cluster_with_small_disks(tmp_path, 2) as cluster:
+        generate_dataset(cluster, "sst")
+        nodes = cluster.get_nodes("storage")
+        for node in nodes:
+            fill_disk(cluster, node)
+
+        cluster.run("dataset", "delete", "sst", "--purge")
+
+        wait_until(lambda: not any(map(list_shards, nodes)), "the shards are collected")
+
+
+def test_a_repair_avoids_a_full_node(tmp_path):
+    with start_cluster_with_small_disks(tmp_path, 4, small_disk_count=1) as cluster:
+        generate_dataset(cluster, "sst")
+        *nodes, lost_node = cluster.get_nodes("storage")
+        shards = set(count_replicas([*nodes, lost_node]))
+        fill_disk(cluster, nodes[0])
+
+        cluster.kill_node(lost_node)
+
+        wait_until_stored_twice(nodes, shards)
+        wait_until_replicated(cluster)
+
+
+def test_a_restarted_node_fills_no_bare_mount_point(tmp_path):
+    with start_cluster_with_small_disks(tmp_path, 3, small_disk_count=1) as cluster:
+        generate_dataset(cluster, "sst")
+        node = cluster.get_nodes("storage")[0]
+        subprocess.run(["umount", "--lazy", node["data_dir"]], check=True)
+        log_path = Path(node["log_path"])
+        wait_until(Path(node["data_dir"], "not-mounted").exists, "the node has noticed it")
+        cluster.kill_node(node)
+
+        with pytest.raises(RuntimeError):
+            cluster.start()
+
+        assert "is not mounted" in log_path.read_text()
+        assert not list_shards(node)
 
 
 def test_a_purge_frees_disks_that_a_repair_has_filled(tmp_path):
@@ -59,8 +110,7 @@ def test_a_node_whose_first_disk_is_full_writes_to_an_added_disk(tmp_path):
     with start_cluster_with_small_disks(tmp_path, 2) as cluster:
         generate_dataset(cluster, "first")
         for node in cluster.get_nodes("storage"):
-            with cluster.pause_node(node), pytest.raises(OSError, match="No space left"):
-                Path(node["data_dir"], "other-data").write_bytes(bytes(DISK_BYTES))
+            fill_disk(cluster, node)
             second_directory = add_data_directory(cluster, node)
 
         generate_dataset(cluster, "second")

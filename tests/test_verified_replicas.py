@@ -6,6 +6,7 @@ import socket
 import subprocess
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
 
@@ -21,6 +22,7 @@ from harness.replicas import (
     read_shards,
     wait_until_replicated,
 )
+from harness.source_files import write_source_file
 
 
 def generate_dataset(cluster, name="sst", day_count=8):
@@ -193,7 +195,7 @@ def test_a_replaced_host_stops_when_it_returns(tmp_path):
         assert "another host has replaced" in Path(node["log_path"]).read_text()
 
 
-def test_replicas_in_one_rack_are_reported():
+def test_groups_with_both_replicas_in_one_rack_are_degraded():
     with start_cluster(3, 1, settings={"repair_delay_seconds": 1}) as cluster:
         cluster.stop()
         inventory_path = cluster.directory / "local_inventory.toml"
@@ -213,3 +215,30 @@ def test_replicas_in_one_rack_are_reported():
         cluster.kill_node(cluster.get_nodes("storage")[2])
 
         wait_until(is_reported, "the status names the problem")
+        expected_states = ["complete", "complete", "excluded"]
+        wait_until(
+            lambda: list(get_node_states(cluster).values()) == expected_states, "the repair ends"
+        )
+        assert get_replication(cluster)["state"] == "degraded"
+
+
+def test_a_moved_shard_is_collected_after_a_verification_of_over_30_seconds(tmp_path):
+    with start_cluster(3, 1, settings={"garbage_collection_interval_seconds": 1}) as cluster:
+        values = np.random.default_rng(0).random((32, 90, 180), np.float32)
+        lat, lon = np.arange(-89, 90, 2), np.arange(1, 360, 2)
+        path = write_source_file(tmp_path / "sst.nc", {"sst": (values, {})}, lat, lon, range(32))
+        cluster.run("ingest", "sst", path)
+        nodes = sorted(cluster.get_nodes("storage"), key=lambda node: len(list_shards(node)))
+        new_node, _, drained_node = nodes
+        (contents,) = read_shards(drained_node).values()
+        cluster.kill_node(new_node)
+        config_path = Path(new_node["config_path"])
+        setting = f"disk_read_bytes_per_second = {len(contents) // 34}\n"
+        config_path.write_text(setting + config_path.read_text())
+
+        with subprocess.Popen([cluster.binary, "node", "--config", config_path]) as process:
+            try:
+                cluster.run("cluster", "drain", drained_node["id"], "--wait")
+                wait_until(lambda: not list_shards(drained_node), "the shard is collected")
+            finally:
+                process.terminate()

@@ -170,6 +170,23 @@ TEST(PlacementTest, KeepsARunTogetherAndSpreadsTheRunsOfATile) {
   EXPECT_EQ(group_indices.size(), 30U);
 }
 
+TEST(PlacementTest, RedirectsMovesToAFullNodeWhileAnotherNodeHasSpace) {
+  const PlacementMap initial = balance_map({}, make_nodes(5));
+  PlacementMap map = initial;
+  map.excluded_nodes["node-4"] = 1;
+  map = balance_map(map, make_nodes(5));
+  ASSERT_GT(map.list_node_groups("node-0").size(), 20U);
+
+  map.full_nodes = {"node-0"};
+  map = balance_map(map, make_nodes(5));
+  EXPECT_EQ(map.list_node_groups("node-0"), initial.list_node_groups("node-0"));
+  EXPECT_EQ(balance_map(map, make_nodes(5)), map);
+
+  map.full_nodes = {"node-0", "node-1", "node-2", "node-3"};
+  EXPECT_EQ(balance_map(map, make_nodes(5)), map);
+  EXPECT_EQ(parse_placement_map(serialize_placement_map(map)).value_or(initial), map);
+}
+
 TEST(PlacementTest, IgnoresAReportFromBeforeTheGroupChanged) {
   PlacementMap map = balance_map({}, make_nodes(2));
   ReplicaReports reports;
