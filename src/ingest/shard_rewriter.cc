@@ -13,9 +13,11 @@
 namespace nearcut {
 namespace {
 
+/// Holds a dense chunk, and the row padding with which a reader delivers one step.
 std::size_t get_buffer_bytes(const ShardDescriptor& shard) {
   const BlockShape& shape = shard.chunk_shape;
-  return shape.time * shape.lat * get_row_stride(shape.lon) * get_element_bytes(shard.type);
+  return shape.lat * ((shape.time - 1) * shape.lon + get_row_stride(shape.lon)) *
+         get_element_bytes(shard.type);
 }
 
 /// Returns the cells of all time steps of `shard` at the position of one chunk.
@@ -43,11 +45,12 @@ ShardRewriter::ShardRewriter(ReplicaSources replicas, const IngestAttempt& attem
   }
 }
 
-std::size_t ShardRewriter::get_memory_bytes(const ShardDescriptor& target) const {
+std::size_t ShardRewriter::get_memory_bytes(const TimeExtent& extent,
+                                            const ShardDescriptor& target) const {
   const ChunkGrid chunks(target.region, target.chunk_shape);
   const Region cells = get_chunk_column(target, chunks.get_position(0));
   return get_writer_memory_bytes(target) + get_block_capacity(get_buffer_bytes(target)) +
-         2 * target.region.time.size() * sizeof(SourceRange) +
+         2 * list_sources(extent, target).size() * sizeof(SourceRange) +
          std::max(get_reader_memory_bytes({base_, {target.key.variable_index}}, cells),
                   get_reader_memory_bytes({upload_, {target.key.variable_index}}, cells));
 }
@@ -69,11 +72,12 @@ ShardRewriter::SourceRange ShardRewriter::find_source(std::size_t variable_index
   return {base_, shift_range({0, 1}, base_->omitted_step_count + index)};
 }
 
-std::vector<ShardRewriter::SourceRange> ShardRewriter::list_sources(std::size_t variable_index,
-                                                                    IndexRange time) const {
+std::vector<ShardRewriter::SourceRange> ShardRewriter::list_sources(
+    const TimeExtent& extent, const ShardDescriptor& target) const {
+  const IndexRange time = shift_range(target.region.time, -extent.stored_offset);
   std::vector<SourceRange> sources;
   for (std::int64_t time_index = time.begin; time_index < time.end; ++time_index) {
-    SourceRange source = find_source(variable_index, time_index);
+    SourceRange source = find_source(target.key.variable_index, time_index);
     if (!sources.empty() && sources.back().dataset == source.dataset &&
         sources.back().time.end == source.time.begin) {
       ++sources.back().time.end;
@@ -96,7 +100,9 @@ Status ShardRewriter::copy_steps(const SourceRange& source, const Region& cells,
         reader->open_region({source.time, cells.level_index, cells.lat, cells.lon}));
   }
   const std::int64_t chunk_depth = target.chunk_shape.time;
-  const std::int64_t row_stride = get_row_stride(cells.lon.size());
+  const std::int64_t row_stride = cells.lon.size();
+  const std::size_t row_bytes = row_stride * get_element_bytes(target.type);
+  const std::size_t padded_row_bytes = get_row_stride(row_stride) * get_element_bytes(target.type);
   const std::int64_t time_stride = cells.lat.size() * row_stride;
   const std::size_t step_bytes = time_stride * get_element_bytes(target.type);
   for (std::int64_t index = cells.time.begin; index < cells.time.end; ++index) {
@@ -107,6 +113,10 @@ Status ShardRewriter::copy_steps(const SourceRange& source, const Region& cells,
     if (reader) {
       NEARCUT_RETURN_IF_ERROR(reader->read_rows(source.time.begin + index - cells.time.begin,
                                                 cells.lat, {&destination, 1}));
+      for (std::int64_t row = 1; row < cells.lat.size(); ++row) {
+        std::memmove(destination + row * row_bytes, destination + row * padded_row_bytes,
+                     row_bytes);
+      }
     } else {
       std::memset(destination, 0, step_bytes);
     }
@@ -119,8 +129,7 @@ Status ShardRewriter::copy_steps(const SourceRange& source, const Region& cells,
 
 Status ShardRewriter::write_cells(const TimeExtent& extent, ShardWriter& writer) const {
   const ShardDescriptor& target = writer.get_descriptor();
-  const std::vector<SourceRange> sources = list_sources(
-      target.key.variable_index, shift_range(target.region.time, -extent.stored_offset));
+  const std::vector<SourceRange> sources = list_sources(extent, target);
   const Block buffer(get_buffer_bytes(target));
   const ChunkGrid chunks(target.region, target.chunk_shape);
   const std::int64_t chunks_per_column =

@@ -16,7 +16,8 @@ class ShardRewriter {
   /// `attempt` must outlive this object. `base` has the segments that the attempt changes.
   ShardRewriter(ReplicaSources replicas, const IngestAttempt& attempt, Dataset base);
 
-  [[nodiscard]] std::size_t get_memory_bytes(const ShardDescriptor& target) const;
+  [[nodiscard]] std::size_t get_memory_bytes(const TimeExtent& extent,
+                                             const ShardDescriptor& target) const;
 
   /// Adds all cells of a shard of `extent` to `writer`. Returns ErrorCode::not_found if no node has
   /// an uploaded shard.
@@ -29,10 +30,10 @@ class ShardRewriter {
     IndexRange time;
   };
 
-  /// `time_index` and `time` refer to the new version.
+  /// `time_index` refers to the new version.
   [[nodiscard]] SourceRange find_source(std::size_t variable_index, std::int64_t time_index) const;
-  [[nodiscard]] std::vector<SourceRange> list_sources(std::size_t variable_index,
-                                                      IndexRange time) const;
+  [[nodiscard]] std::vector<SourceRange> list_sources(const TimeExtent& extent,
+                                                      const ShardDescriptor& target) const;
 
   /// Copies `cells`, which lie in one column of chunks, from `source`. `buffer` holds the earlier
   /// steps of the current chunk, which is added to `writer` after its last step.

@@ -50,8 +50,8 @@ class StorageService final : public Service {
   const Reservation cache_memory_;
   const std::unique_ptr<SegmentStore> store_;
   WriteMeter repair_meter_{node_.config.repair_bytes_per_second};
-  const ShardCopier::Dependencies copying_{node_.self.id, node_.rpc, catalog_, node_.memory.ingest,
-                                           *store_};
+  const ShardCopier::Dependencies copying_{node_.self.id,       node_.rpc, catalog_,
+                                           node_.memory.ingest, *store_,   node_.memory.read};
   const VersionLoader load_version_ = resolver_.get_loader();
   ShardRepairer repairer_{copying_, node_.membership, load_version_, repair_meter_,
                           std::bind_front(&StorageService::handle_defect, this)};

@@ -43,6 +43,8 @@ class ShardCopier {
     DataCatalog& catalog;
     MemoryBudget& memory;
     SegmentStore& store;
+    /// Supplies what a rewrite needs beyond the limit of `memory`, which only small nodes reach.
+    MemoryBudget& overflow_memory;
   };
 
   ShardCopier(Dependencies dependencies, std::shared_ptr<const PlacementMap> map, WriteMeter& meter,
