@@ -1,5 +1,6 @@
 """A node uses only its own disks, and deletes only its own files."""
 
+import itertools
 import shutil
 from pathlib import Path
 
@@ -8,8 +9,6 @@ from harness.disk_faults import add_data_directory, create_disk_faults, empty_di
 from harness.faults import get_node_status
 from harness.gateway import list_gateway_clients
 from harness.replicas import list_shards
-
-FOREIGN_PATHS = ("staging/draft.nc", "downloads/sst/day.nc", "shards/README", "blobs/notes.tmp")
 
 
 def generate_dataset(cluster, name="sst"):
@@ -21,14 +20,19 @@ def get_disk_status(cluster, node):
 
 
 def test_files_of_other_programs_are_kept(tmp_path):
-    node_ids = ("storage-0", "compute-0")
-    paths = [tmp_path / "data" / node_id / name for node_id in node_ids for name in FOREIGN_PATHS]
-    for path in paths:
-        path.parent.mkdir(parents=True)
-        path.write_text("foreign")
+    paths = []
+
+    def write_foreign_files(*names):
+        for node_id, name in itertools.product(("storage-0", "compute-0"), names):
+            paths.append(tmp_path / "data" / node_id / name)
+            paths[-1].parent.mkdir(parents=True, exist_ok=True)
+            paths[-1].write_text("foreign")
+
+    write_foreign_files("staging/draft.nc", "downloads/sst/day.nc")
     settings = {"garbage_collection_interval_seconds": 1}
     with start_cluster(2, 1, settings=settings, kept_directory=tmp_path) as cluster:
         generate_dataset(cluster)
+        write_foreign_files("shards/README", "blobs/notes.tmp")
         cluster.run("dataset", "delete", "sst", "--purge")
         node = cluster.get_nodes("storage")[0]
         wait_until(lambda: not list_shards(node), "garbage collection has run")

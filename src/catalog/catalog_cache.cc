@@ -59,6 +59,12 @@ bool continues_entries(const CatalogSnapshot& offered, const EntryMap& entries,
          std::ranges::none_of(offered.entries, is_outdated);
 }
 
+/// An exchanged disk counts as healthy until its next probe, and may belong to another cluster.
+Status write_to_attached_disk(Disk& disk, std::function<Status()> write) {
+  NEARCUT_RETURN_IF_ERROR(disk.confirm_identity());
+  return disk.run_request(DiskAccess::sync, std::move(write));
+}
+
 tl::unexpected<Error> make_fork_error(const CatalogSnapshot& offered) {
   return make_error(ErrorCode::unavailable,
                     "the catalog at revision {} lacks writes that this node knows",
@@ -140,8 +146,9 @@ Status CatalogCache::write_snapshot_file(std::string_view name, CatalogSnapshot 
       std::make_shared<const std::string>(serialize_catalog_snapshot(std::move(snapshot)));
   const auto write_with = [&](const auto& write_file) {
     return write_to_disk_with_space(*options_.disks, [&](Disk& disk) {
-      return disk.run_request(DiskAccess::sync, [write_file, path = disk.get_path() / name,
-                                                 contents] { return write_file(path, *contents); });
+      return write_to_attached_disk(disk, [write_file, path = disk.get_path() / name, contents] {
+        return write_file(path, *contents);
+      });
     });
   };
   Status status = write_with([](const std::filesystem::path& path, std::string_view bytes) {
@@ -604,7 +611,7 @@ void CatalogCache::save_labels(const std::stop_token& stop_token, Disk& disk) {
     // The disk may have been emptied, or have recovered from a failure.
     if (is_outdated || !status || !find_file_version(disk, path)) {
       const auto write_label = std::bind_front(write_catalog_label, path, label);
-      if (std::exchange(status, disk.run_request(DiskAccess::sync, write_label)) && !status) {
+      if (std::exchange(status, write_to_attached_disk(disk, write_label)) && !status) {
         log_warning("cannot save the catalog's label: {}", status.error().message);
       }
     }
