@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from harness.cluster import start_cluster, wait_until
-from harness.disk_faults import create_disk_faults
+from harness.disk_faults import create_disk_faults, empty_directory
 from harness.faults import get_node_status
-from harness.replicas import count_replicas, flip_middle_byte, list_shards, wait_until_replicated
+from harness.replicas import count_replicas, flip_middle_byte, list_shards, wait_until_stored_twice
 from harness.source_files import write_source_file
 
 VALUES = np.random.default_rng(0).random((8, 30, 60), np.float32)
@@ -80,13 +80,14 @@ def test_a_long_series_is_ingested_on_disks_with_slow_syncs(own_cluster, faults,
 
 
 def test_a_returning_node_copies_the_uploads_of_an_open_ingest(own_cluster, ingest_arguments):
-    first_node, second_node, _ = own_cluster.get_nodes("storage")
-    own_cluster.kill_node(first_node)
-    own_cluster.run(*ingest_arguments, "--part", "1/2")
-    own_cluster.start()
-    wait_until_replicated(own_cluster)
     nodes = own_cluster.get_nodes("storage")
-    wait_until(lambda: min(count_replicas(nodes).values()) >= 2, "all uploads have two copies")
+    first_node, second_node, _ = nodes
+    own_cluster.run(*ingest_arguments, "--part", "1/2")
+    shards = set(count_replicas(nodes))
+    own_cluster.kill_node(first_node)
+    empty_directory(first_node["data_dir"])
+    own_cluster.start()
+    wait_until_stored_twice(nodes, shards)
     own_cluster.kill_node(second_node)
 
     own_cluster.run(*ingest_arguments, "--part", "2/2")

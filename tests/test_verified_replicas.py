@@ -116,6 +116,7 @@ def test_an_unrepairable_shard_is_still_reported_after_a_restart():
         def get_missing_file_count():
             return get_node_status(cluster, corrupt_node)["storage"]["missing_file_count"]
 
+        other_node = cluster.get_nodes("storage")[1]
         # The other node's requests for the shard would reveal the corruption again.
         cluster.kill_node(other_node)
         cluster.kill_node(corrupt_node)

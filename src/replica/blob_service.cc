@@ -138,10 +138,12 @@ Result<std::set<NodeId>> BlobService::send_blobs(const PlacementMap& map,
   for (std::span remaining_blobs(blobs); !remaining_blobs.empty();) {
     std::vector<std::pair<NodeId, OutgoingMessage>> requests;
     std::vector<NodeId> recipients;
+    // The first blobs go one by one, so that a slow node gets no backlog before it is skipped.
+    const std::size_t max_count = std::clamp<std::size_t>(
+        (blobs.size() - remaining_blobs.size()) / 4, 1, kMaxPendingBlobCount);
     std::vector<const PlacementGroup*> groups;
     for (std::size_t sent_bytes = 0;
-         !remaining_blobs.empty() && sent_bytes < kMaxPendingBlobBytes &&
-         groups.size() < kMaxPendingBlobCount;
+         !remaining_blobs.empty() && sent_bytes < kMaxPendingBlobBytes && groups.size() < max_count;
          remaining_blobs = remaining_blobs.subspan(1)) {
       const std::string_view blob = remaining_blobs.front();
       if (blob.size() > kMaxBlobBytes) {
