@@ -51,6 +51,9 @@ ByteRanges list_uncached_ranges(const File& file, const ByteRanges& ranges) {
   return uncached_ranges;
 }
 
+/// Exceeds what a node writes between two measurements of the usage by the disk's probe.
+constexpr std::uint64_t kMaxUnmeasuredBytes = 8 * kGibibyte;
+
 Status check_unreserved_space(const std::filesystem::path& directory, std::uint64_t byte_count) {
   NEARCUT_ASSIGN_OR_RETURN(const DiskUsage usage, measure_disk_usage(directory));
   if (!has_unreserved_space(usage, byte_count)) {
@@ -151,9 +154,13 @@ Status DiskFile::write_at(std::uint64_t offset, ByteSpan bytes) const {
   while (!bytes.empty()) {
     const auto piece = std::make_shared<Block>(
         copy_to_block(bytes.first(std::min(bytes.size(), kDiskPieceBytes))));
-    const auto write_piece = [file = file_, directory = disk_->get_path(), offset,
-                              piece]() -> Status {
-      NEARCUT_RETURN_IF_ERROR(check_unreserved_space(directory, piece->size()));
+    const bool may_be_full =
+        !has_unreserved_space(disk_->get_directory().get_usage(), kMaxUnmeasuredBytes);
+    const auto write_piece = [file = file_, directory = disk_->get_path(), offset, piece,
+                              may_be_full]() -> Status {
+      if (may_be_full) {
+        NEARCUT_RETURN_IF_ERROR(check_unreserved_space(directory, piece->size()));
+      }
       return file->write_at(offset, piece->get_bytes());
     };
     NEARCUT_RETURN_IF_ERROR(disk_->run_request(DiskAccess::write, write_piece));
