@@ -12,7 +12,7 @@
 one. If an earlier release or another program has left no block, the catalog overwrites its file in place; that fails
 only while it has outgrown the file's blocks. The status names full nodes.
 
-**Cost.** 1/16 of each disk, at most 256 MiB, and a `statvfs` per 256 KiB that a nearly full disk has written. A crash during an overwrite loses
+**Cost.** 1/16 of each disk, at most 256 MiB, and a `statvfs` per write to a nearly full disk. A crash during an overwrite loses
 that node's copy of the catalog.
 
 **Test.** `test_full_disks.py`.
