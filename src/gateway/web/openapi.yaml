@@ -407,7 +407,33 @@ paths:
         - *generation
         - {name: commit_id, in: path, required: true, schema: *text}
         - {name: dataset, in: query, description: Lets a retry succeed after the version has expired, schema: *text}
+        - *write_token
       responses: *binary_responses
+  /v1/ingests/{generation}/parts/{part_index}/{part_count}:
+    put:
+      operationId: reportIngestPart
+      tags: [Ingest]
+      summary: Record that one part of an attempt has begun or finished
+      x-role: ingest
+      parameters:
+        - *generation
+        - {name: part_index, in: path, required: true, schema: *count}
+        - {name: part_count, in: path, required: true, schema: *count}
+        - {name: finished, in: query, schema: {type: boolean}}
+      responses:
+        "200":
+          description: One letter per part, `u` (unfinished), `f` (finished) or `o` (finished in another attempt)
+          content: {text/plain: {}}
+        default: *error
+  /v1/empty-ingests/{dataset}/{version}:
+    post:
+      operationId: commitEmptyIngest
+      tags: [Ingest]
+      summary: Complete a command that has nothing to change in the latest version
+      description: Publishes that version, and outdates the write tokens of earlier requests.
+      x-role: ingest
+      parameters: [*dataset, {name: version, in: path, required: true, schema: *count}]
+      responses: *empty_responses
   /v1/filters:
     get:
       operationId: listFilters
