@@ -11,7 +11,11 @@ full memory pool, a restart or a truncation.
 and the second `.dds` fails unless the `.das` was answered. A truncated response delivers its cookie but ends its
 connection, so the second `.dds` must also use the connection that the first two requests shared.
 
-**Cost and limits.** An HTTP proxy that drops cookies or hides connections defeats the checks. An unfinished opening in
+Integers that can be missing, except flags, are served as floating-point numbers with NaN, so they need no attribute.
+That also covers a variable whose name ends in `global`, to which libnetcdf gives none.
+
+**Cost and limits.** Those variables change their served type. An HTTP proxy that drops cookies or hides connections
+defeats the checks, so units and the fill value of flags can then be absent. An unfinished opening in
 a persistent `HTTP.COOKIEJAR` makes the next opening of that dataset fail once.
 
 **Test.** `test_opendap_sessions.py::test_opening_fails_without_the_attributes`

@@ -21,4 +21,5 @@
 | `opendap/array_spool.cc` | Now exempts the actual fill value |
 | `chunk_statistics.cc`, `chunk_slot.cc` | Already exclude large int64 values from their fill tests |
 | `flag_values`, `flag_masks`, `--valid-range MIN:MAX`, the value scans of `variable_metadata.cc` | Still doubles. Single-bit masks are exact. |
-| `spooled_writer.cc`, the console's `result_view.js` | Still compare doubles with the fill value, so an int64 that rounds to it is shown as missing |
+| `spooled_writer.cc`, CSV | Now exact (`test_output_attributes.py::test_csv_has_all_digits_of_an_int64`) |
+| The console's `result_view.js` | Still compares doubles with the fill value, so an int64 that rounds to it is shown as missing |

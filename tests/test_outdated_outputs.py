@@ -1,6 +1,8 @@
 """After `nearcut resume` succeeds, the output holds the result of the last query for it."""
 
+import itertools
 import resource
+import shutil
 import signal
 import subprocess
 
@@ -60,3 +62,43 @@ def test_earlier_partial_output_is_resumed_only_on_request(cluster, tiled_datase
     (tmp_path / "result.nc.nearcut-outdated").unlink()
     cluster.run("resume", output_path)
     assert xr.load_dataset(output_path).sizes["time"] == 40
+
+
+def run_killed_query(cluster, system_call, call_index, *arguments):
+    """Kills the query before a thread's call number `call_index` of `system_call`."""
+    injection = f"inject={system_call}:signal=KILL:when={call_index}"
+    tracer = ["strace", "-f", "-o", "/dev/null", "-e", f"trace={system_call}", "-e", injection]
+    command = [*tracer, NEARCUT_BINARY, "query", *arguments]
+    return subprocess.run(command, env=cluster.environment, check=False).returncode
+
+
+@pytest.mark.parametrize("flags", [[], ["--compress"]])
+def test_store_survives_a_kill_at_each_rename(cluster, tiled_dataset, tmp_path, flags):
+    output_path = tmp_path / "result.zarr"
+    arguments = ["--dataset", tiled_dataset, "-o", output_path, *flags]
+    for call_index in itertools.count(2):
+        cluster.run("query", *arguments, "--time", "2020-01-01")
+        if run_killed_query(cluster, "/^rename", call_index, *arguments) == 0:
+            break
+        assert xr.open_zarr(output_path).sizes["time"] in (1, 40)
+        cluster.run("resume", output_path)
+        assert xr.open_zarr(output_path).sizes["time"] == 40
+    assert call_index > 3
+
+
+def test_commit_removes_the_store_of_an_interrupted_commit(cluster, tiled_dataset, tmp_path):
+    output_path = tmp_path / "result.zarr"
+    arguments = ["--dataset", tiled_dataset, "-o", output_path, "--compress"]
+    cluster.run("query", *arguments, "--time", "2020-01-01")
+    with (
+        start_stream_proxy(cluster, [("hold", 3)]) as (view, proxy),
+        view.spawn("query", *arguments) as process,
+    ):
+        proxy.fault_injected.wait()
+        process.send_signal(signal.SIGTERM)
+    for name in ("replaced", "exchanged"):
+        shutil.copytree(output_path, tmp_path / "result.zarr.nearcut-partial" / name)
+
+    cluster.run("resume", output_path)
+
+    assert xr.open_zarr(output_path).sizes["time"] == 40

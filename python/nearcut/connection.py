@@ -30,6 +30,7 @@ from nearcut.reconnect import REQUEST_ERRORS, Cause, ReconnectPolicy, TryProgres
 JSON_STALL_TIMEOUT_SECONDS = 2.0
 # Each stall doubles the timeout, so a request leaves at most two gateways before their timeout.
 MAX_MONITORED_TIMEOUT_SECONDS = 2.0
+UPLOAD_PART_BYTES = 16 * 1024
 PROBE_PATH = "/health?peers=true"
 
 # The key is the process id, because a forked child must not share a socket, and the gateway index.
@@ -223,13 +224,15 @@ class Connection:
         if write_token:
             headers["Nearcut-Write-Token"] = write_token
         payload = None if body is None else json.dumps(body, separators=(",", ":")).encode()
+        if payload is not None:
+            headers["Content-Length"] = str(len(payload))
         is_reused = http_connection.sock is not None
         try:
             if not is_reused:
                 connect_in_background(http_connection, detector)
             # A server that refuses an oversized body answers before it has read it.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
-                http_connection.request(method, target, payload, headers)
+                http_connection.request(method, target, payload and split_payload(payload), headers)
             return http_connection.getresponse()
         except ssl.SSLCertVerificationError as error:
             raise ConfigurationError(f"cannot verify {http_connection.host}: {error}") from error
@@ -239,6 +242,12 @@ class Connection:
         # The server closed the idle connection.
         http_connection.close()
         return self._send_request(http_connection, detector, method, target, body, write_token)
+
+
+def split_payload(payload: bytes) -> Iterator[bytes]:
+    """The socket's timeout limits each part, so an upload that advances never times out."""
+    for offset in range(0, len(payload), UPLOAD_PART_BYTES):
+        yield payload[offset : offset + UPLOAD_PART_BYTES]
 
 
 def connect_in_background(http_connection: HTTPConnection, detector: StallDetector) -> None:

@@ -15,6 +15,7 @@ from nearcut.reconnect import RECONNECT_TIMEOUT_SECONDS
 from nearcut.stream import ResultStream
 
 T = TypeVar("T")
+MAX_QUERY_VARIABLE_COUNT = 256
 
 
 def retry_while_refused(send_request: Callable[[], T]) -> T:
@@ -48,12 +49,20 @@ class DatasetReader:
         )
         self._dataset: Dataset = client.dataset(self.metadata["name"], self.metadata["version"])
 
-    def describe_first_cell(self) -> ResultDescription:
-        """Returns the types and attributes that the variables have in results."""
+    def describe_first_cell(self) -> list[ResultDescription]:
+        """Returns the types and attributes that the variables have in results.
+
+        A dataset can have more variables than one query, so there can be several descriptions.
+        """
         box = {name: self._get_label(name, 0) for name in self.metadata["axes"]}
-        with start_stream(self._dataset.select(*self.metadata["variables"], **box)) as stream:
-            list(stream)
-            return stream.read_description()
+        names = list(self.metadata["variables"])
+        descriptions = []
+        for start in range(0, len(names), MAX_QUERY_VARIABLE_COUNT):
+            query = self._dataset.select(*names[start : start + MAX_QUERY_VARIABLE_COUNT], **box)
+            with start_stream(query) as stream:
+                list(stream)
+                descriptions.append(stream.read_description())
+        return descriptions
 
     def get_coordinate_values(self, coordinate: ResultVariable) -> np.ndarray:
         axis = self.metadata["axes"][coordinate.dimensions[0]]
@@ -97,5 +106,8 @@ class DatasetReader:
         if axis_name != "time":
             return value
         return cftime.num2date(
-            math.floor(value), "seconds since 1970-01-01", self.metadata["calendar"]
+            math.floor(value),
+            "seconds since 1970-01-01",
+            self.metadata["calendar"],
+            has_year_zero=True,
         )

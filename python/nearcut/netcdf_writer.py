@@ -1,26 +1,28 @@
 """Writes a result as a NetCDF-4 file."""
 
-import threading
+import itertools
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 import netCDF4
 import numpy as np
+from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 from nearcut.description import ResultDescription, ResultVariable
 from nearcut.frames import ResultBuffer
 from nearcut.output import OutputWriter
 from nearcut.zarr_writer import COMPRESSION_LEVEL, ZarrWriter
 
-# The NetCDF library is not thread-safe.
-LIBRARY_LOCK = threading.Lock()
+# The NetCDF library is not thread-safe, and xarray can use it in another thread.
+LIBRARY_LOCK: Any = NETCDF4_PYTHON_LOCK
 
 
 class NetcdfWriter(OutputWriter):
     is_directory = False
 
     def __init__(self, description: ResultDescription, path: Path) -> None:
+        self._description = description
         with LIBRARY_LOCK:
             self._file = netCDF4.Dataset(path, "w")
             self._file.set_fill_off()
@@ -30,6 +32,16 @@ class NetcdfWriter(OutputWriter):
             options = self._get_chunk_options(description)
             for variable in description.variables:
                 self._create_variable(variable, description.shape, **options)
+
+    def write_buffers(self, buffers: Iterable[ResultBuffer]) -> None:
+        """First allocates the chunks in order, so the bytes do not depend on that of `buffers`."""
+        shape, chunk_shape = self._description.shape, self._description.chunk_shape
+        starts = [range(0, size, step) for size, step in zip(shape, chunk_shape, strict=True)]
+        for variable in self._description.variables:
+            for index in itertools.product(*starts):
+                with LIBRARY_LOCK:
+                    self._file.variables[variable.name][index or ...] = 0
+        super().write_buffers(buffers)
 
     def write_buffer(self, buffer: ResultBuffer) -> None:
         with LIBRARY_LOCK:
@@ -67,7 +79,6 @@ class CompressedNetcdfWriter(NetcdfWriter):
     """Collects the chunks in a scratch store next to the file, so each is compressed only once."""
 
     def __init__(self, description: ResultDescription, path: Path) -> None:
-        self._description = description
         self._scratch = ZarrWriter(description, path.with_name("chunks"))
         super().__init__(description, path)
 

@@ -62,12 +62,13 @@ class NearcutBackend(BackendEntrypoint):
         name = filename_or_obj[len(URL_PREFIX) :].rstrip("/")
         client = client or connect()
         reader = DatasetReader(client, name, version)
-        description = reader.describe_first_cell()
+        descriptions = reader.describe_first_cell()
+        description = descriptions[0]
         arrays: dict[ResultVariable, Any] = {}
         for coordinate, values in description.coordinates.items():
             is_scalar = description.sizes.keys().isdisjoint(coordinate.dimensions)
             arrays[coordinate] = values if is_scalar else reader.get_coordinate_values(coordinate)
-        for variable in description.variables:
+        for variable in (item for part in descriptions for item in part.variables):
             arrays[variable] = indexing.LazilyIndexedArray(NearcutArray(reader, variable))
         origin = {
             key: value
@@ -80,11 +81,11 @@ class NearcutBackend(BackendEntrypoint):
             drop_variables=drop_variables,
             **decode_options,
         )
+        step_counts = tuple(reader.metadata["segment_step_counts"])
+        chunk_sizes = reader.get_block_sizes("segment_shape") | {"time": step_counts}
         for variable_name in reader.metadata["variables"].keys() & dataset.keys():
             decoded = dataset.variables[variable_name]
-            encoding = decoded.encoding | {
-                "preferred_chunks": reader.get_block_sizes("segment_shape")
-            }
+            encoding = decoded.encoding | {"preferred_chunks": dict(chunk_sizes)}
             # The public `data` would load the values.
             dataset[variable_name] = UniqueKeyVariable(
                 decoded.dims, decoded._data, decoded.attrs, encoding

@@ -103,6 +103,10 @@ void choose_flag_fill_value(const DatasetVariable& stored, StreamVariable& varia
                packing.valid_max < type_range.inclusive_max;
       })) {
     ensure_fill_value(variable);
+  } else if (const std::size_t bytes = get_element_bytes(stored.stored_type);
+             bytes == 2 || bytes == 4) {
+    // NetCDF readers take the type's default fill value for missing, but here it is valid.
+    variable.output_type = bytes == 2 ? DataType::int32 : DataType::int64;
   }
 }
 

@@ -80,6 +80,11 @@ Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version
   }
   description["attributes"] = convert_attributes_to_json(dataset.attributes);
   description["segment_shape"] = describe_shape(dataset.layout.segment_shape);
+  if (has_coordinates) {
+    for (const TimeSegment& segment : list_time_segments(dataset, {0, dataset.grid.time->size()})) {
+      description["segment_step_counts"].push_back(segment.time.size());
+    }
+  }
   description["chunk_shape"] = describe_shape(dataset.layout.chunk_shape);
   description["run_length"] = dataset.layout.run_length;
   description["segment_count"] = get_segment_count(dataset);

@@ -17,8 +17,18 @@ constexpr double kMaxLongitudeBound = 1e6;
 /// Covers the float64 rounding of a decimal longitude that is written in the other convention.
 constexpr double kConventionTolerance = 2e-13;
 
+/// Less than half the distance to a neighbour, so that a bound equals at most one cell centre.
 double get_cell_tolerance(const Axis& axis, std::int64_t index) {
-  return get_coordinate_tolerance(axis, axis.upper_bounds[index] - axis.lower_bounds[index]);
+  constexpr double kMaxSpacingFraction = 0.49;
+  double tolerance =
+      get_coordinate_tolerance(axis, axis.upper_bounds[index] - axis.lower_bounds[index]);
+  for (const std::int64_t neighbour : {index - 1, index + 1}) {
+    if (neighbour >= 0 && neighbour < axis.size()) {
+      tolerance = std::min(
+          tolerance, kMaxSpacingFraction * std::abs(axis.values[neighbour] - axis.values[index]));
+    }
+  }
+  return tolerance;
 }
 
 /// Returns the first index of `axis` for which `is_before` is false.

@@ -230,7 +230,11 @@ Result<TimePeriod> parse_time_period(Calendar calendar, std::string_view text) {
   }
   const double inclusive_min = to_time_value(calendar, start) - date_text.utc_offset_seconds;
   if (date_text.precision == DateText::Precision::fixed_duration) {
-    return TimePeriod{inclusive_min, inclusive_min + date_text.duration_seconds};
+    // Coordinates are rounded in the same way. In early years, their ulp exceeds a microsecond.
+    const double rounded_min = round_to_microsecond(inclusive_min);
+    return TimePeriod{rounded_min,
+                      std::max(round_to_microsecond(rounded_min + date_text.duration_seconds),
+                               std::nextafter(rounded_min, HUGE_VAL))};
   }
   const bool ends_year = date_text.precision == DateText::Precision::year || start.month == 12;
   const DateTime end = ends_year ? DateTime{start.year + 1} : DateTime{start.year, start.month + 1};

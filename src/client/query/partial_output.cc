@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <nlohmann/json.hpp>
 
 namespace nearcut {
@@ -17,7 +18,9 @@ constexpr const char* kLockName = "lock";
 constexpr const char* kRequestName = "request-v1.json";
 constexpr const char* kNewRequestName = "new-request";
 constexpr const char* kStagedName = "staged";
-/// A Zarr store has this name while it is being replaced.
+/// Holds the new or the earlier Zarr store during their exchange, so it is never resumed.
+constexpr const char* kExchangedName = "exchanged";
+/// The earlier Zarr store has this name on a file system that cannot exchange directories.
 constexpr const char* kReplacedName = "replaced";
 constexpr const char* kCompressionKey = "is_output_compressed";
 
@@ -133,14 +136,35 @@ Status PartialOutput::discard_request() const {
 Status PartialOutput::commit_output() const {
   if (std::error_code error;
       std::filesystem::is_directory(get_staged_path(), error) && is_present(output_path_)) {
-    NEARCUT_RETURN_IF_ERROR(rename_path(output_path_, directory_ / kReplacedName));
-  }
-  if (Status status = rename_path(get_staged_path(), output_path_); !status) {
-    NEARCUT_RETURN_IF_ERROR(restore_replaced_output());
-    return status;
+    NEARCUT_RETURN_IF_ERROR(replace_store());
+  } else {
+    NEARCUT_RETURN_IF_ERROR(rename_path(get_staged_path(), output_path_));
   }
   NEARCUT_RETURN_IF_ERROR(discard_request());
   return sync_directory(output_path_.parent_path());
+}
+
+Status PartialOutput::replace_store() const {
+  const std::filesystem::path exchanged_path = directory_ / kExchangedName;
+  // An interrupted commit leaves these. If one remains, its renaming reports the error.
+  for (const char* name : {kExchangedName, kReplacedName}) {
+    std::error_code error;
+    std::filesystem::remove_all(directory_ / name, error);
+  }
+  NEARCUT_RETURN_IF_ERROR(rename_path(get_staged_path(), exchanged_path));
+  if (::renameat2(AT_FDCWD, exchanged_path.c_str(), AT_FDCWD, output_path_.c_str(),
+                  RENAME_EXCHANGE) == 0) {
+    return {};
+  }
+  // NFS and Lustre have no RENAME_EXCHANGE.
+  Status status = rename_path(output_path_, directory_ / kReplacedName).and_then([&] {
+    return rename_path(exchanged_path, output_path_);
+  });
+  if (!status) {
+    NEARCUT_RETURN_IF_ERROR(restore_replaced_output());
+    NEARCUT_RETURN_IF_ERROR(rename_path(exchanged_path, get_staged_path()));
+  }
+  return status;
 }
 
 Status PartialOutput::clear_directory() const {

@@ -52,6 +52,8 @@ class PartialOutput {
 
   /// Removes everything but the lock file and the request.
   [[nodiscard]] Status clear_directory() const;
+  /// Replaces the Zarr store at the output's path with the staged one.
+  [[nodiscard]] Status replace_store() const;
   [[nodiscard]] Status restore_replaced_output() const;
 
   std::filesystem::path output_path_;

@@ -332,6 +332,10 @@ class MetadataReader {
 
 }  // namespace
 
+ExactNumber get_netcdf_default_fill_value(DataType type) {
+  return std::ranges::find(kNetcdfTypes, type, &NetcdfType::type)->default_fill_value;
+}
+
 bool has_netcdf_signature(const std::filesystem::path& path) {
   const Result<File> file = File::open(path, O_RDONLY | O_NONBLOCK);
   return file && read_signature(*file).format != FileFormat::other;

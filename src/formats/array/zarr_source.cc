@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/json.h"
+#include "formats/array/netcdf_source.h"
 #include "formats/array/source_group.h"
 #include "formats/array/zarr_chunks.h"
 
@@ -113,6 +114,11 @@ class ArrayParser {
       if (!fill_value.is_boolean()) {
         array_.default_fill_value = layout_.fill_value;
       }
+    } else if (metadata.contains("_NCZARR_ARRAY") && !attributes.contains("_FillValue") &&
+               get_element_bytes(array_.type) > 1) {
+      // libnetcdf 4.9.0 writes its default fill value to the chunks without stating it.
+      layout_.fill_value = get_netcdf_default_fill_value(array_.type);
+      array_.default_fill_value = layout_.fill_value;
     }
     if (metadata.at("order") == "F") {
       std::ranges::reverse(layout_.dimension_order);

@@ -170,6 +170,35 @@ Status read_missing_value_attributes(const SourceArray& array, Packing& packing)
   return {};
 }
 
+/// libnetcdf writes Zarr metadata with 6 significant digits, so the cells have 1.2676506e30 where
+/// the fill value is 1.26765e30. Adds the cells' value for each large fill value with that many.
+Status add_unrounded_missing_values(const SourceArray& array, Packing& packing) {
+  constexpr double kMinMagnitude = 1e6;
+  constexpr double kMaxRelativeError = 5e-6;
+  const auto has_digit_count = [&](double value, int digit_count) {
+    const std::string text = fmt::format("{:.{}g}", value, digit_count);
+    return convert_to_stored_value(array, std::strtod(text.c_str(), nullptr)) == value;
+  };
+  for (const double stated : std::vector(packing.missing_values)) {
+    const auto is_near = [&](double value) {
+      return std::abs(value - stated) <= kMaxRelativeError * std::abs(stated);
+    };
+    if (!is_floating_point(array.type) || std::abs(stated) < kMinMagnitude ||
+        is_near(kNetcdfFloatingPointFillValue) || has_digit_count(stated, 5) ||
+        !has_digit_count(stated, 6)) {
+      continue;
+    }
+    NEARCUT_RETURN_IF_ERROR(contains_value(array, [&](double value) {
+      if (!is_near(value) || value == stated) {
+        return false;
+      }
+      add_missing_value(value, packing);
+      return true;
+    }));
+  }
+  return {};
+}
+
 /// Converts the valid range from unpacked to stored units.
 Packing pack_valid_range(Packing packing, DataType type) {
   const auto [lower, upper] = std::minmax({(packing.valid_min - packing.offset) / packing.scale,
@@ -375,6 +404,7 @@ Result<Packing> read_packing(const SourceArray& array, const DecodingOptions& op
     add_floating_point_fill_value(array.type, packing);
   } else {
     NEARCUT_RETURN_IF_ERROR(read_missing_value_attributes(array, packing));
+    NEARCUT_RETURN_IF_ERROR(add_unrounded_missing_values(array, packing));
   }
   NEARCUT_RETURN_IF_ERROR(read_valid_range(array, options, packing));
   if (!options.fill_values && array.default_fill_value == 0) {
@@ -413,9 +443,47 @@ Result<bool> detect_sentinel_flags(const SourceArray& array, const DatasetVariab
   });
 }
 
-Status apply_sentinel_flags(const SourceArray& array, DatasetVariable& variable) {
+/// Tools that unpack or repack a variable change its sentinels, but not its `flag_values`, whose
+/// integer type is then narrower than the variable's.
+Status check_sentinel_flags(const SourceArray& array, const DatasetVariable& variable) {
+  const SourceAttribute& attribute = array.attributes.at("flag_values");
+  const auto flags = get_attribute<std::vector<double>>(variable.attributes, "flag_values");
+  const bool is_floating = is_floating_point(array.type);
+  if (attribute.is_floating_point || attribute.numbers.empty() ||
+      attribute.element_bytes >= std::min<std::size_t>(4, get_element_bytes(array.type)) ||
+      (!is_floating && (attribute.element_bytes == 0 || !is_packed(variable.packings.front())))) {
+    return {};
+  }
+  if (is_floating) {
+    if (has_range_attribute(array, &SourceAttribute::is_floating_point)) {
+      return {};
+    }
+    const auto is_flag = [&](double value) { return std::ranges::count(flags, value) != 0; };
+    NEARCUT_ASSIGN_OR_RETURN(const bool has_flag, contains_value(array, is_flag));
+    if (has_flag) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "variable '{0}' is {1}, but its flag_values have a narrower integer type, so "
+                    "unpacking or repacking may have changed the flagged cells; pass --valid-range "
+                    "{0}=MIN:MAX with the range of the measurements",
+                    array.name, get_data_type_name(array.type));
+}
+
+Status apply_sentinel_flags(const SourceArray& array, const DecodingOptions& options,
+                            DatasetVariable& variable) {
   NEARCUT_ASSIGN_OR_RETURN(const bool has_sentinels, detect_sentinel_flags(array, variable));
   if (has_sentinels) {
+    if (Status status = check_sentinel_flags(array, variable); !status) {
+      if (!options.valid_range || status.error().code != ErrorCode::invalid_argument) {
+        return status;
+      }
+      // These values now denote measurements.
+      variable.attributes.erase("flag_values");
+      variable.attributes.erase("flag_meanings");
+      return {};
+    }
     Packing& packing = variable.packings.front();
     add_stated_missing_values(
         array, get_attribute<std::vector<double>>(variable.attributes, "flag_values"), packing);
@@ -537,7 +605,7 @@ Result<DatasetVariable> read_variable_metadata(const SourceArray& array,
   variable.is_flag = !is_floating_point(array.type) && !is_packed(packing) &&
                      (has_flag_attributes || !has_packing_attributes);
   if (!options.fill_values) {
-    NEARCUT_RETURN_IF_ERROR(apply_sentinel_flags(array, variable));
+    NEARCUT_RETURN_IF_ERROR(apply_sentinel_flags(array, options, variable));
   }
   return variable;
 }

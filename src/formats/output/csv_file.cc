@@ -30,13 +30,16 @@ std::string escape_text(std::string_view text) {
 }
 
 /// Writes the shortest text that reads back as `value`, or nothing for NaN. Returns its end.
-char* format_number(double value, DataType type, char* output) {
+char* format_number(long double value, DataType type, char* output) {
   if (std::isnan(value)) {
     return output;
   }
+  if (type == DataType::int64 && value == std::trunc(value)) {
+    return fmt::format_to(output, FMT_COMPILE("{}"), static_cast<std::int64_t>(value));
+  }
   return type == DataType::float32
              ? fmt::format_to(output, FMT_COMPILE("{}"), static_cast<float>(value))
-             : fmt::format_to(output, FMT_COMPILE("{}"), value);
+             : fmt::format_to(output, FMT_COMPILE("{}"), static_cast<double>(value));
 }
 
 /// The fields of one coordinate in consecutive rows. Each distinct one is formatted once.
@@ -97,9 +100,10 @@ Result<Block> format_rows(const ResultSpool& spool, IndexRange cells) {
       columns.emplace_back(coordinate, description, cells);
     }
   }
-  std::vector<std::vector<double>> values(description.variables.size());
+  static_assert(std::numeric_limits<long double>::digits >= 64, "it must hold every int64");
+  std::vector<std::vector<long double>> values(description.variables.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
-    NEARCUT_ASSIGN_OR_RETURN(values[index], spool.read_values(index, cells));
+    NEARCUT_ASSIGN_OR_RETURN(values[index], spool.read_values<long double>(index, cells));
   }
   Block text(cells.size() * (columns.size() + values.size()) * kMaxFieldBytes);
   char* const begin = reinterpret_cast<char*>(text.data());

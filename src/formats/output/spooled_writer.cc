@@ -112,10 +112,11 @@ Result<Block> ResultSpool::read_chunk(std::size_t variable_index, std::int64_t c
   return chunk;
 }
 
-Result<std::vector<double>> ResultSpool::read_values(std::size_t variable_index,
+template <typename Number>
+Result<std::vector<Number>> ResultSpool::read_values(std::size_t variable_index,
                                                      IndexRange cells) const {
   const ResultVariable& variable = description_.variables[variable_index];
-  std::vector<double> values;
+  std::vector<Number> values(cells.size());
   NEARCUT_RETURN_IF_ERROR(visit_data_type(variable.type, [&]<typename T>(T) -> Status {
     std::vector<T> stored_values(cells.size());
     const std::uint64_t offset = get_variable_offset(description_, variable_index);
@@ -127,15 +128,17 @@ Result<std::vector<double>> ResultSpool::read_values(std::size_t variable_index,
                               std::as_writable_bytes(destination.first(range.size()))));
       destination = destination.subspan(range.size());
     }
-    values.assign(stored_values.begin(), stored_values.end());
+    std::ranges::transform(stored_values, values.begin(), [&](T value) {
+      return value == variable.fill_value ? std::numeric_limits<Number>::quiet_NaN()
+                                          : static_cast<Number>(value);
+    });
     return {};
   }));
-  if (variable.fill_value) {
-    std::ranges::replace(values, static_cast<double>(*variable.fill_value),
-                         std::numeric_limits<double>::quiet_NaN());
-  }
   return values;
 }
+
+template Result<std::vector<double>> ResultSpool::read_values(std::size_t, IndexRange) const;
+template Result<std::vector<long double>> ResultSpool::read_values(std::size_t, IndexRange) const;
 
 Result<std::unique_ptr<ResultWriter>> open_spooled_writer(const ResultDescription& description,
                                                           const std::filesystem::path& path,

@@ -21,7 +21,8 @@ class ResultSpool {
   [[nodiscard]] Status sync() const { return file_.sync(); }
 
   /// Returns the values of `cells`, which are row-major indices, with NaN for missing ones.
-  [[nodiscard]] Result<std::vector<double>> read_values(std::size_t variable_index,
+  template <typename Number = double>
+  [[nodiscard]] Result<std::vector<Number>> read_values(std::size_t variable_index,
                                                         IndexRange cells) const;
 
   /// Cells outside the array hold 0.

@@ -14,7 +14,16 @@ namespace {
 /// These attributes refer to variables of the source files or to their stored values.
 constexpr auto kSourceOnlyAttributes = std::to_array<std::string_view>(
     {"_FillValue", "actual_range", "ancillary_variables", "bounds", "cell_measures", "climatology",
-     "coordinates", "dimensions", "dtype", "formula_terms", "grid_mapping"});
+     "coordinates", "dimensions", "dtype", "formula_terms", "grid_mapping",
+     "least_significant_digit"});
+
+/// NetCDF-4 stores its dimensions in these.
+constexpr auto kDimensionScaleAttributes =
+    std::to_array<std::string_view>({"CLASS", "DIMENSION_LIST", "NAME", "REFERENCE_LIST"});
+
+constexpr auto kEncodingAttributes =
+    std::to_array<std::string_view>({"_Unsigned", "add_offset", "missing_value", "scale_factor",
+                                     "valid_max", "valid_min", "valid_range"});
 
 constexpr auto kCellMethodAxes = std::to_array<std::string_view>(
     {"time:", "level:", "lat:", "lon:", "area:", "latitude:", "longitude:", "depth:", "height:"});
@@ -55,9 +64,25 @@ std::string remove_foreign_cell_methods(const std::string& cell_methods) {
   return kept_text;
 }
 
-std::string make_attribute_name(std::string name) {
+/// Adds the prefix "source_" to a name that readers would interpret, unlike those of the source.
+std::string make_attribute_name(const std::string& source_name) {
+  std::string name = source_name;
   std::ranges::replace_if(name, [](unsigned char code) { return std::isalnum(code) == 0; }, '_');
-  return name;
+  const bool is_reserved = std::ranges::count(kEncodingAttributes, name) != 0 ||
+                           std::ranges::count(kSourceOnlyAttributes, name) != 0;
+  const bool needs_prefix = (name != source_name && is_reserved) ||
+                            std::ranges::count(kDimensionScaleAttributes, name) != 0;
+  return needs_prefix ? "source_" + name : name;
+}
+
+/// Turns "(days since 2020-03-01)^2" into "(days)^2".
+void remove_epoch(Attributes& attributes) {
+  std::string units = get_attribute<std::string>(attributes, "units");
+  if (const std::size_t offset = to_lower_case(units).find(" since ");
+      offset != std::string::npos) {
+    attributes["units"] = units.erase(offset, units.find(')', offset) - offset);
+    attributes.erase("calendar");
+  }
 }
 
 }  // namespace
@@ -77,6 +102,10 @@ Attributes make_output_attributes(const Attributes& attributes, const std::strin
     } else if (std::ranges::count(kSourceOnlyAttributes, name) == 0) {
       output[make_attribute_name(name)] = value;
     }
+  }
+  // A difference or spread of dates is a duration.
+  if (get_attribute<std::string>(output, "units_metadata").ends_with("difference")) {
+    remove_epoch(output);
   }
   // CF allows this attribute only for units with a temperature.
   if (get_attribute<std::string>(output, "units_metadata").starts_with("temperature") &&

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <functional>
+#include <limits>
 
 #include "formats/result/buffer_view.h"
 #include "gateway/opendap/xdr.h"
@@ -96,18 +97,34 @@ Status ArraySpool::write_frame(ByteSpan frame) {
 }
 
 Status ArraySpool::send_values(const BodySink& sink) const {
-  return visit_data_type(type_, [&]<typename T>(T) { return send_typed_values<T>(sink); });
+  return visit_data_type(type_, [&]<typename T>(T) {
+    if constexpr (std::is_integral_v<T>) {
+      switch (get_served_type(description_.variables.front())) {
+        case DataType::float32:
+          return send_typed_values<T, float>(sink);
+        case DataType::float64:
+          return send_typed_values<T, double>(sink);
+        default:
+          break;
+      }
+    }
+    return send_typed_values<T, T>(sink);
+  });
 }
 
-template <typename T>
+template <typename T, typename Served>
 Status ArraySpool::send_typed_values(const BodySink& sink) const {
-  std::vector<XdrWord<T>> words(kSendBufferBytes / sizeof(XdrWord<T>));
+  const auto encode_value = [fill_value = description_.variables.front().fill_value](T value) {
+    const bool is_missing = !std::is_same_v<T, Served> && value == fill_value;
+    return encode_xdr(is_missing ? std::numeric_limits<Served>::quiet_NaN()
+                                 : static_cast<Served>(value));
+  };
+  std::vector<XdrWord<Served>> words(kSendBufferBytes / sizeof(XdrWord<Served>));
   std::vector<T> values(words.size());
   std::size_t value_count = 0;
   const auto flush_values = [&] {
     const auto pending_values = std::span(values).first(std::exchange(value_count, 0));
-    std::ranges::transform(pending_values, words.begin(),
-                           [](T value) { return encode_xdr(value); });
+    std::ranges::transform(pending_values, words.begin(), encode_value);
     return sink(std::as_bytes(std::span(words).first(pending_values.size())));
   };
   const auto append_row = [&](const Region& segment, const Region& row) -> Status {

@@ -25,7 +25,7 @@ class ArraySpool {
   [[nodiscard]] Status send_values(const BodySink& sink) const;
 
  private:
-  template <typename T>
+  template <typename T, typename Served>
   Status send_typed_values(const BodySink& sink) const;
 
   /// Returns the position in the file of the first cell of `region`, which lies in `segment`.

@@ -1,5 +1,6 @@
 #include "gateway/opendap/documents.h"
 
+#include <cctype>
 #include <cmath>
 
 #include "base/text.h"
@@ -62,7 +63,10 @@ std::string format_attribute(const std::string& name, const AttributeValue& valu
 std::string format_container(std::string_view name, const Attributes& attributes, DataType type) {
   std::string text = fmt::format("    {} {{\n", encode_url_component(name));
   for (const auto& [attribute_name, value] : attributes) {
-    text += format_attribute(attribute_name, value, type);
+    // libnetcdf cannot open a dataset with an attribute whose name starts with an escape.
+    const bool needs_prefix = !attribute_name.starts_with('_') &&
+                              std::isalnum(static_cast<unsigned char>(attribute_name[0])) == 0;
+    text += format_attribute(needs_prefix ? "_" + attribute_name : attribute_name, value, type);
   }
   return text + "    }\n";
 }
@@ -79,6 +83,14 @@ Attributes list_attributes(const DapArray& array) {
 }
 
 }  // namespace
+
+DataType get_served_type(const ResultVariable& variable) {
+  if (!variable.fill_value || variable.attributes.contains("flag_values") ||
+      variable.attributes.contains("flag_masks") || variable.attributes.contains("flag_meanings")) {
+    return variable.type;
+  }
+  return get_element_bytes(variable.type) <= 2 ? DataType::float32 : DataType::float64;
+}
 
 std::string format_dds(const std::vector<DapArray>& arrays, std::string_view dataset_name) {
   std::string text = "Dataset {\n";

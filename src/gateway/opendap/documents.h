@@ -36,4 +36,8 @@ namespace nearcut {
 
 [[nodiscard]] std::string format_dap_error(const Error& error);
 
+/// Integers with a fill value, other than flags, are served as floating-point numbers with NaN for
+/// it, so that a client that lacks the attributes cannot take a missing cell for a measurement.
+[[nodiscard]] DataType get_served_type(const ResultVariable& variable);
+
 }  // namespace nearcut

@@ -1,5 +1,7 @@
 #include "gateway/opendap/opendap_service.h"
 
+#include <algorithm>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "gateway/opendap/client_session.h"
@@ -7,6 +9,7 @@
 #include "gateway/opendap/documents.h"
 #include "gateway/routes.h"
 #include "gateway/stored_body.h"
+#include "plan/query.h"
 #include "service/path_parameters.h"
 #include "worker/capacity.h"
 
@@ -38,6 +41,31 @@ std::vector<DapArray> list_served_arrays(const ResultDescription& description) {
   std::vector<DapArray> arrays = list_dap_arrays(description);
   arrays.push_back({&end_marker.variable, &end_marker, {{.count = std::ssize(end_marker.values)}}});
   return arrays;
+}
+
+/// A dataset can have more variables than one query.
+Result<ResultDescription> describe_all_variables(const std::shared_ptr<const Dataset>& dataset) {
+  const PlanCatalog catalog{[&](const auto&...) { return dataset; }};
+  const std::size_t variable_count = dataset->variables.size();
+  ResultDescription description;
+  for (std::size_t begin = 0; begin < variable_count; begin += kMaxVariableCount) {
+    Json query = {{"dataset", "resolved"}};
+    for (std::size_t index = begin; index < std::min(begin + kMaxVariableCount, variable_count);
+         ++index) {
+      query["variables"].push_back(dataset->variables[index].name);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const auto plan, plan_query(format_json(query), catalog));
+    const Tiling& tiling = plan->result_tiling;
+    NEARCUT_ASSIGN_OR_RETURN(ResultDescription part,
+                             describe_result({}, plan->result_schema, tiling.time_edges,
+                                             tiling.lat_edges, tiling.lon_edges));
+    if (begin == 0) {
+      description = std::move(part);
+    } else {
+      std::ranges::move(part.variables, std::back_inserter(description.variables));
+    }
+  }
+  return description;
 }
 
 Status send_dap_failure(HttpExchange& exchange, const QueryFailure& failure) {
@@ -146,12 +174,13 @@ class OpendapService final : public Service {
     NEARCUT_ASSIGN_OR_RETURN(view->dataset, resolved_dataset);
     NEARCUT_RETURN_IF_ERROR(exchange.reserve_memory(
         estimate_document_memory_bytes(*view->dataset, /*has_coordinates=*/false)));
-    const PlanCatalog catalog{[&](const auto&...) { return resolved_dataset; }};
-    NEARCUT_ASSIGN_OR_RETURN(const auto plan, plan_query(R"({"dataset": "resolved"})", catalog));
-    const Tiling& tiling = plan->result_tiling;
-    NEARCUT_ASSIGN_OR_RETURN(view->description,
-                             describe_result({}, plan->result_schema, tiling.time_edges,
-                                             tiling.lat_edges, tiling.lon_edges));
+    NEARCUT_ASSIGN_OR_RETURN(view->description, describe_all_variables(view->dataset));
+    for (ResultVariable& variable : view->description.variables) {
+      if (const DataType type = get_served_type(variable); type != variable.type) {
+        variable.type = type;
+        variable.fill_value.reset();
+      }
+    }
     Attributes& attributes = view->description.attributes;
     std::erase_if(attributes, [](const auto& entry) { return entry.first != "Conventions"; });
     attributes["nearcut_dataset"] = view->dataset->name;

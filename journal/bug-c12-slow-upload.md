@@ -1,0 +1,13 @@
+# C12: Python could not send a large query over a slow link
+
+**Found by.** Independent tester (model), part `clients`.
+
+**Symptom.** A 3.2 MB track over 1 Mb/s failed with a write timeout while bytes flowed.
+
+**Cause.** A socket's timeout limits a whole `sendall`.
+
+**Fix.** The body is sent in parts of 16 KiB, each with its own timeout.
+
+**Cost and limits.** The bytes in the kernel's send buffer still count towards the wait for the response.
+
+**Test.** `test_slow_upload.py`

@@ -1,0 +1,49 @@
+"""Missing cells stay missing in sources that another tool has converted."""
+
+import subprocess
+
+import netCDF4
+import numpy as np
+import pytest
+
+from harness.source_files import write_source_file
+
+FLAG_ATTRIBUTES = {"units": "%", "flag_values": np.uint8([253, 254]), "flag_meanings": "coast land"}
+
+
+@pytest.mark.parametrize(
+    ("stored", "packing"),
+    [
+        (np.float32([0, 50, 101.2, 101.6]), {}),
+        (np.int16([-5000, 0, 5120, 5160]), {"scale_factor": 0.01, "add_offset": 50.0}),
+    ],
+    ids=["unpacked", "repacked"],
+)
+def test_converted_sentinels_are_refused(cluster, client, dataset_name, tmp_path, stored, packing):
+    variables = {"ice": (stored, FLAG_ATTRIBUTES | packing)}
+    path = write_source_file(tmp_path / "in.nc", variables, [0, 1], [0, 1])
+
+    with pytest.raises(RuntimeError, match="--valid-range ice=MIN:MAX"):
+        cluster.run("ingest", dataset_name, path)
+
+    cluster.run("ingest", dataset_name, path, "--valid-range", "ice=0:100")
+    values = client.dataset(dataset_name).select().to_xarray().ice.values.ravel()
+    np.testing.assert_array_equal(values, [0, 50, np.nan, np.nan])
+
+
+@pytest.mark.parametrize(
+    ("dtype", "fill_value"), [("f4", 2.0**100), ("f8", np.finfo("f8").min), ("i2", None)]
+)
+def test_fill_values_of_libnetcdf_stores(
+    cluster, client, dataset_name, tmp_path, dtype, fill_value
+):
+    stored = np.array([1, 2, 3, fill_value or netCDF4.default_fillvals[dtype]], dtype)
+    variables = {"sst": (stored, {"_FillValue": fill_value})}
+    path = write_source_file(tmp_path / "in.nc", variables, [0, 1], [0, 1])
+    store_path = tmp_path / "in.zarr"
+    subprocess.run(["nccopy", path, f"file://{store_path}#mode=nczarr,file"], check=True)
+
+    cluster.run("ingest", dataset_name, store_path)
+
+    values = client.dataset(dataset_name).select().to_xarray().sst.values.ravel()
+    np.testing.assert_array_equal(values, [1, 2, 3, np.nan])
