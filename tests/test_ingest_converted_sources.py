@@ -5,6 +5,7 @@ import subprocess
 import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
 
 from harness.source_files import write_source_file
 
@@ -47,3 +48,32 @@ def test_fill_values_of_libnetcdf_stores(
 
     values = client.dataset(dataset_name).select().to_xarray().sst.values.ravel()
     np.testing.assert_array_equal(values, [1, 2, 3, np.nan])
+
+
+def test_field_with_the_name_of_a_coordinate(cluster, client, dataset_name, tmp_path):
+    axes = {"lat": [0.0, 1.0], "lon": [0.0, 1.0]}
+    fields = {name: (tuple(axes), np.ones((2, 2))) for name in ("sst", "time")}
+    xr.Dataset(fields, axes, {"time_coverage_start": "2020-01-01"}).to_netcdf(tmp_path / "in.nc")
+
+    with pytest.raises(RuntimeError, match="--rename time=NEW"):
+        cluster.run("ingest", dataset_name, tmp_path / "in.nc")
+
+    cluster.run("ingest", dataset_name, tmp_path / "in.nc", "--rename", "time=hour")
+    assert client.dataset(dataset_name).select().to_xarray().hour.sum() == 4
+
+
+def test_many_record_variables(cluster, client, dataset_name, tmp_path):
+    path = tmp_path / "in.nc"
+    with netCDF4.Dataset(path, "w") as file:
+        for name, size in (("time", None), ("lat", 2), ("lon", 2)):
+            file.createDimension(name, size)
+            file.createVariable(name, "f8", (name,))
+        for index in range(3000):
+            file.createVariable(f"band{index}", "f4", ("time", "lat", "lon"))
+        file["time"].units = "days since 2020-01-01"
+        file["lat"][:] = file["lon"][:] = file["time"][:2] = [0, 1]
+        file["band7"][:] = 7
+
+    cluster.run("ingest", dataset_name, path, "--variables", "band7")
+
+    assert client.dataset(dataset_name).select().to_xarray().band7.mean() == 7

@@ -10,6 +10,7 @@ import xarray as xr
 from PIL import Image
 
 from harness.cf_checker import list_cf_findings
+from harness.cluster import NEARCUT_BINARY
 from harness.source_files import write_source_file
 
 MAIN_JOB_FLAGS = ["--mask", "quality_level >= 4", "--regrid", 5, "--reduce-time", "mean,count"]
@@ -222,3 +223,18 @@ def test_zarr_replaces_only_a_zarr_store(write_output, client, tiled_dataset, tm
         query.to_zarr(path)
     assert (path / "sst_mean").exists()
     assert list(tmp_path.iterdir()) == [path]
+
+
+def test_png_memory_does_not_grow_with_the_panel_count(cluster, dataset_name, tmp_path):
+    variables = {f"band{index}": (np.arange(4.0), {}) for index in range(16)}
+    cluster.run(
+        "ingest", dataset_name, write_source_file(tmp_path / "in.nc", variables, [0, 1], [0, 2])
+    )
+
+    def measure_peak_kib(*flags):
+        query = [NEARCUT_BINARY, "query", "--dataset", dataset_name, "-o", tmp_path / "out.png"]
+        command = ["/usr/bin/time", "--format=%M", "--output", tmp_path / "peak", *query, *flags]
+        subprocess.run(command, env=cluster.environment, check=True)
+        return int((tmp_path / "peak").read_text())
+
+    assert measure_peak_kib() < measure_peak_kib("--variables", "band0") + 16 * 1024

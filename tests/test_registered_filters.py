@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
@@ -477,3 +478,21 @@ def test_registration_survives_the_loss_of_any_node_and_queries_need_no_etcd():
             cluster.kill_node(node)
         assert cluster.get_nodes("metadata")
         assert (cluster.query(make_query("durable", version=2)).sst_copy == 1).all()
+
+
+def test_query_survives_killed_filter_processes(cluster, source):
+    register_variant(cluster, "slow_copy", ON_BLOCK="for (volatile int i = 0; i < 1 << 22; ++i) {}")
+    killed_count = 0
+
+    with ThreadPoolExecutor(1) as executor:
+        query = source.select().filter("slow_copy")
+        future = executor.submit(source.assert_matches, query, copy=source.values)
+        while killed_count < 2 and not future.done():
+            for process in list_filter_processes(cluster):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    if is_confined(process) and process.status() == psutil.STATUS_RUNNING:
+                        process.kill()
+                        killed_count += 1
+        future.result()
+
+    assert killed_count > 0

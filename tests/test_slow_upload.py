@@ -26,7 +26,9 @@ class SlowReader(socketserver.StreamRequestHandler):
 def test_upload_outlasts_the_timeout():
     with socketserver.TCPServer(("127.0.0.1", 0), SlowReader) as server:
         threading.Thread(target=server.handle_request, daemon=True).start()
-        connection = Connection(ClientConfig((f"http://127.0.0.1:{server.server_address[1]}",), ""))
+        connection = Connection(
+            ClientConfig((f"http://127.0.0.1:{server.server_address[1]}",), "token")
+        )
         body = "x" * (BODY_BYTES - len('""'))
 
         with connection.open_response(0, "POST", "/v1/query", body, TIMEOUT_SECONDS) as response:

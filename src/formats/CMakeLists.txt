@@ -1,5 +1,5 @@
 add_nearcut_module(formats nearcut_storage)
-link_pkg_config_packages(formats blosc libdeflate liblz4 libzstd)
+link_pkg_config_packages(formats blosc libdeflate liblz4 libpng libzstd)
 # At -O2, GCC does not vectorize the loop that undoes the byte shuffle.
 set_source_files_properties(array/source_chunk.cc PROPERTIES COMPILE_OPTIONS -O3)
 set_source_files_properties(result/value_prediction.cc PROPERTIES COMPILE_OPTIONS

@@ -6,7 +6,7 @@ namespace nearcut {
 namespace {
 
 constexpr std::chrono::minutes kCancellationLifetime{10};
-constexpr std::size_t kMaxCancellationCount = 1024;
+constexpr std::size_t kMaxCancellationCount = 4096;
 
 std::size_t get_memory_bytes(const JobReport& report) {
   return sizeof(report) + report.user_name.size() + report.job_id.size() +
@@ -72,11 +72,22 @@ void JobRegistry::update_job(Handle handle, JobReport report) {
 
 bool JobRegistry::cancel_job(const std::string& user_name, const std::string& job_id) {
   const std::scoped_lock lock(mutex_);
+  const auto now = std::chrono::steady_clock::now();
+  const Cancellation cancellation{user_name, job_id, now + kCancellationLifetime};
+  std::erase_if(cancellations_, [&](const Cancellation& earlier) {
+    return earlier.expiry_time <= now || is_same_job(earlier, cancellation);
+  });
   if (cancellations_.size() == kMaxCancellationCount) {
-    cancellations_.pop_front();
+    std::map<std::string_view, std::size_t> counts;
+    for (const Cancellation& earlier : cancellations_) {
+      ++counts[earlier.user_name];
+    }
+    const auto largest =
+        std::ranges::max_element(counts, {}, [](auto& entry) { return entry.second; });
+    cancellations_.erase(
+        std::ranges::find(cancellations_, largest->first, &Cancellation::user_name));
   }
-  const Cancellation& cancellation = cancellations_.emplace_back(
-      Cancellation{user_name, job_id, std::chrono::steady_clock::now() + kCancellationLifetime});
+  cancellations_.push_back(cancellation);
   for (const ActiveJob& job : active_jobs_) {
     if (is_same_job(job.report, cancellation)) {
       job.channel->interrupt_job(make_cancellation_error(job_id));

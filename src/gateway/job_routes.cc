@@ -162,9 +162,14 @@ Status serve_cancellation(Gateway& gateway, HttpExchange& exchange) {
   const auto gateway_ids = list_node_ids(gateway.context.membership, NodeRole::compute);
   const auto responses = gateway.context.rpc.call_all_and_wait(
       gateway_ids, kCancelJob, selector.SerializeAsString(), kGatewayTimeout);
+  // A job that has left the gateway of its record may run on any other.
+  const bool has_left = std::ranges::any_of(
+      std::array{JobState::refused, JobState::cancelled, JobState::disconnected},
+      [&](JobState state) { return job["state"] == get_job_state_name(state); });
   for (std::size_t index = 0; index < responses.size(); ++index) {
-    if (job["gateway"] == gateway_ids[index] && !responses[index]) {
-      return tl::make_unexpected(responses[index].error());
+    if ((has_left || job["gateway"] == gateway_ids[index]) && !responses[index]) {
+      return make_error(ErrorCode::unavailable, "gateway '{}' may still run job '{}': {}",
+                        gateway_ids[index], selector.job_id(), responses[index].error().message);
     }
   }
   job["state"] = get_job_state_name(JobState::cancelled);

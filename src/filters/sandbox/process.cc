@@ -115,6 +115,12 @@ Status Process::run_request(Request request, std::int64_t block_count) {
   const ssize_t reply_count = recv(socket_.value, replies.data(), replies.size(), MSG_DONTWAIT);
   if (reply_count <= 0) {
     const int status = kill_process();
+    // A filter cannot send signals, so these come from an operator or the OOM killer.
+    if (WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM)) {
+      return make_error(ErrorCode::unavailable,
+                        "the process of filter '{}' was killed by signal {}", filter_name_,
+                        WTERMSIG(status));
+    }
     return report_failure(WIFSIGNALED(status)
                               ? fmt::format("terminated by signal {} ({})", WTERMSIG(status),
                                             strsignal(WTERMSIG(status)))

@@ -231,10 +231,13 @@ class MetadataReader {
     NEARCUT_RETURN_IF_ERROR(check_status(
         NEARCUT_CALL_NETCDF(nc_inq_vardimid, group_id_, variable_id, dimension_ids.data())));
     for (const int dimension_id : dimension_ids) {
-      Name name{};
-      std::size_t size = 0;
-      NEARCUT_RETURN_IF_ERROR(check_status(
-          NEARCUT_CALL_NETCDF(nc_inq_dim, group_id_, dimension_id, name.data(), &size)));
+      // For an unlimited dimension, nc_inq_dim() visits every variable.
+      const auto [entry, is_new] = dimensions_.try_emplace(dimension_id);
+      auto& [name, size] = entry->second;
+      if (is_new) {
+        NEARCUT_RETURN_IF_ERROR(check_status(
+            NEARCUT_CALL_NETCDF(nc_inq_dim, group_id_, dimension_id, name.data(), &size)));
+      }
       array.dimensions.emplace_back(name.data());
       array.shape.push_back(static_cast<std::int64_t>(std::min<std::size_t>(size, INT64_MAX)));
     }
@@ -325,6 +328,8 @@ class MetadataReader {
   std::optional<LibraryCallGuard> guard_;
   int file_id_ = -1;
   int group_id_ = -1;
+  /// The name and size for each dimension id, which is unique in a file.
+  mutable std::map<int, std::pair<Name, std::size_t>> dimensions_;
   std::shared_ptr<const Hdf5Handle> hdf5_group_;
   std::shared_ptr<const File> classic_file_;
   std::vector<ClassicVariableLayout> classic_layouts_;

@@ -44,6 +44,20 @@ Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& 
                     gridded.dimension_indices};
 }
 
+/// Results have coordinates and a dimension with these names.
+Status check_variable_name(const std::string& name, const CfFile& file) {
+  constexpr std::string_view kReservedNames[] = {"time",     "lat",      "lon", "time_bnds",
+                                                 "lat_bnds", "lon_bnds", "bnds"};
+  if (std::ranges::count(kReservedNames, name) != 0 ||
+      (name == "level" && file.axes.level.axis.is_dimension)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "variable '{0}' has the name of a coordinate of the dataset; pass --rename "
+                      "{0}=NEW, or select other variables with --variables",
+                      name);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& options) {
@@ -78,6 +92,7 @@ Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& 
   NEARCUT_ASSIGN_OR_RETURN(file.axes.lon,
                            read_longitude_axis(source, *dimensions.lon.coordinate, file.warnings));
   for (const GriddedArray& array : gridded.arrays) {
+    NEARCUT_RETURN_IF_ERROR(check_variable_name(array.array->name, file));
     NEARCUT_ASSIGN_OR_RETURN(file.variables.emplace_back(), read_variable(source, array, options));
   }
   return file;

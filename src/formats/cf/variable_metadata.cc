@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/text.h"
+#include "formats/array/netcdf_source.h"
 #include "formats/cf/int64_validity.h"
 #include "grid/metadata_corrections.h"
 
@@ -184,8 +185,8 @@ Status add_unrounded_missing_values(const SourceArray& array, Packing& packing) 
       return std::abs(value - stated) <= kMaxRelativeError * std::abs(stated);
     };
     if (!is_floating_point(array.type) || std::abs(stated) < kMinMagnitude ||
-        is_near(kNetcdfFloatingPointFillValue) || has_digit_count(stated, 5) ||
-        !has_digit_count(stated, 6)) {
+        is_near(static_cast<double>(get_netcdf_default_fill_value(array.type))) ||
+        has_digit_count(stated, 5) || !has_digit_count(stated, 6)) {
       continue;
     }
     NEARCUT_RETURN_IF_ERROR(contains_value(array, [&](double value) {

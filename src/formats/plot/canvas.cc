@@ -1,40 +1,12 @@
 #include "formats/plot/canvas.h"
 
-#include <libdeflate.h>
-
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <cstdlib>
 #include <memory>
 
-namespace {
-
-/// Replaces the compressor of stb, which is slower and gives larger files. stb frees the result.
-unsigned char* compress_with_libdeflate(const unsigned char* input, int input_bytes,
-                                        int* output_bytes, int /*quality*/) {
-  constexpr int kLevel = 3;
-  const std::unique_ptr<libdeflate_compressor, decltype(&libdeflate_free_compressor)> compressor(
-      libdeflate_alloc_compressor(kLevel), libdeflate_free_compressor);
-  if (!compressor) {
-    return nullptr;
-  }
-  const std::size_t capacity = libdeflate_zlib_compress_bound(compressor.get(), input_bytes);
-  auto* output = static_cast<unsigned char*>(std::malloc(capacity));
-  if (output != nullptr) {
-    *output_bytes = static_cast<int>(
-        libdeflate_zlib_compress(compressor.get(), input, input_bytes, output, capacity));
-  }
-  return output;
-}
-
-}  // namespace
-
-#define STBIW_ZLIB_COMPRESS compress_with_libdeflate
-#define STB_IMAGE_WRITE_IMPLEMENTATION
-#define STBI_WRITE_NO_STDIO
 #define STB_TRUETYPE_IMPLEMENTATION
-#include <stb/stb_image_write.h>
 #include <stb/stb_truetype.h>
 
 // The font is part of the binary, so plots need no installed fonts.
@@ -185,18 +157,6 @@ void Canvas::draw_text(int x, int y, std::string_view text, const TextStyle& sty
     }
     pen += font.get_advance(code_point);
   }
-}
-
-std::string Canvas::encode_png() const {
-  // By default stb encodes each row with all five PNG filters to choose one. This is the filter
-  // "up".
-  [[maybe_unused]] static const int kFilter = stbi_write_force_png_filter = 2;
-  std::string png;
-  const auto append_bytes = [](void* context, void* bytes, int byte_count) {
-    static_cast<std::string*>(context)->append(static_cast<const char*>(bytes), byte_count);
-  };
-  stbi_write_png_to_func(append_bytes, &png, width_, height_, sizeof(Color), pixels_.data(), 0);
-  return png;
 }
 
 }  // namespace nearcut

@@ -49,8 +49,9 @@ class Canvas {
   /// Draws UTF-8 `text`, whose middle line passes through the anchor (`x`, `y`).
   void draw_text(int x, int y, std::string_view text, const TextStyle& style);
 
-  /// Returns an empty string if memory is exhausted.
-  [[nodiscard]] std::string encode_png() const;
+  [[nodiscard]] const Color* get_row(int y) const {
+    return &pixels_[static_cast<std::size_t>(y) * width_];
+  }
 
  private:
   int width_;

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "formats/plot/canvas.h"
 #include "formats/plot/plot_axis.h"
+#include "formats/plot/png_writer.h"
 
 namespace nearcut {
 namespace {
@@ -258,26 +259,21 @@ Status write_plot_file(const ResultSpool& spool, const File& file) {
   const ResultDescription& description = spool.get_description();
   const std::vector<PlotAxis> axes = choose_plot_axes(description);
   const bool is_series = axes.size() == 1;
-  PixelRectangle area = choose_plot_area(axes);
+  const PixelRectangle area = choose_plot_area(axes);
   const int image_width = area.get_right() + (is_series ? kSeriesRightMargin : kFieldRightMargin);
   const int panel_height = area.get_bottom() + kBottomMargin;
   const int title_length = image_width - area.left - 3 * kTitleInset;
-  Canvas canvas(image_width, panel_height * static_cast<int>(description.variables.size()));
-  for (std::size_t index = 0; index < description.variables.size(); ++index) {
+  const auto draw_panel = [&](int index, Canvas& canvas) {
     canvas.draw_text(area.left, area.top - kTopMargin * 5 / 8,
                      format_variable_title(description.variables[index]),
                      {.pixel_height = 20, .max_length = title_length});
     canvas.draw_text(area.left, area.top - kTopMargin / 4, format_plot_subtitle(description),
                      {.max_length = title_length});
-    NEARCUT_RETURN_IF_ERROR(is_series ? draw_series(canvas, area, axes[0], spool, index)
-                                      : draw_field(canvas, area, axes[0], axes[1], spool, index));
-    area.top += panel_height;
-  }
-  const std::string png = canvas.encode_png();
-  if (png.empty()) {
-    return make_error(ErrorCode::resource_exhausted, "cannot encode the PNG image: out of memory");
-  }
-  return file.write_at(0, as_byte_span(png));
+    return is_series ? draw_series(canvas, area, axes[0], spool, index)
+                     : draw_field(canvas, area, axes[0], axes[1], spool, index);
+  };
+  return write_png_panels(file, image_width, panel_height,
+                          static_cast<int>(description.variables.size()), draw_panel);
 }
 
 }  // namespace nearcut
