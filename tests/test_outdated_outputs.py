@@ -91,14 +91,12 @@ def test_commit_removes_the_store_of_an_interrupted_commit(cluster, tiled_datase
     arguments = ["--dataset", tiled_dataset, "-o", output_path, "--compress"]
     cluster.run("query", *arguments, "--time", "2020-01-01")
     with (
-        start_stream_proxy(cluster, [("hold", 3)]) as (view, proxy),
+        start_stream_proxy(cluster, [("stall", 3)]) as (view, proxy),
         view.spawn("query", *arguments) as process,
     ):
         proxy.fault_injected.wait()
-        process.send_signal(signal.SIGTERM)
-    for name in ("replaced", "exchanged"):
-        shutil.copytree(output_path, tmp_path / "result.zarr.nearcut-partial" / name)
-
-    cluster.run("resume", output_path)
+        for name in ("replaced", "exchanged"):
+            shutil.copytree(output_path, tmp_path / "result.zarr.nearcut-partial" / name)
+        assert process.wait() == 0
 
     assert xr.open_zarr(output_path).sizes["time"] == 40
