@@ -99,3 +99,9 @@ def test_chunks_are_the_segments_after_a_removal(cluster, client, dataset_name, 
     cluster.run("dataset", "remove-steps", dataset_name, "--time", "2020-01-01", "--yes")
 
     assert open_lazily(client, dataset_name, chunks={}).step.chunks[0] == (3, 4, 4)
+
+
+def test_dask_keys_of_bounds_differ_between_openings(client, tiled_dataset):
+    first, second = (open_lazily(client, tiled_dataset, chunks={}) for _ in range(2))
+
+    assert first.lat_bnds.data.name != second.lat_bnds.data.name

@@ -100,3 +100,19 @@ def test_commit_removes_the_store_of_an_interrupted_commit(cluster, tiled_datase
         assert process.wait() == 0
 
     assert xr.open_zarr(output_path).sizes["time"] == 40
+
+
+def test_refused_equal_query_does_not_outdate_the_output(cluster, tiled_dataset, tmp_path):
+    arguments = ["query", "--dataset", tiled_dataset, "-o", tmp_path / "result.nc"]
+    with (
+        start_stream_proxy(cluster, [("hold", 3)]) as (view, proxy),
+        view.spawn(*arguments) as process,
+    ):
+        proxy.fault_injected.wait()
+        second = cluster.run(*arguments, check=False)
+        process.kill()
+    assert "another process is writing" in second.stderr
+
+    cluster.run("resume", tmp_path / "result.nc")
+
+    assert xr.load_dataset(tmp_path / "result.nc").sizes["time"] == 40

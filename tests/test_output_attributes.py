@@ -77,3 +77,12 @@ def test_csv_has_all_digits_of_an_int64(cluster, dataset_name, ingest_series, tm
     cluster.run("query", "--dataset", dataset_name, "-o", tmp_path / "out.csv")
 
     assert (tmp_path / "out.csv").read_text().endswith(f",{2**62 + 1}\n")
+
+
+def test_mask_of_the_sign_bit(cluster, dataset_name, ingest_series, tmp_path):
+    ingest_series(np.int16([1]), {"flag_masks": np.int32([1, 32768]), "flag_meanings": "land ice"})
+
+    cluster.run("query", "--dataset", dataset_name, "-o", tmp_path / "out.nc")
+
+    with netCDF4.Dataset(tmp_path / "out.nc") as file:
+        assert file["value"].flag_masks.tolist() == [1, -32768]

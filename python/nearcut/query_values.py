@@ -39,7 +39,8 @@ def convert_value(value: Any) -> Any:
     if hasattr(value, "isoformat"):
         return value.isoformat()
     if hasattr(value, "__array__") or isinstance(value, range):
-        array = np.asarray(value)
+        # A masked element becomes None, which the server refuses.
+        array = np.asanyarray(value)
         return (array.astype(str) if array.dtype.kind == "M" else array).tolist()
     raise TypeError(f"{value!r} has the unsupported type {type(value).__name__}")
 
@@ -52,7 +53,7 @@ def pack_positions(values: Any) -> Any:
         return values  # The server names the malformed parameter.
     if array.ndim != 1 or array.size < MIN_PACKED_SIZE or array.dtype.kind not in "iufM":
         return values
-    if not np.isfinite(array).all():
+    if np.ma.is_masked(values) or not np.isfinite(array).all():
         return values
     packed = array.astype("<M8[us]" if array.dtype.kind == "M" else "<f8")
     return {"dtype": packed.dtype.name, "base64": base64.b64encode(packed.tobytes()).decode()}

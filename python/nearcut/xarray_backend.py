@@ -83,9 +83,11 @@ class NearcutBackend(BackendEntrypoint):
         )
         step_counts = tuple(reader.metadata["segment_step_counts"])
         chunk_sizes = reader.get_block_sizes("segment_shape") | {"time": step_counts}
-        for variable_name in reader.metadata["variables"].keys() & dataset.keys():
+        for variable_name in list(dataset.variables.keys() - dataset.dims):
             decoded = dataset.variables[variable_name]
-            encoding = decoded.encoding | {"preferred_chunks": dict(chunk_sizes)}
+            encoding = dict(decoded.encoding)
+            if variable_name in reader.metadata["variables"]:
+                encoding["preferred_chunks"] = dict(chunk_sizes)
             # The public `data` would load the values.
             dataset[variable_name] = UniqueKeyVariable(
                 decoded.dims, decoded._data, decoded.attrs, encoding

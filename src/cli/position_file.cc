@@ -207,7 +207,7 @@ class PositionParser {
                           repeated_key);
       }
       if (has_header()) {
-        static const std::regex time_word("time|hour|hhmm|utc|gmt", std::regex::icase);
+        static const std::regex time_word("time|hour|hhmm|utc|gmt|^h[rh]?s?$", std::regex::icase);
         record_ignored_time(headings, time_word);
         return std::max<std::size_t>(line_count, 1);
       }
@@ -237,7 +237,9 @@ class PositionParser {
   /// Outside the first field, a label such as "average" may be an ordinary value. It is one if an
   /// unlabelled row follows it, or if the first row has it.
   void record_summary_label(const Fields& fields) {
-    const auto label = std::ranges::find_if(fields, is_summary_label);
+    const auto label = std::ranges::find_if(fields, [](const std::string& field) {
+      return is_summary_label(field) || is_summary_label(field.substr(0, field.find(' ')));
+    });
     if (label == fields.end() ? !final_summary_message_.empty() : positions_.empty()) {
       has_ordinary_label_ = true;
       final_summary_message_.clear();
@@ -248,11 +250,42 @@ class PositionParser {
     }
   }
 
-  Result<std::string> read_time_text(const Fields& fields) const {
+  Result<std::string> read_time_text(const Fields& fields) {
     const auto get_field = [&](const char* key) {
       return columns_.contains(key) ? fields[columns_.at(key)] : "";
     };
-    return join_date_and_time(get_field("date"), get_field("time"));
+    const std::string date = get_field("date");
+    const std::string time = get_field("time");
+    if (columns_.contains("date") && columns_.contains("time")) {
+      NEARCUT_RETURN_IF_ERROR(check_time_format(date, time));
+    }
+    return join_date_and_time(date, time);
+  }
+
+  /// Refuses a row whose meaning depends on what the other rows have.
+  Status check_time_format(const std::string& date, const std::string& time) {
+    const bool is_digits =
+        !time.empty() && time.find_first_not_of("0123456789") == std::string::npos;
+    if (date.empty() && is_digits && time.size() <= 6) {
+      return make_error(ErrorCode::invalid_argument, "time '{}' has no date; fill in the date",
+                        time);
+    }
+    has_blank_time_ |= time.empty() && date.find(':') == std::string::npos;
+    has_clock_time_ |= !time.empty();
+    if (has_blank_time_ && has_clock_time_) {
+      return make_error(ErrorCode::invalid_argument,
+                        "this or an earlier row has a blank time, unlike others; fill it in");
+    }
+    has_hour_number_ |=
+        is_digits && time.size() <= 2 && time.find_first_not_of('0') != std::string::npos;
+    has_longer_number_ |= is_digits && time.size() > 2;
+    if (has_hour_number_ && has_longer_number_) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "this or an earlier row has a time of one or two digits, which may be hours "
+          "or HHMM without its leading zeros; write the times as HH:MM");
+    }
+    return {};
   }
 
   Status add_position(const Fields& fields) {
@@ -297,6 +330,10 @@ class PositionParser {
   bool follows_summary_row_ = false;
   bool has_ordinary_label_ = false;
   bool has_time_of_day_ = false;
+  bool has_blank_time_ = false;
+  bool has_clock_time_ = false;
+  bool has_hour_number_ = false;
+  bool has_longer_number_ = false;
   /// The errors that a later row can still rule out.
   std::string final_summary_message_;
   std::string ignored_time_message_;

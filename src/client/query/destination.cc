@@ -55,8 +55,8 @@ Status mark_output_outdated(const fs::path& path) {
   return {};
 }
 
-Status remove_outdated_marker(const Destination& destination) {
-  const fs::path marker_path = get_marker_path(destination.path);
+Status remove_outdated_marker(const std::filesystem::path& path) {
+  const fs::path marker_path = get_marker_path(path);
   if (::unlink(marker_path.c_str()) != 0 && errno != ENOENT) {
     return make_errno_error("remove", marker_path);
   }

@@ -26,7 +26,7 @@ struct Destination {
 [[nodiscard]] Status mark_output_outdated(const std::filesystem::path& path);
 
 /// Call it once the partial output holds the request of the last query.
-[[nodiscard]] Status remove_outdated_marker(const Destination& destination);
+[[nodiscard]] Status remove_outdated_marker(const std::filesystem::path& path);
 
 /// Returns ErrorCode::failed_precondition if the output is marked as outdated.
 [[nodiscard]] Status check_output_current(const Destination& destination);

@@ -58,7 +58,7 @@ class Download final : private ResultConsumer {
   Status begin_request() {
     NEARCUT_RETURN_IF_ERROR(destination_.partial_output.begin_request(request_));
     return std::exchange(is_request_stored_, true) ? Status()
-                                                   : remove_outdated_marker(destination_);
+                                                   : remove_outdated_marker(destination_.path);
   }
 
   Status accept_description(const ResultDescription& description) override {
@@ -171,6 +171,11 @@ class Download final : private ResultConsumer {
 
 Result<Json> download_query(const Connection& connection, std::string query_text,
                             const DownloadOptions& options) {
+  OutputRequest request{{std::move(query_text), generate_job_id()}, options.is_output_compressed};
+  // The work of an equal query is not outdated, even if its process keeps this one from starting.
+  if (has_stored_query(options.output_path, request)) {
+    NEARCUT_RETURN_IF_ERROR(remove_outdated_marker(options.output_path));
+  }
   NEARCUT_ASSIGN_OR_RETURN(const Destination destination, open_destination(options.output_path));
   if (options.is_output_compressed && destination.format != OutputFormat::netcdf &&
       destination.format != OutputFormat::zarr) {
@@ -178,8 +183,7 @@ Result<Json> download_query(const Connection& connection, std::string query_text
                       "cannot compress the output '{}': it must end in .nc or .zarr",
                       destination.path.string());
   }
-  return Download(destination, options,
-                  {{std::move(query_text), generate_job_id()}, options.is_output_compressed},
+  return Download(destination, options, std::move(request),
                   /*is_request_stored=*/false)
       .run_query(connection);
 }

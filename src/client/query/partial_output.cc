@@ -62,6 +62,14 @@ std::filesystem::path get_partial_directory(const std::filesystem::path& output_
   return output_path.string() + kDirectorySuffix;
 }
 
+bool has_stored_query(const std::filesystem::path& output_path, const OutputRequest& request) {
+  const Result<OutputRequest> stored =
+      read_file(get_partial_directory(output_path) / kRequestName).and_then(parse_output_request);
+  const Result<Json> query = parse_json(request.query_text, "the query");
+  return stored && query && stored->is_output_compressed == request.is_output_compressed &&
+         parse_json(stored->query_text, "the query").value_or(Json()) == *query;
+}
+
 Result<PartialOutput> PartialOutput::open(const std::filesystem::path& output_path) {
   const std::filesystem::path directory = get_partial_directory(output_path);
   if (::mkdir(directory.c_str(), ACCESSPERMS) != 0 && errno != EEXIST) {

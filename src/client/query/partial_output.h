@@ -61,4 +61,8 @@ class PartialOutput {
   std::optional<File> lock_file_;
 };
 
+/// Returns whether the partial output, which another process may be writing, is that of `request`.
+[[nodiscard]] bool has_stored_query(const std::filesystem::path& output_path,
+                                    const OutputRequest& request);
+
 }  // namespace nearcut

@@ -90,6 +90,22 @@ std::string list_non_dimension_coordinates(const ResultDescription& description)
   return names;
 }
 
+/// Files give `flag_masks` the variable's type, in which the highest bit is negative.
+void wrap_sign_bit_masks(ResultVariable& variable) {
+  const auto entry = variable.attributes.find("flag_masks");
+  auto* masks = entry == variable.attributes.end()
+                    ? nullptr
+                    : std::get_if<std::vector<double>>(&entry->second);
+  visit_data_type(variable.type, [&]<typename T>(T) {
+    if (masks != nullptr && std::is_integral_v<T> && std::is_signed_v<T>) {
+      const double modulus = -2.0 * static_cast<double>(std::numeric_limits<T>::lowest());
+      for (double& mask : *masks) {
+        mask -= mask >= modulus / 2 && mask < modulus ? modulus : 0;
+      }
+    }
+  });
+}
+
 ResultVariable make_data_variable(const StreamVariable& source,
                                   const ResultDescription& description) {
   ResultVariable variable{
@@ -97,6 +113,7 @@ ResultVariable make_data_variable(const StreamVariable& source,
       .type = source.output_type,
       .fill_value = is_floating_point(source.output_type) ? std::nullopt : source.fill_value,
       .attributes = make_output_attributes(source.attributes, source.name)};
+  wrap_sign_bit_masks(variable);
   for (const ResultAxis& axis : description.axes) {
     if (axis.is_dimension) {
       variable.dimensions.push_back(axis.name);

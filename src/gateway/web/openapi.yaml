@@ -932,6 +932,7 @@ components:
             type: object
             properties: {stored_dtype: *dtype, is_flag: *flag, attributes: *attributes}
         segment_shape: *counts
+        segment_step_counts: *counts
         chunk_shape: *counts
         run_length: *count
         segment_count: *count

@@ -166,8 +166,9 @@ void Coordinator::close_sessions(StopMode mode) {
 
 JobStatistics Coordinator::get_statistics() const {
   JobStatistics statistics = job_.statistics;
-  const double completed_count =
-      static_cast<double>(statistics.completed_segment_count) + segments_.get_partial_progress();
+  const double completed_count = static_cast<double>(statistics.completed_segment_count -
+                                                     segments_.get_skipped_segment_count()) +
+                                 segments_.get_partial_progress();
   statistics.completed_input_bytes = static_cast<std::uint64_t>(
       job_.description.get_chain_profile().input_bytes *
       (completed_count / static_cast<double>(job_.description.get_segment_count())));

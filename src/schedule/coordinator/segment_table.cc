@@ -343,6 +343,7 @@ void SegmentTable::open_segment(std::int64_t segment_id) {
   opened_.add_segment(segment_id);
   const std::optional<std::int64_t> first_frame_index = job_.find_first_missing_frame(segment_id);
   if (!first_frame_index) {
+    ++skipped_segment_count_;
     ++job_.statistics.completed_segment_count;
     directory_.discard_subtree({segment_id, 0, std::numeric_limits<std::int64_t>::max()});
     answer_offers(segment_id);

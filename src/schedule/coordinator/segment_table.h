@@ -56,6 +56,8 @@ class SegmentTable : private TaskOwner {
   [[nodiscard]] std::int64_t get_next_segment_id() const { return opened_.get_next_id(); }
   /// Returns the sum of the merged fractions of the undelivered segments.
   [[nodiscard]] double get_partial_progress() const;
+  /// Counts the completed segments that the cursor already had.
+  [[nodiscard]] std::int64_t get_skipped_segment_count() const { return skipped_segment_count_; }
 
  private:
   struct Segment {
@@ -129,6 +131,7 @@ class SegmentTable : private TaskOwner {
   ScanOffers offers_;
   std::map<std::int64_t, Segment> segments_;
   OpenedSegments opened_;
+  std::int64_t skipped_segment_count_ = 0;
   std::uint64_t last_segment_epoch_ = 0;
   /// The segments that lack a combiner, and those with slots and uncreated tasks.
   std::set<std::int64_t> unassigned_segment_ids_;
