@@ -218,7 +218,9 @@ def test_ingest_failures_match_the_error_schema(cluster, operation_id):
     if operation_id.startswith("upload"):
         client.gateway = replace(client.gateway, url=cluster.get_nodes("storage")[0]["http_url"])
     arguments = {
-        parameter["name"]: "absent" if parameter["schema"]["type"] == "string" else 0
+        parameter["name"]: {"string": "absent", "boolean": False}.get(
+            parameter["schema"]["type"], 0
+        )
         for parameter in client.operations[operation_id]["parameters"]
     }
 

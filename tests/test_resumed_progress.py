@@ -1,6 +1,5 @@
 """A reconnected reduction reports its true progress, so clients do not abandon it."""
 
-
 import pytest
 
 import nearcut
