@@ -3,13 +3,24 @@
 #include <algorithm>
 #include <thread>
 
+#include "catalog/catalog_files.h"
+#include "catalog/catalog_summary.h"
 #include "catalog/data_catalog.h"
+#include "catalog/dataset_versions.h"
 #include "catalog/membership.h"
 #include "catalog/publication.h"
+#include "catalog/record_removal.h"
+#include "catalog/restore_writer.h"
 #include "catalog/snapshot.h"
 
 namespace nearcut {
 namespace {
+
+namespace fs = std::filesystem;
+
+/// Is followed by an identity and an epoch. Holds the publications and completions that etcd had in
+/// that epoch when a restore replaced it, so that a repeated restore ranks the branches alike.
+constexpr std::string_view kReplacedBranchPrefix = "restore/v1/branches/";
 
 /// An etcd that restarts extends all leases, also those of nodes that have stopped or refuse it.
 constexpr std::chrono::seconds kLeaseExpiryTimeout{8};
@@ -18,18 +29,35 @@ constexpr std::chrono::milliseconds kPollInterval{200};
 /// Returns whether the key is valid only in the etcd that holds it.
 bool is_transient(const KeyValue& entry) {
   return entry.lease_id != 0 || entry.key.starts_with(kCatalogHistoryPrefix) ||
-         entry.key.starts_with(kCompletionPrefix);
+         entry.key.starts_with(kCompletionPrefix) || entry.key.starts_with(kRestorePrefix) ||
+         is_discard_record(entry);
 }
 
 /// A write that the backup lacks may have restored or tagged a retired version, so it must not
-/// expire before an operator says so.
+/// expire before an operator says so. A prefix of a later version stays readable without its
+/// record, whose last blob may have been collected since the backup.
 void tag_retired_versions(std::vector<KeyValue>& entries) {
+  std::vector<std::pair<KeyValue*, VersionRecord>> retired_versions;
+  std::set<std::pair<std::string, std::int64_t>> prefix_versions;
+  const auto add_prefixes = [&](const VersionRecord& version) {
+    for (auto number = get_first_prefix_version(version); number < version.version(); ++number) {
+      prefix_versions.emplace(version.name(), number);
+    }
+  };
   for (KeyValue& entry : entries) {
-    if (VersionRecord version; version.ParseFromString(entry.value) &&
-                               entry.key == get_retired_version_key(version) &&
-                               version.tags().empty()) {
+    if (DatasetRecord dataset;
+        entry.key.starts_with(get_dataset_key("")) && dataset.ParseFromString(entry.value)) {
+      add_prefixes(dataset.latest());
+    } else if (VersionRecord version; version.ParseFromString(entry.value) &&
+                                      entry.key == get_retired_version_key(version)) {
+      add_prefixes(version);
+      retired_versions.emplace_back(&entry, std::move(version));
+    }
+  }
+  for (auto& [entry, version] : retired_versions) {
+    if (version.tags().empty() && !prefix_versions.contains({version.name(), version.version()})) {
       version.add_tags(format_restore_tag(version.version()));
-      entry.value = version.SerializeAsString();
+      entry->value = version.SerializeAsString();
     }
   }
 }
@@ -51,55 +79,200 @@ Status wait_for_lease_expiry(EtcdClient& etcd) {
   }
 }
 
-}  // namespace
+struct CatalogCopy {
+  /// A path, or the id of a node.
+  std::string source;
+  CatalogSnapshot summary;
+};
 
-Status back_up_catalog(EtcdClient& etcd, const std::filesystem::path& path) {
-  NEARCUT_ASSIGN_OR_RETURN(RangeResult range, etcd.get_prefix(""));
-  if (std::ranges::count(range.entries, kCatalogIdentityKey, &KeyValue::key) == 0) {
+Result<CatalogCopy> read_copy(const fs::path& path) {
+  NEARCUT_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot, read_catalog_snapshot(path));
+  return CatalogCopy{path.string(), summarize_catalog(snapshot)};
+}
+
+/// Returns the copies of the running nodes that refuse etcd's catalog, the highest revision first.
+Result<std::vector<CatalogCopy>> list_node_copies(EtcdClient& etcd) {
+  NEARCUT_ASSIGN_OR_RETURN(const RangeResult range, etcd.get_prefix(kRefusedSummaryPrefix));
+  std::vector<CatalogCopy> copies;
+  for (const KeyValue& entry : range.entries) {
+    NEARCUT_ASSIGN_OR_RETURN(auto summary, parse_catalog_snapshot(entry.value, entry.key));
+    copies.push_back({entry.key.substr(kRefusedSummaryPrefix.size()), std::move(summary)});
+  }
+  std::ranges::stable_sort(copies, std::greater(),
+                           [](const CatalogCopy& copy) { return copy.summary.revision; });
+  return copies;
+}
+
+/// Orders copies by what etcd knows of the branches of their epoch, or knew before a restore.
+class CopyRanking {
+ public:
+  static Result<CopyRanking> read_branches(EtcdClient& etcd) {
+    CopyRanking ranking;
+    NEARCUT_ASSIGN_OR_RETURN(const RangeResult replaced, etcd.get_prefix(kReplacedBranchPrefix));
+    for (const KeyValue& entry : replaced.entries) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto branch, parse_catalog_snapshot(entry.value, entry.key));
+      NEARCUT_RETURN_IF_ERROR(ranking.add_branch(branch));
+    }
+    NEARCUT_ASSIGN_OR_RETURN(RangeResult range, etcd.get_prefix(kCatalogPrefix));
+    NEARCUT_ASSIGN_OR_RETURN(const RangeResult completions, etcd.get_prefix(kCompletionPrefix));
+    ranking.etcd_branch_ = summarize_catalog({range.revision, std::move(range.entries)});
+    std::ranges::copy(completions.entries, std::back_inserter(ranking.etcd_branch_.entries));
+    NEARCUT_RETURN_IF_ERROR(ranking.add_branch(ranking.etcd_branch_));
+    return ranking;
+  }
+
+  [[nodiscard]] Transaction::Put make_branch_put() const {
+    return {get_branch_key(etcd_branch_), serialize_catalog_snapshot(etcd_branch_)};
+  }
+
+  [[nodiscard]] bool is_later(const CatalogSnapshot& summary, const CatalogSnapshot& other) const {
+    const std::string epoch = make_catalog_label(summary).epoch;
+    const std::string other_epoch = make_catalog_label(other).epoch;
+    return epoch == other_epoch ? std::pair(get_rank(summary), summary.revision) >
+                                      std::pair(get_rank(other), other.revision)
+                                : is_later_epoch(epoch, other_epoch);
+  }
+
+  /// Like lacks_client_writes(), and also true if `other` is on the acknowledged branch of a fork.
+  [[nodiscard]] bool lacks_writes(const CatalogSnapshot& summary,
+                                  const CatalogSnapshot& other) const {
+    return lacks_client_writes(summary, other) ||
+           (get_branch_key(summary) == get_branch_key(other) &&
+            get_rank(other) > get_rank(summary) && !has_same_client_records(summary, other));
+  }
+
+ private:
+  struct Branch {
+    PublicationChain chain;
+    std::vector<Publication> completions;
+  };
+
+  static std::string get_branch_key(const CatalogSnapshot& summary) {
+    const CatalogLabel label = make_catalog_label(summary);
+    return fmt::format("{}{}/{}", kReplacedBranchPrefix, label.identity, label.epoch);
+  }
+
+  Status add_branch(const CatalogSnapshot& branch) {
+    RangeResult range{.entries = branch.entries};
+    std::erase_if(range.entries,
+                  [](const KeyValue& entry) { return !entry.key.starts_with(kCompletionPrefix); });
+    NEARCUT_ASSIGN_OR_RETURN(auto completions, parse_completions(range));
+    branches_[get_branch_key(branch)] = {PublicationChain::find_in_entries(branch.entries),
+                                         std::move(completions)};
+    return {};
+  }
+
+  [[nodiscard]] int get_rank(const CatalogSnapshot& summary) const {
+    const auto branch = branches_.find(get_branch_key(summary));
+    return branch == branches_.end()
+               ? 0
+               : rank_branch(PublicationChain::find_in_entries(summary.entries),
+                             branch->second.chain, branch->second.completions);
+  }
+
+  CatalogSnapshot etcd_branch_;
+  std::map<std::string, Branch> branches_;
+};
+
+Result<fs::path> select_backup(EtcdClient& etcd, const CopyRanking& ranking,
+                               const RestoreOptions& options) {
+  if (options.paths.empty()) {
+    return make_error(ErrorCode::invalid_argument, "a restore needs at least one file");
+  }
+  std::vector<CatalogCopy> files;
+  CatalogCopy latest;
+  const auto add_file = [&](const CatalogCopy& file) {
+    if (files.empty() || ranking.is_later(file.summary, latest.summary)) {
+      latest = file;
+    }
+    files.push_back(file);
+  };
+  for (const fs::path& path : options.paths) {
+    NEARCUT_ASSIGN_OR_RETURN(const CatalogCopy file, read_copy(path));
+    if (!files.empty() &&
+        make_catalog_label(file.summary).identity != make_catalog_label(latest.summary).identity) {
+      return make_error(ErrorCode::invalid_argument, "'{}' and '{}' belong to different catalogs",
+                        latest.source, file.source);
+    }
+    add_file(file);
+  }
+  if (options.should_discard_newer_writes) {
+    return fs::path(latest.source);
+  }
+  for (const fs::path& directory : options.data_directories) {
+    if (const Result<CatalogCopy> file = read_copy(directory / kCatalogSnapshotFile);
+        file && ranking.lacks_writes(latest.summary, file->summary)) {
+      add_file(*file);
+    }
+  }
+  for (const CatalogCopy& file : files) {
+    if (ranking.lacks_writes(latest.summary, file.summary)) {
+      return make_error(ErrorCode::failed_precondition,
+                        "'{}' continues a restore that lacked writes of '{}'; give only the file "
+                        "to keep, with --discard-newer-writes",
+                        latest.source, file.source);
+    }
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto node_copies, list_node_copies(etcd));
+  for (const CatalogCopy& node : node_copies) {
+    if (ranking.lacks_writes(latest.summary, node.summary)) {
+      return make_error(ErrorCode::failed_precondition,
+                        "node '{}' has writes that '{}' lacks; also give the file {} from that "
+                        "node's data directory, or drop those writes with --discard-newer-writes",
+                        node.source, latest.source, kCatalogSnapshotFile);
+    }
+  }
+  return fs::path(latest.source);
+}
+
+/// Fails if a backup of the catalog `summary` would hide a loss of writes.
+Status check_backup_source(EtcdClient& etcd, const CatalogSnapshot& summary, const fs::path& path) {
+  const std::string identity = make_catalog_label(summary).identity;
+  if (identity.empty()) {
     return make_error(ErrorCode::failed_precondition, "etcd holds no catalog; '{}' is unchanged",
                       path.string());
   }
-  std::erase_if(range.entries, is_transient);
-  return write_catalog_snapshot(path, {range.revision, std::move(range.entries)});
-}
-
-Result<std::filesystem::path> select_latest_backup(
-    EtcdClient& etcd, const std::vector<std::filesystem::path>& paths) {
-  NEARCUT_ASSIGN_OR_RETURN(RangeResult range, etcd.get_prefix(kCatalogPrefix));
-  const PublicationChain etcd_chain = PublicationChain::find_in_entries(range.entries);
-  const CatalogLabel etcd_label = make_catalog_label({range.revision, std::move(range.entries)});
-  NEARCUT_ASSIGN_OR_RETURN(const auto completions,
-                           etcd.get_prefix(kCompletionPrefix).and_then(parse_completions));
-  std::pair<int, std::int64_t> latest_rank;
-  std::filesystem::path latest_path;
-  CatalogLabel latest;
-  for (const std::filesystem::path& path : paths) {
-    NEARCUT_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot, read_catalog_snapshot(path));
-    CatalogLabel label = make_catalog_label(snapshot);
-    if (!latest_path.empty() && label.identity != latest.identity) {
-      return make_error(ErrorCode::invalid_argument, "'{}' and '{}' belong to different catalogs",
-                        latest_path.string(), path.string());
-    }
-    std::pair rank{0, snapshot.revision};
-    if (label.identity == etcd_label.identity && label.epoch == etcd_label.epoch) {
-      rank.first =
-          rank_branch(PublicationChain::find_in_entries(snapshot.entries), etcd_chain, completions);
-    }
-    if (is_later_epoch(label.epoch, latest.epoch) ||
-        (label.epoch == latest.epoch && rank > latest_rank)) {
-      latest_rank = rank;
-      latest = std::move(label);
-      latest_path = path;
+  const Result<CatalogCopy> previous = read_copy(path);
+  if (!previous && previous.error().code != ErrorCode::not_found &&
+      previous.error().code != ErrorCode::data_loss) {
+    return tl::make_unexpected(previous.error());
+  }
+  if (previous && !continues_catalog(summary, previous->summary)) {
+    return make_error(ErrorCode::failed_precondition,
+                      "etcd holds another catalog than '{}', or lacks writes of it; the file is "
+                      "unchanged; run `nearcut catalog restore`, or back up to another path",
+                      path.string());
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto node_copies, list_node_copies(etcd));
+  for (const CatalogCopy& node : node_copies) {
+    if (make_catalog_label(node.summary).identity == identity &&
+        !continues_catalog(summary, node.summary)) {
+      return make_error(ErrorCode::failed_precondition,
+                        "etcd lacks writes that node '{}' has; '{}' is unchanged; see `nearcut "
+                        "cluster status`",
+                        node.source, path.string());
     }
   }
-  return latest_path;
+  return {};
 }
 
-Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool should_replace) {
-  NEARCUT_ASSIGN_OR_RETURN(CatalogSnapshot backup, read_catalog_snapshot(path));
+}  // namespace
+
+Status back_up_catalog(EtcdClient& etcd, const fs::path& path) {
+  NEARCUT_ASSIGN_OR_RETURN(RangeResult range, etcd.get_prefix(""));
+  std::erase_if(range.entries, is_transient);
+  CatalogSnapshot backup{range.revision, std::move(range.entries)};
+  NEARCUT_RETURN_IF_ERROR(check_backup_source(etcd, summarize_catalog(backup), path));
+  return write_catalog_snapshot(path, std::move(backup));
+}
+
+Result<fs::path> restore_catalog(EtcdClient& etcd, const RestoreOptions& options) {
   NEARCUT_RETURN_IF_ERROR(wait_for_lease_expiry(etcd));
+  NEARCUT_ASSIGN_OR_RETURN(const CopyRanking ranking, CopyRanking::read_branches(etcd));
+  NEARCUT_ASSIGN_OR_RETURN(fs::path path, select_backup(etcd, ranking, options));
+  NEARCUT_ASSIGN_OR_RETURN(CatalogSnapshot backup, read_catalog_snapshot(path));
   NEARCUT_ASSIGN_OR_RETURN(const auto identity, etcd.get_key(kCatalogIdentityKey));
-  if (identity && !should_replace) {
+  if (identity && !options.should_replace) {
     return make_error(ErrorCode::failed_precondition,
                       "etcd already holds a catalog; --replace discards it, and with it every "
                       "dataset, filter and user that '{}' lacks",
@@ -110,30 +283,38 @@ Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path, bool
   if (replaced_epoch && is_later_epoch(replaced_epoch->value, previous_epoch)) {
     previous_epoch = replaced_epoch->value;
   }
-  NEARCUT_RETURN_IF_ERROR(etcd.commit_transaction({.deleted_prefixes = {""}}));
+  const std::string epoch = make_catalog_epoch(previous_epoch);
+  backup.entries.push_back(
+      make_origin_entry(epoch, summarize_catalog(backup), options.should_discard_newer_writes));
   // An ingest attempt may have committed after the backup, so its expiry must not end its files.
   std::erase_if(backup.entries, [](const KeyValue& entry) {
     return is_transient(entry) || entry.key == kCatalogHeadKey || entry.key == kCatalogEpochKey ||
-           entry.key.starts_with(get_ingest_key(""));
+           entry.key == kGarbageCollectionSuspendedKey || entry.key.starts_with(get_ingest_key(""));
   });
   tag_retired_versions(backup.entries);
   backup.entries.push_back({std::string(kGarbageCollectionSuspendedKey), "restore"});
-  backup.entries.push_back({std::string(kCatalogEpochKey), make_catalog_epoch(previous_epoch)});
+  backup.entries.push_back({std::string(kCatalogEpochKey), epoch});
   // Nodes refuse a catalog without its identity, so they never see a partial one.
   std::ranges::stable_partition(
       backup.entries, [](const KeyValue& entry) { return entry.key != kCatalogIdentityKey; });
-  for (KeyValue& entry : backup.entries) {
-    NEARCUT_RETURN_IF_ERROR(etcd.put_key(std::move(entry.key), std::move(entry.value)));
-  }
-  return {};
+  RestoreWriter writer(etcd, epoch);
+  NEARCUT_RETURN_IF_ERROR(writer.begin_restore({ranking.make_branch_put()}));
+  NEARCUT_RETURN_IF_ERROR(writer.replace_keys(std::move(backup.entries)));
+  return path;
 }
 
 std::string format_restore_tag(std::int64_t version) {
-  return fmt::format("catalog-restore-{}", version);
+  return fmt::format("{}{}", kRestoreTagPrefix, version);
 }
 
 Status resume_garbage_collection(EtcdClient& etcd) {
-  return etcd.delete_key(std::string(kGarbageCollectionSuspendedKey));
+  NEARCUT_ASSIGN_OR_RETURN(const auto entry, etcd.get_key(kGarbageCollectionSuspendedKey));
+  if (entry) {
+    // The condition keeps a late copy of this request from ending a later restore's suspension.
+    NEARCUT_RETURN_IF_ERROR(etcd.commit_transaction(
+        {.conditions = {{entry->key, entry->mod_revision}}, .deleted_keys = {entry->key}}));
+  }
+  return {};
 }
 
 }  // namespace nearcut

@@ -12,22 +12,32 @@ namespace nearcut {
 inline constexpr std::string_view kGarbageCollectionSuspendedKey =
     "catalog/garbage-collection-suspended";
 
-/// Saves all keys without a lease, at one revision.
+/// Saves all keys without a lease, at one revision. Returns ErrorCode::failed_precondition if
+/// etcd's catalog does not continue the backup at `path`, or the copy of a node that refuses it.
 [[nodiscard]] Status back_up_catalog(EtcdClient& etcd, const std::filesystem::path& path);
 
-/// Returns the element of `paths` with the latest state. Each is a backup or a node's snapshot. If
-/// a rollback of `etcd` has forked the history, the state is on the branch that has all
-/// acknowledged writes. Returns ErrorCode::invalid_argument if they belong to different catalogs.
-[[nodiscard]] Result<std::filesystem::path> select_latest_backup(
-    EtcdClient& etcd, const std::vector<std::filesystem::path>& paths);
+struct RestoreOptions {
+  /// Backups or nodes' snapshots of one catalog.
+  std::vector<std::filesystem::path> paths;
+  /// A snapshot in one of these is used too if it has writes that `paths` lack.
+  std::vector<std::filesystem::path> data_directories;
+  bool should_replace = false;
+  /// Restores the latest of `paths`, whatever other copies have.
+  bool should_discard_newer_writes = false;
+};
 
-/// Returns ErrorCode::failed_precondition while a node is live, or if etcd holds a catalog and
-/// `should_replace` is false. An interrupted restore can be repeated.
+/// Loads the file with the latest state into etcd, and returns its path. If a rollback of etcd has
+/// forked the history, that state is on the branch that has all acknowledged writes.
+///
+/// Returns ErrorCode::failed_precondition while a node is live, if etcd holds a catalog and
+/// `should_replace` is false, or if another file or a running node has writes that the file lacks.
+/// An interrupted or completed restore can be repeated.
 ///
 /// Suspends garbage collection, because the files of acknowledged versions that are newer than the
-/// backup have no record afterwards. Tags each retired version N as "catalog-restore-N".
-[[nodiscard]] Status restore_catalog(EtcdClient& etcd, const std::filesystem::path& path,
-                                     bool should_replace);
+/// backup have no record afterwards. Tags each retired version N as "catalog-restore-N", unless it
+/// is a prefix of a later one.
+[[nodiscard]] Result<std::filesystem::path> restore_catalog(EtcdClient& etcd,
+                                                            const RestoreOptions& options);
 
 [[nodiscard]] std::string format_restore_tag(std::int64_t version);
 

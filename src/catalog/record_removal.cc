@@ -14,6 +14,7 @@ namespace {
 /// Below etcd's limit of 128 operations.
 constexpr std::size_t kMaxRemovalsPerTransaction = 100;
 constexpr std::size_t kMaxPathLength = 256;
+constexpr const char* kDiscardReason = "an operator discarded it";
 constexpr std::chrono::seconds kRemovalRecordLifetime = std::chrono::days(30);
 
 Transaction::Put make_removal_put(std::string reason, const std::set<std::string>& paths,
@@ -153,8 +154,12 @@ Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot, cons
       paths.merge(list_record_paths(version));
       paths.insert("shards/" + uuid);
     } else {
-      NEARCUT_ASSIGN_OR_RETURN(auto version_paths, list_version_paths(version, load_version));
-      paths.merge(version_paths);
+      auto version_paths = list_version_paths(version, load_version);
+      // A restored record can name blobs that were collected after the backup.
+      if (!version_paths && version_paths.error().code != ErrorCode::data_loss) {
+        return tl::make_unexpected(version_paths.error());
+      }
+      paths.merge(std::move(version_paths).value_or(list_record_paths(version)));
       has_loaded_version = true;
     }
   }
@@ -202,9 +207,23 @@ Status discard_files(EtcdClient& etcd, const std::vector<std::string>& paths) {
   for (const std::string& path : paths) {
     NEARCUT_RETURN_IF_ERROR(validate_discarded_path(path));
   }
-  Transaction::Put put =
-      make_removal_put("an operator discarded it", {paths.begin(), paths.end()}, get_record_time());
-  return etcd.put_key(std::move(put.key), std::move(put.value));
+  // The condition keeps a late copy of this request out of a restored catalog.
+  NEARCUT_ASSIGN_OR_RETURN(const auto epoch, etcd.get_key(kCatalogEpochKey));
+  const Transaction transaction{
+      .conditions = {{std::string(kCatalogEpochKey), epoch ? epoch->mod_revision : 0}},
+      .puts = {make_removal_put(kDiscardReason, {paths.begin(), paths.end()}, get_record_time())}};
+  NEARCUT_ASSIGN_OR_RETURN(const TransactionResult result, etcd.commit_transaction(transaction));
+  if (!result.is_committed) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the catalog was restored meanwhile; check the paths and repeat the command");
+  }
+  return {};
+}
+
+bool is_discard_record(const KeyValue& entry) {
+  RemovalRecord record;
+  return entry.key.starts_with(kRemovalPrefix) && record.ParseFromString(entry.value) &&
+         record.reason() == kDiscardReason;
 }
 
 Status prune_removal_records(EtcdClient& etcd, std::int64_t now) {

@@ -50,6 +50,10 @@ using VersionLoader = std::function<Result<std::shared_ptr<const Dataset>>(const
 /// Records an operator's decision to delete files that the catalog does not know.
 [[nodiscard]] Status discard_files(EtcdClient& etcd, const std::vector<std::string>& paths);
 
+/// Returns whether discard_files() has stored `entry`. A restore drops such records, because they
+/// also cover the files that only the restore makes unknown.
+[[nodiscard]] bool is_discard_record(const KeyValue& entry);
+
 /// Deletes the removal records that are over 30 days old. A node that returns after that time
 /// reports their files as unknown.
 [[nodiscard]] Status prune_removal_records(EtcdClient& etcd, std::int64_t now);

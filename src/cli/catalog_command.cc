@@ -35,12 +35,17 @@ Status run_backup(EtcdClient& etcd, const Arguments& arguments) {
 
 Status run_restore(EtcdClient& etcd, const Arguments& arguments) {
   const std::vector<std::string> paths = arguments.get_texts("BACKUP");
-  NEARCUT_ASSIGN_OR_RETURN(const auto path,
-                           select_latest_backup(etcd, {paths.begin(), paths.end()}));
-  NEARCUT_RETURN_IF_ERROR(restore_catalog(etcd, path, arguments.has_value("--replace")));
+  NEARCUT_ASSIGN_OR_RETURN(const NodeConfig config,
+                           load_node_config(arguments.get_text("--config")));
+  const RestoreOptions options{
+      .paths = {paths.begin(), paths.end()},
+      .data_directories = {config.data_directories.begin(), config.data_directories.end()},
+      .should_replace = arguments.has_value("--replace"),
+      .should_discard_newer_writes = arguments.has_value("--discard-newer-writes")};
+  NEARCUT_ASSIGN_OR_RETURN(const auto path, restore_catalog(etcd, options));
   fmt::print(
       "Restored '{}'. Storage nodes delete no file until `nearcut catalog resume-gc`.\n"
-      "Each superseded or deleted version N is kept until `nearcut dataset untag DATASET "
+      "Each replaced or deleted version N is kept until `nearcut dataset untag DATASET "
       "catalog-restore-N`.\n",
       path.string());
   return {};
@@ -133,6 +138,9 @@ Command make_catalog_command() {
                                .is_repeated = true},
                               {.name = "--replace",
                                .help = "Discard the catalog that etcd holds now",
+                               .type = ValueType::flag},
+                              {.name = "--discard-newer-writes",
+                               .help = "Drop the writes that nodes have and the given files lack",
                                .type = ValueType::flag}}},
               run_restore),
           make_etcd_command(

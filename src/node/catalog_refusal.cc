@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/catalog_files.h"
+#include "catalog/catalog_summary.h"
 #include "catalog/data_catalog.h"
 #include "disk/disk_file.h"
 
@@ -58,7 +59,10 @@ Status RefusalAnnouncer::announce_refusal(const Error& conflict) {
   // A restore deletes the key, so renewing one lease would not suffice.
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
   Transaction transaction{
-      .puts = {{std::string(kRefusingNodePrefix) + record_.id, format_json(status), lease_id}}};
+      .puts = {
+          {std::string(kRefusingNodePrefix) + record_.id, format_json(status), lease_id},
+          {std::string(kRefusedSummaryPrefix) + record_.id,
+           serialize_catalog_snapshot(summarize_catalog(catalog_.copy_snapshot())), lease_id}}};
   const std::string identity = catalog_.get_label().identity;
   NEARCUT_ASSIGN_OR_RETURN(const bool was_emptied, was_etcd_emptied(etcd_, identity));
   if (was_emptied && has_data(catalog_)) {

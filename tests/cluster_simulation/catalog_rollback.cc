@@ -15,6 +15,7 @@ namespace {
 constexpr const char* kOldBackupPath = "/backups/old";
 constexpr const char* kCurrentBackupPath = "/backups/current";
 constexpr auto kOperatorDelay = 7s;
+constexpr auto kRefusalExpiryDelay = 11s;
 
 void require_success(const Status& status) {
   if (!status) {
@@ -65,7 +66,7 @@ void CatalogRollback::resolve_conflict() {
       }
     }
   }
-  restore_latest_backup(paths);
+  restore_latest_backup(paths, /*should_discard_newer_writes=*/false);
 }
 
 void CatalogRollback::save_old_backup() {
@@ -79,11 +80,11 @@ bool CatalogRollback::restore_old_backup_temporarily() {
   count_event("fault: old backup restored");
   require_success(back_up_catalog(etcd_, kCurrentBackupPath));
   stop_nodes();
-  restore_latest_backup({kOldBackupPath});
+  restore_latest_backup({kOldBackupPath}, /*should_discard_newer_writes=*/true);
   sleep_for(cluster_.get_common_config().garbage_collection_interval + 4s);
   count_event("catalog restore", "from the current backup");
   stop_nodes();
-  restore_latest_backup({kCurrentBackupPath});
+  restore_latest_backup({kCurrentBackupPath}, /*should_discard_newer_writes=*/true);
   return true;
 }
 
@@ -93,15 +94,22 @@ void CatalogRollback::stop_nodes() {
   }
 }
 
-void CatalogRollback::restore_latest_backup(const std::vector<std::filesystem::path>& paths) {
-  const auto restore = [&](const std::filesystem::path& path) {
-    record_log_line("restoring " + path.string());
-    return restore_catalog(etcd_, path, /*should_replace=*/true);
+void CatalogRollback::restore_latest_backup(const std::vector<std::filesystem::path>& paths,
+                                            bool should_discard_newer_writes) {
+  const auto restore = [&]() -> Status {
+    const RestoreOptions options{.paths = paths,
+                                 .should_replace = true,
+                                 .should_discard_newer_writes = should_discard_newer_writes};
+    NEARCUT_ASSIGN_OR_RETURN(const auto path, restore_catalog(etcd_, options));
+    record_log_line("restored " + path.string());
+    return {};
   };
   // A delayed renewal can keep a lease alive for longer than a restore waits.
-  if (!select_latest_backup(etcd_, paths).and_then(restore)) {
+  if (!restore()) {
     sleep_for(get_network_conditions().max_delay);
-    require_success(select_latest_backup(etcd_, paths).and_then(restore));
+    // The report of a stopped node can name writes that its disk has not saved.
+    sleep_for(kRefusalExpiryDelay);
+    require_success(restore());
   }
   std::ranges::for_each(cluster_.machines | std::views::drop(1), &Machine::start_service);
   require_success(resume_garbage_collection(etcd_));

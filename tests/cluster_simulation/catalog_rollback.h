@@ -27,7 +27,8 @@ class CatalogRollback {
  private:
   void stop_nodes();
   /// Restores the latest of `paths`, starts the nodes and resumes garbage collection.
-  void restore_latest_backup(const std::vector<std::filesystem::path>& paths);
+  void restore_latest_backup(const std::vector<std::filesystem::path>& paths,
+                             bool should_discard_newer_writes);
 
   Cluster& cluster_;
   EtcdClient etcd_{cluster_.get_etcd_options()};

@@ -26,6 +26,8 @@ constexpr const char* kCertificateFile = "node.pem";
 constexpr const char* kKeyFile = "node.key";
 constexpr std::size_t kSecretBytes = 32;
 constexpr std::chrono::nanoseconds kWatchProgressInterval = std::chrono::seconds(2);
+/// The leader compares the members' databases this often, and raises the alarm CORRUPT.
+constexpr std::chrono::nanoseconds kCorruptionCheckInterval = std::chrono::minutes(5);
 
 /// Skips fsync, which would dominate the start of a local cluster: the file can be derived again.
 Status write_derived_file(const fs::path& path, std::string_view contents) {
@@ -46,6 +48,12 @@ Result<std::string> read_or_create_secret(const fs::path& path) {
 Result<CertifiedKey> read_or_create_authority(const fs::path& directory) {
   CertifiedKey authority;
   if (!fs::exists(directory / kAuthorityFile)) {
+    if (fs::exists(directory / kAuthorityKeyFile)) {
+      return make_error(ErrorCode::failed_precondition,
+                        "'{0}' has {1} but no {2}; copy {2} back from any node's configuration "
+                        "directory, or move {1} away to create a new certificate authority",
+                        directory.string(), kAuthorityKeyFile, kAuthorityFile);
+    }
     NEARCUT_ASSIGN_OR_RETURN(authority, create_certificate_authority());
     NEARCUT_RETURN_IF_ERROR(write_file_atomically(directory / kAuthorityKeyFile,
                                                   authority.private_key, kOwnerOnlyMode));
@@ -117,6 +125,7 @@ std::string format_etcd_config(const Inventory& inventory, const InventoryNode& 
       {"auto-compaction-mode", "periodic"},
       {"auto-compaction-retention", "5m"},
       {"experimental-watch-progress-notify-interval", kWatchProgressInterval.count()},
+      {"experimental-corrupt-check-time", kCorruptionCheckInterval.count()},
       {"logger", "zap"},
       // At "warn", etcd logs each gateway request that has a client certificate.
       {"log-level", "error"},

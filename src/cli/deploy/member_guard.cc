@@ -5,10 +5,12 @@
 #include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <thread>
 
 #include "base/file.h"
 #include "base/log.h"
+#include "catalog/catalog_label.h"
 #include "catalog/etcd_members.h"
 #include "catalog/member_admission.h"
 #include "net/http_server.h"
@@ -285,6 +287,24 @@ class MemberGuard {
     return make_error(ErrorCode::unavailable, "the member '{}' does not list it", peer.name);
   }
 
+  /// A cluster that was founded again at the same URLs has the same cluster and member ids, but an
+  /// unrelated log. Only a catalog write that both have shows that the quorum continues this log.
+  Result<bool> shares_history_with_quorum() {
+    if (log_.write_ids.empty()) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto head, etcd_.get_key(kCatalogHeadKey));
+      return !head;
+    }
+    // The log also has the ids of transactions whose conditions failed.
+    for (const std::string& write_id : log_.write_ids | std::views::reverse) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto entry,
+                               etcd_.get_key(std::string(kCatalogHistoryPrefix) + write_id));
+      if (entry) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   Result<Json> join_quorum(const std::vector<EtcdMember>& members) {
     const auto listed = std::ranges::find(members, config_.self.peer_url, &EtcdMember::peer_url);
     if (log_.position.index > 0) {
@@ -299,8 +319,16 @@ class MemberGuard {
       const std::string text = fmt::format("version=1 member_id={} term={} index={}\n",
                                            log_.member_id, log_.position.term, log_.position.index);
       if (listed->id == std::to_string(log_.member_id) && read_file(path).value_or("") != text) {
-        NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, text));
-        return Json::object();
+        const Result<bool> shares_history = shares_history_with_quorum();
+        if (!shares_history) {
+          return make_error(ErrorCode::unavailable, "it cannot compare its log with the quorum: {}",
+                            shares_history.error().message);
+        }
+        if (*shares_history) {
+          NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, text));
+          // etcd's database has no checksums. With this, etcd exits if it differs from a peer's.
+          return Json{{"experimental-initial-corrupt-check", true}};
+        }
       }
     }
     NEARCUT_RETURN_IF_ERROR(rename_member_directory());

@@ -1,0 +1,124 @@
+#include "catalog/catalog_summary.h"
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "base/hash.h"
+#include "catalog/data_catalog.h"
+#include "catalog/publication.h"
+
+namespace nearcut {
+namespace {
+
+/// Is followed by an epoch. The keys sort in the order of the restores.
+constexpr std::string_view kOriginPrefix = "catalog/origins/v1/";
+/// These two keys exist only in summaries.
+constexpr std::string_view kDigestKey = "summary/digest";
+constexpr std::string_view kDiscardKey = "summary/discards-newer-writes";
+
+constexpr std::array kSummaryKeys{kCatalogIdentityKey, kCatalogEpochKey, kCatalogHeadKey,
+                                  kPublicationKey};
+
+std::string get_value(const CatalogSnapshot& summary, std::string_view key) {
+  const auto entry = std::ranges::find(summary.entries, key, &KeyValue::key);
+  return entry == summary.entries.end() ? "" : entry->value;
+}
+
+/// Returns the part of the value that only a client's write changes.
+std::string extract_client_record(const KeyValue& entry) {
+  if (entry.key.starts_with(get_dataset_key("")) || entry.key.starts_with("catalog/users/") ||
+      entry.key.starts_with("catalog/filters/")) {
+    return entry.value;
+  }
+  std::string tags;
+  if (VersionRecord version; entry.key.starts_with(kDataPrefix) &&
+                             version.ParseFromString(entry.value) &&
+                             entry.key == get_retired_version_key(version)) {
+    for (const std::string& tag : version.tags()) {
+      tags += tag.starts_with(kRestoreTagPrefix) ? "" : tag + " ";
+    }
+  }
+  return tags;
+}
+
+/// Returns the source of the first restore after `epoch` in the history of `summary`.
+std::optional<CatalogSnapshot> find_origin(const CatalogSnapshot& summary, std::string_view epoch) {
+  for (const KeyValue& entry : summary.entries) {
+    if (entry.key.starts_with(kOriginPrefix) &&
+        is_later_epoch(entry.key.substr(kOriginPrefix.size()), epoch)) {
+      if (Result<CatalogSnapshot> origin = parse_catalog_snapshot(entry.value)) {
+        return *std::move(origin);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+CatalogSnapshot summarize_catalog(const CatalogSnapshot& snapshot) {
+  CatalogSnapshot summary{.revision = snapshot.revision};
+  std::string digest;
+  for (const KeyValue& entry : snapshot.entries) {
+    if (std::ranges::count(kSummaryKeys, entry.key) > 0 || entry.key.starts_with(kOriginPrefix)) {
+      summary.entries.push_back(entry);
+    } else if (const std::string record = extract_client_record(entry); !record.empty()) {
+      const std::string text = fmt::format("{} {} {}", digest, entry.key, record);
+      digest = compute_sha256(as_byte_span(text));
+    }
+  }
+  summary.entries.push_back({std::string(kDigestKey), digest});
+  return summary;
+}
+
+KeyValue make_origin_entry(std::string_view epoch, CatalogSnapshot source,
+                           bool discards_newer_writes) {
+  std::erase_if(source.entries,
+                [](const KeyValue& entry) { return entry.key.starts_with(kOriginPrefix); });
+  if (discards_newer_writes) {
+    source.entries.push_back({std::string(kDiscardKey), "true"});
+  }
+  return {fmt::format("{}{}", kOriginPrefix, epoch), serialize_catalog_snapshot(std::move(source))};
+}
+
+bool has_same_client_records(const CatalogSnapshot& summary, const CatalogSnapshot& other) {
+  return get_value(summary, kDigestKey) == get_value(other, kDigestKey);
+}
+
+bool lacks_client_writes(const CatalogSnapshot& summary, const CatalogSnapshot& other) {
+  const CatalogLabel label = make_catalog_label(summary);
+  const CatalogLabel other_label = make_catalog_label(other);
+  if (label.identity != other_label.identity || has_same_client_records(summary, other)) {
+    return false;
+  }
+  if (is_later_epoch(label.epoch, other_label.epoch)) {
+    const auto origin = find_origin(summary, other_label.epoch);
+    return origin && get_value(*origin, kDiscardKey).empty() && lacks_client_writes(*origin, other);
+  }
+  if (label.epoch != other_label.epoch) {
+    const auto origin = find_origin(other, label.epoch);
+    return !origin || !has_same_client_records(*origin, other) ||
+           lacks_client_writes(summary, *origin);
+  }
+  const Publication last = PublicationChain::find_in_entries(summary.entries).get_last();
+  const PublicationChain other_chain = PublicationChain::find_in_entries(other.entries);
+  return other_chain.get_last().index > last.index && other_chain.covers_publication(last);
+}
+
+bool continues_catalog(const CatalogSnapshot& summary, const CatalogSnapshot& earlier) {
+  const CatalogLabel label = make_catalog_label(summary);
+  const CatalogLabel earlier_label = make_catalog_label(earlier);
+  if (label.identity != earlier_label.identity) {
+    return false;
+  }
+  if (label.epoch != earlier_label.epoch) {
+    return is_later_epoch(label.epoch, earlier_label.epoch) &&
+           !lacks_client_writes(summary, earlier);
+  }
+  return summary.revision >= earlier.revision &&
+         PublicationChain::find_in_entries(summary.entries)
+             .covers_publication(PublicationChain::find_in_entries(earlier.entries).get_last());
+}
+
+}  // namespace nearcut
