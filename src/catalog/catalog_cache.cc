@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/thread.h"
 #include "catalog/catalog_files.h"
+#include "catalog/catalog_summary.h"
 #include "catalog/catalog_watch.h"
 #include "catalog/membership.h"
 #include "catalog/publication.h"
@@ -403,6 +404,9 @@ Status CatalogCache::compare_catalog(const CatalogLabel& known, std::int64_t kno
   }
   NEARCUT_RETURN_IF_ERROR(compare_label(known, offered_label, timeout));
   if (offered_label.epoch != known.epoch) {
+    if (lacks_client_writes(summarize_catalog(offered), summarize_catalog(copy_snapshot()))) {
+      return make_conflict_error("it was restored from a file that lacks writes of this node");
+    }
     if (!is_started_) {
       return {};
     }

@@ -1,6 +1,7 @@
 #include "node/node_data_service.h"
 
 #include "base/periodic_task.h"
+#include "catalog/backup.h"
 #include "catalog/dataset_versions.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_write_routes.h"
@@ -43,8 +44,9 @@ class NodeDataService final : public DataService {
       return storage_->start();
     }
     node_.catalog.subscribe(std::string(kDataPrefix), [this] { blob_mirror_.request_run(); });
-    blob_mirror_.start("blob-mirror", kBlobMirrorInterval,
-                       [this](const std::stop_token&) { return blobs_.mirror_blobs(); });
+    blob_mirror_.start("blob-mirror", kBlobMirrorInterval, [this](const std::stop_token&) {
+      return blobs_.mirror_blobs(!node_.catalog.find_entry(kGarbageCollectionSuspendedKey));
+    });
     return {};
   }
 

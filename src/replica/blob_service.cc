@@ -220,10 +220,10 @@ Status BlobService::replicate_blobs(const std::set<std::string>& blob_ids) {
   return last_failure;
 }
 
-Status BlobService::mirror_blobs() {
+Status BlobService::mirror_blobs(bool should_delete_unused) {
   std::set<std::string> absent_ids = catalog_.get_snapshot()->list_committed_blob_ids();
   for (const std::string& blob_id : store_.list_blob_ids()) {
-    if (absent_ids.erase(blob_id) == 0) {
+    if (absent_ids.erase(blob_id) == 0 && should_delete_unused) {
       store_.delete_unused_blob(blob_id, std::chrono::file_clock::now());
     }
   }

@@ -43,7 +43,7 @@ class BlobService {
 
   /// Makes the local store a copy of all committed blobs. Gateways keep one, so that planning does
   /// not depend on any pair of storage nodes.
-  [[nodiscard]] Status mirror_blobs();
+  [[nodiscard]] Status mirror_blobs(bool should_delete_unused);
 
   [[nodiscard]] BlobStore& get_local_store() { return store_; }
 

@@ -26,8 +26,8 @@ def cluster():
         yield running_cluster
 
 
-def generate_dataset(cluster):
-    cluster.run("generate", "sst", "--days", 3, "--resolution", 5)
+def generate_dataset(cluster, *options):
+    cluster.run("generate", "sst", "--days", 3, "--resolution", 5, *options)
     return cluster.query(QUERY), count_replicas(cluster.get_nodes("storage"))
 
 

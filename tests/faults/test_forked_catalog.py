@@ -24,6 +24,8 @@ from .test_catalog_rollback import (
 )
 
 SETTINGS = {"garbage_collection_interval_seconds": 1, "repair_delay_seconds": 600}
+# Gives every placement group a shard. A node without files has no collection that could fail.
+SMALL_SEGMENTS = ("--segment-shape", "1,9,18")
 LOSS_MESSAGE = "etcd has lost the catalog"
 
 
@@ -50,6 +52,7 @@ def send_unacknowledged_write(cluster, method, path):
 
 
 def assert_unacknowledged_purge_deletes_nothing(cluster, collecting_nodes):
+    assert all(count_replicas([node]) for node in collecting_nodes)
     replicas = count_replicas(collecting_nodes)
 
     def count_failures(node):
@@ -70,7 +73,7 @@ def assert_unacknowledged_purge_deletes_nothing(cluster, collecting_nodes):
 
 def test_half_of_the_witnesses_delete_nothing_after_a_drain_gives_them_a_majority():
     with start_cluster(4, 1, settings=SETTINGS) as cluster:
-        expected, _ = generate_dataset(cluster)
+        expected, _ = generate_dataset(cluster, *SMALL_SEGMENTS)
         save_etcd_disks(cluster)
         cluster.run("user", "add", "alice")
         cluster.stop()
@@ -100,7 +103,7 @@ def test_half_of_the_witnesses_delete_nothing_after_a_drain_gives_them_a_majorit
 
 def test_no_file_is_deleted_before_most_witnesses_have_saved_the_reason():
     with start_cluster(3, 1, settings=SETTINGS) as cluster:
-        generate_dataset(cluster)
+        generate_dataset(cluster, *SMALL_SEGMENTS)
         nodes = cluster.get_nodes("storage")
         snapshot_paths = [Path(node["data_dir"], "catalog.snapshot") for node in nodes[1:]]
         # No file can be renamed over a directory.

@@ -12,14 +12,17 @@ from harness.replicas import count_replicas, wait_until_stored_twice
 from .workload import APPENDED_QUERY
 
 
-def restore_lost_catalog(cluster, backup_path, config):
+def empty_etcd(cluster):
     cluster.stop()
     for member in cluster.get_nodes("metadata"):
         shutil.rmtree(member["data_dir"])
     with pytest.raises(RuntimeError, match="etcd does not hold the catalog"):
         cluster.start()
 
-    cluster.run("catalog", "restore", backup_path, *config)
+
+def restore_lost_catalog(cluster, backup_path, config):
+    empty_etcd(cluster)
+    cluster.run("catalog", "restore", backup_path, "--discard-newer-writes", *config)
     cluster.start()
 
 

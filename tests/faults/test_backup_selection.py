@@ -1,0 +1,157 @@
+"""Neither a backup nor a restore drops a write that another copy of the catalog has."""
+
+import base64
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import start_cluster, wait_until
+from harness.etcd import call_etcd_member
+
+from .test_catalog_rollback import assert_start_is_refused, roll_back_etcd, save_etcd_disks
+from .test_restore import empty_etcd
+from .workload import APPENDED_QUERY
+
+
+def run_catalog_command(cluster, *arguments, check=True):
+    """Runs the command as on an operator's host, which has no node's data directory."""
+    node = cluster.get_nodes("compute")[0]
+    path = Path(node["config_path"]).with_name("operator.toml")
+    text = Path(node["config_path"]).read_text()
+    path.write_text(text.replace(node["data_dir"], node["data_dir"] + "-absent"))
+    return cluster.run("catalog", *arguments, "--config", path, check=check)
+
+
+def read_key(cluster, key):
+    response = call_etcd_member(cluster.get_nodes("metadata")[0], "kv/range", key=key)
+    return base64.b64decode(response["kvs"][0]["value"]) if "kvs" in response else None
+
+
+def test_old_backup_undoes_no_write_that_a_node_has(tmp_path):
+    with start_cluster(2, 1) as cluster:
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        cluster.run("user", "add", "alice")
+        empty_etcd(cluster)
+        wait_until(lambda: read_key(cluster, b"refusals/v1/nodes/storage-0"), "a node refuses etcd")
+
+        result = run_catalog_command(cluster, "restore", tmp_path / "backup", check=False)
+        assert result.returncode != 0 and "--discard-newer-writes" in result.stderr
+
+        for node in cluster.get_nodes("storage", "compute"):
+            cluster.kill_node(node)
+        restore_arguments = ["restore", tmp_path / "backup", "--replace"]
+        wait_until(
+            lambda: run_catalog_command(cluster, *restore_arguments, check=False).returncode == 0,
+            "the reports of the stopped nodes have expired",
+        )
+        with pytest.raises(RuntimeError, match="lacks writes of this node"):
+            cluster.start()
+
+        config_path = cluster.get_nodes("storage")[0]["config_path"]
+        result = cluster.run("catalog", *restore_arguments, "--config", config_path)
+        assert "catalog.snapshot" in result.stdout
+        cluster.stop()
+        cluster.start()
+        assert "alice" in cluster.run("user", "list").stdout
+
+
+def test_rolled_back_etcd_replaces_no_backup_and_wins_no_repeated_restore(tmp_path):
+    with start_cluster(2, 1) as cluster:
+        cluster.run("user", "add", "bob")
+        save_etcd_disks(cluster)
+        cluster.run("user", "add", "alice")
+        run_catalog_command(cluster, "backup", tmp_path / "current")
+        expected = (tmp_path / "current").read_bytes()
+        cluster.stop()
+        roll_back_etcd(cluster)
+        assert_start_is_refused(cluster)
+        for node in cluster.get_nodes("storage", "compute"):
+            cluster.kill_node(node)
+        for _ in range(100):
+            call_etcd_member(cluster.get_nodes("metadata")[0], "kv/put", key=b"unrelated")
+
+        def try_backup(name):
+            result = run_catalog_command(cluster, "backup", tmp_path / name, check=False)
+            return result.returncode == 0
+
+        wait_until(lambda: try_backup("stale"), "the reports of the stopped nodes have expired")
+        assert not try_backup("current")
+        assert (tmp_path / "current").read_bytes() == expected
+        for _ in range(2):
+            paths = [tmp_path / "stale", tmp_path / "current"]
+            result = run_catalog_command(cluster, "restore", *paths, "--replace")
+            assert f"Restored '{paths[1]}'" in result.stdout
+
+
+def test_backup_outlasts_the_blobs_of_extended_versions_and_has_no_discards(sources, tmp_path):
+    with start_cluster(2, 1, settings={"version_retention_seconds": 5}) as cluster:
+
+        def list_blob_ids():
+            return {path.name for path in cluster.directory.glob("data/storage-*/blobs/*")}
+
+        cluster.run("ingest", "appended", sources.appended_paths[0])
+        expected, first_blob_ids = cluster.query(APPENDED_QUERY), list_blob_ids()
+        run_catalog_command(cluster, "discard-files", "shards/discarded")
+        cluster.run("ingest", "appended", sources.appended_paths[1], "--append")
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        record = read_key(cluster, b"catalog/data/v1/datasets/appended")
+        empty_etcd(cluster)
+        [page_id] = [blob_id for blob_id in first_blob_ids if blob_id.encode() not in record]
+        for path in cluster.directory.glob(f"data/*/blobs/{page_id}"):
+            path.unlink()
+        directory = Path(cluster.get_nodes("compute")[0]["data_dir"], "blobs")
+
+        run_catalog_command(cluster, "restore", tmp_path / "backup")
+        cluster.stop()
+        shutil.rmtree(directory)
+        directory.mkdir()
+        unknown_path = directory / ("0" * 64)
+        unknown_path.touch()
+        os.utime(unknown_path, (1, 1))
+        cluster.start()
+
+        key = b"catalog/data/v1/retired/appended/000000000001"
+        wait_until(lambda: not read_key(cluster, key), "the record of version 1 expires")
+        assert cluster.query({**APPENDED_QUERY, "version": 1}).equals(expected)
+        wait_until(lambda: set(directory.iterdir()) - {unknown_path}, "the gateway mirrors blobs")
+        assert unknown_path.exists()
+        assert b"shards/discarded" not in (tmp_path / "backup").read_bytes()
+
+
+def test_member_with_a_disk_of_the_lost_etcd_cluster_joins_as_a_new_member(tmp_path):
+    with start_cluster(2, 1) as cluster:
+        cluster.run("user", "add", "bob")
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        save_etcd_disks(cluster)
+        empty_etcd(cluster)
+        for node in cluster.get_nodes("storage", "compute"):
+            cluster.kill_node(node)
+        run_catalog_command(cluster, "restore", tmp_path / "backup")
+        cluster.start()
+        cluster.run("user", "add", "alice")
+        member = cluster.get_nodes("metadata")[2]
+        cluster.kill_node(member)
+        shutil.rmtree(member["data_dir"])
+        Path(member["data_dir"] + ".old").rename(member["data_dir"])
+
+        cluster.start()
+
+        cluster.wait_until_healthy()
+        assert Path(member["data_dir"], "member.replaced").exists()
+        assert "kvs" in call_etcd_member(member, "kv/range", key=b"catalog/epoch")
+        assert "alice" in cluster.run("user", "list").stdout
+
+
+def test_missing_authority_certificate_does_not_replace_its_key():
+    with start_cluster(2, 1) as cluster:
+        directory = cluster.directory / "credentials"
+        expected = (directory / "ca.key").read_bytes()
+        (directory / "ca.pem").rename(directory / "moved.pem")
+
+        with pytest.raises(RuntimeError, match=r"has ca\.key but no ca\.pem"):
+            cluster.start()
+
+        (directory / "moved.pem").rename(directory / "ca.pem")
+        assert (directory / "ca.key").read_bytes() == expected
