@@ -180,39 +180,42 @@ Result<fs::path> select_backup(EtcdClient& etcd, const CopyRanking& ranking,
     return make_error(ErrorCode::invalid_argument, "a restore needs at least one file");
   }
   std::vector<CatalogCopy> files;
-  CatalogCopy latest;
-  const auto add_file = [&](const CatalogCopy& file) {
-    if (files.empty() || ranking.is_later(file.summary, latest.summary)) {
-      latest = file;
-    }
-    files.push_back(file);
-  };
   for (const fs::path& path : options.paths) {
-    NEARCUT_ASSIGN_OR_RETURN(const CatalogCopy file, read_copy(path));
-    if (!files.empty() &&
-        make_catalog_label(file.summary).identity != make_catalog_label(latest.summary).identity) {
+    NEARCUT_ASSIGN_OR_RETURN(files.emplace_back(), read_copy(path));
+    if (make_catalog_label(files.back().summary).identity !=
+        make_catalog_label(files.front().summary).identity) {
       return make_error(ErrorCode::invalid_argument, "'{}' and '{}' belong to different catalogs",
-                        latest.source, file.source);
+                        files.front().source, files.back().source);
     }
-    add_file(file);
   }
+  const auto is_later = [&](const CatalogCopy& file, const CatalogCopy& other) {
+    return ranking.is_later(file.summary, other.summary);
+  };
+  std::ranges::stable_sort(files, is_later);
   if (options.should_discard_newer_writes) {
-    return fs::path(latest.source);
+    return fs::path(files.front().source);
   }
   for (const fs::path& directory : options.data_directories) {
     if (const Result<CatalogCopy> file = read_copy(directory / kCatalogSnapshotFile);
-        file && ranking.lacks_writes(latest.summary, file->summary)) {
-      add_file(*file);
+        file && ranking.lacks_writes(files.front().summary, file->summary)) {
+      files.push_back(*file);
     }
   }
-  for (const CatalogCopy& file : files) {
-    if (ranking.lacks_writes(latest.summary, file.summary)) {
-      return make_error(ErrorCode::failed_precondition,
-                        "'{}' continues a restore that lacked writes of '{}'; give only the file "
-                        "to keep, with --discard-newer-writes",
-                        latest.source, file.source);
-    }
+  std::ranges::stable_sort(files, is_later);
+  const auto find_newer_writes = [&](const CatalogCopy& file) {
+    return std::ranges::find_if(files, [&](const CatalogCopy& other) {
+      return ranking.lacks_writes(file.summary, other.summary);
+    });
+  };
+  // The latest file may only continue a restore that lacked the writes of an earlier one.
+  const auto selected = std::ranges::find(files, files.end(), find_newer_writes);
+  if (selected == files.end()) {
+    return make_error(ErrorCode::failed_precondition,
+                      "'{}' lacks writes of '{}', and no file has the writes of all others; give "
+                      "only the file to keep, with --discard-newer-writes",
+                      files.front().source, find_newer_writes(files.front())->source);
   }
+  const CatalogCopy& latest = *selected;
   NEARCUT_ASSIGN_OR_RETURN(const auto node_copies, list_node_copies(etcd));
   for (const CatalogCopy& node : node_copies) {
     if (ranking.lacks_writes(latest.summary, node.summary)) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 
 #include "base/hash.h"
 #include "catalog/data_catalog.h"
@@ -42,17 +41,22 @@ std::string extract_client_record(const KeyValue& entry) {
   return tags;
 }
 
-/// Returns the source of the first restore after `epoch` in the history of `summary`.
-std::optional<CatalogSnapshot> find_origin(const CatalogSnapshot& summary, std::string_view epoch) {
+/// Returns the sources of the restores after `epoch` in the history of `summary`, the oldest first.
+std::vector<CatalogSnapshot> list_origins(const CatalogSnapshot& summary, std::string_view epoch) {
+  std::vector<CatalogSnapshot> origins;
   for (const KeyValue& entry : summary.entries) {
     if (entry.key.starts_with(kOriginPrefix) &&
         is_later_epoch(entry.key.substr(kOriginPrefix.size()), epoch)) {
       if (Result<CatalogSnapshot> origin = parse_catalog_snapshot(entry.value)) {
-        return *std::move(origin);
+        origins.push_back(*std::move(origin));
       }
     }
   }
-  return std::nullopt;
+  return origins;
+}
+
+bool has_discard_flag(const CatalogSnapshot& origin) {
+  return !get_value(origin, kDiscardKey).empty();
 }
 
 }  // namespace
@@ -93,13 +97,14 @@ bool lacks_client_writes(const CatalogSnapshot& summary, const CatalogSnapshot& 
     return false;
   }
   if (is_later_epoch(label.epoch, other_label.epoch)) {
-    const auto origin = find_origin(summary, other_label.epoch);
-    return origin && get_value(*origin, kDiscardKey).empty() && lacks_client_writes(*origin, other);
+    const auto origins = list_origins(summary, other_label.epoch);
+    return !origins.empty() && std::ranges::none_of(origins, has_discard_flag) &&
+           lacks_client_writes(origins.front(), other);
   }
   if (label.epoch != other_label.epoch) {
-    const auto origin = find_origin(other, label.epoch);
-    return !origin || !has_same_client_records(*origin, other) ||
-           lacks_client_writes(summary, *origin);
+    const auto origins = list_origins(other, label.epoch);
+    return origins.empty() || !has_same_client_records(origins.front(), other) ||
+           lacks_client_writes(summary, origins.front());
   }
   const Publication last = PublicationChain::find_in_entries(summary.entries).get_last();
   const PublicationChain other_chain = PublicationChain::find_in_entries(other.entries);

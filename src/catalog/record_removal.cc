@@ -71,12 +71,17 @@ std::set<std::string> list_record_paths(const VersionRecord& version) {
   return paths;
 }
 
-/// Also returns the generations that `version` shares with earlier versions.
+/// Also returns the generations that `version` shares with earlier versions, unless its blobs are
+/// lost: a restored record can name blobs that were collected after the backup.
 Result<std::set<std::string>> list_version_paths(const VersionRecord& version,
                                                  const VersionLoader& load_version) {
   std::set<std::string> paths = list_record_paths(version);
-  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, load_version(version));
-  for (const TimeExtent& extent : dataset->extents) {
+  const auto dataset = load_version(version);
+  if (!dataset) {
+    return dataset.error().code == ErrorCode::data_loss ? Result<std::set<std::string>>(paths)
+                                                        : tl::make_unexpected(dataset.error());
+  }
+  for (const TimeExtent& extent : (*dataset)->extents) {
     paths.insert(format_generation_path(version.uuid(), extent.generation));
   }
   return paths;
@@ -154,12 +159,8 @@ Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot, cons
       paths.merge(list_record_paths(version));
       paths.insert("shards/" + uuid);
     } else {
-      auto version_paths = list_version_paths(version, load_version);
-      // A restored record can name blobs that were collected after the backup.
-      if (!version_paths && version_paths.error().code != ErrorCode::data_loss) {
-        return tl::make_unexpected(version_paths.error());
-      }
-      paths.merge(std::move(version_paths).value_or(list_record_paths(version)));
+      NEARCUT_ASSIGN_OR_RETURN(auto version_paths, list_version_paths(version, load_version));
+      paths.merge(version_paths);
       has_loaded_version = true;
     }
   }

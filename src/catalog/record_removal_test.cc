@@ -90,6 +90,17 @@ TEST_F(RecordRemovalTest, KeepsSupersededVersionWhoseMetadataIsUnreadable) {
   EXPECT_FALSE(remove_all(fail_loading));
 }
 
+TEST_F(RecordRemovalTest, RemovesVersionBesideOthersWhoseBlobsAreLost) {
+  retire_version(1);
+  publish_version(3);
+  const auto report_loss = [](const VersionRecord&) -> Result<std::shared_ptr<const Dataset>> {
+    return make_error(ErrorCode::data_loss, "no node has the blob");
+  };
+
+  EXPECT_THAT(remove_all(report_loss).value().deleted_keys,
+              ElementsAre(get_retired_version_key(make_version(1))));
+}
+
 TEST_F(RecordRemovalTest, EndsOnlyTheFilesOfAnAbortedAppend) {
   publish_version(1);
   *snapshot_.ingests[get_ingest_key("hash")].mutable_version() = make_version(3);

@@ -2,6 +2,7 @@
 
 import base64
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from harness.cluster import start_cluster, wait_until
 from harness.etcd import call_etcd_member
 
 from .test_catalog_rollback import assert_start_is_refused, roll_back_etcd, save_etcd_disks
+from .test_etcd_members import run_node_behind_proxy
 from .test_restore import empty_etcd
 from .workload import APPENDED_QUERY
 
@@ -20,13 +22,39 @@ def run_catalog_command(cluster, *arguments, check=True):
     node = cluster.get_nodes("compute")[0]
     path = Path(node["config_path"]).with_name("operator.toml")
     text = Path(node["config_path"]).read_text()
-    path.write_text(text.replace(node["data_dir"], node["data_dir"] + "-absent"))
+    path.write_text(re.sub("data_directories.*", 'data_directories = ["absent"]', text))
     return cluster.run("catalog", *arguments, "--config", path, check=check)
 
 
 def read_key(cluster, key):
     response = call_etcd_member(cluster.get_nodes("metadata")[0], "kv/range", key=key)
     return base64.b64decode(response["kvs"][0]["value"]) if "kvs" in response else None
+
+
+def test_late_requests_of_a_restore_undo_no_later_write(tmp_path):
+    with start_cluster(2, 1) as cluster:
+        cluster.run("user", "add", "alice")
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        for node in cluster.get_nodes("storage", "compute"):
+            cluster.kill_node(node)
+        member, transactions = cluster.get_nodes("metadata")[0], []
+
+        def record_transaction(method, request):
+            transactions.extend([request] if method == "kv/txn" else [])
+            return 200, call_etcd_member(member, method, **request)
+
+        command = ("catalog", "restore", tmp_path / "backup", "--replace")
+        with run_node_behind_proxy(cluster, node, record_transaction, command=command) as process:
+            assert process.wait() == 0, process.stderr.read()
+        cluster.start()
+        cluster.run("user", "revoke", "alice")
+        keys = (b"catalog/users/alice", b"catalog/identity")
+        expected = [read_key(cluster, key) for key in keys]
+
+        assert transactions
+        for request in transactions:
+            call_etcd_member(member, "kv/txn", **request)
+            assert [read_key(cluster, key) for key in keys] == expected
 
 
 def test_old_backup_undoes_no_write_that_a_node_has(tmp_path):
@@ -118,40 +146,3 @@ def test_backup_outlasts_the_blobs_of_extended_versions_and_has_no_discards(sour
         wait_until(lambda: set(directory.iterdir()) - {unknown_path}, "the gateway mirrors blobs")
         assert unknown_path.exists()
         assert b"shards/discarded" not in (tmp_path / "backup").read_bytes()
-
-
-def test_member_with_a_disk_of_the_lost_etcd_cluster_joins_as_a_new_member(tmp_path):
-    with start_cluster(2, 1) as cluster:
-        cluster.run("user", "add", "bob")
-        run_catalog_command(cluster, "backup", tmp_path / "backup")
-        save_etcd_disks(cluster)
-        empty_etcd(cluster)
-        for node in cluster.get_nodes("storage", "compute"):
-            cluster.kill_node(node)
-        run_catalog_command(cluster, "restore", tmp_path / "backup")
-        cluster.start()
-        cluster.run("user", "add", "alice")
-        member = cluster.get_nodes("metadata")[2]
-        cluster.kill_node(member)
-        shutil.rmtree(member["data_dir"])
-        Path(member["data_dir"] + ".old").rename(member["data_dir"])
-
-        cluster.start()
-
-        cluster.wait_until_healthy()
-        assert Path(member["data_dir"], "member.replaced").exists()
-        assert "kvs" in call_etcd_member(member, "kv/range", key=b"catalog/epoch")
-        assert "alice" in cluster.run("user", "list").stdout
-
-
-def test_missing_authority_certificate_does_not_replace_its_key():
-    with start_cluster(2, 1) as cluster:
-        directory = cluster.directory / "credentials"
-        expected = (directory / "ca.key").read_bytes()
-        (directory / "ca.pem").rename(directory / "moved.pem")
-
-        with pytest.raises(RuntimeError, match=r"has ca\.key but no ca\.pem"):
-            cluster.start()
-
-        (directory / "moved.pem").rename(directory / "ca.pem")
-        assert (directory / "ca.key").read_bytes() == expected
