@@ -64,6 +64,7 @@ void apply_record(const EtcdLogRecord& record, EtcdLog& log) {
     return record.type() == type && message.ParseFromString(record.payload());
   };
   if (parse_payload(EtcdLogRecord::METADATA, metadata)) {
+    log.cluster_id = metadata.cluster_id();
     log.member_id = metadata.member_id();
   } else if (parse_payload(EtcdLogRecord::SNAPSHOT, snapshot)) {
     log.position = std::max(log.position, {snapshot.term(), snapshot.index()});

@@ -19,6 +19,7 @@ struct LogPosition {
 };
 
 struct EtcdLog {
+  std::uint64_t cluster_id = 0;
   std::uint64_t member_id = 0;
   LogPosition position;
   /// The ids of the last catalog writes in the log, oldest first.

@@ -11,6 +11,11 @@ bool is_behind(const MemberObservation& member, const MemberObservation& other) 
   return std::tie(member.position, member.name) < std::tie(other.position, other.name);
 }
 
+/// The positions of two clusters' logs are unrelated.
+bool has_other_cluster(const MemberObservation& member, const MemberObservation& other) {
+  return member.cluster_id != 0 && other.cluster_id != 0 && member.cluster_id != other.cluster_id;
+}
+
 }  // namespace
 
 bool is_first_start(const MemberObservation& self, const std::vector<MemberObservation>& peers) {
@@ -20,10 +25,21 @@ bool is_first_start(const MemberObservation& self, const std::vector<MemberObser
          });
 }
 
+bool is_founder(const MemberObservation& self, const std::vector<MemberObservation>& peers) {
+  const auto follower_count = std::ranges::count_if(peers, [&](const MemberObservation& peer) {
+    return peer.state == MemberState::waiting && peer.position.index == 0 && peer.name > self.name;
+  });
+  const auto unreachable_count =
+      std::ranges::count(peers, MemberState::unreachable, &MemberObservation::state);
+  return follower_count + unreachable_count == std::ssize(peers) &&
+         follower_count >= unreachable_count;
+}
+
 bool is_admitted_by_peers(const MemberObservation& self,
                           const std::vector<MemberObservation>& peers) {
   const auto behind_count = std::ranges::count_if(peers, [&](const MemberObservation& peer) {
-    return peer.state == MemberState::waiting && is_behind(peer, self);
+    return peer.state == MemberState::waiting && is_behind(peer, self) &&
+           !has_other_cluster(peer, self);
   });
   return self.position.index > 0 && behind_count >= std::ssize(peers) / 2;
 }
@@ -47,7 +63,8 @@ bool is_admitted_by_nodes(const MemberObservation& self, const EtcdLog& log,
     return true;
   }
   const auto may_elect_stale_leader = [&](const MemberObservation& peer) {
-    return (peer.state == MemberState::running && peer.revision < last_write.revision) ||
+    return (peer.state == MemberState::running &&
+            (peer.revision < last_write.revision || has_other_cluster(peer, self))) ||
            (peer.state == MemberState::waiting && is_behind(self, peer));
   };
   return std::ranges::count(peers, MemberState::running, &MemberObservation::state) > 0 &&

@@ -34,6 +34,12 @@ struct MemberObservation {
   bool awaits_first_start = false;
   /// For a running member: the last revision that it has applied, or 0 if that is unknown.
   std::int64_t revision = 0;
+  /// That of the member's log, or 0 if it is empty or unknown. Each founding draws another id.
+  std::uint64_t cluster_id = 0;
+  /// For a running member: the id with which it lists the observer, or 0.
+  std::uint64_t observer_id = 0;
+  /// For a waiting member: the `initial-cluster-token` with which it would found a cluster.
+  std::string cluster_token;
 };
 
 /// The last catalog write that a storage node knows.
@@ -46,6 +52,11 @@ struct WriteReport {
 /// Returns whether the members are founding their cluster, so that `self` has nothing to lose.
 [[nodiscard]] bool is_first_start(const MemberObservation& self,
                                   const std::vector<MemberObservation>& peers);
+
+/// Returns whether the empty member `self` starts a new cluster: the peers that it reaches wait
+/// with empty logs, form a majority with it, and follow it in the order of names.
+[[nodiscard]] bool is_founder(const MemberObservation& self,
+                              const std::vector<MemberObservation>& peers);
 
 /// Returns whether so many peers wait with logs behind that of `self` that the remaining members
 /// have a majority only together. A write that `self` has lost is then on one of those members.

@@ -75,6 +75,28 @@ TEST(MemberAdmissionTest, FirstStartNeedsAnAnswerFromEveryPeer) {
   EXPECT_FALSE(is_first_start(empty, {empty, {.state = MemberState::unreachable}}));
 }
 
+TEST(MemberAdmissionTest, OnlyTheFirstOfAMajorityOfEmptyMembersIsTheFounder) {
+  const MemberObservation first{.name = "a", .state = MemberState::waiting};
+  const MemberObservation second{.name = "b", .state = MemberState::waiting};
+  const MemberObservation unreachable{.name = "c"};
+
+  EXPECT_TRUE(is_founder(first, {second, unreachable}));
+  EXPECT_FALSE(is_founder(second, {first, unreachable}));
+  EXPECT_FALSE(is_founder(first, {unreachable, unreachable}));
+  EXPECT_FALSE(is_founder(first, {second, {.name = "c", .state = MemberState::running}}));
+}
+
+TEST(MemberAdmissionTest, LogOfAnotherClusterIsNotAhead) {
+  const MemberObservation stale{
+      .name = "a", .state = MemberState::waiting, .position = {9, 9}, .cluster_id = 1};
+  const MemberObservation current{
+      .name = "b", .state = MemberState::waiting, .position = {2, 5}, .cluster_id = 2};
+  const MemberObservation running{.state = MemberState::running, .revision = 5, .cluster_id = 2};
+
+  EXPECT_FALSE(is_admitted_by_peers(stale, {current, current}));
+  EXPECT_FALSE(is_admitted_by_nodes(stale, {}, {running, {}}, {"committed", 5}));
+}
+
 TEST(MemberAdmissionTest, LastWriteNeedsAllStorageNodesButOne) {
   std::map<std::string, WriteReport> reports = {{"a", {"old", 7, 3}}, {"b", {"new", 9, 4}}};
   EXPECT_FALSE(find_last_write(reports));

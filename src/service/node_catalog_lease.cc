@@ -32,6 +32,7 @@ constexpr milliseconds kWatchTimeout{50};
 constexpr milliseconds kWatchPollInterval{1};
 /// Bounds the queue of a witness whose disk is blocked.
 constexpr int kMaxPendingStoreCount = 1024;
+constexpr int kMinFounderCount = 2;
 
 tl::unexpected<Error> make_diverged_error(const std::string& write_id) {
   return make_error(ErrorCode::unavailable, "etcd does not confirm the catalog write '{}'",
@@ -41,6 +42,18 @@ tl::unexpected<Error> make_diverged_error(const std::string& write_id) {
 /// Fails only if etcd shows that it lacks `write_id`, because readers must work without etcd.
 Status check_history(CatalogCache& catalog, const std::string& write_id) {
   return catalog.shares_history(write_id).value_or(true) ? Status{} : make_diverged_error(write_id);
+}
+
+/// One storage node with an empty disk also creates a catalog in an emptied etcd.
+Status check_founders(const LeaseView& view, const Membership& membership) {
+  if (view.record_revision == 0 && std::ranges::count(*membership.get_members(), NodeRole::storage,
+                                                      &Member::role) < kMinFounderCount) {
+    return make_error(ErrorCode::unavailable,
+                      "the catalog is new, and fewer than {} storage nodes have joined it; start "
+                      "the others, which report it if etcd has lost an earlier catalog",
+                      kMinFounderCount);
+  }
+  return {};
 }
 
 }  // namespace
@@ -89,7 +102,11 @@ Status NodeCatalogLease::confirm_catalog() {
     return {};
   }
   if (renewal_status_ || renewal_end_time_ < arrival_time) {
-    renewal_status_ = protocol_.renew_lease();
+    // A catalog without witnesses may be a rolled-back one. A publication names and consults them.
+    renewal_status_ =
+        get_view()->record_revision == 0
+            ? refresh_catalog(/*is_quick=*/true).and_then([this] { return publish_writes(); })
+            : protocol_.renew_lease();
     renewal_end_time_ = get_time();
   }
   failure_count_ += renewal_status_ ? 0 : 1;
@@ -97,6 +114,7 @@ Status NodeCatalogLease::confirm_catalog() {
 }
 
 Status NodeCatalogLease::publish_writes() {
+  NEARCUT_RETURN_IF_ERROR(check_founders(*get_view(), membership_));
   const std::string write_id = catalog_.get_label().write_id;
   NEARCUT_RETURN_IF_ERROR(protocol_.publish_writes());
   if (write_id.empty()) {

@@ -1,16 +1,16 @@
 #include "cli/deploy/member_guard.h"
 
+#include <openssl/sha.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
-#include <ranges>
 #include <thread>
 
 #include "base/file.h"
+#include "base/hash.h"
 #include "base/log.h"
-#include "catalog/catalog_label.h"
 #include "catalog/etcd_members.h"
 #include "catalog/member_admission.h"
 #include "net/http_server.h"
@@ -27,6 +27,7 @@ constexpr milliseconds kRevisionTimeout{10'000};
 constexpr milliseconds kMinPollInterval{20};
 constexpr milliseconds kMaxPollInterval{500};
 constexpr std::size_t kMaxConnectionCount = 4096;
+constexpr std::size_t kClusterTokenBytes = 16;
 /// Holds the log position at the last start beside a quorum.
 constexpr const char* kLastStartFile = "last-start";
 constexpr const char* kEffectiveConfigFile = "effective-etcd.yml";
@@ -84,6 +85,24 @@ std::uint64_t make_new_term() {
   return std::chrono::system_clock::now().time_since_epoch() / milliseconds(1);
 }
 
+/// `response` is that of a member's peer port to "/members".
+std::uint64_t parse_cluster_id(const HttpResponse& response) {
+  const auto header = response.headers.find("x-etcd-cluster-id");
+  return header == response.headers.end() ? 0 : std::stoull(header->second, nullptr, 16);
+}
+
+/// Returns the id that etcd gives `member` in a cluster that is founded with `token`.
+std::uint64_t compute_member_id(const EtcdMember& member, const std::string& token) {
+  const std::string text = member.peer_url + token;
+  std::array<unsigned char, SHA_DIGEST_LENGTH> digest{};
+  ::SHA1(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  std::uint64_t id = 0;
+  for (const unsigned char byte : std::span(digest).first<sizeof(id)>()) {
+    id = id << 8 | byte;
+  }
+  return id;
+}
+
 class MemberGuard {
  public:
   explicit MemberGuard(const MemberConfig& config)
@@ -135,8 +154,11 @@ class MemberGuard {
     if (is_starting_) {
       return make_error(ErrorCode::unavailable, "the member may be about to start");
     }
-    const LogPosition position = observe_self().position;
-    return exchange.send_json({{"term", position.term}, {"index", position.index}});
+    const MemberObservation self = observe_self();
+    return exchange.send_json({{"term", self.position.term},
+                               {"index", self.position.index},
+                               {"cluster_id", self.cluster_id},
+                               {"cluster_token", self.cluster_token}});
   }
 
   Status record_report(HttpExchange& exchange) {
@@ -157,28 +179,43 @@ class MemberGuard {
 
   MemberObservation observe_self() {
     const std::lock_guard lock(mutex_);
-    return {config_.self.name, MemberState::waiting, log_.position};
+    return {.name = config_.self.name,
+            .state = MemberState::waiting,
+            .position = log_.position,
+            .cluster_id = log_.position.index > 0 ? log_.cluster_id : 0,
+            .cluster_token = cluster_token_};
   }
 
   /// Unlike its client port, etcd's peer port answers before the member has found a leader.
-  Result<Json> call_peer_port(const EtcdMember& peer, const char* path, std::string_view body,
-                              milliseconds timeout) const {
+  Result<HttpResponse> request_members(const EtcdMember& peer) const {
+    return http_client_.send_request(
+        {.url = peer.peer_url + "/members", .stall_timeout = kProbeTimeout});
+  }
+
+  /// Hashes the keys of a running member up to `revision`, or all of them if that is 0.
+  Result<Json> request_hash(const EtcdMember& peer, std::int64_t revision) const {
+    const std::string body = format_json({{"revision", revision}});
     return http_client_
-        .send_request(
-            {.url = peer.peer_url + path, .body = as_byte_span(body), .stall_timeout = timeout})
+        .send_request({.url = peer.peer_url + "/members/hashkv",
+                       .body = as_byte_span(body),
+                       .stall_timeout = kRevisionTimeout})
         .and_then(parse_json_response);
   }
 
   MemberObservation observe_peer(const EtcdMember& peer, bool should_read_revision) {
     MemberObservation observation{.name = peer.name};
-    if (const Result<Json> members = call_peer_port(peer, "/members", "", kProbeTimeout)) {
+    const Result<HttpResponse> response = request_members(peer);
+    if (const Result<Json> members = response.and_then(parse_json_response)) {
       observation.state = MemberState::running;
-      observation.awaits_first_start =
-          std::any_of(members->begin(), members->end(), [&](const Json& member) {
-            return member.value("name", "") == config_.self.name && !member.contains("clientURLs");
-          });
+      observation.cluster_id = parse_cluster_id(*response);
+      for (const Json& member : *members) {
+        if (member.value("name", "") == config_.self.name) {
+          observation.awaits_first_start = !member.contains("clientURLs");
+          observation.observer_id = member.at("id");
+        }
+      }
       if (should_read_revision) {
-        observation.revision = call_peer_port(peer, "/members/hashkv", "{}", kRevisionTimeout)
+        observation.revision = request_hash(peer, /*revision=*/0)
                                    .value_or(Json::object())
                                    .value(Json::json_pointer("/header/revision"), std::int64_t{0});
       }
@@ -186,6 +223,8 @@ class MemberGuard {
                    peer.client_url, kGetLogPositionMethod, Json::object(), kProbeTimeout)) {
       observation.state = MemberState::waiting;
       observation.position = {position->at("term"), position->at("index")};
+      observation.cluster_id = position->value("cluster_id", std::uint64_t{0});
+      observation.cluster_token = position->value("cluster_token", "");
     }
     return observation;
   }
@@ -216,6 +255,14 @@ class MemberGuard {
         ++current_count;
       }
     }
+    // A member may have moved or joined since the configuration was read.
+    for (const EtcdMember& member : members) {
+      if (!member.client_url.empty() &&
+          std::ranges::count(config_.etcd_options.endpoints, member.client_url) == 0 &&
+          check_etcd_member(etcd_, member.client_url)) {
+        ++current_count;
+      }
+    }
     return current_count > members.size() / 2 ? std::optional(members) : std::nullopt;
   }
 
@@ -237,9 +284,13 @@ class MemberGuard {
   Result<Json> request_admission() {
     const MemberObservation self = observe_self();
     const std::vector<MemberObservation> peers = observe_peers(/*should_read_revisions=*/false);
-    const Json bootstrap_settings = {{"initial-cluster-state", "new"}};
+    for (const MemberObservation& peer : peers) {
+      if (!peer.cluster_token.empty()) {
+        peer_tokens_[compute_member_id(config_.self, peer.cluster_token)] = peer.cluster_token;
+      }
+    }
     if (is_first_start(self, peers)) {
-      return bootstrap_settings;
+      return start_empty(self, peers);
     }
     if (is_admitted_by_peers(self, peers)) {
       return start_in_new_term();
@@ -254,15 +305,34 @@ class MemberGuard {
           "rule that out; start them, or if they are lost, run `nearcut catalog admit-member {}`",
           config_.self.client_url);
     }
-    if (self.position.index > 0) {
-      return start_in_new_term();
+    return self.position.index > 0 ? start_in_new_term() : start_empty(self, peers);
+  }
+
+  /// Each founding has another token, and so other ids. Otherwise a disk of a lost cluster could
+  /// overwrite the cluster that has replaced it.
+  Result<Json> start_empty(const MemberObservation& self,
+                           const std::vector<MemberObservation>& peers) {
+    // The peers read the token during the interval between two polls.
+    if (std::exchange(is_founder_, is_founder(self, peers)) && is_founder_) {
+      return bootstrap_cluster(cluster_token_);
     }
-    if (std::ranges::count(peers, MemberState::running, &MemberObservation::state) == 0 ||
-        std::ranges::any_of(peers, &MemberObservation::awaits_first_start)) {
-      return bootstrap_settings;
+    Result<Json> settings =
+        make_error(ErrorCode::unavailable, "it is founding a cluster with the other empty members");
+    for (std::size_t index = 0; index < peers.size() && !settings; ++index) {
+      // A member that has waited since before the founding has cast no vote. Any other may have.
+      if (const auto token = peer_tokens_.find(peers[index].observer_id);
+          token != peer_tokens_.end()) {
+        settings = bootstrap_cluster(token->second);
+      } else if (peers[index].state == MemberState::running) {
+        settings = start_empty_in_new_term(config_.peers[index]);
+      }
     }
-    const auto peer = std::ranges::find(peers, MemberState::running, &MemberObservation::state);
-    return start_empty_in_new_term(config_.peers[peer - peers.begin()]);
+    return settings;
+  }
+
+  Result<Json> bootstrap_cluster(const std::string& token) {
+    NEARCUT_RETURN_IF_ERROR(rename_member_directory());
+    return Json{{"initial-cluster-state", "new"}, {"initial-cluster-token", token}};
   }
 
   Result<Json> start_in_new_term() const {
@@ -272,37 +342,34 @@ class MemberGuard {
 
   /// Without a quorum the members cannot change, so this one keeps the id that `peer` lists.
   Result<Json> start_empty_in_new_term(const EtcdMember& peer) {
-    const Result<HttpResponse> response = http_client_.send_request(
-        {.url = peer.peer_url + "/members", .stall_timeout = kProbeTimeout});
+    const Result<HttpResponse> response = request_members(peer);
     for (const Json& member : response.and_then(parse_json_response).value_or(Json::array())) {
       if (member.at("peerURLs").at(0) == config_.self.peer_url) {
-        const std::uint64_t cluster_id =
-            std::stoull(response->headers.at("x-etcd-cluster-id"), nullptr, 16);
         NEARCUT_RETURN_IF_ERROR(rename_member_directory());
-        NEARCUT_RETURN_IF_ERROR(
-            create_etcd_log(config_.data_directory, cluster_id, member.at("id"), make_new_term()));
+        NEARCUT_RETURN_IF_ERROR(create_etcd_log(config_.data_directory, parse_cluster_id(*response),
+                                                member.at("id"), make_new_term()));
         return Json::object();
       }
     }
     return make_error(ErrorCode::unavailable, "the member '{}' does not list it", peer.name);
   }
 
-  /// A cluster that was founded again at the same URLs has the same cluster and member ids, but an
-  /// unrelated log. Only a catalog write that both have shows that the quorum continues this log.
-  Result<bool> shares_history_with_quorum() {
-    if (log_.write_ids.empty()) {
-      NEARCUT_ASSIGN_OR_RETURN(const auto head, etcd_.get_key(kCatalogHeadKey));
-      return !head;
+  /// Returns true only if the databases of two running peers certainly differ.
+  bool have_peers_diverged() {
+    std::int64_t revision = std::numeric_limits<std::int64_t>::max();
+    for (const MemberObservation& peer : observe_peers(/*should_read_revisions=*/true)) {
+      revision = peer.revision > 0 ? std::min(revision, peer.revision) : revision;
     }
-    // The log also has the ids of transactions whose conditions failed.
-    for (const std::string& write_id : log_.write_ids | std::views::reverse) {
-      NEARCUT_ASSIGN_OR_RETURN(const auto entry,
-                               etcd_.get_key(std::string(kCatalogHistoryPrefix) + write_id));
-      if (entry) {
-        return true;
+    std::map<std::int64_t, std::uint32_t> hashes_by_compaction;
+    return std::ranges::any_of(config_.peers, [&](const EtcdMember& peer) {
+      const Result<Json> response = request_hash(peer, revision);
+      if (!response) {
+        return false;
       }
-    }
-    return false;
+      const std::uint32_t hash = response->value("hash", 0U);
+      const auto compaction = response->value("compact_revision", std::int64_t{0});
+      return hashes_by_compaction.try_emplace(compaction, hash).first->second != hash;
+    });
   }
 
   Result<Json> join_quorum(const std::vector<EtcdMember>& members) {
@@ -319,16 +386,11 @@ class MemberGuard {
       const std::string text = fmt::format("version=1 member_id={} term={} index={}\n",
                                            log_.member_id, log_.position.term, log_.position.index);
       if (listed->id == std::to_string(log_.member_id) && read_file(path).value_or("") != text) {
-        const Result<bool> shares_history = shares_history_with_quorum();
-        if (!shares_history) {
-          return make_error(ErrorCode::unavailable, "it cannot compare its log with the quorum: {}",
-                            shares_history.error().message);
-        }
-        if (*shares_history) {
-          NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, text));
-          // etcd's database has no checksums. With this, etcd exits if it differs from a peer's.
-          return Json{{"experimental-initial-corrupt-check", true}};
-        }
+        // etcd's database has no checksums. With this setting, etcd exits if its keys differ from
+        // those of any peer, so a corrupt peer must not get an intact member replaced.
+        const Json settings = {{"experimental-initial-corrupt-check", !have_peers_diverged()}};
+        NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, text));
+        return settings;
       }
     }
     NEARCUT_RETURN_IF_ERROR(rename_member_directory());
@@ -364,6 +426,10 @@ class MemberGuard {
   const MemberConfig& config_;
   EtcdClient etcd_{config_.etcd_options};
   const HttpClient http_client_{config_.etcd_options.tls, config_.etcd_options.source_host};
+  const std::string cluster_token_ = generate_random_hex(kClusterTokenBytes);
+  /// The tokens of waiting peers, by the id that each would give this member.
+  std::map<std::uint64_t, std::string> peer_tokens_;
+  bool is_founder_ = false;
   std::atomic<bool> is_starting_ = false;
   std::atomic<bool> is_admitted_by_operator_ = false;
 

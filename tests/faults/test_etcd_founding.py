@@ -1,0 +1,178 @@
+"""Disks of a lost etcd cluster, corrupt members, and catalogs that no witness has confirmed."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import has_exited, start_cluster, wait_until
+from harness.etcd import call_etcd_member
+from harness.gateway import list_gateway_clients
+
+from .test_backup_selection import read_key, run_catalog_command
+from .test_catalog_rollback import save_etcd_disks
+from .test_restore import empty_etcd
+
+
+def spawn_node(cluster, node, cleanup):
+    """Starts one process, whereas `cluster up` starts all."""
+    command = ["catalog", "run-member"] if node["role"] == "metadata" else ["node"]
+    process = cleanup.enter_context(
+        subprocess.Popen(
+            [cluster.binary, *command, "--config", node["config_path"]],
+            cwd=Path(node["config_path"]).parent,
+        )
+    )
+    cleanup.callback(process.kill)
+
+
+def wait_for_member_status(member):
+    def read_status():
+        with contextlib.suppress(OSError):
+            status = call_etcd_member(member, "maintenance/status")
+            return "leader" in status and status
+
+    return wait_until(read_status, f"{member['id']} has a leader")
+
+
+def request_datasets(cluster):
+    def send_request():
+        with contextlib.suppress(ConnectionError):
+            return list_gateway_clients(cluster)[0].send_request("GET", "/v1/datasets")
+
+    return wait_until(send_request, "the gateway answers")
+
+
+@pytest.mark.parametrize("do_others_run", [True, False])
+def test_member_with_a_disk_of_the_lost_cluster_joins_as_a_new_member(tmp_path, do_others_run):
+    with start_cluster(2, 1) as cluster:
+        # After this restart of all members, their term exceeds that of a new cluster.
+        save_etcd_disks(cluster)
+        cluster.run("user", "add", "bob")
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        member = cluster.get_nodes("metadata")[2]
+        cluster.stop()
+        shutil.copytree(member["data_dir"], tmp_path / "disk")
+        empty_etcd(cluster)
+        for node in cluster.get_nodes("storage", "compute"):
+            cluster.kill_node(node)
+        run_catalog_command(cluster, "restore", tmp_path / "backup")
+        cluster.start()
+        cluster.run("user", "add", "alice")
+        for node in cluster.get_nodes("metadata")[2 if do_others_run else 0 :]:
+            cluster.kill_node(node)
+        shutil.rmtree(member["data_dir"])
+        shutil.copytree(tmp_path / "disk", member["data_dir"])
+
+        cluster.start()
+
+        cluster.wait_until_healthy()
+        assert Path(member["data_dir"], "member.replaced").exists()
+        assert "kvs" in call_etcd_member(member, "kv/range", key=b"catalog/users/alice")
+
+
+def test_member_that_starts_after_the_founding_votes_in_no_earlier_term():
+    with start_cluster(2, 1) as cluster, contextlib.ExitStack() as cleanup:
+        cluster.stop()
+        members = cluster.get_nodes("metadata")
+        for member in members:
+            shutil.rmtree(member["data_dir"])
+
+        def admit_member(member):
+            result = run_catalog_command(cluster, "admit-member", member["http_url"], check=False)
+            return result.returncode == 0
+
+        for member in members[:2]:
+            spawn_node(cluster, member, cleanup)
+            wait_until(lambda member=member: admit_member(member), "the member is admitted")
+        wait_for_member_status(members[0])
+        start_milliseconds = time.time() * 1000
+
+        spawn_node(cluster, members[2], cleanup)
+
+        assert int(wait_for_member_status(members[2])["raftTerm"]) > start_milliseconds
+
+
+def corrupt_marker(member):
+    path = Path(member["data_dir"], "member/snap/db")
+    assert b"intact-marker" in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(b"intact-marker", b"broken-marker"))
+
+
+def write_marker(cluster):
+    """Returns once all databases have the marker, so that no member applies it again."""
+    members = cluster.get_nodes("metadata")
+    wait_until(
+        lambda: (
+            "error"
+            not in call_etcd_member(
+                members[0], "kv/put", key=b"catalog/marker", value=b"intact-marker"
+            )
+        ),
+        "etcd has stored the marker",
+    )
+    for member in members:
+        call_etcd_member(member, "kv/range", key=b"catalog/marker")
+        # Hashing commits the database.
+        assert "hash" in call_etcd_member(member, "maintenance/hash")
+
+
+@pytest.mark.parametrize(
+    "snapshot_count",
+    [1, pytest.param(10000, marks=pytest.mark.xfail(reason="O6: no comparison before a snapshot"))],
+)
+def test_corrupt_member_is_replaced_when_it_restarts(snapshot_count):
+    with start_cluster(2, 1) as cluster:
+        member = cluster.get_nodes("metadata")[0]
+        cluster.kill_node(member)
+        path = Path(member["config_path"])
+        path.write_text(
+            json.dumps(json.loads(path.read_text()) | {"snapshot-count": snapshot_count})
+        )
+        with contextlib.ExitStack() as cleanup:
+            spawn_node(cluster, member, cleanup)
+            wait_for_member_status(member)
+            write_marker(cluster)
+        corrupt_marker(member)
+
+        cluster.start()
+
+        assert read_key(cluster, b"catalog/marker") == b"intact-marker"
+
+
+def test_one_empty_storage_node_serves_no_new_catalog():
+    with start_cluster(2, 1) as cluster, contextlib.ExitStack() as cleanup:
+        cluster.run("generate", "sst", "--days", 1, "--resolution", 10)
+        cluster.stop()
+        for node in cluster.get_nodes():
+            if node["id"] != "storage-1":
+                shutil.rmtree(node["data_dir"])
+                spawn_node(cluster, node, cleanup)
+
+        response = request_datasets(cluster)
+
+        assert response.status == 503 and b"the catalog is new" in response.read()
+
+
+def test_rollback_to_a_catalog_without_witnesses_is_not_served():
+    with start_cluster(2, 1) as cluster:
+        cluster.stop()
+        members = cluster.get_nodes("metadata")
+        for member in members:
+            shutil.copytree(member["data_dir"], member["data_dir"] + ".old")
+        cluster.start()
+        cluster.run("generate", "sst", "--days", 1, "--resolution", 10)
+        cluster.stop()
+        for member in members:
+            shutil.rmtree(member["data_dir"])
+            Path(member["data_dir"] + ".old").rename(member["data_dir"])
+        shutil.rmtree(cluster.get_nodes("compute")[0]["data_dir"])
+        with pytest.raises(RuntimeError, match="rolled back"):
+            cluster.start()
+
+        assert request_datasets(cluster).status == 503
+        assert not any(has_exited(node["pid"]) for node in cluster.get_nodes())
