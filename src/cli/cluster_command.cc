@@ -95,16 +95,18 @@ Status run_restart(const Arguments& arguments) {
     return make_error(ErrorCode::invalid_argument, "give either --dir or --command");
   }
   if (const auto command = arguments.find_text("--command")) {
-    NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
-    return restart_nodes_in_turn(connection, std::bind_front(run_restart_command, *command),
-                                 timeout);
+    return restart_nodes_in_turn(Connection::open_from_environment,
+                                 std::bind_front(run_restart_command, *command), timeout);
   }
-  NEARCUT_ASSIGN_OR_RETURN(ClientConfig config,
-                           load_client_config(get_client_config_path(arguments)));
+  const auto open_connection = [&]() -> Result<Connection> {
+    NEARCUT_ASSIGN_OR_RETURN(ClientConfig config,
+                             load_client_config(get_client_config_path(arguments)));
+    return Connection(std::move(config));
+  };
   const auto restart_node = [&](const std::string& node_id, const std::string& /*host*/) {
     return restart_local_node(arguments.get_text("--dir"), node_id);
   };
-  return restart_nodes_in_turn(Connection(std::move(config)), restart_node, timeout);
+  return restart_nodes_in_turn(open_connection, restart_node, timeout);
 }
 
 Parameter make_directory_option() {

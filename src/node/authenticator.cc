@@ -23,6 +23,10 @@ Status RequestRateLimiter::admit_request(const std::string& user_name,
 }
 
 Result<User> TokenAuthenticator::authenticate_token(std::string_view token) {
+  // Earlier releases configured the hash of an empty root.token, which is also that of no token.
+  if (token.empty()) {
+    return make_error(ErrorCode::unauthenticated, "the token is empty");
+  }
   // Comparing hashes in variable time reveals nothing about a token.
   const std::string token_sha256 = hash_token(token);
   if (token_sha256 == config_.root_token_sha256) {

@@ -26,8 +26,6 @@ constexpr const char* kCertificateFile = "node.pem";
 constexpr const char* kKeyFile = "node.key";
 constexpr std::size_t kSecretBytes = 32;
 constexpr std::chrono::nanoseconds kWatchProgressInterval = std::chrono::seconds(2);
-/// The leader compares the members' databases this often, and raises the alarm CORRUPT.
-constexpr std::chrono::nanoseconds kCorruptionCheckInterval = std::chrono::minutes(5);
 
 /// Skips fsync, which would dominate the start of a local cluster: the file can be derived again.
 Status write_derived_file(const fs::path& path, std::string_view contents) {
@@ -42,6 +40,12 @@ Result<std::string> read_or_create_secret(const fs::path& path) {
         write_file_atomically(path, generate_random_hex(kSecretBytes), kOwnerOnlyMode));
   }
   NEARCUT_ASSIGN_OR_RETURN(const std::string contents, read_file(path));
+  if (trim_whitespace(contents).empty()) {
+    return make_error(ErrorCode::failed_precondition,
+                      "'{}' is empty; restore it from a backup, or delete it to generate a new "
+                      "secret, which all nodes must then get",
+                      path.string());
+  }
   return std::string(trim_whitespace(contents));
 }
 
@@ -125,7 +129,6 @@ std::string format_etcd_config(const Inventory& inventory, const InventoryNode& 
       {"auto-compaction-mode", "periodic"},
       {"auto-compaction-retention", "5m"},
       {"experimental-watch-progress-notify-interval", kWatchProgressInterval.count()},
-      {"experimental-corrupt-check-time", kCorruptionCheckInterval.count()},
       {"logger", "zap"},
       // At "warn", etcd logs each gateway request that has a client certificate.
       {"log-level", "error"},
@@ -207,6 +210,14 @@ Status ClusterFiles::write_client_config(const Inventory& inventory, const Json&
   document["nodes"] = nodes;
   return write_file_atomically(directory_ / "cluster.json",
                                format_json(document, /*indent=*/2) + "\n", kOwnerOnlyMode);
+}
+
+bool ClusterFiles::has_outdated_security_settings(const Inventory& inventory,
+                                                  const InventoryNode& node) const {
+  const Result<NodeConfig> config = load_node_config(get_config_path(node));
+  return config && (config->is_tls_enabled != inventory.is_tls_enabled() ||
+                    config->root_token_sha256 != hash_token(root_token_) ||
+                    config->cluster_secret != cluster_secret_);
 }
 
 ClientConfig ClusterFiles::get_client_config(const Inventory& inventory) const {

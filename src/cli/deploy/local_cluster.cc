@@ -101,6 +101,7 @@ class ClusterStarter {
         !status && status.error().code != ErrorCode::unavailable) {
       return status;
     }
+    NEARCUT_RETURN_IF_ERROR(stop_incompatible_nodes());
     for (LocalNode& node : nodes_) {
       bool has_conflict = false;
       const auto probe = [&] {
@@ -124,6 +125,22 @@ class ClusterStarter {
  private:
   Status save_inventory() const {
     return write_file_atomically(directory_ / kInventoryFile, format_inventory(inventory_));
+  }
+
+  /// Such nodes would refuse the clients of cluster.json, or the nodes that start from now on.
+  Status stop_incompatible_nodes() const {
+    std::vector<Daemon> daemons;
+    for (const LocalNode& node : nodes_) {
+      if (node.daemon.is_running() &&
+          files_.has_outdated_security_settings(inventory_, node.entry)) {
+        daemons.push_back(node.daemon);
+      }
+    }
+    if (!daemons.empty()) {
+      fmt::print(stderr, "restarting {} nodes, because their TLS setting or secrets have changed\n",
+                 daemons.size());
+    }
+    return signal_and_wait(daemons, SIGTERM);
   }
 
   Status write_client_config() const {

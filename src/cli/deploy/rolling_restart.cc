@@ -27,8 +27,9 @@ Status check_nodes(const Json& nodes, const Json& restarted_node) {
   return {};
 }
 
-Result<Json> wait_for_ready_nodes(const Connection& connection, const Json& restarted_node,
-                                  std::chrono::seconds timeout) {
+Result<Json> wait_for_ready_nodes(const ConnectionOpener& open_connection,
+                                  const Json& restarted_node, std::chrono::seconds timeout) {
+  NEARCUT_ASSIGN_OR_RETURN(const Connection connection, open_connection());
   Json cluster;
   const auto check_cluster = [&]() -> Status {
     NEARCUT_ASSIGN_OR_RETURN(cluster, connection.request_json("GET", "/v1/cluster"));
@@ -44,17 +45,17 @@ Result<Json> wait_for_ready_nodes(const Connection& connection, const Json& rest
 
 }  // namespace
 
-Status restart_nodes_in_turn(const Connection& connection, const NodeRestarter& restart_node,
-                             std::chrono::seconds timeout) {
+Status restart_nodes_in_turn(const ConnectionOpener& open_connection,
+                             const NodeRestarter& restart_node, std::chrono::seconds timeout) {
   NEARCUT_ASSIGN_OR_RETURN(const Json nodes,
-                           wait_for_ready_nodes(connection, Json::object(), timeout));
+                           wait_for_ready_nodes(open_connection, Json::object(), timeout));
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const std::string id = nodes[index].at("id");
     const std::string url = nodes[index].at("http_url");
     NEARCUT_ASSIGN_OR_RETURN(const Address address, parse_url_address(url));
     fmt::print(stderr, "restarting {} ({} of {})\n", id, index + 1, nodes.size());
     NEARCUT_RETURN_IF_ERROR(restart_node(id, address.host));
-    NEARCUT_RETURN_IF_ERROR(wait_for_ready_nodes(connection, nodes[index], timeout));
+    NEARCUT_RETURN_IF_ERROR(wait_for_ready_nodes(open_connection, nodes[index], timeout));
   }
   return {};
 }

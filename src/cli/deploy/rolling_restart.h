@@ -11,9 +11,12 @@ namespace nearcut {
 /// Restarts the process of one node. `host` is its IP address.
 using NodeRestarter = std::function<Status(const std::string& node_id, const std::string& host)>;
 
+/// Is called after each restart, which may have changed the client configuration.
+using ConnectionOpener = std::function<Result<Connection>()>;
+
 /// Restarts every node and etcd member, one at a time, and each only while all are ready. Stops if
 /// the cluster is not healthy within `timeout`.
-[[nodiscard]] Status restart_nodes_in_turn(const Connection& connection,
+[[nodiscard]] Status restart_nodes_in_turn(const ConnectionOpener& open_connection,
                                            const NodeRestarter& restart_node,
                                            std::chrono::seconds timeout);
 

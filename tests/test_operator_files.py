@@ -1,0 +1,119 @@
+"""Credentials, units and install scripts of `cluster init`, and their changes in `cluster up`."""
+
+import hashlib
+import os
+import re
+import shlex
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+
+import nearcut
+from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, Cluster, start_cluster, wait_until
+from harness.gateway import GatewayClient
+
+INVENTORY_PATH = REPOSITORY_DIRECTORY / "examples/inventory.toml"
+
+
+def initialize_deployment(directory, inventory_path=INVENTORY_PATH):
+    return Cluster(directory, [], {}).run("cluster", "init", inventory_path, "--dir", directory)
+
+
+def test_missing_authority_certificate_does_not_replace_its_key(tmp_path):
+    initialize_deployment(tmp_path)
+    expected = (tmp_path / "credentials/ca.key").read_bytes()
+    (tmp_path / "credentials/ca.pem").unlink()
+
+    with pytest.raises(RuntimeError, match=r"has ca\.key but no ca\.pem"):
+        initialize_deployment(tmp_path)
+
+    assert (tmp_path / "credentials/ca.key").read_bytes() == expected
+
+
+@pytest.mark.parametrize("name", ["root.token", "cluster.secret"])
+def test_empty_secret_is_refused(tmp_path, name):
+    initialize_deployment(tmp_path)
+    (tmp_path / "credentials" / name).write_text("\n")
+
+    with pytest.raises(RuntimeError, match=f"{name}' is empty"):
+        initialize_deployment(tmp_path)
+
+
+def test_empty_token_is_refused_although_the_configuration_has_its_hash():
+    with start_cluster(2, 1) as cluster:
+        node = cluster.get_nodes("compute")[0]
+        cluster.kill_node(node)
+        path = Path(node["config_path"])
+        setting = f'root_token_sha256 = "{hashlib.sha256().hexdigest()}"'
+        path.write_text(re.sub("root_token_sha256.*", setting, path.read_text()))
+
+        def request_status():
+            try:
+                return GatewayClient(node["http_url"], "").send_request("GET", "/v1/users").status
+            except ConnectionError:
+                return None
+
+        with cluster.spawn("node", "--config", path) as process:
+            try:
+                assert wait_until(request_status, "the gateway answers") == 401
+            finally:
+                process.kill()
+
+
+def test_running_cluster_adopts_tls_and_a_new_root_token():
+    with start_cluster(2, 1) as cluster:
+        cluster.run("cluster", "up", "--dir", cluster.directory, "--tls")
+
+        assert cluster.read_config()["endpoints"][0].startswith("https://")
+        cluster.run("user", "add", "alice")
+
+        old_token = cluster.read_config()["token"]
+        (cluster.directory / "credentials/root.token").unlink()
+        cluster.run("cluster", "restart", "--dir", cluster.directory)
+
+        assert cluster.read_config()["token"] != old_token
+        assert "alice" in cluster.run("user", "list").stdout
+
+
+def test_unit_needs_no_single_disk_and_binds_no_path_below_a_mount_point(tmp_path):
+    inventory_path = tmp_path / "inventory.toml"
+    inventory_path.write_text(INVENTORY_PATH.read_text().replace("/srv/disk0", "/srv/disk-0"))
+    initialize_deployment(tmp_path, inventory_path)
+
+    text = (tmp_path / "nodes/storage-0/nearcut-storage-0.service").read_text()
+
+    assert "RequiresMountsFor" not in text
+    for key in ("Wants", "After"):
+        units = " ".join(re.findall(f"^{key}=(.*)", text, re.MULTILINE)).split()
+        assert {r"srv-disk\x2d0.mount", "srv-disk1.mount", "srv.mount"} <= set(units)
+    assert shlex.split(re.search("ReadWritePaths=(.*)", text)[1]) == ["-/srv"]
+
+
+def test_install_script_syncs_its_files_and_the_enabled_unit(tmp_path):
+    initialize_deployment(tmp_path)
+    (tmp_path / "bin").mkdir()
+    for name in ("install", "chown", "systemctl", "sync"):
+        (tmp_path / "bin" / name).write_text(f'#!/bin/sh\necho {name} "$@"\n')
+        (tmp_path / "bin" / name).chmod(0o700)
+
+    commands = subprocess.check_output(
+        ["sh", tmp_path / "nodes/storage-0/install.sh"],
+        env={"PATH": f"{tmp_path}/bin:{os.environ['PATH']}"},
+        text=True,
+    ).splitlines()
+
+    first_sync = commands[commands.index("systemctl daemon-reload") - 1].split()
+    assert first_sync[:3] == ["sync", "-f", "/etc/nearcut/storage-0"]
+    assert "/srv/disk0/nearcut" in first_sync
+    assert commands[-1] == "sync -f /etc/systemd/system"
+
+
+def test_program_and_client_have_one_version_above_the_first_release():
+    output = subprocess.check_output([NEARCUT_BINARY, "--version"], text=True)
+    project = tomllib.loads((REPOSITORY_DIRECTORY / "python/pyproject.toml").read_text())["project"]
+
+    assert nearcut.__version__ in output.split()
+    assert "version" in project["dynamic"]
+    assert tuple(map(int, nearcut.__version__.split("."))) > (0, 1, 0)
