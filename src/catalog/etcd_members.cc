@@ -52,6 +52,7 @@ Json describe_member_status(const Json& status) {
       {"state", "ready"},
       {"has_leader", has_leader},
       {"is_leader", has_leader && status.at("leader") == status.at("header").at("member_id")},
+      {"term", std::stoull(status.value("raftTerm", "0"))},
       {"database_bytes", std::stoll(status.value("dbSize", "0"))}};
   if (!has_leader) {
     description.update({{"state", "starting"}, {"reason", "it has no leader"}});
@@ -70,6 +71,34 @@ Json describe_member_status(const Json& status) {
                     "etcd refuses requests ({}); stop that member, empty its data directory and "
                     "start it, then run `nearcut catalog clear-alarms`",
                     trim_whitespace(error));
+    }
+  }
+  return description;
+}
+
+/// Replaces `members` with the list of the member at `endpoint`, if it answers.
+Json describe_member(EtcdClient& etcd, const EtcdOptions& options, const std::string& endpoint,
+                     std::vector<EtcdMember>& members) {
+  Json description = {{"id", endpoint}, {"role", "metadata"}, {"http_url", endpoint}};
+  const auto start_time = std::chrono::steady_clock::now();
+  const Result<Json> status =
+      etcd.call_member(endpoint, "maintenance/status", Json::object(), kProbeTimeout);
+  if (status) {
+    description.update(describe_member_status(*status));
+    members = etcd.call_member(endpoint, "cluster/member/list", Json::object(), kProbeTimeout)
+                  .map(parse_members)
+                  .value_or(members);
+  } else {
+    const std::string& message = status.error().message;
+    const std::size_t offset = message.find(kMemberWaitingMessage);
+    description["state"] = offset == std::string::npos ? "unreachable" : "starting";
+    description["reason"] = offset == std::string::npos ? message : message.substr(offset);
+  }
+  // A member that did not answer in time would not complete a handshake either.
+  if (std::chrono::steady_clock::now() - start_time < kProbeTimeout) {
+    if (const auto expiry_time =
+            fetch_certificate_expiry(endpoint, options.tls, options.source_host, kProbeTimeout)) {
+      description["certificate_expiry_time"] = *expiry_time;
     }
   }
   return description;
@@ -100,39 +129,58 @@ Status check_etcd_member(EtcdClient& etcd, const std::string& endpoint) {
 }
 
 Json describe_etcd_members(EtcdClient& etcd, const EtcdOptions& options) {
-  const std::vector<std::string>& endpoints = options.endpoints;
   Json descriptions = Json::array();
   std::vector<EtcdMember> members;
-  for (const std::string& endpoint : endpoints) {
-    Json description = {{"id", endpoint}, {"role", "metadata"}, {"http_url", endpoint}};
-    const auto start_time = std::chrono::steady_clock::now();
-    const Result<Json> status =
-        etcd.call_member(endpoint, "maintenance/status", Json::object(), kProbeTimeout);
-    if (status) {
-      description.update(describe_member_status(*status));
-      members = etcd.call_member(endpoint, "cluster/member/list", Json::object(), kProbeTimeout)
-                    .map(parse_members)
-                    .value_or(members);
-    } else {
-      const std::string& message = status.error().message;
-      const std::size_t offset = message.find(kMemberWaitingMessage);
-      description["state"] = offset == std::string::npos ? "unreachable" : "starting";
-      description["reason"] = offset == std::string::npos ? message : message.substr(offset);
+  for (const std::string& endpoint : options.endpoints) {
+    descriptions.push_back(describe_member(etcd, options, endpoint, members));
+  }
+  const auto is_configured = [&](const EtcdMember& member) {
+    return member.client_url.empty() ||
+           std::ranges::count(options.endpoints, member.client_url) > 0;
+  };
+  // A node learns the new address of a moved member only when it restarts.
+  const auto moved_member = std::ranges::find_if_not(members, is_configured);
+  const auto is_unlisted = [&](const Json& description) {
+    return std::ranges::count(members, description.at("http_url").get<std::string>(),
+                              &EtcdMember::client_url) == 0;
+  };
+  if (moved_member != members.end() &&
+      std::count_if(descriptions.begin(), descriptions.end(), is_unlisted) == 1) {
+    Json& description = *std::find_if(descriptions.begin(), descriptions.end(), is_unlisted);
+    if (description.at("state") == "unreachable") {
+      description = describe_member(etcd, options, std::string(moved_member->client_url), members);
     }
-    // A member that did not answer in time would not complete a handshake either.
-    if (std::chrono::steady_clock::now() - start_time < kProbeTimeout) {
-      if (const auto expiry_time =
-              fetch_certificate_expiry(endpoint, options.tls, options.source_host, kProbeTimeout)) {
-        description["certificate_expiry_time"] = *expiry_time;
+  }
+  // A registered member counts toward the quorum, also before its first start.
+  if (std::none_of(descriptions.begin(), descriptions.end(), is_unlisted)) {
+    for (const EtcdMember& member : members) {
+      if (member.client_url.empty()) {
+        descriptions.push_back(
+            {{"id", member.peer_url},
+             {"role", "metadata"},
+             {"http_url", member.peer_url},
+             {"state", "unreachable"},
+             {"reason", "it has never started; start it, or run `nearcut catalog remove-member`"}});
       }
     }
-    descriptions.push_back(std::move(description));
   }
-  for (std::size_t index = 0; index < endpoints.size(); ++index) {
-    const auto member = std::ranges::find(members, endpoints[index], &EtcdMember::client_url);
+  std::uint64_t last_term = 0;
+  for (Json& description : descriptions) {
+    const auto member = std::ranges::find(members, description.at("http_url").get<std::string>(),
+                                          &EtcdMember::client_url);
     if (member != members.end()) {
-      descriptions[index]["id"] = member->name;
+      description["id"] = member->name;
     }
+    last_term = std::max(last_term, description.value("term", std::uint64_t{0}));
+  }
+  for (Json& description : descriptions) {
+    // A leader whose disk blocks does not notice that the others have replaced it.
+    if (description.at("state") == "ready" && description.at("term") < last_term) {
+      description.update({{"state", "starting"},
+                          {"is_leader", false},
+                          {"reason", "it has missed an election; if that lasts, check its disk"}});
+    }
+    description.erase("term");
   }
   return descriptions;
 }

@@ -161,7 +161,10 @@ class Connector {
     }
     if (const long result = SSL_get_verify_result(session);
         options_.should_verify_server && result != X509_V_OK) {
-      return make_error(ErrorCode::failed_precondition, "the server's certificate is refused: {}",
+      // An expiry is a failure of this one server, so the caller may use another.
+      return make_error(result == X509_V_ERR_CERT_HAS_EXPIRED ? ErrorCode::unavailable
+                                                              : ErrorCode::failed_precondition,
+                        "the server's certificate is refused: {}",
                         X509_verify_cert_error_string(result));
     }
     return step.map([](const Transfer&) {});

@@ -102,6 +102,17 @@ void EtcdMonitor::report_last_write() {
   }
 }
 
+std::optional<std::string> find_certificate_problem(const Json& node) {
+  const std::time_t expiry_time = node.value("certificate_expiry_time", std::time_t{0});
+  if (expiry_time == 0 || expiry_time >= std::time(nullptr)) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the certificate of '{}' expired at {:%FT%TZ}; run `nearcut cluster init`, install the "
+      "node's new files and restart it (on one machine, only restart it)",
+      node.value("id", ""), fmt::gmtime(expiry_time));
+}
+
 Json list_catalog_problems(const Json& nodes) {
   std::set<std::string> problems;
   const Json* latest_refusing_node = nullptr;
@@ -111,12 +122,8 @@ Json list_catalog_problems(const Json& nodes) {
     if (node.contains("alarms")) {
       problems.insert(node.at("reason").get<std::string>());
     }
-    if (const std::time_t expiry_time = node.value("certificate_expiry_time", std::time_t{0});
-        expiry_time > 0 && expiry_time < std::time(nullptr)) {
-      problems.insert(fmt::format(
-          "the certificate of '{}' expired at {:%FT%TZ}; run `nearcut cluster init`, install the "
-          "node's new files and restart it (on one machine, only restart it)",
-          node.value("id", ""), fmt::gmtime(expiry_time)));
+    if (const auto problem = find_certificate_problem(node)) {
+      problems.insert(*problem);
     }
     if (node.value("has_catalog_conflict", false) &&
         (latest_refusing_node == nullptr ||

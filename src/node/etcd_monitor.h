@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/periodic_task.h"
@@ -30,6 +31,9 @@ class EtcdMonitor {
   std::map<std::string, std::map<std::string, double>> gauges_;
   PeriodicTask task_;
 };
+
+/// Returns a text with the remedy if the `certificate_expiry_time` of a node's state has passed.
+[[nodiscard]] std::optional<std::string> find_certificate_problem(const Json& node);
 
 /// Returns an array with a text for each failure that only an operator can repair, with the remedy.
 /// `nodes` holds the states of all nodes and etcd members.

@@ -4,6 +4,7 @@
 #include "gateway/opendap/opendap_service.h"
 #include "gateway/web/static_files.h"
 #include "node/node_data_service.h"
+#include "node/outage_check.h"
 #include "node/query_service.h"
 
 namespace nearcut {
@@ -22,6 +23,7 @@ Status create_services(NodeContext& context, ServiceList& services) {
     services.push_back(create_opendap_service(*gateway, data));
     add_static_file_routes(context.http_server);
   }
+  services.push_back(create_outage_check(context));
   return {};
 }
 

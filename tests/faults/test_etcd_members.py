@@ -199,20 +199,44 @@ def test_operator_admits_a_member_for_which_there_is_no_evidence(cluster):
     wait_until(lambda: get_status(cluster, member)["state"] == "ready", "the member votes")
 
 
-def test_expired_certificate_of_a_member_causes_a_failover_and_is_reported(cluster):
-    member = cluster.get_nodes("metadata")[0]
-    path = cluster.get_installed_directory(member) / "node.pem"
+def expire_certificate(cluster, node):
+    path = cluster.get_installed_directory(node) / "node.pem"
     authority = ["-CA", "credentials/ca.pem", "-CAkey", "credentials/ca.key"]
     command = ["openssl", "x509", "-copy_extensions", "copy"]
     request = subprocess.check_output(
         [*command, "-x509toreq", "-in", path, "-key", path.with_suffix(".key")]
     )
-    # etcd reads its certificate for each new connection.
     path.write_bytes(
         subprocess.check_output(
             [*command, "-req", *authority, "-days", "-1"], input=request, cwd=cluster.directory
         )
     )
+
+
+def test_expired_certificate_of_a_gateway_causes_a_failover_and_is_reported():
+    with start_networked_cluster([{}] * 2, [{}] * 2) as cluster:
+        gateway = cluster.get_nodes("compute")[0]
+        expire_certificate(cluster, gateway)
+        cluster.kill_node(gateway)
+        cluster.start_unit(gateway)
+
+        wait_until(
+            lambda: (
+                "the certificate of 'compute-0' expired"
+                in cluster.run("cluster", "status", check=False).stderr
+            ),
+            "the status reports the certificate",
+            30,
+        )
+        # Each client starts at a random gateway.
+        for _ in range(10):
+            assert list_user_names(cluster) == []
+
+
+def test_expired_certificate_of_a_member_causes_a_failover_and_is_reported(cluster):
+    member = cluster.get_nodes("metadata")[0]
+    # etcd reads its certificate for each new connection.
+    expire_certificate(cluster, member)
     (gateway,) = cluster.get_nodes("compute")
     cluster.kill_node(gateway)
     cluster.start_unit(gateway)
@@ -285,7 +309,9 @@ def test_corrupt_member_is_reported_and_replaced(cluster):
 
 
 @contextlib.contextmanager
-def run_node_behind_proxy(cluster, node, handle_call, handle_watch=lambda request: (503, {})):
+def run_node_behind_proxy(
+    cluster, node, handle_call, handle_watch=lambda request: (503, {}), command=("node",)
+):
     """Yields the process. `handle_call` takes an etcd method and request, and returns a status and
     a response."""
 
@@ -313,7 +339,7 @@ def run_node_behind_proxy(cluster, node, handle_call, handle_watch=lambda reques
         cleanup.callback(server.shutdown)
         setting = f'etcd_endpoints = ["https://127.0.0.1:{server.server_port}"]'
         config_path.write_text(re.sub("etcd_endpoints.*", setting, config_path.read_text()))
-        process = cleanup.enter_context(cluster.spawn("node", "--config", config_path))
+        process = cleanup.enter_context(cluster.spawn(*command, "--config", config_path))
         cleanup.callback(process.kill)
         yield process
 
