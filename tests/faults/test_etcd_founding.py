@@ -14,17 +14,18 @@ from harness.etcd import call_etcd_member
 from harness.gateway import list_gateway_clients
 
 from .test_backup_selection import read_key, run_catalog_command
-from .test_catalog_rollback import save_etcd_disks
+from .test_catalog_rollback import roll_back_etcd, save_etcd_disks
 from .test_restore import empty_etcd
 
 
-def spawn_node(cluster, node, cleanup):
+def spawn_node(cluster, node, cleanup, stderr=None):
     """Starts one process, whereas `cluster up` starts all."""
     command = ["catalog", "run-member"] if node["role"] == "metadata" else ["node"]
     process = cleanup.enter_context(
         subprocess.Popen(
             [cluster.binary, *command, "--config", node["config_path"]],
             cwd=Path(node["config_path"]).parent,
+            stderr=stderr,
         )
     )
     cleanup.callback(process.kill)
@@ -176,3 +177,23 @@ def test_rollback_to_a_catalog_without_witnesses_is_not_served():
 
         assert request_datasets(cluster).status == 503
         assert not any(has_exited(node["pid"]) for node in cluster.get_nodes())
+
+
+@pytest.mark.xfail(reason="U16: a poll tolerates one missing node, although the others are empty")
+def test_rollback_is_noticed_although_the_witnesses_of_the_write_are_empty():
+    with start_cluster(3, 2) as cluster, contextlib.ExitStack() as cleanup:
+        cluster.run("generate", "sst", "--days", 1, "--resolution", 10)
+        save_etcd_disks(cluster)
+        nodes, gateways = cluster.get_nodes("storage"), cluster.get_nodes("compute")
+        for node in (nodes[2], gateways[0]):
+            cluster.kill_node(node)
+        cluster.run("dataset", "delete", "sst", "--yes")
+        cluster.stop()
+        roll_back_etcd(cluster)
+        for node in nodes[:2]:
+            shutil.rmtree(node["data_dir"])
+        for node in [*cluster.get_nodes("metadata"), *nodes, gateways[0]]:
+            spawn_node(cluster, node, cleanup)
+
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: request_datasets(cluster).status == 200, "a stale answer", 15)
