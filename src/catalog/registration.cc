@@ -14,6 +14,20 @@ constexpr std::chrono::milliseconds kRenewalInterval{1500};
 constexpr std::chrono::milliseconds kRetryDelay{200};
 constexpr std::chrono::milliseconds kRevocationTimeout{300};
 
+/// Returns ErrorCode::not_found if the node is no longer live. A former leader whose disk blocks
+/// still acknowledges the renewals of a lease that has expired (etcd issue 15247).
+Status renew_liveness(EtcdClient& etcd, const CatalogCache& catalog, const NodeId& id,
+                      std::int64_t lease_id) {
+  NEARCUT_RETURN_IF_ERROR(etcd.renew_lease(lease_id));
+  if (const std::string key = get_node_liveness_key(id); !catalog.find_entry(key)) {
+    NEARCUT_ASSIGN_OR_RETURN(const std::optional<KeyValue> entry, etcd.get_key(key));
+    if (!entry) {
+      return make_error(ErrorCode::not_found, "the key '{}' has expired", key);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_unique_id(const Membership& membership, const NodeRecord& record) {
@@ -69,10 +83,12 @@ void NodeRegistration::maintain_lease(const std::stop_token& stop_token) {
   set_thread_name("lease");
   Status status;
   do {
-    const bool was_successful = status.has_value();
+    const std::string previous_message = status ? "" : status.error().message;
     // The lease in a rolled-back etcd must expire, because a restore waits for that.
-    status = catalog_.check_conflict().and_then(
-        [this] { return lease_id_ != 0 ? etcd_.renew_lease(lease_id_) : publish_record(); });
+    status = catalog_.check_conflict().and_then([this] {
+      return lease_id_ != 0 ? renew_liveness(etcd_, catalog_, record_.id, lease_id_)
+                            : publish_record();
+    });
     if (!status && status.error().code == ErrorCode::already_exists) {
       on_superseded_(status.error());
       return;
@@ -80,7 +96,7 @@ void NodeRegistration::maintain_lease(const std::stop_token& stop_token) {
     if (!status && status.error().code == ErrorCode::not_found) {
       lease_id_ = 0;
     }
-    if (!status && was_successful && !stop_token.stop_requested()) {
+    if (!status && status.error().message != previous_message && !stop_token.stop_requested()) {
       log_warning("cannot announce this node as live: {}", status.error().message);
     }
   } while (sleep_unless_stopped(stop_token, status ? kRenewalInterval : kRetryDelay));
@@ -96,6 +112,8 @@ Status NodeRegistration::publish_record() {
     return make_error(ErrorCode::unavailable, "the cached catalog lacks the last write of '{}'",
                       key);
   }
+  // A node that has started without etcd has not checked this yet.
+  NEARCUT_RETURN_IF_ERROR(check_live_releases(catalog_, membership_));
   NEARCUT_RETURN_IF_ERROR(check_unique_id(membership_, record_));
   if (const auto member = membership_.find_member(record_.id);
       has_published_record_ && member && member->transport_address != record_.transport_address) {
