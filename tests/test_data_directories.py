@@ -106,3 +106,4 @@ def test_a_gateway_whose_first_disk_fails_uses_the_second_and_is_reported():
             download = gateway.send_request("POST", "/v1/query?format=netcdf", query)
 
             assert download.read().startswith(b"\x89HDF")
+            assert gateway.send_request("GET", "/opendap/sst.dods?sst").status == 200

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "disk/disk_usage.h"
 #include "gateway/opendap/client_session.h"
 #include "gateway/opendap/data_response.h"
 #include "gateway/opendap/documents.h"
@@ -142,10 +143,11 @@ class OpendapService final : public Service {
     if (arrays.back().variable != all_arrays.back().variable) {
       arrays.push_back(all_arrays.back());
     }
-    NEARCUT_ASSIGN_OR_RETURN(DapResponse response,
-                             prepare_dap_response(*view->dataset, arrays,
-                                                  gateway_.context.config.data_directories.front(),
-                                                  disk_budget_, exchange));
+    NEARCUT_ASSIGN_OR_RETURN(const auto directory,
+                             choose_temporary_directory(gateway_.context.disks));
+    NEARCUT_ASSIGN_OR_RETURN(
+        DapResponse response,
+        prepare_dap_response(*view->dataset, arrays, directory, disk_budget_, exchange));
     view.reset();
     NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
     return send_data(response, exchange);
@@ -155,13 +157,15 @@ class OpendapService final : public Service {
     if (const auto outcome = run_dap_reads(gateway_, response, exchange); !outcome) {
       return send_dap_failure(exchange, outcome.error());
     }
+    NEARCUT_ASSIGN_OR_RETURN(const auto directory,
+                             choose_temporary_directory(gateway_.context.disks));
     exchange.set_stall_timeout(gateway_.context.config.client_stall_timeout);
     exchange.set_header("Content-Description", "dods_data");
     return send_stored_body(exchange,
                             {kBinaryContentType, response.body_bytes,
                              std::bind_front(send_dap_body, std::cref(response))},
                             gateway_.client_links.get_link_state(exchange.get_user().name),
-                            gateway_.context.config.data_directories.front(), disk_budget_);
+                            directory, disk_budget_);
   }
 
   /// The exchange's reservation covers the view, and a document made from it.
