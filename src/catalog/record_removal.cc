@@ -13,6 +13,8 @@ namespace {
 
 /// Below etcd's limit of 128 operations.
 constexpr std::size_t kMaxRemovalsPerTransaction = 100;
+/// A transaction takes no further record beyond this count, and stays below etcd's 1.5 MiB.
+constexpr std::size_t kMaxRemovalPathCount = 4096;
 constexpr std::size_t kMaxPathLength = 256;
 constexpr const char* kDiscardReason = "an operator discarded it";
 constexpr std::chrono::seconds kRemovalRecordLifetime = std::chrono::days(30);
@@ -132,15 +134,16 @@ Result<Transaction> build_removal_transaction(const DataSnapshot& snapshot, cons
                                               const VersionLoader& load_version, std::int64_t now) {
   const auto [remaining_key, remaining_version] = find_remaining_version(snapshot, uuid, filter);
   Transaction transaction;
+  std::set<std::string> paths;
   const auto try_remove = [&](const std::string& key, const VersionRecord& version) {
-    if (version.uuid() != uuid || transaction.deleted_keys.size() == kMaxRemovalsPerTransaction) {
+    if (version.uuid() != uuid || transaction.deleted_keys.size() == kMaxRemovalsPerTransaction ||
+        paths.size() >= kMaxRemovalPathCount) {
       return false;
     }
     transaction.conditions.push_back(snapshot.require_unchanged(key));
     transaction.deleted_keys.push_back(key);
     return true;
   };
-  std::set<std::string> paths;
   std::string reason;
   for (const auto& [key, ingest] : snapshot.ingests) {
     if (filter.is_aborted(ingest) && try_remove(key, ingest.version())) {
@@ -198,7 +201,13 @@ Status remove_records(DataCatalog& catalog, const RemovalFilter& filter,
       return transaction.value_or(Transaction{});
     };
     while (!is_finished) {
-      NEARCUT_RETURN_IF_ERROR(catalog.update_records(build));
+      if (const auto result = catalog.update_records(build); !result) {
+        last_failure = tl::make_unexpected(result.error());
+        if (result.error().code == ErrorCode::unavailable) {
+          return last_failure;
+        }
+        break;
+      }
     }
   }
   return last_failure;
