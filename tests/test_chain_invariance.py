@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import nearcut
-from harness.cluster import has_exited, start_cluster
+from harness.cluster import has_exited, start_cluster, wait_until
 from harness.replicas import list_shards
 from harness.source_files import write_source_file
 
@@ -17,6 +17,10 @@ RANGE_MASK = {"name": "mask", "keep": "quality_level >= 4"}
 VALUE_MASK = {"name": "mask", "keep": "quality_level == 5 or quality_level == 3"}
 MASKS = [RANGE_MASK, VALUE_MASK] + [
     {"name": "mask", "keep": text} for text in ("sst > 1", "sst % 2 < 1.5", "sst % 3 < 2.5")
+]
+# The second mask implies no range, and the third is the only use of a variable of one byte.
+BITMAP_MASKS = [{"name": "mask", "keep": text} for text in ("sst > 1", "not sst > 29")] + [
+    RANGE_MASK
 ]
 MEAN = {"name": "reduce_time", "statistics": ["mean", "count"]}
 ANOMALY = {"name": "anomaly", "group_by": "none"}
@@ -93,7 +97,8 @@ def assert_results_equal(cluster, queries, expected):
 
 def test_random_chains_have_equal_bytes_at_every_cut(cluster):
     generator = random.Random(1)
-    for query in [draw_query(generator) for _ in range(40)]:
+    queries = [make_query(dataset, [*BITMAP_MASKS, MEAN]) for dataset in ("rows", "tiles")]
+    for query in queries + [draw_query(generator) for _ in range(40)]:
         variants = [
             query
             | {
@@ -117,6 +122,28 @@ def test_second_pass_reads_no_frame_of_another_query(cluster):
     expected = [run_queries(cluster, [query])[0] for query in queries]
     for _ in range(6):
         assert_results_equal(cluster, queries * 5, expected * 5)
+
+
+def test_corrupt_chunk_detaches_no_query_with_frame_of_another(cluster):
+    """The second query borrows the eastern chunk, and then reads the corrupt western one."""
+    queries = 5 * [
+        make_query("rows", [RANGE_MASK, MEAN], lon=[30, 120]),
+        make_query("rows", [VALUE_MASK, MEAN], lon=[0, 60]),
+    ]
+    expected = [run_queries(cluster, [query])[0] for query in queries[:2]] * 5
+    dataset_uuid = cluster.run_json("dataset", "show", "rows")["uuid"]
+    for round_index in range(12):
+        # Variable 0 is quality_level.
+        pattern = f"data/storage-*/shards/{dataset_uuid}/*/0/c.{round_index % 6}.*"
+        path = min(cluster.directory.glob(pattern))
+        contents = path.read_bytes()
+        with path.open("r+b") as file:
+            file.seek(len(contents) // 20)
+            file.write(bytes([contents[len(contents) // 20] ^ 1]))
+        assert_results_equal(cluster, queries, expected)
+        wait_until(path.exists, f"{path} exists")
+        with path.open("r+b") as file:
+            file.write(contents)
 
 
 def test_random_chains_have_equal_bytes_beside_others_and_corrupt_replicas(cluster):

@@ -76,6 +76,20 @@ def test_direction_is_not_averaged(cluster, suffix, stage):
         run_chain(cluster, dataset, stage)
 
 
+def test_derived_names_may_start_with_name_of_direction(cluster):
+    attributes = {"units": "degree", "standard_name": "wind_to_direction"}
+    dataset = ingest_fields(cluster, {"heading": ([[[350.0]], [[30]]], attributes)}, time=(0, 1))
+    filters = [
+        make_derive("heading_sin", "sin(radians(heading))"),
+        make_derive("heading_cos", "cos(radians(heading))"),
+        {"name": "reduce_time"},
+        make_derive("heading_angle", "atan2(heading_sin_mean, heading_cos_mean)"),
+        make_derive("mean_heading", "degrees(heading_angle)"),
+    ]
+    result = run_chain(cluster, dataset, *filters, variables=["mean_heading"])
+    np.testing.assert_allclose(result["mean_heading"], 10)
+
+
 def test_floating_point_flag_is_not_averaged(cluster):
     attributes = {"flag_values": np.float32([1, 2, 3]), "flag_meanings": "water open closed"}
     variables = {"sst": (1.0, KELVIN), "ice_edge": (np.float32([[[1]], [[3]]]), attributes)}

@@ -1,6 +1,7 @@
 // The filter `convert_units`: linear conversion of decoded values.
 
 #include "filters/common/column_kernels.h"
+#include "filters/common/packed_thresholds.h"
 #include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
@@ -106,6 +107,8 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
     }
     conversions.push_back({index, *conversion});
     variable = make_computed_variable(variable);
+    variable.packed_origins =
+        transform_origins(variable.packed_origins, conversion->scale, conversion->offset);
     variable.attributes["units"] = target_units;
     if (is_difference) {
       set_scale_kind(variable, *is_difference ? ScaleKind::difference : ScaleKind::on_scale);

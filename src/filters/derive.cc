@@ -6,6 +6,7 @@
 #include "filters/common/variables.h"
 #include "filters/expression/compiler.h"
 #include "filters/expression/evaluator.h"
+#include "filters/expression/packed_origins.h"
 #include "filters/expression/parser.h"
 #include "filters/expression/program_builder.h"
 #include "filters/expression/program_equality.h"
@@ -135,6 +136,7 @@ Result<std::unique_ptr<FilterPlan>> create_derive_plan(const FilterArguments& ar
   NEARCUT_RETURN_IF_ERROR(check_derived_name(variable.name, schema.grid));
   NEARCUT_ASSIGN_OR_RETURN(const ExpressionProgram program, compile_expression(text, schema));
   set_result_types(program, schema, variable);
+  variable.packed_origins = infer_packed_origins(program, schema);
   // A name such as "anomaly" decides for `sst - 300`. The default long_name must not decide.
   const ScaleKind named_kind = infer_scale_kind(
       {.name = variable.name, .attributes = {{"long_name", long_name.value_or("")}}});

@@ -29,8 +29,9 @@ struct FilterArguments {
   /// The whole series of which the input's time steps are a range: the dataset's time axis, unless
   /// an earlier filter has changed it. Null stands for the input's own axis.
   const Axis* time_series = nullptr;
-  /// Asks `regrid` for the columns of filters/regrid/coverage.h.
-  bool needs_coverage = false;
+  /// The axes of a later area or integral, for which `regrid` adds what filters/regrid/coverage.h
+  /// describes.
+  MergeAxes integrated_axes = {};
   /// The midpoint of the first step in the query's box, if the input also has those of a baseline.
   std::optional<double> first_box_midpoint;
 };
@@ -49,6 +50,8 @@ struct FilterDefinition {
   /// Whether the filter has the parameter "baseline", a period that may lie outside the query's
   /// box.
   bool has_baseline = false;
+  /// The halo of a registered filter, in cells.
+  std::int64_t halo = 0;
 };
 
 [[nodiscard]] std::span<const FilterDefinition> get_builtin_filters();

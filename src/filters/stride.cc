@@ -44,6 +44,9 @@ std::vector<std::int64_t> subsample_axis(std::shared_ptr<const Axis>& axis, std:
 /// Extends the cells `indices` of `source` to the midpoints between them, except across gaps.
 Axis make_coarse_axis(const Axis& source, std::span<const std::int64_t> indices) {
   Axis axis = gather_axis(source, indices);
+  for (std::int64_t index = indices.back(); index < source.size() && axis.is_periodic; ++index) {
+    axis.is_periodic = is_adjacent_to_next(source, index);
+  }
   if (axis.size() == source.size() || (axis.size() == 1 && !axis.is_periodic)) {
     return axis;
   }

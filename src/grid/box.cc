@@ -201,7 +201,12 @@ std::shared_ptr<const Axis> slice_axis(const std::shared_ptr<const Axis>& axis, 
   for (AuxiliaryCoordinate& coordinate : result->auxiliary_coordinates) {
     slice_values(coordinate.values, 0);
   }
-  result->is_periodic = axis->is_periodic && range.size() == size;
+  // A selection that starts inside a regional axis has the gap between its cells, and ends that
+  // touch.
+  result->is_periodic = range.size() == size &&
+                        (axis->is_periodic ||
+                         result->lower_bounds.front() + kFullCircle - result->upper_bounds.back() <=
+                             get_coordinate_tolerance(*axis));
   return result;
 }
 

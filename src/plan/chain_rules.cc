@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "filters/common/quantity.h"
 #include "filters/common/variables.h"
+#include "filters/space/reduce_space.h"
 #include "filters/statistics/statistic.h"
 #include "plan/sources.h"
 
@@ -75,6 +76,31 @@ const FilterRequest* find_averaging_filter(std::span<const FilterRequest> filter
   return nullptr;
 }
 
+/// Returns whether `filter` may append the first words of `suffixes`, each of which ends with an
+/// underscore, to the name of a variable.
+bool may_append_suffix(const FilterRequest& filter, std::string_view suffixes) {
+  if (has_name(filter, {"reduce_time", "reduce_space"})) {
+    return std::ranges::any_of(list_statistics(filter), [&](const Statistic& statistic) {
+      return suffixes.starts_with(statistic.name + "_");
+    });
+  }
+  if (has_name(filter, {"anomaly", "difference", "gradient", "histogram"})) {
+    return suffixes.starts_with(filter.definition.name + "_");
+  }
+  return has_name(filter, {"correlation", "marine_heatwave"}) ||
+         !filter.definition.code_hash.empty();
+}
+
+/// Returns whether `filters` may turn the variable `name` into `reference`. Both are in lower case.
+bool can_become_reference(const std::string& name, std::span<const FilterRequest> filters,
+                          const std::string& reference) {
+  return name == reference ||
+         (reference.starts_with(name + "_") &&
+          std::ranges::any_of(filters, [&](const FilterRequest& filter) {
+            return may_append_suffix(filter, reference.substr(name.size() + 1) + "_");
+          }));
+}
+
 }  // namespace
 
 bool is_averaging_filter(const FilterRequest& filter) {
@@ -123,15 +149,37 @@ Status check_averaged_directions(const FilterRequest& filter, const Schema& inpu
   return {};
 }
 
-Result<bool> needs_coverage_columns(std::span<const FilterRequest> filters, std::size_t index) {
+std::vector<std::size_t> find_needed_variables(const std::vector<std::string>& variable_names,
+                                               std::span<const FilterRequest> filters,
+                                               const std::string& reference) {
+  const std::vector<std::size_t> candidates = find_referenced_variables(variable_names, reference);
+  const std::string lower_case_reference = to_lower_case(reference);
+  std::vector<std::size_t> indices;
+  std::ranges::copy_if(candidates, std::back_inserter(indices), [&](std::size_t index) {
+    return can_become_reference(to_lower_case(variable_names[index]), filters,
+                                lower_case_reference);
+  });
+  bool is_derived = false;
+  for (std::size_t index = 0; index < filters.size() && indices.size() < candidates.size();
+       ++index) {
+    is_derived =
+        is_derived || (has_name(filters[index], {"derive"}) &&
+                       can_become_reference(get_text_parameter(filters[index], "variable"),
+                                            filters.subspan(index + 1), lower_case_reference));
+  }
+  // The error for an unknown name lists what the candidates have become.
+  return indices.empty() && !is_derived ? candidates : indices;
+}
+
+Result<MergeAxes> find_integrated_axes(std::span<const FilterRequest> filters, std::size_t index) {
   const FilterRequest& regrid = filters[index];
   if (!has_name(regrid, {"regrid"}) || !is_averaging_filter(regrid)) {
-    return false;
+    return MergeAxes();
   }
   const auto later_filters = filters.subspan(index + 1);
   const auto integral = std::ranges::find_if(later_filters, is_area_integral);
   if (integral == later_filters.end()) {
-    return false;
+    return MergeAxes();
   }
   const auto keeps_coverage = [](const FilterRequest& filter) {
     return has_name(filter, {"mask", "polygon", "convert_units", "levels"});
@@ -139,7 +187,8 @@ Result<bool> needs_coverage_columns(std::span<const FilterRequest> filters, std:
   const bool is_bilinear = get_text_parameter(regrid, "method") == "bilinear";
   if (has_name(*integral, {"reduce_space"}) && !is_bilinear &&
       std::all_of(later_filters.begin(), integral, keeps_coverage)) {
-    return true;
+    JsonObjectReader parameters = integral->parameters;
+    return read_reduced_axes(parameters);
   }
   const auto removes_cells = [](const FilterRequest& filter) {
     return has_name(filter, {"mask", "polygon"});
@@ -150,7 +199,7 @@ Result<bool> needs_coverage_columns(std::span<const FilterRequest> filters, std:
   if (min_valid_fraction
           ? *min_valid_fraction > 0
           : is_bilinear && std::ranges::none_of(filters.first(index), removes_cells)) {
-    return false;
+    return MergeAxes();
   }
   return make_error(
       ErrorCode::invalid_argument,

@@ -35,9 +35,15 @@ struct FilterRequest {
 [[nodiscard]] Status check_averaged_directions(const FilterRequest& filter,
                                                const Schema& input_schema);
 
-/// Returns whether `filters[index]` is a regrid whose coverage columns a later area or integral
-/// needs. Returns ErrorCode::invalid_argument if masked cells would count towards one.
-[[nodiscard]] Result<bool> needs_coverage_columns(std::span<const FilterRequest> filters,
-                                                  std::size_t index);
+/// Returns the indices of the `variable_names` that `reference` needs after `filters` have run.
+[[nodiscard]] std::vector<std::size_t> find_needed_variables(
+    const std::vector<std::string>& variable_names, std::span<const FilterRequest> filters,
+    const std::string& reference);
+
+/// If `filters[index]` is a regrid whose coverage columns a later area or integral needs, returns
+/// the axes of that integral. Returns ErrorCode::invalid_argument if masked cells would count
+/// towards one.
+[[nodiscard]] Result<MergeAxes> find_integrated_axes(std::span<const FilterRequest> filters,
+                                                     std::size_t index);
 
 }  // namespace nearcut

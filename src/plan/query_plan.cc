@@ -11,6 +11,7 @@
 #include "grid/version_identity.h"
 #include "plan/baseline_extension.h"
 #include "plan/chain_rules.h"
+#include "plan/implied_filters.h"
 #include "plan/query.h"
 #include "plan/sources.h"
 #include "plan/tiling.h"
@@ -38,9 +39,10 @@ std::vector<std::size_t> get_needed_columns(const Schema& schema,
                                             std::span<const FilterRequest> consumers) {
   const std::vector<std::string> names = get_variable_names(schema);
   std::vector<bool> is_referenced(names.size());
-  for (const FilterRequest& consumer : consumers) {
-    for (const std::string& reference : consumer.referenced_names) {
-      for (const std::size_t column : find_referenced_variables(names, reference)) {
+  for (std::size_t index = 0; index < consumers.size(); ++index) {
+    for (const std::string& reference : consumers[index].referenced_names) {
+      for (const std::size_t column :
+           find_needed_variables(names, consumers.first(index), reference)) {
         is_referenced[column] = true;
       }
     }
@@ -284,6 +286,7 @@ class Planner {
     const Schema* schema = &source_schema;
     std::shared_ptr<const Axis> time_series = plan_.sources.front().scan.dataset->grid.time;
     for (std::size_t index = 0; index < filters_.size(); ++index) {
+      insert_gap_padding(filters_, index, schema->grid);
       FilterRequest& filter = filters_[index];
       Stage stage{.name = filter.definition.name,
                   .placement = filter.placement,
@@ -292,10 +295,11 @@ class Planner {
       stage.input_schema =
           std::make_shared<const Schema>(project_schema(*schema, stage.input_columns));
       NEARCUT_RETURN_IF_ERROR(check_averaged_directions(filter, *stage.input_schema));
-      NEARCUT_ASSIGN_OR_RETURN(const bool needs_coverage, needs_coverage_columns(filters_, index));
+      NEARCUT_ASSIGN_OR_RETURN(const MergeAxes integrated_axes,
+                               find_integrated_axes(filters_, index));
       auto filter_plan = filter.definition.create_plan(
           {filter.parameters, *stage.input_schema, resolver, query.box, time_series.get(),
-           needs_coverage,
+           integrated_axes,
            extension_ ? std::optional(extension_->get_first_box_midpoint()) : std::nullopt});
       if (!filter_plan) {
         if (index > 0 && stage.input_columns.empty()) {
@@ -320,6 +324,7 @@ class Planner {
                           "filter '{}' outputs {} variables; the limit is {}", stage.name,
                           schema->variables.size(), kMaxVariableCount);
       }
+      NEARCUT_RETURN_IF_ERROR(insert_polygon_masks(filters_, index, *stage.input_schema, *schema));
       plan_.stream_bytes.push_back(get_stream_bytes(*stage.input_schema));
       plan_.stages.push_back(std::move(stage));
       if (catalog_.check_memory) {

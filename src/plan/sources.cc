@@ -79,7 +79,8 @@ StreamVariable describe_stored_variable(const DatasetVariable& stored) {
           .column_type = stored.stored_type,
           .output_type = keeps_type ? stored.stored_type : DataType::float32,
           .attributes = stored.attributes,
-          .stored_variable = &stored};
+          .stored_variable = &stored,
+          .packed_origins = {{&stored}}};
 }
 
 void add_variable(Source& source, std::size_t variable_index, std::string name, bool is_output,

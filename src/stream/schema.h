@@ -13,6 +13,15 @@
 
 namespace nearcut {
 
+/// States that values are `decoded * scale + offset` of a stored variable, or means of such values.
+struct PackedOrigin {
+  const DatasetVariable* variable = nullptr;
+  double scale = 1;
+  double offset = 0;
+
+  bool operator==(const PackedOrigin&) const = default;
+};
+
 struct StreamVariable {
   std::string name;
   /// The type of this variable's column in every buffer of the stream.
@@ -29,6 +38,8 @@ struct StreamVariable {
   /// stored_variable->get_packing(stored_time_offset + t).
   const DatasetVariable* stored_variable = nullptr;
   std::int64_t stored_time_offset = 0;
+  /// Decides which values equal a threshold; see filters/common/packed_thresholds.h.
+  std::vector<PackedOrigin> packed_origins;
 };
 
 /// The largest storage unit that begins at an index. The planner splits work at these boundaries.

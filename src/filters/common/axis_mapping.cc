@@ -87,6 +87,15 @@ bool is_adjacent_to_next(const Axis& axis, std::int64_t index) {
          get_distance_to_next(axis, index) / 4;
 }
 
+bool has_gaps(const Axis& axis) {
+  for (std::int64_t index = 0; index + 1 < axis.size(); ++index) {
+    if (!is_adjacent_to_next(axis, index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 double get_distance_to_next(const Axis& axis, std::int64_t index) {
   const std::int64_t next = wrap_index(index + 1, axis.size());
   return next == 0 ? axis.values.front() + kFullCircle - axis.values.back()

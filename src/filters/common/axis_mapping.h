@@ -100,6 +100,9 @@ struct HorizontalMapping {
 /// them. Indices are taken modulo the axis size.
 [[nodiscard]] bool is_adjacent_to_next(const Axis& axis, std::int64_t index);
 
+/// Returns whether two consecutive cells of `axis` are not adjacent.
+[[nodiscard]] bool has_gaps(const Axis& axis);
+
 /// Returns the distance from the centre of cell `index` to that of the next cell, which for the
 /// last cell is the first one, 360 degrees on. Indices are taken modulo the axis size.
 [[nodiscard]] double get_distance_to_next(const Axis& axis, std::int64_t index);

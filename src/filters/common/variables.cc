@@ -79,7 +79,8 @@ StreamVariable make_computed_variable(const StreamVariable& source) {
       .column_type = DataType::float64,
       .output_type = is_integer_variable(source) ? DataType::float32 : source.output_type,
       .is_output = source.is_output,
-      .attributes = source.attributes};
+      .attributes = source.attributes,
+      .packed_origins = source.packed_origins};
   for (const char* name : {"actual_range", "flag_masks", "flag_meanings", "flag_values"}) {
     variable.attributes.erase(name);
   }
@@ -90,6 +91,7 @@ StreamVariable make_related_variable(const StreamVariable& source, std::string_v
                                      std::string_view title, std::string units) {
   StreamVariable variable = make_computed_variable(source);
   variable.name = fmt::format("{}_{}", source.name, suffix);
+  variable.packed_origins.clear();
   variable.attributes = {{"long_name", fmt::format("{} of {}", title, source.name)}};
   if (units.empty()) {
     units = get_text_attribute(source, "units");

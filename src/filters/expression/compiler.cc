@@ -1,10 +1,13 @@
 #include "filters/expression/compiler.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/text.h"
+#include "filters/common/packed_thresholds.h"
 #include "filters/common/variables.h"
 #include "filters/expression/cf_flags.h"
+#include "filters/expression/packed_origins.h"
 #include "filters/expression/parser.h"
 #include "filters/expression/program_builder.h"
 
@@ -170,7 +173,22 @@ Result<ExpressionProgram> compile_flag_test(const SyntaxNode& node, const Schema
   return flag->value ? test : build_operation(Opcode::bit_and, boolean, {test, is_valid});
 }
 
-Result<ExpressionProgram> compile_operation(const SyntaxNode& node,
+/// If one of two real `operands` is a constant that packed values of the other one equal, returns
+/// the range of those values.
+std::optional<ValueRange> find_threshold_values(std::span<const ExpressionProgram> operands,
+                                                const Schema& schema) {
+  const std::size_t constant_index = find_constant(operands[0]) == nullptr ? 1 : 0;
+  if (find_constant(operands[constant_index]) == nullptr) {
+    return std::nullopt;
+  }
+  const ExpressionProgram threshold = build_conversion(operands[constant_index], real);
+  const ValueRange range =
+      find_equal_values(infer_packed_origins(operands[1 - constant_index], schema),
+                        std::bit_cast<double>(find_constant(threshold)->constant_bits));
+  return range.inclusive_min < range.inclusive_max ? std::optional(range) : std::nullopt;
+}
+
+Result<ExpressionProgram> compile_operation(const SyntaxNode& node, const Schema& schema,
                                             std::vector<ExpressionProgram> operands) {
   if (is_symbol(node, "+") && operands.size() == 1) {
     return build_conversion(operands[0], std::max(integer, operands[0].result_type));
@@ -188,6 +206,11 @@ Result<ExpressionProgram> compile_operation(const SyntaxNode& node,
   }
   if (type != boolean && (is_symbol(node, "and") || is_symbol(node, "or"))) {
     signature.opcode = is_symbol(node, "and") ? Opcode::numeric_and : Opcode::numeric_or;
+  }
+  if (is_comparison(signature.opcode) && type == real) {
+    if (const auto equal_values = find_threshold_values(operands, schema)) {
+      return build_threshold_test(signature.opcode, std::move(operands), *equal_values);
+    }
   }
   return build_operation(signature.opcode, type, std::move(operands));
 }
@@ -208,7 +231,7 @@ Result<ExpressionProgram> compile_node(const SyntaxNode& node, const Schema& sch
       NEARCUT_ASSIGN_OR_RETURN(operands.emplace_back(),
                                compile_node(operand, schema, has_condition_operands));
     }
-    program = compile_operation(node, std::move(operands));
+    program = compile_operation(node, schema, std::move(operands));
   }
   if (program && is_condition) {
     return build_conversion(*std::move(program), boolean);

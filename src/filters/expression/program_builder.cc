@@ -71,16 +71,12 @@ Opcode mirror_comparison(Opcode opcode) {
   }
 }
 
-/// Matches `variable <comparison> constant`, where the variable may be shifted and scaled by real
-/// constants.
-std::optional<Instruction> match_range_test(Opcode opcode, const ExpressionProgram& left,
-                                            const ExpressionProgram& right) {
-  const std::optional<double> threshold = find_exact_constant(right);
-  if (!threshold) {
-    return std::nullopt;
-  }
-  std::optional<ValueRange> range = get_comparison_range(opcode, *threshold);
-  const std::vector<Instruction>& instructions = left.instructions;
+/// Tests that `operand` is in `operand_range`, if it is a variable that may be shifted and scaled
+/// by real constants.
+std::optional<Instruction> match_range_test(const ExpressionProgram& operand,
+                                            ValueRange operand_range) {
+  std::optional<ValueRange> range = operand_range;
+  const std::vector<Instruction>& instructions = operand.instructions;
   std::size_t count = instructions.size();
   for (; range && count > 2 && instructions[count - 2].opcode == Opcode::load_constant &&
          instructions[count - 2].type == real;
@@ -122,7 +118,9 @@ std::optional<Instruction> match_bit_test(Opcode opcode, const ExpressionProgram
 
 std::optional<ExpressionProgram> match_packed_test(Opcode opcode, const ExpressionProgram& left,
                                                    const ExpressionProgram& right) {
-  std::optional<Instruction> test = match_range_test(opcode, left, right);
+  const std::optional<double> threshold = find_exact_constant(right);
+  std::optional<Instruction> test =
+      threshold ? match_range_test(left, get_comparison_range(opcode, *threshold)) : std::nullopt;
   if (!test) {
     test = match_bit_test(opcode, left, right);
   }
@@ -227,6 +225,34 @@ ExpressionProgram build_operation(Opcode opcode, ExpressionType operand_type,
   }
   program.instructions.push_back({.opcode = opcode, .type = operand_type});
   return program;
+}
+
+ExpressionProgram build_threshold_test(Opcode opcode, std::vector<ExpressionProgram> operands,
+                                       ValueRange equal_values) {
+  if (find_constant(operands[0])) {
+    std::swap(operands[0], operands[1]);
+    opcode = mirror_comparison(opcode);
+  }
+  const auto [minimum, maximum] = equal_values;
+  if (opcode != Opcode::equal && opcode != Opcode::not_equal) {
+    const bool uses_minimum = opcode == Opcode::less || opcode == Opcode::greater_equal;
+    operands[1] = build_real_constant(uses_minimum ? minimum : maximum);
+    return build_operation(opcode, real, std::move(operands));
+  }
+  ExpressionProgram test;
+  if (const auto range_test = match_range_test(operands[0], equal_values)) {
+    test = build_leaf(*range_test);
+  } else {
+    // Two comparisons would double the length of the program at each level of nesting.
+    const double radius = (maximum - minimum) / 2;
+    operands[1] = build_real_constant(minimum + radius);
+    const ExpressionProgram distance = build_operation(
+        Opcode::absolute, real, {build_operation(Opcode::subtract, real, std::move(operands))});
+    const double rounding_error = std::abs(minimum) * std::numeric_limits<double>::epsilon();
+    test = build_operation(Opcode::less_equal, real,
+                           {distance, build_real_constant(radius + 2 * rounding_error)});
+  }
+  return opcode == Opcode::equal ? test : build_operation(Opcode::invert, boolean, {test});
 }
 
 }  // namespace nearcut

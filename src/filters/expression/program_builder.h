@@ -22,6 +22,12 @@ namespace nearcut {
 [[nodiscard]] ExpressionProgram build_operation(Opcode opcode, ExpressionType operand_type,
                                                 std::vector<ExpressionProgram> operands);
 
+/// Compares real `operands`, one of which is a constant. The other one equals that constant where
+/// it is in `equal_values`.
+[[nodiscard]] ExpressionProgram build_threshold_test(Opcode opcode,
+                                                     std::vector<ExpressionProgram> operands,
+                                                     ValueRange equal_values);
+
 /// Returns the values x for which `x <opcode> threshold` holds. Treats not_equal like equal.
 [[nodiscard]] ValueRange get_comparison_range(Opcode opcode, double threshold);
 

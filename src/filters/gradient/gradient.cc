@@ -188,6 +188,7 @@ class GradientPlan final : public FilterPlan {
 
 StreamVariable describe_gradient(const StreamVariable& source) {
   StreamVariable variable = make_computed_variable(source);
+  variable.packed_origins.clear();
   variable.name += "_gradient";
   variable.attributes = {
       {"long_name", fmt::format("magnitude of the horizontal gradient of {}", source.name)}};

@@ -14,6 +14,11 @@ namespace nearcut {
 /// NetCDF and Zarr names cannot hold a slash.
 inline constexpr std::string_view kCoverageSuffix = "/coverage";
 
+/// Selected source cells can extend beyond the box. An axis that the integral reduces then has
+/// further cells for these parts, and this auxiliary coordinate, which is 0 in them and 1
+/// elsewhere.
+inline constexpr std::string_view kInBoxCoordinateName = "/in_box";
+
 [[nodiscard]] inline std::string get_coverage_name(const StreamVariable& variable) {
   return variable.name + std::string(kCoverageSuffix);
 }

@@ -23,6 +23,7 @@ struct PassRow {
   const std::uint64_t* validity;
   /// Includes the unit weight.
   double weight;
+  std::int16_t stored_zero;
 };
 
 /// Adds `rows` to the `sums` of one target group.
@@ -36,7 +37,7 @@ void accumulate_cells(std::span<const PassRow> rows, const IntegerGroup& group,
         for (const std::int64_t multiplier : pair.lanes[cell]) {
           const auto is_valid =
               static_cast<std::int64_t>(row.validity[column / 64] >> column % 64 & 1);
-          total.values += (multiplier & -is_valid) * row.values[column++];
+          total.values += (multiplier & -is_valid) * (row.values[column++] - row.stored_zero);
           total.weights += multiplier & -is_valid;
         }
       }
@@ -146,7 +147,8 @@ void accumulate_slices(std::span<const PassRow> rows, const IntegerGroup& group,
     add_slice(sum_slice<kLastPairCount>(values, offsets, _mm256_shuffle_epi8(window, indices),
                                         group, last_slice));
     const DoubleVector weight = hn::Set(kDoubles, row.weight);
-    add_weighted(total.values, weight, totals.values);
+    const __m256i zero_sums = _mm256_madd_epi16(total.weights, _mm256_set1_epi16(row.stored_zero));
+    add_weighted(_mm256_sub_epi32(total.values, zero_sums), weight, totals.values);
     add_weighted(_mm256_madd_epi16(total.weights, _mm256_set1_epi16(1)), weight, totals.weights);
   }
 #pragma GCC unroll 2
@@ -200,7 +202,7 @@ void accumulate_integer_rows(const SourceRows& source, const IntegerTaps& taps,
       bitmaps[row] = source.column.validity + word;
       rows[row] = {
           static_cast<const std::int16_t*>(source.column.values) + word * kCellsPerValidityWord,
-          bitmaps[row], tap.weight * taps.unit_weight};
+          bitmaps[row], tap.weight * taps.unit_weight, static_cast<std::int16_t>(sums.stored_zero)};
       if (row_word_count == 1) {
         padded_bitmaps[row] = {*bitmaps[row], 0};
         rows[row].validity = padded_bitmaps[row].data();

@@ -50,19 +50,65 @@ Result<RegridParameters> read_parameters(JsonObjectReader& reader) {
   return parameters;
 }
 
-Result<Grid> make_target_grid(const FilterArguments& arguments,
-                              const RegridParameters& parameters) {
-  const Grid& source = arguments.input_schema.grid;
-  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(source, "regrid"));
-  NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*source.lat));
-  NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*source.lon));
-  if (parameters.resolution) {
-    return make_regular_target_grid(source, arguments.box, *parameters.resolution);
+/// Returns whether target longitudes are compared with the source's modulo 360.
+bool has_modular_longitudes(const RegridParameters& parameters) {
+  return !parameters.resolution || is_divisor_of_circle(*parameters.resolution);
+}
+
+Result<Grid> make_source_grid(Grid grid, const RegridParameters& parameters) {
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(grid, "regrid"));
+  NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*grid.lat));
+  NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*grid.lon));
+  if (!has_modular_longitudes(parameters) && has_gaps(*grid.lon)) {
+    // A regional dataset accepts any resolution, also in a box that joins its ends.
+    Axis lon = *grid.lon;
+    lon.is_periodic = false;
+    grid.lon = std::make_shared<Axis>(std::move(lon));
   }
-  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, arguments.resolve_dataset(*parameters.dataset_name));
+  return grid;
+}
+
+Result<Grid> make_target_grid(const Grid& source, const Box& box,
+                              const RegridParameters& parameters,
+                              const DatasetResolver& resolve_dataset) {
+  if (parameters.resolution) {
+    return make_regular_target_grid(source, box, *parameters.resolution);
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, resolve_dataset(*parameters.dataset_name));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lat));
   NEARCUT_RETURN_IF_ERROR(check_cell_bounds(*dataset->grid.lon));
-  return make_dataset_target_grid(source, arguments.box, dataset->grid, parameters.is_cropped);
+  return make_dataset_target_grid(source, box, dataset->grid, parameters.is_cropped);
+}
+
+/// If `extent` or a crop excludes cells of `whole_target` that overlap `source`, adds them to
+/// `target` as filters/regrid/coverage.h describes, and makes `extent` infinite.
+void add_cells_beyond_box(const Axis& source, const Axis& whole_target, bool is_modular,
+                          std::shared_ptr<const Axis>& target, BoxExtent& extent) {
+  const auto map_to_whole_target = [&](const Axis& axis, const BoxExtent& limit) {
+    return compute_axis_weights(axis, whole_target, limit, RegridMethod::conservative, is_modular);
+  };
+  const AxisMapping source_overlaps = map_to_whole_target(source, {});
+  const AxisMapping box_overlaps = map_to_whole_target(source, extent);
+  const AxisMapping target_cells =
+      compute_axis_weights(*target, whole_target, {}, RegridMethod::nearest, is_modular);
+  std::vector<std::int64_t> indices;
+  AuxiliaryCoordinate in_box{std::string(kInBoxCoordinateName)};
+  for (std::int64_t index = 0; index < whole_target.size(); ++index) {
+    const bool is_target = !target_cells.get_taps(index).empty();
+    const bool is_beyond_box = !source_overlaps.get_taps(index).empty() &&
+                               (!is_target || box_overlaps.get_taps(index).empty());
+    if (is_target || is_beyond_box) {
+      indices.push_back(index);
+      in_box.values.push_back(is_beyond_box ? 0 : 1);
+    }
+  }
+  if (std::ranges::count(in_box.values, 0) != 0) {
+    Axis axis = gather_axis(whole_target, indices);
+    axis.is_periodic = false;
+    axis.auxiliary_coordinates.push_back(std::move(in_box));
+    target = std::make_shared<Axis>(std::move(axis));
+    extent = {};
+  }
 }
 
 /// Returns `fraction` of the weight that each target cell has when valid input covers it.
@@ -162,19 +208,34 @@ void describe_regridded_variable(StreamVariable& variable, RegridMethod method) 
 Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const auto parameters, read_parameters(arguments.parameters));
   const RegridMethod method = parameters.method;
-  const Grid& source = arguments.input_schema.grid;
+  NEARCUT_ASSIGN_OR_RETURN(const Grid source,
+                           make_source_grid(arguments.input_schema.grid, parameters));
   Schema schema = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(schema.grid, make_target_grid(arguments, parameters));
+  NEARCUT_ASSIGN_OR_RETURN(
+      schema.grid, make_target_grid(source, arguments.box, parameters, arguments.resolve_dataset));
+  const bool is_modular = has_modular_longitudes(parameters);
+  BoxExtent lat_extent = find_box_extent(*source.lat, arguments.box);
+  BoxExtent lon_extent = find_box_extent(*source.lon, arguments.box);
+  if (arguments.integrated_axes.any()) {
+    RegridParameters uncropped = parameters;
+    uncropped.is_cropped = false;
+    NEARCUT_ASSIGN_OR_RETURN(const Grid whole,
+                             make_target_grid(source, {}, uncropped, arguments.resolve_dataset));
+    if (arguments.integrated_axes.lat) {
+      add_cells_beyond_box(*source.lat, *whole.lat, /*is_modular=*/false, schema.grid.lat,
+                           lat_extent);
+    }
+    if (arguments.integrated_axes.lon) {
+      add_cells_beyond_box(*source.lon, *whole.lon, is_modular, schema.grid.lon, lon_extent);
+    }
+  }
   for (StreamVariable& variable : schema.variables) {
     describe_regridded_variable(variable, method);
   }
   HorizontalMapping mapping{
-      compute_axis_weights(*source.lat, *schema.grid.lat,
-                           find_box_extent(*source.lat, arguments.box), method,
+      compute_axis_weights(*source.lat, *schema.grid.lat, lat_extent, method,
                            /*is_modular=*/false),
-      compute_axis_weights(*source.lon, *schema.grid.lon,
-                           find_box_extent(*source.lon, arguments.box), method,
-                           /*is_modular=*/parameters.dataset_name.has_value())};
+      compute_axis_weights(*source.lon, *schema.grid.lon, lon_extent, method, is_modular)};
   if (method == RegridMethod::nearest) {
     return create_gather_plan(std::move(schema), {.horizontal = std::move(mapping)});
   }
@@ -189,10 +250,10 @@ Result<std::unique_ptr<FilterPlan>> create_regrid_plan(const FilterArguments& ar
     allow_coordinate_noise(*source.lon, *schema.grid.lon, weights.mapping.lon, parameters,
                            weights.column_threshold_factors);
   }
-  if (arguments.needs_coverage) {
+  if (arguments.integrated_axes.any()) {
     add_coverage_columns(arguments.input_schema, schema, weights);
   }
-  return create_weighted_mean_plan(std::move(schema), std::move(weights));
+  return create_weighted_mean_plan(arguments.input_schema, std::move(schema), std::move(weights));
 }
 
 }  // namespace

@@ -174,22 +174,24 @@ struct PairKernel {
 };
 #endif
 
-/// A mean within this many ulp of a stored integer is rounded to it.
-constexpr std::uint64_t kMaxRoundingUlps = 64;
+/// A mean within this many ulp of an integer is rounded to it. This exceeds the error of sums over
+/// tens of thousands of rows and columns, and is at most 4e-12 of the mean.
+constexpr std::uint64_t kMaxRoundingUlps = 16384;
+/// The mantissa bits that are zero in every 16-bit integer, less those of the rounding error.
+constexpr std::uint64_t kFractionBits = (std::uint64_t{1} << (53 - 16)) - 2 * kMaxRoundingUlps;
 
 /// The constants of one row of means.
 struct MeanSettings {
   double row_threshold_factor = 0;
-  /// The mantissa bits that are zero in every stored integer, less those of the rounding error.
-  std::uint64_t fraction_bits = 0;
+  double stored_zero = 0;
 };
 
 /// Rounds a mean that is within rounding error of an integer, so that the mean of equal packed
 /// values decodes exactly as they do.
-HWY_INLINE DoubleVector round_near_integers(DoubleVector means, std::uint64_t fraction_bits) {
+HWY_INLINE DoubleVector round_near_integers(DoubleVector means) {
   constexpr VectorTag<std::uint64_t> kBits;
   const auto biased = hn::Add(hn::BitCast(kBits, means), hn::Set(kBits, kMaxRoundingUlps));
-  const auto is_near = hn::Eq(hn::And(biased, hn::Set(kBits, fraction_bits)), hn::Zero(kBits));
+  const auto is_near = hn::Eq(hn::And(biased, hn::Set(kBits, kFractionBits)), hn::Zero(kBits));
   const auto rounded = hn::And(biased, hn::Set(kBits, -2 * kMaxRoundingUlps));
   return hn::BitCast(kDoubles, hn::IfThenElse(is_near, rounded, hn::BitCast(kBits, means)));
 }
@@ -205,8 +207,8 @@ HWY_INLINE std::uint8_t write_group(const RowSums& sums, const TargetColumns& co
     const Sums<DoubleVector> total = Kernel::sum_cells(sums, columns, cell);
     const DoubleVector means = hn::Div(total.values, total.weights);
     // The sign of a sum that underflows to zero would depend on the number of padding taps.
-    hn::Store(kIsInteger ? round_near_integers(means, settings.fraction_bits)
-                         : hn::Add(means, hn::Zero(kDoubles)),
+    hn::Store(hn::Add(kIsInteger ? round_near_integers(means) : means,
+                      hn::Set(kDoubles, settings.stored_zero)),
               kDoubles, output + cell);
     const DoubleVector min_weights = hn::Mul(hn::Set(kDoubles, settings.row_threshold_factor),
                                              hn::Load(kDoubles, &columns.threshold_factors[cell]));
@@ -262,11 +264,7 @@ void compute_row_means(const RowSums& sums, const TargetColumns& columns,
   const auto writer = sums.has_target_columns          ? write_means<true, IdentityKernel>
                       : is_floating_point(source_type) ? select_mean_writer<false>(columns)
                                                        : select_mean_writer<true>(columns);
-  const std::size_t integer_bit_count =
-      std::min<std::size_t>(8 * get_element_bytes(source_type), 32);
-  const std::uint64_t fraction_bits =
-      (std::uint64_t{1} << (53 - integer_bit_count)) - 2 * kMaxRoundingUlps;
-  writer(sums, columns, {row_threshold_factor, fraction_bits}, output);
+  writer(sums, columns, {row_threshold_factor, static_cast<double>(sums.stored_zero)}, output);
 }
 
 }  // namespace nearcut::HWY_NAMESPACE

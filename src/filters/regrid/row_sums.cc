@@ -38,8 +38,9 @@ HWY_INLINE void replace_occupied_groups(const RowSums& sums, std::size_t word_in
 template <typename T, std::size_t kRowCount>
 class RowPass {
  public:
-  HWY_INLINE RowPass(const SourceRows& source, const Tap* taps, std::size_t row_word_count)
-      : row_word_count_(row_word_count) {
+  HWY_INLINE RowPass(const SourceRows& source, const Tap* taps, std::size_t row_word_count,
+                     double stored_zero)
+      : stored_zero_(hn::Set(kDoubles, stored_zero)), row_word_count_(row_word_count) {
 #pragma GCC unroll 8
     for (std::size_t row = 0; row < kRowCount; ++row) {
       const std::size_t word = (taps[row].source_index - source.first_index) * row_word_count;
@@ -68,6 +69,8 @@ class RowPass {
         DoubleVector cells = load_as_doubles(values_[row] + x);
         if constexpr (std::is_floating_point_v<T>) {
           cells = hn::And(valid_lanes, cells);  // A zero weight does not cancel NaN.
+        } else {
+          cells = hn::Sub(cells, stored_zero_);
         }
         auto& total = totals[bit / kLanes];
         if (row == 0) {
@@ -86,6 +89,7 @@ class RowPass {
   }
 
  private:
+  DoubleVector stored_zero_;
   DoubleVector weights_[kRowCount];
   const T* values_[kRowCount];
   const std::uint64_t* validity_[kRowCount];
@@ -99,7 +103,7 @@ HWY_NOINLINE void accumulate_pass(const SourceRows& source, std::size_t tap_inde
   // A copy of the whole structure would wait for the stores of its members.
   const RowSums sums{output.values, output.weights, output.occupied_groups, output.source_width};
   const RowPass<T, kRowCount> pass(source, &source.taps[tap_index],
-                                   get_row_word_count(sums.source_width));
+                                   get_row_word_count(sums.source_width), output.stored_zero);
   for (std::int64_t word = 0; word + 1 < get_group_word_count(sums.source_width); ++word) {
     std::uint64_t groups = pass.compute_group_word(word);
     if constexpr (kIsContinued) {

@@ -23,7 +23,16 @@ struct RowSums {
   std::int64_t source_width = 0;
   /// The arrays instead hold the sums of each target column, from accumulate_integer_rows().
   bool has_target_columns = false;
+  /// Is subtracted from each stored value, so that the rounding error of a mean is relative to its
+  /// decoded value. In the range of the stored type, and 0 unless that is_summed_as_integer().
+  std::int32_t stored_zero = 0;
 };
+
+/// Values of the other types are decoded before they are summed.
+[[nodiscard]] constexpr bool is_summed_as_integer(DataType type) {
+  return type == DataType::int8 || type == DataType::uint8 || type == DataType::int16 ||
+         type == DataType::uint16;
+}
 
 /// Returns the size of RowSums::occupied_groups, which ends with a word of zeros.
 [[nodiscard]] constexpr std::int64_t get_group_word_count(std::int64_t source_width) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "filters/common/gather.h"
 #include "filters/regrid/axis_weights.h"
 #include "grid/axis_factory.h"
 #include "grid/box.h"
@@ -31,7 +32,7 @@ RegularCells find_covering_cells(const Axis& source, double resolution) {
 Result<RegularCells> find_whole_circle_cells(const Axis& source, const Box& box,
                                              double resolution) {
   const double cell_count = std::round(kFullCircle / resolution);
-  if (std::abs(cell_count * resolution / kFullCircle - 1) > kDivisibilityTolerance) {
+  if (!is_divisor_of_circle(resolution)) {
     return make_error(
         ErrorCode::invalid_argument,
         "filter 'regrid': resolution={} must divide 360, because the selection covers "
@@ -54,7 +55,8 @@ Result<RegularCells> find_whole_circle_cells(const Axis& source, const Box& box,
 /// Keeps the cells that overlap `source` and `box`, after clipping their edges to +-`edge_limit`.
 Result<Axis> make_overlapping_cells(const Axis& source, const Box& box, const RegularCells& cells,
                                     double edge_limit) {
-  const SourceAxis source_axis(source, source.overlap_tolerance, source.is_periodic);
+  const bool is_modular = source.name == "lon" && is_divisor_of_circle(cells.resolution);
+  const SourceAxis source_axis(source, source.overlap_tolerance, is_modular);
   const auto get_edge = [&](std::int64_t number) {
     return std::clamp(static_cast<double>(number) * cells.resolution, -edge_limit, edge_limit);
   };
@@ -63,7 +65,7 @@ Result<Axis> make_overlapping_cells(const Axis& source, const Box& box, const Re
   for (std::int64_t number = cells.cell_numbers.begin; number < cells.cell_numbers.end; ++number) {
     const double lower = get_edge(number);
     const double upper = get_edge(number + 1);
-    if (extent.overlaps_cell(lower, upper, /*is_modular=*/false) &&
+    if (extent.overlaps_cell(lower, upper, is_modular) &&
         !source_axis.compute_overlap_taps(lower, upper).empty()) {
       axis.values.push_back((lower + upper) / 2);
       axis.lower_bounds.push_back(lower);
@@ -90,7 +92,25 @@ Status check_target_size(double resolution, std::int64_t row_count, std::int64_t
   return {};
 }
 
+/// Returns the cells `range` of the longitude axis `target`. The range may wrap around its end.
+Axis crop_longitudes(const Axis& target, IndexRange range) {
+  std::vector<std::int64_t> indices;
+  for (std::int64_t index = range.begin; index < range.end; ++index) {
+    indices.push_back(wrap_index(index, target.size()));
+  }
+  std::ranges::sort(indices);
+  Axis axis = gather_axis(target, indices);
+  axis.is_periodic =
+      target.is_periodic && indices.front() == 0 && indices.back() + 1 == target.size();
+  return axis;
+}
+
 }  // namespace
+
+bool is_divisor_of_circle(double resolution) {
+  return std::abs(std::round(kFullCircle / resolution) * resolution / kFullCircle - 1) <=
+         kDivisibilityTolerance;
+}
 
 Result<Grid> make_regular_target_grid(const Grid& source, const Box& box, double resolution) {
   if (!(resolution >= kMinResolution && resolution <= kFullCircle)) {
@@ -100,7 +120,10 @@ Result<Grid> make_regular_target_grid(const Grid& source, const Box& box, double
   }
   const RegularCells rows = find_covering_cells(*source.lat, resolution);
   RegularCells columns = find_covering_cells(*source.lon, resolution);
-  if (source.lon->is_periodic) {
+  const bool repeats_cells =
+      is_divisor_of_circle(resolution) &&
+      static_cast<double>(columns.cell_numbers.size()) > std::round(kFullCircle / resolution);
+  if (source.lon->is_periodic || repeats_cells) {
     NEARCUT_ASSIGN_OR_RETURN(columns, find_whole_circle_cells(*source.lon, box, resolution));
   }
   NEARCUT_RETURN_IF_ERROR(
@@ -108,9 +131,8 @@ Result<Grid> make_regular_target_grid(const Grid& source, const Box& box, double
   NEARCUT_ASSIGN_OR_RETURN(Axis lat, make_overlapping_cells(*source.lat, box, rows, 90));
   NEARCUT_ASSIGN_OR_RETURN(Axis lon, make_overlapping_cells(*source.lon, box, columns, HUGE_VAL));
   lon = make_longitude_axis(std::move(lon));
-  // The cells that cover a regional source can extend beyond one turn, or omit a gap.
-  lon.is_periodic = lon.is_periodic &&
-                    std::abs(static_cast<double>(lon.size()) * columns.resolution / kFullCircle -
+  // Cells that do not divide the circle can extend beyond one turn.
+  lon.is_periodic = std::abs((lon.upper_bounds.back() - lon.lower_bounds.front()) / kFullCircle -
                              1) <= kDivisibilityTolerance;
   Grid grid = source;
   grid.lat = std::make_shared<Axis>(make_latitude_axis(std::move(lat)));
@@ -135,7 +157,9 @@ Result<Grid> make_dataset_target_grid(const Grid& source, const Box& box, const 
                       "filter 'regrid': cannot crop the target grid: {}",
                       selection.error().message);
   }
-  return Grid{source.calendar, source.time, source.level, selection->grid.lat, selection->grid.lon};
+  return Grid{source.calendar, source.time, source.level, selection->grid.lat,
+              is_cropped ? std::make_shared<Axis>(crop_longitudes(*target.lon, selection->lon))
+                         : target.lon};
 }
 
 }  // namespace nearcut

@@ -1,10 +1,14 @@
 #include "filters/regrid/weighted_mean.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 
+#include "filters/common/column_kernels.h"
 #include "filters/common/output_buffer.h"
 #include "filters/regrid/integer_sums.h"
 #include "filters/regrid/row_means.h"
+#include "filters/regrid/value_bounds.h"
 #include "filters/regrid/weight_matching.h"
 
 namespace nearcut {
@@ -40,19 +44,34 @@ std::int64_t count_max_open_rows(const AxisMapping& mapping, IndexRange rows) {
   return max_count;
 }
 
+/// Returns RowSums::stored_zero: the stored value that decodes closest to 0.
+std::int32_t find_stored_zero(const Column& column) {
+  if (!is_summed_as_integer(column.type) || column.scale == 0) {
+    return 0;
+  }
+  return visit_data_type(column.type, [&]<typename T>(T) {
+    return static_cast<std::int32_t>(
+        std::clamp(std::rint(-column.offset / column.scale),
+                   static_cast<double>(std::numeric_limits<T>::lowest()),
+                   static_cast<double>(std::numeric_limits<T>::max())));
+  });
+}
+
 /// Sums source rows into target rows as they arrive, and sums along longitude once per target row.
 /// The order of each sum follows from its taps alone, so no result depends on regions or buffers.
 class WeightedMeanFilter final : public Filter {
  public:
-  WeightedMeanFilter(const Schema& output_schema, const RegridWeights& weights,
-                     std::optional<double> unit_weight)
-      : weights_(weights),
+  WeightedMeanFilter(const Schema& input_schema, const Schema& output_schema,
+                     const RegridWeights& weights, std::optional<double> unit_weight)
+      : input_schema_(input_schema),
+        weights_(weights),
         unit_weight_(unit_weight),
         output_buffer_(output_schema),
         sums_(output_schema.variables.size()) {}
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     rows_ = output_region.lat;
+    target_lon_ = output_region.lon;
     source_region_ = weights_.mapping.get_source_region(output_region);
     columns_ = allocate_target_columns(weights_.mapping.lon, output_region.lon, arena);
     if (unit_weight_) {
@@ -65,6 +84,14 @@ class WeightedMeanFilter final : public Filter {
               arena.allocate_array<std::uint64_t>(open_row_count_ *
                                                   get_group_word_count(source_region_.lon.size()))};
     }
+    for (std::size_t index = 0; index < input_schema_.variables.size(); ++index) {
+      if (!is_summed_as_integer(input_schema_.variables[index].column_type)) {
+        sums_[index].bounds = arena.allocate_array<double>(
+            open_row_count_ * 2 * get_row_stride(source_region_.lon.size()));
+        sums_[index].decoded_values =
+            arena.allocate_array<double>(get_max_buffer_cells(source_region_));
+      }
+    }
     // Rows are passed on after each input buffer, so more memory would rarely be used.
     Region buffered = output_region;
     const std::int64_t row_count =
@@ -73,7 +100,6 @@ class WeightedMeanFilter final : public Filter {
     buffered.lat.begin = std::max(rows_.begin, rows_.end - row_count);
     output_buffer_.allocate_rows(buffered, arena);
     if (!weights_.row_coverages.empty()) {
-      target_lon_ = output_region.lon;
       all_cells_ = allocate_bitmap(source_region_, arena);
       indicators_ = arena.allocate_array<std::uint8_t>(sums_.size() / 2 *
                                                        get_max_buffer_cells(source_region_));
@@ -100,7 +126,11 @@ class WeightedMeanFilter final : public Filter {
   }
 
   Status process(std::size_t, const Buffer& source, BufferSink& output) override {
-    const Buffer input = weights_.row_coverages.empty() ? source : add_indicator_columns(source);
+    decode_columns(source);
+    if (!weights_.row_coverages.empty()) {
+      add_indicator_columns(source);
+    }
+    const Buffer input{source.time_index, source.lat, source.lon, input_columns_};
     if (input.lat.begin == source_region_.lat.begin) {
       next_row_ = rows_.begin;
     } else if (std::pair(input.time_index, input.lat.begin) != next_input_) {
@@ -112,6 +142,10 @@ class WeightedMeanFilter final : public Filter {
         compute_row_means(accumulate_row(input, index, next_row_), columns_,
                           weights_.row_threshold_factors[next_row_], input.columns[index].type,
                           output_buffer_.get_next_row(index));
+        if (!sums_[index].bounds.empty()) {
+          clamp_row_means(get_bounds(index, next_row_), weights_.mapping.lon, target_lon_,
+                          source_region_.lon.begin, output_buffer_.get_next_row(index));
+        }
         output_buffer_.copy_packing(index, input.columns[index]);
         if (index >= source.columns.size()) {
           scale_to_whole_cells(static_cast<double*>(output_buffer_.get_next_row(index).values));
@@ -134,12 +168,34 @@ class WeightedMeanFilter final : public Filter {
   struct SumRing {
     std::span<double> arrays;
     std::span<std::uint64_t> occupied_groups;
+    /// These are empty for a variable that is_summed_as_integer().
+    std::span<double> bounds;
+    std::span<double> decoded_values;
   };
 
-  /// Adds for each column one that is 1 in its valid cells and 0 in the others.
-  Buffer add_indicator_columns(const Buffer& source) {
-    set_all_valid(source.lon.size(), all_cells_);
+  /// Sets `input_columns_`, in which only the variables that are summed as integers are packed.
+  void decode_columns(const Buffer& source) {
     input_columns_.assign(source.columns.begin(), source.columns.end());
+    for (std::size_t index = 0; index < input_columns_.size(); ++index) {
+      Column& column = input_columns_[index];
+      const std::span<double> values = sums_[index].decoded_values;
+      if (!values.empty() &&
+          (!is_floating_point(column.type) || column.scale != 1 || column.offset != 0)) {
+        unpack_column(column, values.first(source.get_padded_cell_count()));
+        column = {.values = values.data(), .validity = column.validity};
+      }
+    }
+  }
+
+  ValueBounds get_bounds(std::size_t variable_index, std::int64_t row) const {
+    const std::int64_t stride = get_row_stride(source_region_.lon.size());
+    const auto arrays = sums_[variable_index].bounds.subspan(row % open_row_count_ * 2 * stride);
+    return {arrays.first(stride), arrays.subspan(stride, stride)};
+  }
+
+  /// Adds for each column one that is 1 in its valid cells and 0 in the others.
+  void add_indicator_columns(const Buffer& source) {
+    set_all_valid(source.lon.size(), all_cells_);
     std::uint8_t* indicator = indicators_.data();
     for (const Column& column : source.columns) {
       input_columns_.push_back(
@@ -148,7 +204,6 @@ class WeightedMeanFilter final : public Filter {
         *indicator++ = get_bit(column.validity, cell) ? 1 : 0;
       }
     }
-    return {source.time_index, source.lat, source.lon, input_columns_};
   }
 
   /// The mean of an indicator is relative to the part of a target cell that has source cells.
@@ -175,9 +230,12 @@ class WeightedMeanFilter final : public Filter {
     const std::int64_t slot = row % open_row_count_;
     double* values = &ring.arrays[slot * 2 * get_sum_array_size()];
     const Column& column = input.columns[variable_index];
-    const RowSums sums{values, values + get_sum_array_size(),
+    const RowSums sums{values,
+                       values + get_sum_array_size(),
                        &ring.occupied_groups[slot * get_group_word_count(input.lon.size())],
-                       input.lon.size(), unit_weight_ && column.type == DataType::int16};
+                       input.lon.size(),
+                       unit_weight_ && column.type == DataType::int16,
+                       find_stored_zero(column)};
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     auto first = taps.begin();
     auto last = taps.end();
@@ -193,13 +251,18 @@ class WeightedMeanFilter final : public Filter {
     } else {
       accumulate_source_rows(source, sums, is_continued);
     }
+    if (!ring.bounds.empty()) {
+      extend_value_bounds(source, get_bounds(variable_index, row), is_continued);
+    }
     return sums;
   }
 
+  const Schema& input_schema_;
   const RegridWeights& weights_;
   const std::optional<double> unit_weight_;
   OutputBuffer output_buffer_;
   IndexRange rows_;
+  IndexRange target_lon_;
   Region source_region_;
   TargetColumns columns_;
   IntegerTaps integer_taps_;
@@ -209,17 +272,18 @@ class WeightedMeanFilter final : public Filter {
   std::int64_t next_row_ = 0;
   /// The time index and first row of the next buffer, unless the input skips rows.
   std::pair<std::int64_t, std::int64_t> next_input_;
+  std::vector<Column> input_columns_;
   /// These are used only for coverage columns.
-  IndexRange target_lon_;
   std::span<std::uint64_t> all_cells_;
   std::span<std::uint8_t> indicators_;
-  std::vector<Column> input_columns_;
 };
 
 class WeightedMeanPlan final : public MatchablePlan {
  public:
-  WeightedMeanPlan(Schema output_schema, RegridWeights weights, double output_cells_per_input_cell)
+  WeightedMeanPlan(const Schema& input_schema, Schema output_schema, RegridWeights weights,
+                   double output_cells_per_input_cell)
       : MatchablePlan(std::move(output_schema)),
+        input_schema_(input_schema),
         weights_(std::move(weights)),
         output_cells_per_input_cell_(output_cells_per_input_cell) {}
 
@@ -228,7 +292,8 @@ class WeightedMeanPlan final : public MatchablePlan {
   }
 
   std::unique_ptr<Filter> create_filter() const override {
-    return std::make_unique<WeightedMeanFilter>(get_output_schema(), weights_, unit_weight_);
+    return std::make_unique<WeightedMeanFilter>(input_schema_, get_output_schema(), weights_,
+                                                unit_weight_);
   }
 
   std::optional<StreamMatch> match_output(const Region& output_region, const FilterPlan& other,
@@ -252,6 +317,7 @@ class WeightedMeanPlan final : public MatchablePlan {
   }
 
  private:
+  const Schema& input_schema_;
   RegridWeights weights_;
   std::optional<double> unit_weight_ = find_unit_weight(weights_.mapping.lon);
   double output_cells_per_input_cell_;
@@ -263,12 +329,13 @@ double count_horizontal_cells(const Schema& schema) {
 
 }  // namespace
 
-std::unique_ptr<FilterPlan> create_weighted_mean_plan(Schema output_schema, RegridWeights weights) {
+std::unique_ptr<FilterPlan> create_weighted_mean_plan(const Schema& input_schema,
+                                                      Schema output_schema, RegridWeights weights) {
   const double source_cell_count = count_horizontal_cells(output_schema);
   weights.mapping.map_schema_boundaries(output_schema);
   const double size_ratio = count_horizontal_cells(output_schema) / source_cell_count;
-  return std::make_unique<WeightedMeanPlan>(std::move(output_schema), std::move(weights),
-                                            size_ratio);
+  return std::make_unique<WeightedMeanPlan>(input_schema, std::move(output_schema),
+                                            std::move(weights), size_ratio);
 }
 
 }  // namespace nearcut

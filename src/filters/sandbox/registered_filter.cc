@@ -365,7 +365,10 @@ FilterDefinition define_registered_filter(const FilterManifest& manifest, std::i
     plan->pool = pool;
     return plan;
   };
-  return {manifest.name, create_plan, read_variable_names, manifest.code_sha256, version};
+  FilterDefinition definition{manifest.name, create_plan, read_variable_names, manifest.code_sha256,
+                              version};
+  definition.halo = manifest.halo;
+  return definition;
 }
 
 }  // namespace nearcut

@@ -1,11 +1,12 @@
 // The filter `polygon`: crops the grid to a GeoJSON geometry, and masks the cells outside it.
 
+#include "filters/select/polygon.h"
+
 #include <algorithm>
 
 #include "filters/common/axis_mapping.h"
 #include "filters/common/column_kernels.h"
 #include "filters/common/variables.h"
-#include "filters/registry.h"
 #include "filters/select/polygon_raster.h"
 #include "grid/box.h"
 
@@ -19,6 +20,8 @@ struct PolygonMask {
   /// The input indices of the output's first cell.
   std::int64_t lat_offset = 0;
   std::int64_t lon_offset = 0;
+  /// The variables that are missing outside the polygon.
+  std::vector<std::size_t> variable_indices;
 
   [[nodiscard]] Region get_input_region(const Region& region) const {
     return {region.time, region.level_index, shift_range(region.lat, lat_offset),
@@ -28,8 +31,8 @@ struct PolygonMask {
 
 class PolygonFilter final : public Filter {
  public:
-  PolygonFilter(const PolygonMask& mask, std::size_t variable_count)
-      : mask_(mask), bitmaps_(variable_count) {}
+  explicit PolygonFilter(const PolygonMask& mask)
+      : mask_(mask), bitmaps_(mask.variable_indices.size()) {}
 
   void allocate_scratch(const Region& output_region, Arena& arena) override {
     input_region_ = mask_.get_input_region(output_region);
@@ -49,10 +52,11 @@ class PolygonFilter final : public Filter {
 
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
     columns_.assign(input.columns.begin(), input.columns.end());
-    for (std::size_t index = 0; index < columns_.size(); ++index) {
-      intersect_bitmaps(columns_[index].validity, &inside_cells_[get_first_word(input.lat.begin)],
+    for (std::size_t index = 0; index < bitmaps_.size(); ++index) {
+      Column& column = columns_[mask_.variable_indices[index]];
+      intersect_bitmaps(column.validity, &inside_cells_[get_first_word(input.lat.begin)],
                         bitmaps_[index].first(get_word_count(input)));
-      columns_[index].validity = bitmaps_[index].data();
+      column.validity = bitmaps_[index].data();
     }
     return output.write_buffer({input.time_index, shift_range(input.lat, -mask_.lat_offset),
                                 shift_range(input.lon, -mask_.lon_offset), columns_});
@@ -94,7 +98,7 @@ class PolygonPlan final : public FilterPlan {
   }
 
   std::unique_ptr<Filter> create_filter() const override {
-    return std::make_unique<PolygonFilter>(mask_, get_output_schema().variables.size());
+    return std::make_unique<PolygonFilter>(mask_);
   }
 
   double get_nanoseconds_per_input_cell() const override { return 0.01; }
@@ -152,11 +156,15 @@ Result<std::vector<Polygon>> read_polygons(JsonObjectReader& parameters) {
   return parse_geojson_polygons(*geometry, rule);
 }
 
-Result<std::unique_ptr<FilterPlan>> create_polygon_plan(const FilterArguments& arguments) {
+Result<std::vector<RowRanges>> find_inside_cells(const FilterArguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const auto polygons, read_polygons(arguments.parameters));
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(arguments.input_schema.grid, "polygon"));
+  return rasterize_polygons(polygons, arguments.input_schema.grid);
+}
+
+Result<std::unique_ptr<FilterPlan>> create_polygon_plan(const FilterArguments& arguments) {
   Schema schema = arguments.input_schema;
-  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(schema.grid, "polygon"));
-  NEARCUT_ASSIGN_OR_RETURN(auto rows, rasterize_polygons(polygons, schema.grid));
+  NEARCUT_ASSIGN_OR_RETURN(auto rows, find_inside_cells(arguments));
   NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_enclosing_box(schema.grid, rows));
   PolygonMask mask{std::move(rows), schema.grid.lon->size(), selection.lat.begin,
                    selection.lon.begin};
@@ -168,12 +176,37 @@ Result<std::unique_ptr<FilterPlan>> create_polygon_plan(const FilterArguments& a
   schema.grid = selection.grid;
   crop_boundaries(schema.lat_boundaries, selection.lat);
   crop_boundaries(schema.lon_boundaries, selection.lon);
-  std::ranges::for_each(schema.variables, ensure_fill_value);
+  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
+    ensure_fill_value(schema.variables[index]);
+    mask.variable_indices.push_back(index);
+  }
+  return std::make_unique<PolygonPlan>(std::move(schema), std::move(mask));
+}
+
+Result<std::unique_ptr<FilterPlan>> create_polygon_mask_plan(
+    const FilterArguments& arguments, const std::vector<std::string>& variable_names) {
+  Schema schema = arguments.input_schema;
+  NEARCUT_ASSIGN_OR_RETURN(auto rows, find_inside_cells(arguments));
+  // A coarser grid may have no cell centre in the polygon.
+  NEARCUT_RETURN_IF_ERROR(select_enclosing_box(schema.grid, rows));
+  PolygonMask mask{std::move(rows), schema.grid.lon->size()};
+  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
+    if (std::ranges::count(variable_names, schema.variables[index].name) != 0) {
+      ensure_fill_value(schema.variables[index]);
+      mask.variable_indices.push_back(index);
+    }
+  }
   return std::make_unique<PolygonPlan>(std::move(schema), std::move(mask));
 }
 
 }  // namespace
 
 FilterDefinition define_polygon_filter() { return {"polygon", create_polygon_plan}; }
+
+FilterDefinition define_polygon_mask_filter(std::vector<std::string> variable_names) {
+  return {"polygon_mask", [names = std::move(variable_names)](const FilterArguments& arguments) {
+            return create_polygon_mask_plan(arguments, names);
+          }};
+}
 
 }  // namespace nearcut

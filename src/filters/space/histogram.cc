@@ -7,6 +7,7 @@
 #include "filters/common/axis_mapping.h"
 #include "filters/common/column_kernels.h"
 #include "filters/common/output_buffer.h"
+#include "filters/common/packed_thresholds.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
 #include "filters/space/area_weights.h"
@@ -63,14 +64,15 @@ class BinIndex {
 };
 
 struct HistogramSettings {
-  BinIndex bins;
+  /// One element for each of `variable_indices`.
+  std::vector<BinIndex> bins;
   std::vector<std::size_t> variable_indices;
   CellWeights weights;
   bool is_per_step = false;
 
   /// A partial is ordered by time step, variable and bin, and always has all bins.
   [[nodiscard]] std::size_t get_total_offset(std::int64_t step_offset, std::size_t variable) const {
-    return (step_offset * variable_indices.size() + variable) * bins.get_bin_count() *
+    return (step_offset * variable_indices.size() + variable) * bins.front().get_bin_count() *
            kTotalsPerBin;
   }
 };
@@ -97,7 +99,8 @@ class HistogramFilter final : public Filter {
     for (std::size_t index = 0; index < settings_.variable_indices.size(); ++index) {
       for (std::int64_t lat_index = input.lat.begin; lat_index < input.lat.end; ++lat_index) {
         count_row(get_buffer_row(input, settings_.variable_indices[index], lat_index), lat_index,
-                  input.lon, get_totals(settings_.is_per_step ? input.time_index : 0, index));
+                  input.lon, settings_.bins[index],
+                  get_totals(settings_.is_per_step ? input.time_index : 0, index));
       }
     }
     return {};
@@ -126,18 +129,18 @@ class HistogramFilter final : public Filter {
     return &totals_[settings_.get_total_offset(time_index - region_.time.begin, variable)];
   }
 
-  void count_row(const Column& column, std::int64_t lat_index, IndexRange lon,
+  void count_row(const Column& column, std::int64_t lat_index, IndexRange lon, const BinIndex& bins,
                  double* __restrict totals) const {
     const auto selection = row_selection_.first(get_row_word_count(lon.size()));
     unpack_column(column, row_values_.first(get_row_stride(lon.size())));
     select_stored_range({.values = row_values_.data(), .validity = column.validity},
-                        settings_.bins.get_range(), {}, selection);
+                        bins.get_range(), {}, selection);
     const double row_weight = settings_.weights.lat[lat_index];
     const double* factors = settings_.weights.get_row_factors(lon);
     for (std::size_t word = 0; word < selection.size(); ++word) {
       visit_set_bits(selection[word], [&](std::size_t bit) {
         const std::size_t x = word * kCellsPerValidityWord + bit;
-        totals[settings_.bins.find_bin(row_values_[x]) * kTotalsPerBin + x % kTotalsPerBin] +=
+        totals[bins.find_bin(row_values_[x]) * kTotalsPerBin + x % kTotalsPerBin] +=
             row_weight * factors[x];
       });
     }
@@ -218,6 +221,16 @@ std::vector<double> read_edges(JsonObjectReader& parameters) {
   return *edges;
 }
 
+/// Moves each of `edges` so that its bin includes the packed values of `variable` that equal it.
+BinIndex make_bin_index(std::vector<double> edges, const StreamVariable& variable) {
+  edges.back() = find_equal_values(variable.packed_origins, edges.back()).inclusive_max;
+  for (std::size_t index = edges.size() - 1; index-- > 0;) {
+    edges[index] = std::min(find_equal_values(variable.packed_origins, edges[index]).inclusive_min,
+                            edges[index + 1]);
+  }
+  return BinIndex(std::move(edges));
+}
+
 Axis make_bin_axis(const std::vector<double>& edges, const StreamVariable& variable) {
   Axis axis{.name = "bin",
             .lower_bounds = {edges.begin(), edges.end() - 1},
@@ -253,7 +266,9 @@ Result<std::unique_ptr<FilterPlan>> create_histogram_plan(const FilterArguments&
     schema.grid.time = std::make_shared<Axis>(make_reduced_axis(*input.grid.time));
     schema.time_boundaries = {Boundary::none};
   }
+  std::vector<BinIndex> bins;
   for (const std::size_t index : indices) {
+    bins.push_back(make_bin_index(edges, input.variables[index]));
     StreamVariable& variable = schema.variables.emplace_back(make_related_variable(
         input.variables[index], "histogram", "histogram", uses_area ? "km2" : "1"));
     variable.output_type = uses_area ? variable.output_type : DataType::int64;
@@ -261,7 +276,7 @@ Result<std::unique_ptr<FilterPlan>> create_histogram_plan(const FilterArguments&
   }
   return std::make_unique<HistogramPlan>(
       input.grid, std::move(schema),
-      HistogramSettings{BinIndex(edges), indices, {input.grid, uses_area}, is_per_step});
+      HistogramSettings{std::move(bins), indices, {input.grid, uses_area}, is_per_step});
 }
 
 }  // namespace

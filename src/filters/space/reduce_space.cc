@@ -1,5 +1,7 @@
 // The filter `reduce_space`: statistics over latitude, longitude or both, for each time step.
 
+#include "filters/space/reduce_space.h"
+
 #include "base/text.h"
 #include "filters/common/axis_mapping.h"
 #include "filters/common/column_kernels.h"
@@ -22,6 +24,10 @@ struct SpaceReduction {
   /// Empty, or the coverage column of each variable. Each then has a second accumulator, which
   /// weights cells by their valid area, for the statistics `sum` and `area`.
   std::vector<std::size_t> coverage_columns;
+  /// The coordinate kInBoxCoordinateName of each axis, or empty. Only the second accumulators
+  /// include cells outside the box.
+  std::vector<double> in_box_rows;
+  std::vector<double> in_box_columns;
 
   [[nodiscard]] MomentPartialLayout get_layout(const Region& output_region) const {
     return {variable_count + coverage_columns.size(), moments, weights.is_area,
@@ -40,6 +46,10 @@ class ReduceSpaceFilter final : public Filter {
     const std::int64_t stride = get_row_stride(plan_.get_input_regions(region_).front().lon.size());
     row_values_ = arena.allocate_array<double>(stride);
     valid_widths_ = arena.allocate_array<double>(reduction_.coverage_columns.empty() ? 0 : stride);
+    const std::int64_t word_count =
+        reduction_.in_box_columns.empty() ? 0 : stride / kCellsPerValidityWord;
+    in_box_cells_ = arena.allocate_array<std::uint64_t>(word_count);
+    row_validity_ = arena.allocate_array<std::uint64_t>(word_count);
     output_buffer_.allocate_rows(region_, arena);
   }
 
@@ -50,6 +60,10 @@ class ReduceSpaceFilter final : public Filter {
   }
 
   Status process(std::size_t, const Buffer& input, BufferSink&) override {
+    std::ranges::fill(in_box_cells_, 0);
+    for (std::int64_t x = 0; x < input.lon.size() && !in_box_cells_.empty(); ++x) {
+      set_bit_if(reduction_.in_box_columns[input.lon.begin + x] != 0, in_box_cells_.data(), x);
+    }
     for (std::size_t index = 0; index < accumulators_.size(); ++index) {
       for (std::int64_t lat_index = input.lat.begin; lat_index < input.lat.end; ++lat_index) {
         accumulate_row(input, index, lat_index);
@@ -95,8 +109,17 @@ class ReduceSpaceFilter final : public Filter {
   }
 
   void accumulate_row(const Buffer& input, std::size_t accumulator_index, std::int64_t lat_index) {
-    const Column column =
-        get_buffer_row(input, accumulator_index % reduction_.variable_count, lat_index);
+    Column column = get_buffer_row(input, accumulator_index % reduction_.variable_count, lat_index);
+    if (accumulator_index < reduction_.variable_count) {
+      if (!reduction_.in_box_rows.empty() && reduction_.in_box_rows[lat_index] == 0) {
+        return;
+      }
+      if (!in_box_cells_.empty()) {
+        intersect_bitmaps(column.validity, in_box_cells_.data(),
+                          row_validity_.first(get_row_word_count(input.lon.size())));
+        column.validity = row_validity_.data();
+      }
+    }
     const std::int64_t output_row = reduction_.axes.lat ? 0 : lat_index;
     const IndexRange rows = get_rows(input.time_index, {output_row, output_row + 1});
     const SampleProperties properties{reduction_.weights.lat[lat_index],
@@ -118,6 +141,8 @@ class ReduceSpaceFilter final : public Filter {
   MutableByteSpan partial_;
   std::span<double> row_values_;
   std::span<double> valid_widths_;
+  std::span<std::uint64_t> in_box_cells_;
+  std::span<std::uint64_t> row_validity_;
   std::vector<MomentAccumulator> accumulators_;
 };
 
@@ -159,26 +184,16 @@ class ReduceSpacePlan final : public FilterPlan {
   SpaceReduction reduction_;
 };
 
-MergeAxes read_axes(JsonObjectReader& parameters) {
-  const std::vector<std::string> valid_names = {"lat", "lon"};
-  MergeAxes axes;
-  for (const std::string& name :
-       parameters.get_optional<std::vector<std::string>>("axes").value_or(valid_names)) {
-    if (const auto index = find_name(valid_names, name)) {
-      (*index == 0 ? axes.lat : axes.lon) = true;
-    } else {
-      parameters.record_error(fmt::format("unknown axis '{:.80}'; valid axes: lat, lon", name));
-    }
-  }
-  if (!axes.any()) {
-    parameters.record_error("'axes' is empty; valid axes: lat, lon");
-  }
-  return axes;
+std::vector<double> get_in_box_coordinate(const Axis& axis) {
+  const auto coordinate = std::ranges::find(axis.auxiliary_coordinates, kInBoxCoordinateName,
+                                            &AuxiliaryCoordinate::name);
+  return coordinate == axis.auxiliary_coordinates.end() ? std::vector<double>()
+                                                        : coordinate->values;
 }
 
 Result<std::unique_ptr<FilterPlan>> create_reduce_space_plan(const FilterArguments& arguments) {
   const auto statistics = read_statistics(arguments.parameters, ReducedDomain::space);
-  const MergeAxes axes = read_axes(arguments.parameters);
+  const MergeAxes axes = read_reduced_axes(arguments.parameters);
   const bool uses_area = arguments.parameters.get_choice("weights", {"area", "equal"}) != "equal";
   NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
   const Schema& input = arguments.input_schema;
@@ -208,6 +223,8 @@ Result<std::unique_ptr<FilterPlan>> create_reduce_space_plan(const FilterArgumen
   }
   schema.variables.clear();
   SpaceReduction reduction{axes, 0, list_moments(statistics), {input.grid, uses_area}};
+  reduction.in_box_rows = get_in_box_coordinate(*input.grid.lat);
+  reduction.in_box_columns = get_in_box_coordinate(*input.grid.lon);
   for (const StreamVariable& variable : input.variables) {
     if (is_coverage_column(variable)) {
       break;
@@ -224,6 +241,23 @@ Result<std::unique_ptr<FilterPlan>> create_reduce_space_plan(const FilterArgumen
 }
 
 }  // namespace
+
+MergeAxes read_reduced_axes(JsonObjectReader& parameters) {
+  const std::vector<std::string> valid_names = {"lat", "lon"};
+  MergeAxes axes;
+  for (const std::string& name :
+       parameters.get_optional<std::vector<std::string>>("axes").value_or(valid_names)) {
+    if (const auto index = find_name(valid_names, name)) {
+      (*index == 0 ? axes.lat : axes.lon) = true;
+    } else {
+      parameters.record_error(fmt::format("unknown axis '{:.80}'; valid axes: lat, lon", name));
+    }
+  }
+  if (!axes.any()) {
+    parameters.record_error("'axes' is empty; valid axes: lat, lon");
+  }
+  return axes;
+}
 
 FilterDefinition define_reduce_space_filter() { return {"reduce_space", create_reduce_space_plan}; }
 

@@ -21,9 +21,56 @@ HWY_INLINE DoubleVector load_cells(std::span<const double> array, std::size_t in
   return hn::LoadU(kDoubles, &array[index]);
 }
 
+HWY_INLINE DoubleVector load_counts(const MomentAccumulator& state, std::size_t index) {
+  return hn::Abs(load_as_doubles(&state.counts[index]));
+}
+
 HWY_INLINE DoubleVector load_weights(const MomentAccumulator& state, std::size_t index) {
-  return state.weights.empty() ? load_as_doubles(&state.counts[index])
-                               : load_cells(state.weights, index);
+  return state.weights.empty() ? load_counts(state, index) : load_cells(state.weights, index);
+}
+
+/// One vector of the arrays `counts`, `sums` and `weights` of a MomentAccumulator.
+struct SampleSums {
+  DoubleVector counts;
+  DoubleVector sums;
+  DoubleVector weights;
+
+  [[nodiscard]] HWY_INLINE DoubleMask has_equal_samples() const {
+    return hn::Gt(counts, hn::Zero(kDoubles));
+  }
+
+  [[nodiscard]] HWY_INLINE DoubleVector get_totals() const {
+    return hn::IfThenElse(has_equal_samples(), hn::Mul(sums, weights), sums);
+  }
+
+  [[nodiscard]] HWY_INLINE DoubleVector get_means() const {
+    return hn::IfThenElse(hn::And(has_equal_samples(), hn::Gt(weights, hn::Zero(kDoubles))), sums,
+                          hn::Div(sums, weights));
+  }
+};
+
+HWY_INLINE SampleSums load_sums(const MomentAccumulator& state, std::size_t index) {
+  return {load_as_doubles(&state.counts[index]), load_cells(state.sums, index),
+          load_weights(state, index)};
+}
+
+/// Adds `added` to the counts and sums of `state`, whose weights must not yet include it.
+HWY_INLINE void update_sums(const MomentAccumulator& state, std::size_t index, DoubleMask mask,
+                            const SampleSums& added) {
+  const SampleSums previous = load_sums(state, index);
+  const DoubleVector zeros = hn::Zero(kDoubles);
+  const DoubleMask are_equal =
+      hn::And(added.has_equal_samples(),
+              hn::Or(hn::Eq(previous.counts, zeros),
+                     hn::And(previous.has_equal_samples(), hn::Eq(previous.sums, added.sums))));
+  // Adding zero removes the sign of a zero, as a sum does.
+  const DoubleVector sums = hn::IfThenElse(are_equal, hn::Add(added.sums, zeros),
+                                           hn::Add(previous.get_totals(), added.get_totals()));
+  hn::StoreU(hn::IfThenElse(mask, sums, previous.sums), kDoubles, &state.sums[index]);
+  const DoubleVector counts = hn::Add(hn::Abs(previous.counts), hn::Abs(added.counts));
+  const DoubleVector signed_counts = hn::IfThenElse(are_equal, counts, hn::Neg(counts));
+  hn::StoreU(hn::DemoteTo(kCounts, hn::IfThenElse(mask, signed_counts, previous.counts)), kCounts,
+             &state.counts[index]);
 }
 
 HWY_INLINE void add_where(DoubleMask mask, DoubleVector addends, double* sums) {
@@ -81,7 +128,7 @@ HWY_INLINE void update_counts(std::uint64_t group_bits, std::int32_t* counts) {
   }
 }
 
-/// Updates every array but the counts. `x` and `cell` locate `values` in their row and column.
+/// Updates the counts only if sums exist. `x` and `cell` locate `values` in their row and column.
 HWY_INLINE void update_moments(const MomentAccumulator& state, std::size_t index,
                                DoubleMask is_valid, DoubleVector values,
                                const SampleProperties& properties, std::int64_t x,
@@ -96,11 +143,11 @@ HWY_INLINE void update_moments(const MomentAccumulator& state, std::size_t index
                           ? hn::Set(kDoubles, properties.covariate)
                           : hn::LoadU(kDoubles, properties.covariates + cell));
   }
+  if (!state.sums.empty()) {
+    update_sums(state, index, is_valid, {hn::Set(kDoubles, 1), values, weights});
+  }
   if (!state.weights.empty()) {
     add_where(is_valid, weights, &state.weights[index]);
-  }
-  if (!state.sums.empty()) {
-    add_where(is_valid, hn::Mul(values, weights), &state.sums[index]);
   }
   if (!state.minima.empty()) {
     update_extrema<select_smaller>(is_valid, values, &state.minima[index]);
@@ -151,7 +198,9 @@ void accumulate_typed_moments(const MomentAccumulator state, IndexRange rows, co
           apply_packing(load_as_doubles(static_cast<const T*>(column.values) + first_cell + x),
                         column.scale, column.offset);
       if constexpr (kArrays == ArraySet::sums) {
-        add_where(is_valid, values, &state.sums[index]);
+        const DoubleVector ones = hn::Set(kDoubles, 1);
+        update_sums({.counts = state.counts, .sums = state.sums}, index, is_valid,
+                    {ones, values, ones});
       } else if constexpr (kArrays == ArraySet::deviations) {
         update_unweighted_deviations(state, index, is_valid, values);
       } else {
@@ -159,7 +208,9 @@ void accumulate_typed_moments(const MomentAccumulator state, IndexRange rows, co
       }
     }
     const std::size_t index = first_index + 8 * group;
-    update_counts(group_bits, &state.counts[index]);
+    if (state.sums.empty()) {
+      update_counts(group_bits, &state.counts[index]);
+    }
     // Skipped groups defeat the hardware's prefetching, and nearby rows have similar clouds.
     const std::size_t later_index = std::min(index + 2 * state.row_stride, state.counts.size());
     __builtin_prefetch(state.counts.data() + later_index);
@@ -231,10 +282,10 @@ HWY_INLINE DoubleVector compute_moment(const MomentAccumulator& state, Moment mo
     case Moment::total_weight:
       return weights;
     case Moment::sum:
-      return load_cells(state.sums, index);
+      return load_sums(state, index).get_totals();
     case Moment::mean:
       return state.sums.empty() ? load_cells(state.running_means, index)
-                                : hn::Div(load_cells(state.sums, index), weights);
+                                : load_sums(state, index).get_means();
     case Moment::min:
       return load_cells(state.minima, index);
     case Moment::max:
@@ -296,8 +347,19 @@ void accumulate_row_total(const MomentAccumulator& state, std::int64_t index,
   }
   const double sum = reduce_row<add_vectors>(
       words, 0, [&](std::size_t x) HWY_ATTR { return hn::Mul(get_weights(x), get_values(x)); });
+  std::int32_t count = 0;
+  double last_value = 0;
+  for (std::size_t word = 0; word < words.size(); ++word) {
+    if (words[word] != 0) {
+      count += static_cast<std::int32_t>(hwy::PopCount(words[word]));
+      last_value = values[word * kCellsPerValidityWord + std::countr_zero(words[word])];
+    }
+  }
+  const bool are_equal = reduce_row<add_vectors>(words, 0, [&](std::size_t x) HWY_ATTR {
+                           return hn::Abs(hn::Sub(get_values(x), hn::Set(kDoubles, last_value)));
+                         }) == 0;
   if (!state.running_means.empty()) {
-    const DoubleVector means = hn::Set(kDoubles, sum / weight);
+    const DoubleVector means = hn::Set(kDoubles, are_equal ? last_value : sum / weight);
     update_deviations(state, index, hn::FirstN(kDoubles, 1),
                       hn::Set(kDoubles, properties.weight * weight), means, hn::Zero(kDoubles));
     state.squared_deviations[index] +=
@@ -306,11 +368,16 @@ void accumulate_row_total(const MomentAccumulator& state, std::int64_t index,
           return hn::Mul(get_weights(x), hn::Mul(deviations, deviations));
         });
   }
+  if (state.sums.empty()) {
+    state.counts[index] += count;
+  } else {
+    update_sums(state, index, hn::FirstN(kDoubles, 1),
+                {hn::Set(kDoubles, are_equal ? count : -count),
+                 hn::Set(kDoubles, are_equal ? last_value : properties.weight * sum),
+                 hn::Set(kDoubles, properties.weight * weight)});
+  }
   if (!state.weights.empty()) {
     state.weights[index] += properties.weight * weight;
-  }
-  if (!state.sums.empty()) {
-    state.sums[index] += properties.weight * sum;
   }
   if (!state.minima.empty()) {
     state.minima[index] =
@@ -319,9 +386,6 @@ void accumulate_row_total(const MomentAccumulator& state, std::int64_t index,
   if (!state.maxima.empty()) {
     state.maxima[index] =
         std::max(state.maxima[index], reduce_row<select_larger>(words, -kInfinity, get_values));
-  }
-  for (const std::uint64_t word : words) {
-    state.counts[index] += static_cast<std::int32_t>(hwy::PopCount(word));
   }
 }
 
@@ -333,11 +397,13 @@ void merge_moments(const MomentAccumulator left, const MomentAccumulator right) 
         left, index, hn::Gt(weights, zeros), weights, load_cells(right.running_means, index),
         right.covariate_means.empty() ? zeros : load_cells(right.covariate_means, index));
   }
+  for (std::size_t index = 0; index < left.sums.size(); index += kDoubleLaneCount) {
+    update_sums(left, index, hn::Gt(load_counts(right, index), zeros), load_sums(right, index));
+  }
   const DoubleMask all_lanes = hn::Eq(zeros, zeros);
   for (const auto array :
-       {&MomentAccumulator::weights, &MomentAccumulator::sums,
-        &MomentAccumulator::squared_deviations, &MomentAccumulator::squared_covariate_deviations,
-        &MomentAccumulator::deviation_products}) {
+       {&MomentAccumulator::weights, &MomentAccumulator::squared_deviations,
+        &MomentAccumulator::squared_covariate_deviations, &MomentAccumulator::deviation_products}) {
     const std::span<double> sums = left.*array;
     const std::span<double> addends = right.*array;
     for (std::size_t index = 0; index < sums.size(); index += kDoubleLaneCount) {
@@ -350,7 +416,8 @@ void merge_moments(const MomentAccumulator left, const MomentAccumulator right) 
   for (std::size_t index = 0; index < left.maxima.size(); index += kDoubleLaneCount) {
     update_extrema<select_larger>(all_lanes, load_cells(right.maxima, index), &left.maxima[index]);
   }
-  for (std::size_t index = 0; index < left.counts.size(); index += kDoubleLaneCount) {
+  for (std::size_t index = 0; index < left.counts.size() && left.sums.empty();
+       index += kDoubleLaneCount) {
     hn::Store(
         hn::Add(hn::Load(kCounts, &left.counts[index]), hn::Load(kCounts, &right.counts[index])),
         kCounts, &left.counts[index]);
@@ -362,7 +429,7 @@ void write_real_moment(const MomentAccumulator state, Moment moment, IndexRange 
   write_rows(state, rows, output, [&](std::size_t index, std::size_t) HWY_ATTR {
     const DoubleVector weights = load_weights(state, index);
     const auto is_covered =
-        hn::And(hn::Ge(load_as_doubles(&state.counts[index]), hn::Set(kDoubles, coverage.count)),
+        hn::And(hn::Ge(load_counts(state, index), hn::Set(kDoubles, coverage.count)),
                 hn::Ge(weights, hn::Set(kDoubles, coverage.weight)));
     return hn::IfThenElse(is_covered, compute_moment(state, moment, index, weights),
                           hn::Set(kDoubles, kNan));
@@ -454,9 +521,10 @@ void write_moment(const MomentAccumulator& accumulator, Moment moment, IndexRang
   }
   const std::int64_t width = accumulator.width;
   for (std::int64_t row = rows.begin; row < rows.end; ++row) {
-    std::copy_n(
-        &accumulator.counts[row * accumulator.row_stride], width,
-        static_cast<std::int32_t*>(output.values) + (row - rows.begin) * get_row_stride(width));
+    std::ranges::transform(
+        accumulator.counts.subspan(row * accumulator.row_stride, width),
+        static_cast<std::int32_t*>(output.values) + (row - rows.begin) * get_row_stride(width),
+        [](std::int32_t count) { return std::abs(count); });
   }
   set_all_valid(width, std::span(output.validity, rows.size() * get_row_word_count(width)));
 }

@@ -28,10 +28,12 @@ struct MomentAccumulator {
   std::int64_t width = 0;
   /// The distance between rows, in elements.
   std::int64_t row_stride = 0;
-  /// Arrays that no requested moment needs are empty. `counts` always exists.
+  /// Arrays that no requested moment needs are empty. `counts` always exists. If `sums` exists,
+  /// a count is negated unless all samples of its cell are equal.
   std::span<std::int32_t> counts;
   /// Empty if every sample has the weight 1.
   std::span<double> weights;
+  /// Holds the value itself while all samples are equal, so that their mean is exact.
   std::span<double> sums;
   std::span<double> minima;
   std::span<double> maxima;

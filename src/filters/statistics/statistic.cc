@@ -148,6 +148,10 @@ StreamVariable describe_statistic(const StreamVariable& source, const Statistic&
                                   const ReductionDescription& reduction) {
   StreamVariable variable = describe_quantity(source, statistic, reduction);
   const Moment moment = statistic.moment;
+  const bool keeps_equal_values = statistic.percentile || moment == Moment::mean ||
+                                  moment == Moment::min || moment == Moment::max;
+  variable.packed_origins =
+      keeps_equal_values ? source.packed_origins : std::vector<PackedOrigin>();
   if (statistic.percentile || get_names(moment).cell_method.empty()) {
     return variable;
   }

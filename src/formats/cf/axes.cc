@@ -109,6 +109,11 @@ void make_longitudes_contiguous(CfAxis& result) {
   const std::size_t count =
       std::ranges::lower_bound(axis.values, axis.values.front() + kFullCircle - kAngleTolerance) -
       axis.values.begin();
+  if (count < axis.lower_bounds.size()) {
+    // A repeated column and the first one may each have half of their cell.
+    axis.lower_bounds.front() =
+        std::min(axis.lower_bounds.front(), axis.lower_bounds[count] - kFullCircle);
+  }
   const std::size_t first_index = find_western_cell(std::span(axis.values).first(count));
   const auto rotate_elements = [&](auto& elements, auto offset) {
     if (!elements.empty()) {

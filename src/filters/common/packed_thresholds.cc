@@ -1,0 +1,71 @@
+#include "filters/common/packed_thresholds.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace nearcut {
+namespace {
+
+/// Bounds the float64 rounding of decoding and of a unit conversion, relative to their terms.
+constexpr double kArithmeticTolerance = 1e-14;
+
+/// Returns half a float32 ulp of `attribute`, or 0 if it is no float32 number.
+double get_float32_rounding_error(double attribute) {
+  using Limits = std::numeric_limits<float>;
+  const bool is_float32 = ValueRange{Limits::min(), Limits::max()}.contains(std::abs(attribute)) &&
+                          static_cast<float>(attribute) == attribute;
+  return is_float32 ? std::ldexp(1.0, std::ilogb(attribute) - Limits::digits) : 0;
+}
+
+/// Returns whether `number` is a multiple of the smallest power of ten above `width`, which is
+/// positive. An interval of that width then holds no other number with as few digits.
+bool is_shortest_decimal(double number, double width, double tolerance) {
+  double unit = 1;
+  while (unit <= width) {
+    unit *= 10;
+  }
+  while (unit / 10 > width) {
+    unit /= 10;
+  }
+  return std::abs(std::remainder(number, unit)) <= tolerance;
+}
+
+}  // namespace
+
+ValueRange find_equal_values(std::span<const PackedOrigin> origins, double threshold) {
+  ValueRange range{threshold, threshold};
+  for (const PackedOrigin& origin : origins) {
+    const double decoded_threshold = (threshold - origin.offset) / origin.scale;
+    for (const Packing& packing : origin.variable->packings) {
+      const double stored = std::rint((decoded_threshold - packing.offset) / packing.scale);
+      const double decoded = stored * packing.scale + packing.offset;
+      const double tolerance =
+          kArithmeticTolerance * (std::abs(stored * packing.scale) + std::abs(packing.offset) +
+                                  std::abs(origin.offset / origin.scale));
+      const double error = tolerance + get_float32_rounding_error(packing.offset) +
+                           std::abs(stored) * get_float32_rounding_error(packing.scale);
+      // A larger error does not identify one stored value. The test also excludes NaN.
+      const bool identifies_value = error > 0 && error < std::abs(packing.scale) / 2;
+      if ((packing.scale != 1 || packing.offset != 0) && identifies_value &&
+          std::abs(decoded - decoded_threshold) <= error &&
+          is_shortest_decimal(decoded_threshold, 2 * error, tolerance)) {
+        const double value = decoded * origin.scale + origin.offset;
+        const double margin = tolerance * std::abs(origin.scale);
+        range = {std::min(range.inclusive_min, value - margin),
+                 std::max(range.inclusive_max, value + margin)};
+      }
+    }
+  }
+  return range;
+}
+
+std::vector<PackedOrigin> transform_origins(std::vector<PackedOrigin> origins, double scale,
+                                            double offset) {
+  for (PackedOrigin& origin : origins) {
+    origin = {origin.variable, origin.scale * scale, origin.offset * scale + offset};
+  }
+  return origins;
+}
+
+}  // namespace nearcut
