@@ -121,11 +121,14 @@ def test_p16_area_mean_divides_by_the_valid_area(cluster, tmp_path):
 
 @pytest.mark.parametrize(("bins", "bounds"), [(1500, (285, 300)), ([280, 290, 290.01, 301], None)])
 def test_histogram_matches_numpy(source, bins, bounds):
-    counts, edges = np.histogram(source.values, bins, bounds)
+    edges = np.histogram_bin_edges([], bins, bounds)
+    values, value_edges = source.values.values, edges
+    if source.values.name == "analysed_sst":
+        # Its packed values are hundredths, which equal the edges in spite of float32 attributes.
+        values, value_edges = values.round(2), edges.round(2)
+    counts = np.histogram(values, value_edges)[0]
     areas = compute_areas(source).values
-    step_areas = [
-        np.histogram(step, bins, bounds, weights=areas)[0] for step in source.values.values
-    ]
+    step_areas = [np.histogram(step, value_edges, weights=areas)[0] for step in values]
 
     result = source.assert_matches(source.select().histogram(bins, bounds), histogram=counts)
     source.assert_matches(
