@@ -181,13 +181,16 @@ def compute_overlaps(
 ) -> tuple[scipy.sparse.csr_array, Axis]:
     """Returns the fraction of each target cell that each source cell covers, and the targets."""
     span = (axis.upper_edges - axis.lower_edges).sum()
-    is_whole_circle = is_longitude and abs(span - 360) < 1e-3
+    covering_count = np.ceil(axis.upper_edges[-1] / resolution) - axis.lower_edges[0] // resolution
+    circle_count = round(360 / resolution)
+    repeats_cells = abs(circle_count * resolution - 360) < 1e-7 and covering_count > circle_count
+    is_whole_circle = is_longitude and (abs(span - 360) < 1e-3 or repeats_cells)
     box_lower, box_upper = axis.box_extent
     tolerance = axis.get_tolerances(resolution).min()
     first_index = np.floor((axis.lower_edges[0] + tolerance) / resolution + 0.5)
     if is_whole_circle:
         first_index = max(first_index, np.ceil((box_lower - tolerance) / resolution - 0.5))
-        indices = first_index + np.arange(round(360 / resolution))
+        indices = first_index + np.arange(circle_count)
     else:
         indices = np.arange(first_index - 1, np.ceil(axis.upper_edges[-1] / resolution) + 1)
     lower, upper = indices * resolution, (indices + 1) * resolution

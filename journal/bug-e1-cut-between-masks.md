@@ -14,5 +14,5 @@ violate a constraint, delivers values and does not depend on the cut.
 
 **Cost.** A task that is cut decodes the values of one-byte mask variables. Not measured.
 
-**Test.** `tests/test_chain_invariance.py::test_random_chains_have_equal_bytes_at_every_cut` also passes at
-2c3af03, so CI does not yet detect this bug. The finder's reproduction passes with the fix.
+**Test.** `tests/test_chain_invariance.py::test_random_chains_have_equal_bytes_at_every_cut` starts with the chain
+of three masks that shows the bug, and fails at 2c3af03.

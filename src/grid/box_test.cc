@@ -96,7 +96,10 @@ TEST(BoxTest, SelectsBothEndsOfARegionalGrid) {
   const Selection selection = select_longitudes(grid, 170, 60);
   EXPECT_EQ(selection.lon, (IndexRange{3, 5}));
   EXPECT_EQ(selection.grid.lon->values, (Values{180, 420}));
-  EXPECT_FALSE(select_longitudes(grid, -180, 180).grid.lon->is_periodic);
+  EXPECT_FALSE(selection.grid.lon->is_periodic);
+  EXPECT_FALSE(select_longitudes(grid, 0, 360).grid.lon->is_periodic);
+  // The cells at -180 and 140 are neighbours.
+  EXPECT_TRUE(select_longitudes(grid, -180, 180).grid.lon->is_periodic);
 }
 
 TEST(BoxTest, SelectsEveryCellByItsDecimalCentreInEveryConvention) {
