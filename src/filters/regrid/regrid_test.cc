@@ -35,7 +35,7 @@ double compute_overlap(const Axis& source, std::int64_t source_index, const Axis
         std::max(source.lower_bounds[source_index] + shift, target.lower_bounds[target_index]);
     const double upper =
         std::min(source.upper_bounds[source_index] + shift, target.upper_bounds[target_index]);
-    if (upper - lower > 1e-9 && (shift == 0 || source.is_periodic)) {
+    if (upper - lower > 1e-9) {
       total += source.name == "lon" ? upper - lower
                                     : std::sin(upper * kRadians) - std::sin(lower * kRadians);
     }
