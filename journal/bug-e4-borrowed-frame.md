@@ -18,5 +18,6 @@ reader's own buffer or reply are released in `fill_slots`.
 **Cost.** One more copy of a decoded chunk where a query needs the values of a variable that another only tests. Not
 measured.
 
-**Test.** `tests/test_chain_invariance.py::test_second_pass_reads_no_frame_of_another_query` fails at 2c3af03. The
-test with corrupt replicas in that file passed there in its one run, so it is only a general check.
+**Test.** `tests/test_chain_invariance.py::test_second_pass_reads_no_frame_of_another_query` and
+`test_corrupt_chunk_detaches_no_query_with_frame_of_another` fail at 2c3af03. The random test with corrupt replicas in
+that file passes there, so it is only a general check.

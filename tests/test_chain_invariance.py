@@ -33,20 +33,25 @@ REDUCTIONS = [
 ]
 
 
-@pytest.fixture(scope="module")
-def source_path(tmp_path_factory):
+def write_source(directory, step_count):
     generator = np.random.default_rng(0)
-    sst = generator.integers(0, 3000, SHAPE, np.int16)
-    quality = generator.integers(0, 6, SHAPE, np.int8)
-    for step in range(SHAPE[0]):
+    shape = (step_count, *SHAPE[1:])
+    sst = generator.integers(0, 3000, shape, np.int16)
+    quality = generator.integers(0, 6, shape, np.int8)
+    for step in range(step_count):
         # Clouds grow, so that a later frame fits into the bytes of an earlier one.
         quality[step, np.arange(SHAPE[1]) % 100 < step % 16] = 0
     return write_source_file(
-        tmp_path_factory.mktemp("source") / "sst.nc",
+        directory / "sst.nc",
         {"quality_level": (quality, {}), "sst": (sst, {"scale_factor": 0.01, "units": "degC"})},
         *((np.arange(size) + 0.5) / 10 for size in SHAPE[1:]),
-        time=np.arange(SHAPE[0]),
+        time=np.arange(step_count),
     )
+
+
+@pytest.fixture(scope="module")
+def source_path(tmp_path_factory):
+    return write_source(tmp_path_factory.mktemp("source"), SHAPE[0])
 
 
 @pytest.fixture
@@ -124,17 +129,19 @@ def test_second_pass_reads_no_frame_of_another_query(cluster):
         assert_results_equal(cluster, queries * 5, expected * 5)
 
 
-def test_corrupt_chunk_detaches_no_query_with_frame_of_another(cluster):
+def test_corrupt_chunk_detaches_no_query_with_frame_of_another(cluster, tmp_path):
     """The second query borrows the eastern chunk, and then reads the corrupt western one."""
+    # The 96 steps of the other datasets are too few to detect a stale frame.
+    cluster.run("ingest", "long", write_source(tmp_path, 192), "--segment-shape", "16,200,1200")
     queries = 5 * [
-        make_query("rows", [RANGE_MASK, MEAN], lon=[30, 120]),
-        make_query("rows", [VALUE_MASK, MEAN], lon=[0, 60]),
+        make_query("long", [RANGE_MASK, MEAN], lon=[30, 120]),
+        make_query("long", [VALUE_MASK, MEAN], lon=[0, 60]),
     ]
     expected = [run_queries(cluster, [query])[0] for query in queries[:2]] * 5
-    dataset_uuid = cluster.run_json("dataset", "show", "rows")["uuid"]
-    for round_index in range(12):
+    dataset_uuid = cluster.run_json("dataset", "show", "long")["uuid"]
+    for segment_index in range(12):
         # Variable 0 is quality_level.
-        pattern = f"data/storage-*/shards/{dataset_uuid}/*/0/c.{round_index % 6}.*"
+        pattern = f"data/storage-*/shards/{dataset_uuid}/*/0/c.{segment_index}.*"
         path = min(cluster.directory.glob(pattern))
         contents = path.read_bytes()
         with path.open("r+b") as file:
