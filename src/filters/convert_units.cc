@@ -75,6 +75,34 @@ class ConvertUnitsPlan final : public CellwisePlan<ConvertUnitsPlan> {
   std::vector<VariableConversion> conversions_;
 };
 
+/// Returns whether `compared`, of a second dataset, is the same quantity as a converted variable.
+bool has_converted_counterpart(const StreamVariable& compared, const Schema& schema,
+                               std::span<const std::size_t> variable_indices) {
+  const std::string standard_name = get_text_attribute(compared, "standard_name");
+  return std::ranges::any_of(variable_indices, [&](std::size_t index) {
+    const StreamVariable& variable = schema.variables[index];
+    return compared.name.ends_with(":" + variable.name) ||
+           (!standard_name.empty() &&
+            standard_name == get_text_attribute(variable, "standard_name"));
+  });
+}
+
+/// Converts a second dataset's variable that `difference` does not describe.
+Result<UnitConversion> find_stated_conversion(const StreamVariable& variable,
+                                              const std::string& units,
+                                              const std::string& target_units) {
+  const Result<UnitConversion> conversion =
+      find_variable_conversion(variable, units, target_units, std::nullopt);
+  const bool is_stated = get_text_attribute(variable, "standard_name").ends_with("temperature") ||
+                         get_text_attribute(variable, "units_metadata").ends_with("on_scale");
+  if (!conversion || (conversion->offset != 0 && !is_stated)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "it may be a temperature or a correction; list the variables to convert in "
+                      "'variables'");
+  }
+  return conversion;
+}
+
 Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArguments& arguments) {
   JsonObjectReader& reader = arguments.parameters;
   const auto target_units = reader.get_required<std::string>("units");
@@ -98,8 +126,12 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
     } else if (!is_compared) {
       continue;
     }
+    const bool uses_parameters =
+        std::ranges::count(variable_indices, index) != 0 ||
+        has_converted_counterpart(variable, arguments.input_schema, variable_indices);
     const Result<UnitConversion> conversion =
-        find_variable_conversion(variable, units, target_units, is_difference);
+        uses_parameters ? find_variable_conversion(variable, units, target_units, is_difference)
+                        : find_stated_conversion(variable, units, target_units);
     if (!conversion) {
       return make_error(conversion.error().code,
                         "filter 'convert_units' cannot convert variable '{}': {}", variable.name,
@@ -110,7 +142,7 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
     variable.packed_origins =
         transform_origins(variable.packed_origins, conversion->scale, conversion->offset);
     variable.attributes["units"] = target_units;
-    if (is_difference) {
+    if (is_difference && uses_parameters) {
       set_scale_kind(variable, *is_difference ? ScaleKind::difference : ScaleKind::on_scale);
     }
   }

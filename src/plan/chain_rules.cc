@@ -138,7 +138,14 @@ Status check_averaged_directions(const FilterRequest& filter, const Schema& inpu
     const bool is_direction = standard_name.find("_from_direction") != std::string::npos ||
                               standard_name.find("_to_direction") != std::string::npos ||
                               standard_name.starts_with("direction_of_");
-    if (is_direction && (is_averaging_filter(filter) || has_name(filter, {"anomaly"}))) {
+    const auto is_reference = [&](const std::string& name) {
+      return to_lower_case(name) == to_lower_case(variable.name);
+    };
+    const bool is_selected = filter.referenced_names.empty()
+                                 ? variable.is_output
+                                 : std::ranges::any_of(filter.referenced_names, is_reference);
+    if (is_direction &&
+        (is_averaging_filter(filter) || (is_selected && has_name(filter, {"anomaly"})))) {
       return make_error(
           ErrorCode::invalid_argument,
           "filter '{}' would average the direction '{}', so that 350 and 10 degrees "

@@ -94,7 +94,9 @@ ScaleKind infer_scale_kind(const StreamVariable& variable) {
       has_cell_method(variable, "variance") || has_cell_method(variable, "range")) {
     return ScaleKind::difference;
   }
-  if (metadata.ends_with("on_scale")) {
+  // Names cannot make a date a difference.
+  if (metadata.ends_with("on_scale") ||
+      get_text_attribute(variable, "units").find(" since ") != std::string::npos) {
     return ScaleKind::on_scale;
   }
   if (metadata == kUnitsMetadata.back()) {

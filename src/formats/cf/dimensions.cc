@@ -86,7 +86,7 @@ int rank_coordinate(const SourceArray& array) {
   const AxisRole role = classify_coordinate(array);
   const CoordinateLabels labels(array);
   if (array.dimensions == std::vector{array.name} && role != AxisRole::time) {
-    return labels.units.empty() ? 1 : 6;
+    return labels.units.empty() ? 1 : 7;
   }
   if (role == AxisRole::none) {
     return 0;
@@ -95,9 +95,15 @@ int rank_coordinate(const SourceArray& array) {
     return role == AxisRole::time ? 1 : 2;
   }
   if (is_reference_time(array)) {
-    return 2;
+    return 3;
   }
-  return labels.standard_name == "time" ? 5 : (labels.name == "time" || labels.axis == "t" ? 4 : 3);
+  if (labels.standard_name == "time" || labels.name == "time" || labels.axis == "t") {
+    return labels.standard_name == "time" ? 6 : 5;
+  }
+  // Other dates, such as that of the processing, come after the reference time.
+  const bool is_valid_time = array.dimensions == std::vector{array.name} ||
+                             labels.name.starts_with("valid") || labels.name == "forecast_time";
+  return is_valid_time ? 4 : 2;
 }
 
 /// The group of `field` and its ancestors precede other groups, unless they have only indices.
