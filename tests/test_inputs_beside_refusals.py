@@ -104,3 +104,19 @@ def test_median_of_dates_keeps_its_epoch(cluster):
 
 def test_median_of_dates_control(cluster):
     assert read_median_type(cluster, "date of the maximum SST") == "M"
+
+
+def subtract_noon_labels(cluster, days):
+    midnight = ingest_fields(cluster, {"ice": (1.0, {})}, time=days)
+    noon = ingest_fields(cluster, {"ice": (1.0, {})}, time=days + 0.5)
+    return run_chain(cluster, midnight, {"name": "difference", "other": f"{noon}:ice"})
+
+
+def test_alternate_days_of_daily_series_match(cluster):
+    result = subtract_noon_labels(cluster, np.r_[0:30:2, 30:60].astype(float))
+    np.testing.assert_array_equal(result["ice_difference"], 0)
+
+
+def test_alternate_days_control(cluster):
+    result = subtract_noon_labels(cluster, np.arange(60.0))
+    np.testing.assert_array_equal(result["ice_difference"], 0)

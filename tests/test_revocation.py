@@ -35,6 +35,10 @@ def own_cluster():
         yield cluster
 
 
+def send_write(gateway, method, path, body=None):
+    return gateway.send_request(method, path, body, gateway.fetch_write_headers("admin"))
+
+
 def get_dataset_status(client):
     """Returns None while the node is not listening."""
     with contextlib.suppress(ConnectionRefusedError):
@@ -53,7 +57,7 @@ def test_partitioned_gateway_refuses_a_user_who_lost_access(own_cluster, denial,
     assert get_dataset_status(clients[0]) == 200
 
     with partition_node(own_cluster, gateway, peers):
-        assert list_gateway_clients(own_cluster)[1].send_request(*request).status in (200, 204)
+        assert send_write(list_gateway_clients(own_cluster)[1], *request).status in (200, 204)
 
         response = clients[0].send_request("GET", "/v1/datasets/sst")
         if "storage" in unreachable_roles:
@@ -77,7 +81,7 @@ def test_resumed_gateway_refuses_a_token_that_was_revoked_during_its_pause(own_c
     # The partition keeps the watch from delivering the revocation before the request.
     with partition_node(own_cluster, gateway, own_cluster.get_nodes("metadata")):
         with own_cluster.pause_node(gateway):
-            assert list_gateway_clients(own_cluster)[1].send_request(*REVOCATION).status == 200
+            assert send_write(list_gateway_clients(own_cluster)[1], *REVOCATION).status == 200
 
         assert get_dataset_status(client) == 401
 
@@ -107,10 +111,10 @@ def test_d12_new_witnesses_acknowledge_no_revocation_while_the_former_ones_lack_
             cleanup.enter_context(own_cluster.spawn(*arguments))
             wait_until(lambda: count_storage_nodes() == 4, "the new node has registered")
 
-            statuses = other_gateway.send_request(*REVOCATION).status, get_dataset_status(client)
+            statuses = send_write(other_gateway, *REVOCATION).status, get_dataset_status(client)
 
         assert statuses == (503, 200)
-        wait_until(lambda: other_gateway.send_request(*REVOCATION).status == 200, "it succeeds")
+        wait_until(lambda: send_write(other_gateway, *REVOCATION).status == 200, "it succeeds")
         assert get_dataset_status(client) in (401, 503)
 
 

@@ -42,9 +42,10 @@ def get_node_statuses(cluster):
 
 def send_unacknowledged_write(cluster, method, path):
     gateway = list_gateway_clients(cluster)[0]
+    headers = gateway.fetch_write_headers("ingest" if path.startswith("/v1/datasets") else "admin")
 
     def is_stored():
-        response = gateway.send_request(method, path)
+        response = gateway.send_request(method, path, headers=headers)
         assert response.status == 503
         return b"the change is stored" in response.read()
 

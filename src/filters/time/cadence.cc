@@ -297,6 +297,14 @@ std::optional<PeriodUnit> Cadence::get_period_unit(std::int64_t step) const {
   if (series_.size() == 1 && section.duration < 2 * kSecondsPerDay) {
     return PeriodUnit::day;
   }
+  // The early part of a daily series, such as that of SMMR and SSM/I, may have alternate days.
+  const auto is_daily = [&](const Section& other) {
+    return other.lattice && find_period_unit(calendar_, other.spacing) == PeriodUnit::day;
+  };
+  if (find_period_unit(calendar_, section.spacing / 2) == PeriodUnit::day &&
+      section.duration < 1.5 * kSecondsPerDay && std::ranges::any_of(sections_, is_daily)) {
+    return PeriodUnit::day;
+  }
   return section.lattice ? find_period_unit(calendar_, section.spacing) : std::nullopt;
 }
 
