@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/thread.h"
 #include "catalog/catalog_format.h"
+#include "net/handshake.h"
 
 namespace nearcut {
 namespace {
@@ -13,6 +14,9 @@ constexpr std::chrono::seconds kLeaseTimeToLive{5};
 constexpr std::chrono::milliseconds kRenewalInterval{1500};
 constexpr std::chrono::milliseconds kRetryDelay{200};
 constexpr std::chrono::milliseconds kRevocationTimeout{300};
+
+/// Releases before protocol version 3 leave the value of their liveness key empty.
+std::string format_liveness_value() { return fmt::format("protocol={}", kProtocolVersion); }
 
 /// Returns ErrorCode::not_found if the node is no longer live. A former leader whose disk blocks
 /// still acknowledges the renewals of a lease that has expired (etcd issue 15247).
@@ -50,13 +54,14 @@ Status check_incarnation(const Membership& membership, const NodeId& id,
 }
 
 Status check_live_releases(const CatalogCache& catalog, const Membership& membership) {
-  // A node of this release becomes live together with the format key, so the key is read last.
   const auto members = membership.get_members();
-  const auto live_member = std::ranges::find_if(*members, &Member::is_live);
-  if (live_member != members->end() && !catalog.find_entry(get_catalog_format_key())) {
-    return make_error(ErrorCode::unavailable,
-                      "node '{}' runs an earlier release; stop all nodes to upgrade them",
-                      live_member->id);
+  for (const Member& member : *members) {
+    if (const auto entry = catalog.find_entry(get_node_liveness_key(member.id));
+        entry && entry->value != format_liveness_value()) {
+      return make_error(ErrorCode::unavailable,
+                        "node '{}' runs {} release; stop all nodes to upgrade them", member.id,
+                        entry->value.empty() ? "an earlier" : "another");
+    }
   }
   return {};
 }
@@ -122,9 +127,10 @@ Status NodeRegistration::publish_record() {
   }
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t lease_id, etcd_.grant_lease(kLeaseTimeToLive));
   // The condition keeps an attempt that arrives late from replacing a newer record or lease.
-  Transaction transaction{.conditions = {{key, previous ? previous->mod_revision : 0}},
-                          .puts = {{key, serialize_node_record(record_)},
-                                   {get_node_liveness_key(record_.id), "", lease_id}}};
+  Transaction transaction{
+      .conditions = {{key, previous ? previous->mod_revision : 0}},
+      .puts = {{key, serialize_node_record(record_)},
+               {get_node_liveness_key(record_.id), format_liveness_value(), lease_id}}};
   if (!catalog_.find_entry(get_catalog_format_key())) {
     transaction.puts.push_back({get_catalog_format_key(), ""});
   }

@@ -10,7 +10,6 @@
 namespace nearcut {
 namespace {
 
-constexpr std::uint32_t kProtocolVersion = 3;
 constexpr std::size_t kNonceBytes = 16;
 
 }  // namespace

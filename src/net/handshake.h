@@ -8,6 +8,9 @@
 
 namespace nearcut {
 
+/// The version of all messages between nodes.
+inline constexpr std::uint32_t kProtocolVersion = 3;
+
 /// Orders the handshake messages that one process has sent.
 struct HandshakeStamp {
   std::string session_id;

@@ -55,3 +55,16 @@ def test_node_that_starts_before_etcd_waits_for_an_earlier_release():
             "the node has reached etcd",
         )
         assert not has_format_key()
+
+
+def test_node_waits_for_a_node_of_another_protocol():
+    with start_cluster(2, 1) as cluster, contextlib.ExitStack() as cleanup:
+        member, nodes = cluster.get_nodes("metadata")[0], cluster.get_nodes("storage")
+        for node in nodes:
+            cluster.kill_node(node)
+        call_etcd_member(member, "kv/put", key=LIVENESS_PREFIX + b"storage-1")
+        log_path = cluster.directory / "node.log"
+
+        spawn_node(cluster, nodes[0], cleanup, stderr=cleanup.enter_context(log_path.open("w")))
+
+        wait_until(lambda: "earlier release" in log_path.read_text(), "the node waits", 30)
