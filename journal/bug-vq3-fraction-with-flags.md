@@ -6,7 +6,7 @@
 
 **Cause.** Its `flag_values` made it a flag variable.
 
-**Fix.** Flags that are all missing values describe no valid cell, so `decode` renames their attributes.
+**Fix.** Flags that are all missing values describe no valid cell, so the planner renames their attributes.
 
 **Cost and limits.** A floating-point fraction without units still counts as a flag if it has only `flag_meanings`, or
 only whole numbers in its first file.

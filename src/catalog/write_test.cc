@@ -40,6 +40,8 @@ TEST_F(WriteLogTest, RepeatsTheResponseOfAnAppliedWriteEvenIfItsPlanNowFails) {
 }
 
 TEST_F(WriteLogTest, RefusesAWriteThatBeganBeforeOneThatChangedNothing) {
+  // Revision 0, which etcd never issues, stands for a missing token.
+  ASSERT_TRUE(apply_write(issue_token()));
   const WriteToken token = issue_token();
   ASSERT_TRUE(apply_write(issue_token()));
 
@@ -48,6 +50,8 @@ TEST_F(WriteLogTest, RefusesAWriteThatBeganBeforeOneThatChangedNothing) {
 }
 
 TEST_F(WriteLogTest, StaysSmallAndRefusesAWriteWhoseReceiptWasEvicted) {
+  // Revision 0, which etcd never issues, stands for a missing token.
+  ASSERT_TRUE(apply_write(issue_token()));
   const WriteToken token = issue_token();
   ASSERT_TRUE(apply_write(token));
   for (int index = 0; index < 1000; ++index) {

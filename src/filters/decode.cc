@@ -8,7 +8,6 @@
 #include "filters/common/column_kernels.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
-#include "grid/metadata_corrections.h"
 #include "stream/matchable_plan.h"
 
 namespace nearcut {
@@ -111,23 +110,12 @@ void choose_flag_fill_value(const DatasetVariable& stored, StreamVariable& varia
   }
 }
 
-/// Returns whether an override has made all `flag_values` missing, so the rest are measurements.
-bool has_only_missing_flags(const DatasetVariable& stored) {
-  const auto flags = get_attribute<std::vector<double>>(stored.attributes, "flag_values");
-  return !flags.empty() && std::ranges::all_of(flags, [&](double flag) {
-    return stored.packings.front().is_missing_value(flag);
-  });
-}
-
 void describe_decoded_variable(StreamVariable& variable) {
   const DatasetVariable& stored = *variable.stored_variable;
   variable.stored_variable = nullptr;
   variable.stored_time_offset = 0;
   if (stored.is_flag) {
     choose_flag_fill_value(stored, variable);
-  } else if (has_only_missing_flags(stored)) {
-    Packing unused_packing;
-    mark_sentinel_flags_missing(variable.attributes, unused_packing);
   }
 }
 

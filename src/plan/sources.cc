@@ -8,6 +8,7 @@
 #include "filters/time/periods.h"
 #include "filters/time/time_axis.h"
 #include "grid/axis_factory.h"
+#include "grid/metadata_corrections.h"
 #include "grid/time_segments.h"
 
 namespace nearcut {
@@ -73,12 +74,24 @@ Source make_source(std::shared_ptr<const Dataset> dataset, const Selection& sele
           selection.lon.begin};
 }
 
+/// Returns whether an override has made all `flag_values` missing, so the rest are measurements.
+bool has_only_missing_flags(const DatasetVariable& stored) {
+  const auto flags = get_attribute<std::vector<double>>(stored.attributes, "flag_values");
+  return !flags.empty() && std::ranges::all_of(flags, [&](double flag) {
+    return stored.packings.front().is_missing_value(flag);
+  });
+}
+
 StreamVariable describe_stored_variable(const DatasetVariable& stored) {
+  Attributes attributes = stored.attributes;
+  if (Packing unused_packing; !stored.is_flag && has_only_missing_flags(stored)) {
+    mark_sentinel_flags_missing(attributes, unused_packing);
+  }
   const bool keeps_type = stored.is_flag || stored.stored_type == DataType::float64;
   return {.name = stored.name,
           .column_type = stored.stored_type,
           .output_type = keeps_type ? stored.stored_type : DataType::float32,
-          .attributes = stored.attributes,
+          .attributes = std::move(attributes),
           .stored_variable = &stored,
           .packed_origins = {{&stored}}};
 }

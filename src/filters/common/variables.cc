@@ -148,7 +148,8 @@ void ensure_fill_value(StreamVariable& variable) {
     return;
   }
   // These are the default fill values of NetCDF.
-  switch (get_element_bytes(variable.output_type)) {
+  switch (
+      std::min(get_element_bytes(variable.column_type), get_element_bytes(variable.output_type))) {
     case 1:
       variable.output_type = DataType::int16;
       variable.fill_value = -std::numeric_limits<std::int16_t>::max();
