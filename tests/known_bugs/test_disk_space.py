@@ -1,0 +1,155 @@
+"""Purges and added nodes must free disk space, and a returning node must not fill its disk."""
+
+import contextlib
+import subprocess
+import time
+
+import numpy as np
+import pytest
+
+from harness.cluster import wait_until
+from harness.replicas import get_node_states, get_replication, list_shards, wait_until_replicated
+from harness.source_files import write_source_file
+
+from .support import MEBIBYTE, assert_within_timeout, generate_dataset, start_small_cluster
+
+FREQUENT_COLLECTION = {"garbage_collection_interval_seconds": 1}
+
+
+@contextlib.contextmanager
+def mount_small_disks(directory, count):
+    """Gives the first `count` storage nodes of a cluster in `directory` 16 MiB each."""
+    with contextlib.ExitStack() as cleanup:
+        for index in range(count):
+            (disk := directory / "data" / f"storage-{index}").mkdir(parents=True)
+            options = f"size={16 * MEBIBYTE},mode=700"
+            if subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", disk]).returncode:
+                pytest.skip("mounting a small file system needs privileges")
+            cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=False)
+        yield directory
+
+
+def write_days(path, days, width):
+    """Writes `width` x `width` incompressible int32 values for each of `days`."""
+    values = np.random.default_rng(0).integers(0, 2**31, (len(days), width, width), np.int32)
+    axis = np.arange(width) * 0.1
+    return write_source_file(path, {"sst": (values, {})}, axis, axis, days)
+
+
+@contextlib.contextmanager
+def fail_ingest_and_add_nodes(directory, stored_day_count, day_count):
+    """Yields the cluster and the failed command. All data fill its 6 disks to about 65%."""
+    with (
+        mount_small_disks(directory / "cluster", 6) as root,
+        start_small_cluster(settings=FREQUENT_COLLECTION, kept_directory=root) as cluster,
+    ):
+        options = "--segment-shape", "1,80,200"
+        if stored_day_count:
+            path = write_days(directory / "old.nc", range(stored_day_count), 400)
+            cluster.run("ingest", "old", path, *options)
+        path = write_days(directory / "new.nc", range(day_count), 400)
+        arguments = ["ingest", "new", path, *options]
+        if cluster.run(*arguments, check=False).returncode == 0:
+            raise RuntimeError("the ingest did not fill the disks")
+        cluster.run("cluster", "up", "--dir", root, "--storage", 6)
+        yield cluster, arguments
+
+
+def assert_repetition_succeeds(cluster, arguments, timeout_seconds):
+    deadline = time.monotonic() + timeout_seconds
+    while (result := cluster.run(*arguments, check=False)).returncode:
+        assert time.monotonic() < deadline, result.stderr
+        time.sleep(5)
+
+
+@pytest.mark.opt_in
+@pytest.mark.xfail(reason="TR1: an open ingest's shards keep disks full", raises=AssertionError)
+def test_first_ingest_continues_after_nodes_were_added(tmp_path):
+    with fail_ingest_and_add_nodes(tmp_path, 0, 52) as (cluster, arguments):
+
+        def is_rebalanced():
+            time.sleep(0.5)
+            replication = get_replication(cluster)
+            group_counts = [node["group_count"] for node in replication["nodes"]]
+            return replication["state"] == "healthy" and min(group_counts) > 0
+
+        wait_until(is_rebalanced, "the groups have moved to the added nodes")
+        time.sleep(5)
+
+        assert_repetition_succeeds(cluster, arguments, 20)
+
+
+@pytest.mark.opt_in
+@pytest.mark.xfail(reason="TR2: a repeated ingest stops all moves", raises=AssertionError)
+def test_repeating_an_ingest_does_not_prevent_moves(tmp_path):
+    with fail_ingest_and_add_nodes(tmp_path, 34, 18) as (cluster, arguments):
+        assert_repetition_succeeds(cluster, arguments, 90)
+
+
+@pytest.mark.opt_in
+@pytest.mark.xfail(reason="TR3: a returning node fills its disk", raises=AssertionError)
+def test_append_after_return_of_a_node(tmp_path):
+    """The disks are about 70% full, and 82% during the outage."""
+    with (
+        mount_small_disks(tmp_path / "cluster", 7) as root,
+        start_small_cluster(
+            7, settings={"repair_delay_seconds": 3}, kept_directory=root
+        ) as cluster,
+    ):
+
+        def has_excluded_node():
+            time.sleep(0.5)
+            return "excluded" in get_node_states(cluster).values()
+
+        path = write_days(tmp_path / "archive.nc", range(980), 100)
+        cluster.run("ingest", "sst", path, "--segment-shape", "1,100,100")
+        cluster.kill_node(cluster.get_nodes("storage")[-1])
+        wait_until(has_excluded_node, "the killed node is excluded")
+        wait_until_replicated(cluster)
+        cluster.start()
+        wait_until(lambda: not has_excluded_node(), "the node is readmitted")
+        time.sleep(5)
+        path = write_days(tmp_path / "new.nc", range(980, 1020), 100)
+
+        result = cluster.run("ingest", "sst", path, "--append", check=False)
+
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(reason="TR4: no collection runs during a repair", raises=AssertionError)
+def test_purge_frees_space_during_a_drain(tmp_path):
+    """The drain copies about 10 MB to each node, which takes 100 s and stands for terabytes."""
+    settings = FREQUENT_COLLECTION | {"repair_bytes_per_second": 100_000}
+    with start_small_cluster(settings=settings) as cluster:
+        path = write_days(tmp_path / "a.nc", range(180), 200)
+        cluster.run("ingest", "obsolete", path, "--segment-shape", "1,200,200")
+        nodes = cluster.get_nodes("storage")
+        cluster.run("cluster", "drain", "storage-2")
+        time.sleep(3)
+
+        cluster.run("dataset", "delete", "obsolete", "--purge")
+
+        assert_within_timeout(lambda: not any(map(list_shards, nodes)), "no shard remains", 25)
+
+
+@pytest.mark.opt_in
+@pytest.mark.xfail(reason="R16: a large purge fails and stops expiry", raises=AssertionError)
+def test_purge_of_many_long_versions_frees_files(tmp_path):
+    """The dataset has 85 years of hourly steps. Tags keep its 17 versions."""
+    settings = FREQUENT_COLLECTION | {"discarded_retention_seconds": 2}
+    days = np.arange(745_000) / 24
+    with start_small_cluster(settings=settings) as cluster:
+        cluster.run("ingest", "hourly", write_days(tmp_path / "a.nc", days, 2))
+        for day in range(1, 17):
+            date = f"2020-01-{day:02}"
+            cluster.run("dataset", "tag", "hourly", f"day-{day}")
+            cluster.run("dataset", "remove-steps", "hourly", "--time", f"{date}:{date}")
+
+        result = cluster.run("dataset", "delete", "hourly", "--purge", check=False)
+
+        assert result.returncode == 0, result.stderr
+        for index in range(8):
+            generate_dataset(cluster, f"other-{index}", 8, 2)
+            cluster.run("dataset", "delete", f"other-{index}")
+        nodes = cluster.get_nodes("storage")
+        assert_within_timeout(lambda: not any(map(list_shards, nodes)), "no shard remains", 25)

@@ -1,0 +1,168 @@
+"""One user's slow or cancelled queries must not stop or fail those of other users."""
+
+import contextlib
+import http.client
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from harness.gateway import add_user, list_gateway_clients
+from harness.registered_filters import register_filter
+
+from .support import (
+    POINT_QUERY,
+    assert_within_timeout,
+    generate_dataset,
+    ingest_empty_dataset,
+    run_query,
+    start_request,
+    write_hourly_file,
+)
+
+pytestmark = pytest.mark.opt_in
+# Copies its input after a loop of `iterations` per block. An iteration takes 1 to 3 ns.
+SLOW_FILTER_SOURCE = """
+#include <nearcut/filter.h>
+static const char* process_block(const nearcut_block* block) {
+  for (volatile long index = 0; index < (long)block->parameters[0]; ++index) {}
+  for (long row = 0; row < block->row_count; ++row)
+    for (long column = 0; column < block->column_count; ++column)
+      block->outputs[0][row * block->output_stride + column] =
+          block->inputs[0][row * block->input_stride + column];
+  return 0;
+}
+static const nearcut_parameter kParameters[] = {{"iterations", 0}};
+static const nearcut_output kOutputs[] = {{"copy", "copy", "{input}"}};
+static const nearcut_filter kFilter = {
+    1, "slow_copy", "", 1, 0, 262144, kParameters, 1, kOutputs, 1, 0, process_block};
+const nearcut_filter* nearcut_get_filter(void) { return &kFilter; }
+"""
+MEAN_QUERY = {
+    "dataset": "sst",
+    "filters": [{"name": "mask", "keep": "quality_level > 0"}, {"name": "reduce_time"}],
+}
+
+
+@contextlib.contextmanager
+def start_slow_client(gateway, query, bytes_per_second):
+    stop_event = threading.Event()
+
+    def read_result():
+        with (
+            contextlib.suppress(OSError, http.client.HTTPException),
+            start_request(gateway, "POST", "/v1/query", query) as connection,
+        ):
+            response = connection.getresponse()
+            while not stop_event.wait(0.1) and response.read(bytes_per_second // 10):
+                pass
+
+    threading.Thread(target=read_result, daemon=True).start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+
+
+@pytest.mark.xfail(reason="S5: a slow filter takes all work slots", raises=AssertionError)
+@pytest.mark.parametrize(
+    ("slow_dataset", "iteration_count", "query_count", "other_query"),
+    [("daily", 20_000_000, 1, MEAN_QUERY), ("sst", 100_000_000, 6, POINT_QUERY)],
+    ids=["large", "small"],
+)
+def test_slow_filter_shares_processors(
+    private_cluster, tmp_path, slow_dataset, iteration_count, query_count, other_query
+):
+    cluster = private_cluster
+    generate_dataset(cluster, "sst", 200, 1, "16,90,180")
+    ingest_empty_dataset(cluster, "daily", 4000)
+    (source_path := tmp_path / "slow_copy.c").write_text(SLOW_FILTER_SOURCE)
+    register_filter(cluster, source_path)
+    alice, bob = add_user(cluster, "alice")[0], add_user(cluster, "bob")[1]
+    filters = [{"name": "slow_copy", "iterations": iteration_count}, {"name": "reduce_time"}]
+    slow_query = {"dataset": slow_dataset, "variables": ["sst"], "filters": filters}
+    with ThreadPoolExecutor(query_count) as executor:
+        for _ in range(query_count):
+            executor.submit(run_query, alice, slow_query, 23)
+        time.sleep(1.5)
+
+        assert run_query(bob, other_query, 20).is_complete
+
+
+@pytest.mark.xfail(reason="S13: a cancelled job keeps computing", raises=AssertionError)
+def test_cancelled_work_ends(private_cluster):
+    cluster = private_cluster
+    generate_dataset(cluster, "sst", 800, 2)
+    filters = [
+        {"name": "marine_heatwave"},
+        {"name": "regrid", "resolution": 0.01, "method": "nearest"},
+        {"name": "reduce_space", "placement": "storage"},
+    ]
+    query = {"dataset": "sst", "variables": ["sst"], "filters": filters}
+    with contextlib.closing(list_gateway_clients(cluster)[0].start_query(query, "mistyped")):
+        time.sleep(3)
+        cluster.run("job", "cancel", "mistyped")
+
+    assert_within_timeout(
+        lambda: not any(cluster.read_query_gauge("running_work")), "all work has ended", 15
+    )
+
+
+@pytest.mark.xfail(reason="S14: slow downloads fail other users' ones", raises=AssertionError)
+def test_slow_downloads_fail_no_other_user(private_cluster):
+    """Each download has 3.96 MiB of values. The slow clients read only the response's header."""
+    generate_dataset(private_cluster, "sst", 64, 2)
+    alice, bob = add_user(private_cluster, "alice")[0], add_user(private_cluster, "bob")[0]
+    request = "POST", "/v1/query?format=csv", {"dataset": "sst", "variables": ["sst"]}, 90
+    with contextlib.ExitStack() as cleanup:
+        connections = [cleanup.enter_context(start_request(alice, *request)) for _ in range(16)]
+        for connection in connections:
+            cleanup.enter_context(connection.getresponse())
+
+        response = cleanup.enter_context(start_request(bob, *request)).getresponse()
+
+        assert response.status == 200, response.read()
+
+
+@pytest.mark.xfail(reason="S16: slow clients of cut chains stop others", raises=AssertionError)
+def test_slow_clients_slow_no_other_user(private_cluster):
+    cluster = private_cluster
+    generate_dataset(cluster, "fine", 40, 0.25)
+    generate_dataset(cluster, "sst", 200, 1, "16,90,180")
+    alice, bob = add_user(cluster, "alice"), add_user(cluster, "bob")
+    filters = [
+        {"name": "rolling_mean", "window": 20, "min_count": 1, "placement": "storage"},
+        {"name": "gradient", "placement": "compute"},
+    ]
+    slow_query = {"dataset": "fine", "variables": ["sst"], "filters": filters}
+    with contextlib.ExitStack() as cleanup:
+        for gateway in alice * 6:
+            cleanup.enter_context(start_slow_client(gateway, slow_query, 100_000))
+        time.sleep(8)
+
+        # This subset of 39 MB takes 0.2 s on an idle cluster.
+        assert run_query(bob[0], {"dataset": "sst"}, 20).is_complete
+
+
+@pytest.mark.xfail(reason="S17: full plan pools fail an admitted query", raises=AssertionError)
+def test_admitted_query_gets_metadata_memory(private_cluster, tmp_path):
+    """Each dataset has 44 years of hourly steps, which are 9 MB of metadata."""
+    cluster, path = private_cluster, write_hourly_file(tmp_path / "a.nc", np.arange(390_000))
+    for index in range(4):
+        cluster.run("ingest", f"hourly{index}", path)
+    alice = add_user(cluster, "alice")[0]
+    regrid = {"name": "regrid", "resolution": 0.01, "placement": "storage"}
+    with contextlib.ExitStack() as cleanup:
+        for index in range(1, 4):
+            query = {"dataset": f"hourly{index}", "box": {"time": ["1940", "1960"]}}
+            cleanup.enter_context(start_slow_client(alice, query | {"filters": [regrid]}, 10**6))
+            time.sleep(1.5)
+        time.sleep(3)
+        mean = {"name": "reduce_time", "placement": "storage"}
+        query = {"dataset": "hourly0", "box": {"time": ["1940", "1970"]}, "filters": [mean]}
+
+        outcome = run_query(list_gateway_clients(cluster)[0], query, 70)
+
+    assert outcome.is_complete or not outcome.is_accepted, outcome
