@@ -1,0 +1,78 @@
+# Open bugs
+
+Causes are paths under `src/`, as the finders reported them. The fixes are suggestions; none was tried. Tests are in
+`tests/known_bugs/` ([how to run them](../docs/simulation.md#open-bugs)). Each finder also ran a control without the
+trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
+
+## Lost work and failed queries
+
+| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
+|---|---|---|---|---|---|---|
+| H3 | independent tester (model), part `histories` | The client's packets are dropped for 10 s while a result segment finishes, and the result fits in the socket buffer | The reduction starts again; the nodes read the dataset twice | A frame counts as delivered once `write()` accepts it: `schedule/coordinator/segment_table.cc` discards the segment's partials, and `gateway/gateway.cc` (`discard_partials`) the job's | Keep the partials for the 30 s of a disconnection unless the client has acknowledged the frame | `test_lost_work.py::test_finished_work_survives_client_outage` |
+| H4 | independent tester (model), part `histories` | A gateway dies, and the resumed query must queue for a slot or its user's limit | The completed fraction goes from 0.5 to 0 | `schedule/admission.cc` (`apply_grant`) gives the freed quota to a query that never started. A queued resumption has no sessions (`gateway/gateway.cc`), so its checkpoints expire after 30 s (`schedule/worker/worker.cc`) | Renew the checkpoints of a queued resumption, and hold a lost gateway's quota briefly for resumptions | `test_lost_work.py::test_resumed_query_keeps_work_while_queued` |
+| H11 | independent tester (model), part `histories` | A gateway is cut off from the clients only, while the user is at `max_running_queries` | The query waits behind its abandoned copy; H3 then discards that copy's work | Progress frames fit in the socket buffer, so `client_stall_timeout_seconds` never starts (`net/http_server.cc`). A queued resumption does not supersede the old coordinator (`gateway/gateway.cc`) | Supersede before admission, and set `TCP_USER_TIMEOUT` on client sockets | `test_lost_work.py::test_unreachable_gateway_frees_user_limit` |
+| X4 | independent tester (model), part `scale` | One gateway is cut off from some storage nodes during a drain or readmission | After 30 s its clients fail with "no replica of segment N can be read", and try no other gateway | From reading: `schedule/coordinator/router.cc` uses a third node only if no listed holder is usable. A moving group lists a reachable holder without the file (`dispatcher.cc` freezes the list) | Use a third node once the reachable holders have failed; report `unavailable` while a holder is unreachable | `test_lost_work.py::test_queries_survive_partial_partition_during_drain` |
+| TP2 | independent tester (model), part `python` | The conversion of a received result to CSV, PNG or a compressed file fails or is killed | `resume` recomputes everything since the last checkpoint, which may be the whole scan | `client/query/download.cc` starts no checkpoint once all bytes have arrived, and `finish_output()` in `background_writer.cc` stores its error, so `handle_error` skips its checkpoint | For spooled writers, checkpoint the complete cursor before `finish_output()` | `test_clients.py::test_received_result_survives_full_disk_during_conversion` |
+
+## Disk space
+
+| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
+|---|---|---|---|---|---|---|
+| TR1 | independent tester (model), part `retention` | A first ingest fills the disks, nodes are added, and the command is repeated | "No space left on device" until `dataset abort`, with `healthy` replication | `replica/garbage_collector.cc` skips the generations of open attempts, so the old nodes keep the shards of moved groups. Each repetition renews the attempt | Treat the uploads of open attempts like committed extents when collecting moved shards. Repair already copies them (R13) | `test_disk_space.py::test_first_ingest_continues_after_nodes_were_added` |
+| TR2 | independent tester (model), part `retention` | An ingest that failed on full disks is repeated within 60 s after nodes were added | Moves never finish and free no space; from reading, `drain --wait` does not return | Joining renews the attempt but keeps its `placement_epoch` (`catalog/data_transactions.cc`), and `finish_moves` waits for it (`replica/catalog_controller.cc`) | Raise the attempt's epoch once its earlier uploads are copied | `test_disk_space.py::test_repeating_an_ingest_does_not_prevent_moves` |
+| TR3 | independent tester (model), part `retention` | A node returns after its repair, on a cluster that is 70% full | It fills its disk, and appends fail | `level_loads` (`catalog/placement_balancer.cc`) gives it other groups than it stores, which it copies before it collects the old ones (`replica/replica_maintainer.cc`; TR4) | Readmit it after it has collected its moved shards, or return its former groups | `test_disk_space.py::test_append_after_return_of_a_node` |
+| TR4 | independent tester (model), part `retention` | A purge during a drain or repair | The receiving nodes free nothing until the end, and keep copying the purged dataset | In `replica/replica_maintainer.cc`, collection follows the check in one thread, and the check uses one snapshot | End a check when a collection is due, keeping its progress; continue with a new snapshot | `test_disk_space.py::test_purge_frees_space_during_a_drain` |
+| R16 | independent tester (model), part `replicas` | A purge of 17 versions with 745,000 steps | "etcdserver: request is too large". No version is readable, the files stay, and other datasets stop expiring | In `catalog/record_removal.cc`, one removal record lists the blobs of up to 100 versions, over etcd's 1.5 MiB; the error ends the loop over datasets | Limit a removal by bytes, and continue with the next dataset after an error | `test_disk_space.py::test_purge_of_many_long_versions_frees_files` |
+
+## One user blocks others
+
+| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
+|---|---|---|---|---|---|---|
+| S2 | independent tester (model), part `stress` | `points` with 100,000 positions and then `stride` in time, or alternating `stride` and `rolling_mean`, on 30 daily years | The gateway's other queries wait, also after `job cancel`; heartbeats prevent a failover | `stream/pipeline.cc` visits the product of all stages' input regions for each candidate of `plan/tiling.cc`, without interruption checks, and holds the whole planning pool (`worker/planning_memory.cc`) | Merge the regions after each stage, and check for cancellation | `test_planning.py::test_small_query_does_not_wait_for_planning`, `test_cancelled_planning_frees_gateway` |
+| S5 | independent tester (model), part `stress` | A registered filter that needs 1% of its permitted 2 s per block, or that blocks | Other users' queries read nothing | One user may take all work slots of a class (`worker/node_scheduler.cc`), and a task keeps its slot to its end (`schedule/worker/worker_execution.cc`, `work_queue.cc`) | Give users shares of the slots, or preempt a task for a user without one | `test_fairness.py::test_slow_filter_shares_processors` |
+| S13 | independent tester (model), part `stress` | `job cancel` of `marine_heatwave` followed by a very fine `regrid` | The job keeps its processors, slots and memory | `plan/executor.cc` cancels and yields only per source buffer, but `marine_heatwave` emits hundreds of steps for one | Check for each buffer that a stage emits | `test_fairness.py::test_cancelled_work_ends` |
+| S16 | independent tester (model), part `stress` | 12 clients read a chain at 100 kB/s that `placement` cuts between storage and compute nodes; depends on timing | Another user's subset takes 68 s instead of 0.2 s | From reading: each job's oldest stalled cut stream is never evicted (`schedule/worker/stall_eviction.cc`), and consumers keep their slots while their producers queue (`worker_execution.cc`) | Limit a user's share of the work pool for stalled streams | `test_fairness.py::test_slow_clients_slow_no_other_user` |
+
+## Memory is used before it is reserved
+
+| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
+|---|---|---|---|---|---|---|
+| S3 | independent tester (model), part `stress` | `stride`, `rolling_mean`, `stride` and a percentile on 30 daily years | Planning takes 900 MiB; with five filters over 2 GiB | `measure_input` in `plan/tiling.cc` stores every source region of a task | Merge the regions as for S2, and count them against the planning pool | `test_planning.py::test_planning_stays_within_memory` |
+| S12 | independent tester (model), part `stress` | Clients abandon and repeat large queries that plan slowly | The gateway grows by each query's text, without bound | `gateway/request_planner.cc` releases the reservation when the client leaves, but the text stays queued in the thread pool of `worker/plan_service.cc` | Let the queue entry own the reservation, and remove it when the client leaves | `test_planning.py::test_abandoned_requests_free_memory` |
+| S4 | independent tester (model), part `stress` | Concurrent requests for 50 versions with 745,000 steps | 1,084 MiB on a gateway of 512 MiB | `replica/version_resolver.cc` loads without a reservation, and `gateway/opendap/opendap_service.cc` and `gateway/dataset_routes.cc` hold the dataset while they wait for the request pool | Reserve from the record's step count before loading | `test_node_memory.py::test_dataset_metadata_stays_within_memory` |
+| X1 | independent tester (model), part `scale` | The first query with a filter library of 3 MB, on 100 storage nodes | 801 MiB on the two nodes of 512 MiB that store it; 8 MiB more per node | `replica/blob_service.cc` answers each request with an unreserved copy, and each node asks several times | Share or reserve the response buffers, and fetch once per node | `test_node_memory.py::test_first_query_with_registered_filter_stays_within_memory` |
+| U14 | independent tester (model), part `suspects` | 100 access lists of 4,000 users | Idle nodes of 64 MiB use 80 MiB | `service/catalog_memory.cc` only shrinks the block cache; no write is refused for the catalog's size | Refuse a write that takes `estimate_catalog_bytes` beyond what the smallest node can hold | `test_node_memory.py::test_access_lists_stay_within_memory` |
+| U20 | independent tester (model), part `suspects` | 110 concurrent `GET /v1/datasets` of 500 KB, right after a start | 70 to 196 MiB on a gateway of 64 MiB; none after one earlier listing | `net/http_router.cc` reserves too little before a route's first response | Serialize a route's requests until its response size is known | `test_node_memory.py::test_first_listings_stay_within_memory` |
+| W14 | independent tester (model), part `writes` | A source of 365 x 720 x 1440 cells in chunks of 365 x 1 x 1 | `ingest --memory 256MiB` uses 459 MiB | `pieces_` in `client/ingest/shard_assembler.cc` keeps 64 bytes per source chunk and incomplete shard outside the pool | Merge adjacent pieces, or count them against the pool | `test_ingest_memory.py::test_time_series_chunks_stay_within_memory` |
+| I15 | independent tester (model), part `sources` | 64 daily NetCDF-4 files of 4320 x 8640 cells in chunks of 44 x 87 | `ingest --memory 256MiB` uses about 290 MiB more per variable | Not profiled: 64 files stay open (`formats/series/chunk_traversal.h`), each with an HDF5 metadata cache that `formats/array/hdf5_chunks.cc` does not limit | Limit the cache with `H5Fset_mdc_config`, and count it in `client/ingest/resource_plan.cc` | `test_ingest_memory.py::test_small_chunks_stay_within_memory` |
+
+## Admitted work fails for memory
+
+| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
+|---|---|---|---|---|---|---|
+| S7 | independent tester (model), part `stress` | `correlation` and two `regrid` on nodes of 256 MiB | `resource_exhausted`, although `explain` says that it fits | `schedule/work_memory.cc` counts combine memory only for several tasks, but `schedule/coordinator/segment_table.cc` opens a combiner for one task with `has_remote_root` | Use one condition in both | `test_node_memory.py::test_admitted_query_does_not_fail_for_memory` |
+| S14 | independent tester (model), part `stress` | 16 slow CSV downloads of one user | Other users' downloads get 429 without `Retry-After` | The pool `download files` of 4 GiB in `gateway/file_response.cc` has no queue and no share per user; a CSV reserves 64 times its values | Wait before admission, limit a user's share, and shrink the reservation to the file's size | `test_fairness.py::test_slow_downloads_fail_no_other_user` |
+| S17 | independent tester (model), part `stress` | Long queries on three datasets with 9 MB of metadata each, and a query on a fourth; depends on timing | It fails after 31 s with "node is unreachable" | `worker/plan_service.cc` reserves twice the metadata without waiting (`plan_cache.cc`), and the coordinator takes `unavailable` for a lost node | Wait for the plan pool, and tell the coordinator that the node is busy | `test_fairness.py::test_admitted_query_gets_metadata_memory` |
+| U19 | independent tester (model), part `suspects` | Stalled clients fill the plan pool for over 60 s | A query with a large plan fails instead of queueing. The other parts of U19 are fixed | A full pool gives `unavailable` (`worker/plan_cache.cc`), which clients retry only for 60 s | Queue for the plan pool as for a query slot | `test_node_memory.py::test_large_plan_is_queued` |
+
+## Operations, writes and plots
+
+| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
+|---|---|---|---|---|---|---|
+| TB1 | independent tester (model), part `backup` | An etcd member restarts during the move of another, before its new files are installed | It stays `starting` and never votes, while the status exits 0 | `find_quorum` in `cli/deploy/member_guard.cc` probes only the peers that `load_member_config` read at the start | Probe the member list that a running peer returns | `test_operations.py::test_member_that_crashes_during_the_move_of_another_votes_again` |
+| TP6 | independent tester (model), part `python` | A PNG of a box with a gap, such as a Pacific dataset with `--lon=-180:180` | The gap has the colours of the edge columns | `formats/plot/plot_axis.cc` gives a pixel without a cell centre the nearest cell, however far | Return an empty range for a pixel outside that cell's bounds | `test_clients.py::test_plot_has_no_values_in_longitude_gap` |
+| W18 | independent tester (model), part `writes` | A user without the role `read` repeats `--append` | A permission error; no data changes | `client/ingest/overlap_check.cc` compares through a user query | Compare on the server under the role `ingest`, without revealing values | `test_writes.py::test_append_is_repeatable_without_the_read_role` |
+| TR5 | independent tester (model), part `retention` | A `remove-steps` request is retried after the dataset was deleted or replaced | 404 or 400 instead of the original response | `gateway/step_removal_route.cc` returns other errors than `failed_precondition` before it reads the write log | Read the log first | `test_writes.py::test_retried_removal_gets_original_response_after_deletion` |
+| TR6 | independent tester (model), part `retention` | `--update` or a repeated `--append` of a step on a whole second with another in that second, or after the year 99999 | It fails for good | `client/ingest/overlap_check.cc` selects steps by formatted dates | Always format six fractional digits, and parse every year in `grid/date_text.cc` | `test_writes.py::test_first_step_can_be_updated` |
+| I13 | independent tester (model), part `sources` | Files with int16, uint32 and float32, in this order | Refused, although another order loads | `formats/series/compatibility.cc` widens pairwise, first to int64 | Choose the type from the set of all source types | `test_writes.py::test_three_files_have_a_common_type` |
+| U18 | independent tester (model), part `suspects` | Shards written by the unreleased commit 6f07657 | Queries fail with "malformed frame", while scrubs pass and replication is `healthy` | They have format version 2 too, but another codec, and `replica/scrubber.cc` does not decode | Decode one frame per shard in a scrub | `test_operations.py::test_undecodable_shards_are_not_healthy` |
+
+## Leads
+
+These come from reading or from a single run, and have no test.
+
+- Part `retention`: TR2 also blocks `drain --wait`. The 400 of TR5, after a replacement that has only the removed steps,
+  was seen once.
+- Part `backup`: TB1 also affects growing etcd from three members to five. A manual restart of the unit should end it.
+- Part `python`: TP6 also fills gaps in time in a Hovmöller diagram.
+- Planning tables, a combiner's second copy and TLS peers use unreserved memory (K22).
