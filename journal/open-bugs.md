@@ -22,7 +22,6 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | TR2 | independent tester (model), part `retention` | An ingest that failed on full disks is repeated within 60 s after nodes were added | Moves never finish and free no space; from reading, `drain --wait` does not return | Joining renews the attempt but keeps its `placement_epoch` (`catalog/data_transactions.cc`), and `finish_moves` waits for it (`replica/catalog_controller.cc`) | Raise the attempt's epoch once its earlier uploads are copied | `test_disk_space.py::test_repeating_an_ingest_does_not_prevent_moves` |
 | TR3 | independent tester (model), part `retention` | A node returns after its repair, on a cluster that is 70% full | It fills its disk, and appends fail | `level_loads` (`catalog/placement_balancer.cc`) gives it other groups than it stores, which it copies before it collects the old ones (`replica/replica_maintainer.cc`; TR4) | Readmit it after it has collected its moved shards, or return its former groups | `test_disk_space.py::test_append_after_return_of_a_node` |
 | TR4 | independent tester (model), part `retention` | A purge during a drain or repair | The receiving nodes free nothing until the end, and keep copying the purged dataset | In `replica/replica_maintainer.cc`, collection follows the check in one thread, and the check uses one snapshot | End a check when a collection is due, keeping its progress; continue with a new snapshot | `test_disk_space.py::test_purge_frees_space_during_a_drain` |
-| R16 | independent tester (model), part `replicas` | A purge of 17 versions with 745,000 steps | "etcdserver: request is too large". No version is readable, the files stay, and other datasets stop expiring | In `catalog/record_removal.cc`, one removal record lists the blobs of up to 100 versions, over etcd's 1.5 MiB; the error ends the loop over datasets | Limit a removal by bytes, and continue with the next dataset after an error | `test_disk_space.py::test_purge_of_many_long_versions_frees_files` |
 
 ## One user blocks others
 

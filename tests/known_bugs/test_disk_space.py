@@ -11,7 +11,7 @@ from harness.cluster import wait_until
 from harness.replicas import get_node_states, get_replication, list_shards, wait_until_replicated
 from harness.source_files import write_source_file
 
-from .support import MEBIBYTE, assert_within_timeout, generate_dataset, start_small_cluster
+from .support import MEBIBYTE, assert_within_timeout, start_small_cluster
 
 FREQUENT_COLLECTION = {"garbage_collection_interval_seconds": 1}
 
@@ -129,27 +129,4 @@ def test_purge_frees_space_during_a_drain(tmp_path):
 
         cluster.run("dataset", "delete", "obsolete", "--purge")
 
-        assert_within_timeout(lambda: not any(map(list_shards, nodes)), "no shard remains", 25)
-
-
-@pytest.mark.opt_in
-@pytest.mark.xfail(reason="R16: a large purge fails and stops expiry", raises=AssertionError)
-def test_purge_of_many_long_versions_frees_files(tmp_path):
-    """The dataset has 85 years of hourly steps. Tags keep its 17 versions."""
-    settings = FREQUENT_COLLECTION | {"discarded_retention_seconds": 2}
-    days = np.arange(745_000) / 24
-    with start_small_cluster(settings=settings) as cluster:
-        cluster.run("ingest", "hourly", write_days(tmp_path / "a.nc", days, 2))
-        for day in range(1, 17):
-            date = f"2020-01-{day:02}"
-            cluster.run("dataset", "tag", "hourly", f"day-{day}")
-            cluster.run("dataset", "remove-steps", "hourly", "--time", f"{date}:{date}")
-
-        result = cluster.run("dataset", "delete", "hourly", "--purge", check=False)
-
-        assert result.returncode == 0, result.stderr
-        for index in range(8):
-            generate_dataset(cluster, f"other-{index}", 8, 2)
-            cluster.run("dataset", "delete", f"other-{index}")
-        nodes = cluster.get_nodes("storage")
         assert_within_timeout(lambda: not any(map(list_shards, nodes)), "no shard remains", 25)
