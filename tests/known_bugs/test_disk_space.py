@@ -1,6 +1,7 @@
 """Purges and added nodes must free disk space, and a returning node must not fill its disk."""
 
 import contextlib
+import shutil
 import subprocess
 import time
 
@@ -113,7 +114,9 @@ def test_append_after_return_of_a_node(tmp_path):
 
         result = cluster.run("ingest", "sst", path, "--append", check=False)
 
-    assert result.returncode == 0, result.stderr
+        disks = sorted(root.glob("data/storage-*"))
+        used_percent = [100 * shutil.disk_usage(disk).used // (16 * MEBIBYTE) for disk in disks]
+        assert result.returncode == 0, f"{result.stderr}{used_percent=}"
 
 
 @pytest.mark.xfail(reason="TR4: no collection runs during a repair", raises=AssertionError)

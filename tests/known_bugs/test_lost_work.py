@@ -101,14 +101,15 @@ def test_finished_work_survives_client_outage():
         initial_bytes = get_read_bytes()
         with spawn_histogram(cluster, gateways, "scan") as process:
             wait_for_fraction(gateways[0], "scan", 0.7)
-            bytes_before_outage = get_read_bytes() - initial_bytes
             with drop_client_packets(gateways):
                 time.sleep(10)
             if process.wait(90) != 0:
                 raise RuntimeError(process.stderr.read())
 
-        read_ratio = (get_read_bytes() - initial_bytes) / (bytes_before_outage / 0.7)
-        assert read_ratio < 1.4
+        # Variable 0 is `sst`, and each shard has two replicas.
+        paths = cluster.directory.glob("data/*/shards/*/*/0/c.*")
+        scan_bytes = sum(path.stat().st_size for path in paths) / 2
+        assert (get_read_bytes() - initial_bytes) / scan_bytes < 1.5
 
 
 @pytest.mark.xfail(reason="H4: a resumed query that queues restarts", raises=AssertionError)
