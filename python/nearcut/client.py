@@ -66,7 +66,8 @@ class Dataset:
                 f"remove_steps changes the latest version; omit version={self.version!r}"
             )
         body = {"time": convert_bounds("time", time)}
-        return self._connection.write_dataset("POST", f"{self._path}/remove-steps", body)
+        path = f"{self._path}/remove-steps?renew_token=true"
+        return self._connection.write_dataset("POST", path, body)
 
     def __repr__(self) -> str:
         return f"nearcut.Dataset({self.name!r}, version={self.version})"

@@ -136,6 +136,7 @@ class Connection:
             response = json.loads(self._request_bytes(method, path, body, token))
             if not response.get("is_running"):
                 return response
+            token = response.get("write_token", token)
 
     def _request_bytes(
         self, method: str, path: str, body: Any = None, write_token: str = ""

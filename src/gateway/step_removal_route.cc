@@ -2,11 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "catalog/dataset_codec.h"
 #include "catalog/dataset_validation.h"
 #include "filters/time/time_axis.h"
 #include "grid/box.h"
 #include "ingest/ingest_attempt.h"
+#include "service/path_parameters.h"
 #include "service/write_requests.h"
 #include "worker/capacity.h"
 
@@ -80,6 +82,23 @@ Result<WriteToken> derive_commit_token(EtcdClient& etcd, const std::string& name
   return token;
 }
 
+/// Returns the client's token with a newer revision, if the client has asked for that and the
+/// attempt is open but `request.token` is outdated. No client receives the response to a late
+/// request, so that one stays without effect.
+Result<std::optional<std::string>> renew_write_token(const StepRemovalRoute& route,
+                                                     const HttpExchange& exchange,
+                                                     const CommitRequest& request) {
+  NEARCUT_ASSIGN_OR_RETURN(const bool should_renew, read_flag_parameter(exchange, "renew_token"));
+  const auto header = exchange.find_header(kWriteTokenHeader);
+  if (!should_renew || !header) {
+    return std::nullopt;
+  }
+  NEARCUT_ASSIGN_OR_RETURN(WriteToken token, parse_write_token(trim_whitespace(*header)));
+  NEARCUT_ASSIGN_OR_RETURN(token.revision,
+                           route.ingest.committer.find_newer_write_revision(request));
+  return token.revision > 0 ? std::optional(format_write_token(token)) : std::nullopt;
+}
+
 Status commit_removal(const StepRemovalRoute& route, HttpExchange& exchange,
                       const std::string& generation, const WriteToken& token) {
   const std::string& name = exchange.get_path_parameter("dataset");
@@ -87,8 +106,16 @@ Status commit_removal(const StepRemovalRoute& route, HttpExchange& exchange,
                            derive_commit_token(route.ingest.etcd, name, token));
   const CommitRequest request{generation, /*commit_id=*/generation, name, exchange.get_user(),
                               commit_token};
-  NEARCUT_ASSIGN_OR_RETURN(const CommitProgress progress,
-                           route.ingest.committer.advance_commit(request));
+  const Result<CommitProgress> result = route.ingest.committer.advance_commit(request);
+  if (!result && result.error().code == ErrorCode::failed_precondition) {
+    NEARCUT_ASSIGN_OR_RETURN(const auto new_token, renew_write_token(route, exchange, request));
+    if (new_token) {
+      return exchange.send_json({{"name", name}, {"is_running", true}, {"write_token", *new_token}},
+                                kAcceptedStatus);
+    }
+  }
+  NEARCUT_RETURN_IF_ERROR(result);
+  const CommitProgress& progress = *result;
   if (progress.is_running()) {
     // If the attempt expires, the next request fails.
     std::ignore = route.ingest.opener.renew_attempt(generation, request.user);

@@ -24,6 +24,17 @@ Result<CommitProgress> IngestCommitter::advance_commit(const CommitRequest& requ
   return progress;
 }
 
+Result<std::int64_t> IngestCommitter::find_newer_write_revision(
+    const CommitRequest& request) const {
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, catalog_.read_snapshot());
+  NEARCUT_ASSIGN_OR_RETURN(const IngestRecord ingest,
+                           find_permitted_ingest(*snapshot, request.generation, request.user));
+  NEARCUT_ASSIGN_OR_RETURN(
+      const KeyValue log,
+      read_write_log(etcd_, get_write_log_key(ResourceKind::dataset, ingest.version().name())));
+  return log.mod_revision > request.token.revision ? log.mod_revision : 0;
+}
+
 Status IngestCommitter::commit_empty_change(const std::string& dataset_name, std::int64_t version,
                                             const User& user) const {
   const auto plan_write = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {

@@ -29,6 +29,11 @@ class IngestCommitter {
   /// `request.token` is outdated.
   [[nodiscard]] Result<CommitProgress> advance_commit(const CommitRequest& request) const;
 
+  /// Returns the revision of the dataset's last write if it has outdated `request.token`, and 0
+  /// otherwise. A client that is still waiting may continue with a token of that revision. Returns
+  /// ErrorCode::failed_precondition if the attempt has ended.
+  [[nodiscard]] Result<std::int64_t> find_newer_write_revision(const CommitRequest& request) const;
+
   /// Commits a write that found nothing to change in `version`: it outdates the tokens of earlier
   /// requests, and publishes `version`. Open attempts stay open. Returns
   /// ErrorCode::failed_precondition unless `version` is the latest.

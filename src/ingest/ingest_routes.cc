@@ -100,14 +100,9 @@ Status commit_ingest(const IngestRoutes& routes, HttpExchange& exchange) {
       exchange.find_query_parameter("dataset").value_or(""), exchange.get_user(), token};
   Result<CommitProgress> progress = routes.committer.advance_commit(request);
   if (!progress && progress.error().code == ErrorCode::failed_precondition) {
-    NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, routes.catalog.read_snapshot());
-    NEARCUT_ASSIGN_OR_RETURN(const IngestRecord ingest,
-                             find_permitted_ingest(*snapshot, request.generation, request.user));
-    NEARCUT_ASSIGN_OR_RETURN(
-        const KeyValue log,
-        read_write_log(routes.etcd,
-                       get_write_log_key(ResourceKind::dataset, ingest.version().name())));
-    if (log.mod_revision > token.revision) {
+    NEARCUT_ASSIGN_OR_RETURN(const std::int64_t revision,
+                             routes.committer.find_newer_write_revision(request));
+    if (revision > 0) {
       // The attempt is still open, so a client that is still waiting continues with a new token.
       progress = CommitProgress();
       progress->set_is_running(true);

@@ -391,12 +391,28 @@ class SourceIngest {
     return {};
   }
 
-  /// Returns the states of all parts.
+  bool is_part_empty(const IngestSession& session, std::int64_t part_index) const {
+    return get_part_segment_ids(session.get_dataset(), part_index, options_.part_count).empty();
+  }
+
+  /// Returns the states of all parts. A part without segments may run after the commit, so it is
+  /// not recorded, and the other parts treat it as finished.
   Result<std::string> report_part(IngestSession& session, bool is_finished) const {
     if (options_.part_count == 1) {
       return std::string{is_finished ? kPartFinished : kPartUnfinished};
     }
-    return session.report_part(options_.part_index, options_.part_count, is_finished);
+    if (is_part_empty(session, options_.part_index)) {
+      return std::string(options_.part_count, kPartUnfinished);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(
+        std::string states,
+        session.report_part(options_.part_index, options_.part_count, is_finished));
+    for (std::int64_t index = 0; index < std::ssize(states); ++index) {
+      if (is_part_empty(session, index)) {
+        states[index] = kPartFinished;
+      }
+    }
+    return states;
   }
 
   Status check_sources_unchanged() const {

@@ -216,7 +216,13 @@ paths:
       tags: [Datasets]
       summary: Publish a version without the time steps that a query with the same `time` selects
       x-role: ingest
-      parameters: [*dataset, *write_token]
+      parameters:
+        - *dataset
+        - *write_token
+        - name: renew_token
+          in: query
+          description: If a write that changed nothing has outdated the token, return a new one instead of status 412
+          schema: {type: boolean}
       requestBody:
         required: true
         content:
@@ -233,10 +239,10 @@ paths:
             application/json:
               schema: {type: object, properties: {name: *text, version: *count, is_changed: *flag}}
         "202":
-          description: Segments are being rewritten. Repeat the request, or nothing is published.
+          description: Segments are being rewritten. Repeat the request, with `write_token` if present, or nothing is published.
           content:
             application/json:
-              schema: {type: object, properties: {name: *text, is_running: *flag}}
+              schema: {type: object, properties: {name: *text, is_running: *flag, write_token: *text}}
         default: *error
   /v1/datasets/{dataset}/tags/{tag}:
     parameters: [*dataset, {name: tag, in: path, required: true, schema: *text}]
