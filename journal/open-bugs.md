@@ -20,7 +20,7 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 |---|---|---|---|---|---|---|
 | TR1 | independent tester (model), part `retention` | A first ingest fills the disks, nodes are added, and the command is repeated | "No space left on device" until `dataset abort`, with `healthy` replication | `replica/garbage_collector.cc` skips the generations of open attempts, so the old nodes keep the shards of moved groups. Each repetition renews the attempt | Treat the uploads of open attempts like committed extents when collecting moved shards. Repair already copies them (R13) | `test_disk_space.py::test_first_ingest_continues_after_nodes_were_added` |
 | TR2 | independent tester (model), part `retention` | An ingest that failed on full disks is repeated within 60 s after nodes were added | Moves never finish and free no space; from reading, `drain --wait` does not return | Joining renews the attempt but keeps its `placement_epoch` (`catalog/data_transactions.cc`), and `finish_moves` waits for it (`replica/catalog_controller.cc`) | Raise the attempt's epoch once its earlier uploads are copied | `test_disk_space.py::test_repeating_an_ingest_does_not_prevent_moves` |
-| TR3 | independent tester (model), part `retention` | A node returns after its repair, on a cluster that is 70% full | It fills its disk, and appends fail | `level_loads` (`catalog/placement_balancer.cc`) gives it other groups than it stores, which it copies before it collects the old ones (`replica/replica_maintainer.cc`; TR4) | Readmit it after it has collected its moved shards, or return its former groups | `test_disk_space.py::test_append_after_return_of_a_node` |
+| TR3 | independent tester (model), part `retention` | A node returns after its repair, on a cluster that is 70% full | It fills its disk, and appends fail. In a later run, all seven disks were 90 to 93% full | `level_loads` (`catalog/placement_balancer.cc`) gives it other groups than it stores, which it copies before it collects the old ones (`replica/replica_maintainer.cc`; TR4) | Readmit it after it has collected its moved shards, or return its former groups | `test_disk_space.py::test_append_after_return_of_a_node` |
 | TR4 | independent tester (model), part `retention` | A purge during a drain or repair | The receiving nodes free nothing until the end, and keep copying the purged dataset | In `replica/replica_maintainer.cc`, collection follows the check in one thread, and the check uses one snapshot | End a check when a collection is due, keeping its progress; continue with a new snapshot | `test_disk_space.py::test_purge_frees_space_during_a_drain` |
 
 ## One user blocks others
@@ -58,7 +58,6 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
 |---|---|---|---|---|---|---|
-| TB1 | independent tester (model), part `backup` | An etcd member restarts during the move of another, before its new files are installed | It stays `starting` and never votes, while the status exits 0 | `find_quorum` in `cli/deploy/member_guard.cc` probes only the peers that `load_member_config` read at the start | Probe the member list that a running peer returns | `test_operations.py::test_member_that_crashes_during_the_move_of_another_votes_again` |
 | TP6 | independent tester (model), part `python` | A PNG of a box with a gap, such as a Pacific dataset with `--lon=-180:180` | The gap has the colours of the edge columns | `formats/plot/plot_axis.cc` gives a pixel without a cell centre the nearest cell, however far | Return an empty range for a pixel outside that cell's bounds | `test_clients.py::test_plot_has_no_values_in_longitude_gap` |
 | W18 | independent tester (model), part `writes` | A user without the role `read` repeats `--append` | A permission error; no data changes | `client/ingest/overlap_check.cc` compares through a user query | Compare on the server under the role `ingest`, without revealing values | `test_writes.py::test_append_is_repeatable_without_the_read_role` |
 | TR5 | independent tester (model), part `retention` | A `remove-steps` request is retried after the dataset was deleted or replaced | 404 or 400 instead of the original response | `gateway/step_removal_route.cc` returns other errors than `failed_precondition` before it reads the write log | Read the log first | `test_writes.py::test_retried_removal_gets_original_response_after_deletion` |
@@ -66,12 +65,31 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | I13 | independent tester (model), part `sources` | Files with int16, uint32 and float32, in this order | Refused, although another order loads | `formats/series/compatibility.cc` widens pairwise, first to int64 | Choose the type from the set of all source types | `test_writes.py::test_three_files_have_a_common_type` |
 | U18 | independent tester (model), part `suspects` | Shards written by the unreleased commit 6f07657 | Queries fail with "malformed frame", while scrubs pass and replication is `healthy` | They have format version 2 too, but another codec, and `replica/scrubber.cc` does not decode | Decode one frame per shard in a scrub | `test_operations.py::test_undecodable_shards_are_not_healthy` |
 
+## Partly fixed
+
+The file `bug-ID-*.md` of each states what remains. O6, U16, VW2 and H13 have an expected failure beside their other
+tests. O1, O2, U1, U4, U6, R15, TD2, TD6 and H8 have none yet.
+
+Three finds of an independent tester (model), part `core`, have neither a fix nor a test: slow clients fill the combine
+pool (TC1), a list of unreadable segments is wrongly called complete (TC2), and the order of the queue is unfair (TC4).
+
 ## Leads
 
 These come from reading or from a single run, and have no test.
 
 - Part `retention`: TR2 also blocks `drain --wait`. The 400 of TR5, after a replacement that has only the removed steps,
   was seen once.
-- Part `backup`: TB1 also affects growing etcd from three members to five. A manual restart of the unit should end it.
 - Part `python`: TP6 also fills gaps in time in a Hovmöller diagram.
 - Planning tables, a combiner's second copy and TLS peers use unreserved memory (K22).
+- Part `retention`: a node whose remaining disk is too small after a disk failure never collects or rejoins
+  (`check_capacity`). `collect_blobs` can delete a moved blob just after a commit has counted it. `--replace` compares
+  times without their calendars. The tiling is not part of the computation id.
+- Part `backup`: a removed member with an empty disk adds itself again. `admit-member` on the only survivor gives no
+  quorum. An interrupted restore beside an empty node may create a new identity. `catalog backup` replaces a symbolic
+  link. The status does not show suspended collection.
+- Part `python`: `to_xarray()` raises `ValueError` for `seconds since start of day`. Some track errors name no line.
+- Part `query and source fixes`: `x_20200131_0000_20200131_2359.nc` now loads without a date. A `lat` without units
+  beside edge-labelled bounds is refused as curvilinear. A floating-point fraction with byte `flag_values` is refused
+  if no cell has a flag. Files at 12:00 cannot be added to a daily dataset.
+- Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
+- The geometry fuzzer differs for a bilinear regrid of one cell that is 310 degrees wide.

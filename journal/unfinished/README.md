@@ -1,1 +1,0 @@
-These patches are unfinished, largely untested fixes of open bugs. None is applied.
