@@ -15,3 +15,7 @@ start writes absent labels before any service runs. A directory whose labels wer
 
 **Test.** `test_a_running_node_refuses_the_disk_of_another_cluster` and
 `test_an_emptied_disk_has_the_catalog_label_before_its_first_shard` in `test_data_directories.py`.
+
+**Second cause.** The test failed in about half of its runs under load: a copy that was running when the directory was
+emptied created `staging/` again, and stored shards before the labels. Creating a staged file now confirms the disk's
+identity, at the cost of one more open per file.

@@ -93,3 +93,7 @@ These come from reading or from a single run, and have no test.
   if no cell has a flag. Files at 12:00 cannot be added to a daily dataset.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
 - The geometry fuzzer differs for a bilinear regrid of one cell that is 310 degrees wide.
+- From a review of the fixes for A21, A28 and A30: a generated histogram edge near zero, as with 200 bins from -10 to
+  10, can have more rounding error than its tolerance, so a packed value falls into the lower bin. `has_selected_axis`
+  does not compare modulo 360, so a second `regrid` after `crop` ignores the box. `combines_cells` omits `gradient`.
+- `test_user_with_small_and_large_queries_gets_one_share_of_storage_link` failed once on an overloaded machine (K20).

@@ -96,7 +96,10 @@ StagedPath::~StagedPath() {
 Result<StagedFile> StagedFile::create(Disk& disk) {
   std::string path = generate_staging_path(disk.get_path());
   NEARCUT_ASSIGN_OR_RETURN(DiskFile file, DiskFile::create(disk, path));
-  return StagedFile{{disk, std::move(path)}, std::move(file)};
+  StagedFile staged{{disk, std::move(path)}, std::move(file)};
+  // A directory that was just emptied has no labels until it is attached again.
+  NEARCUT_RETURN_IF_ERROR(disk.confirm_identity());
+  return staged;
 }
 
 void add_directory_chain(const Disk& disk, fs::path directory, std::set<std::string>& directories) {
