@@ -37,7 +37,8 @@ def reports():
 def test_seeds_have_no_violation(reports):
     assert [report["seed"] for report in reports] == list(range(SEED_COUNT))
     messages = {report["seed"]: report["message"] for report in reports if "violation" in report}
-    messages.pop(RESTORE_AFTER_MOVES_SEED, None)
+    if "no reachable node can supply" in messages.get(RESTORE_AFTER_MOVES_SEED, ""):
+        del messages[RESTORE_AFTER_MOVES_SEED]
     assert messages == {}
 
 
