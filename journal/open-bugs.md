@@ -65,19 +65,6 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | I13 | independent tester (model), part `sources` | Files with int16, uint32 and float32, in this order | Refused, although another order loads | `formats/series/compatibility.cc` widens pairwise, first to int64 | Choose the type from the set of all source types | `test_writes.py::test_three_files_have_a_common_type` |
 | U18 | independent tester (model), part `suspects` | Shards written by the unreleased commit 6f07657 | Queries fail with "malformed frame", while scrubs pass and replication is `healthy` | They have format version 2 too, but another codec, and `replica/scrubber.cc` does not decode | Decode one frame per shard in a scrub | `test_operations.py::test_undecodable_shards_are_not_healthy` |
 
-## SM1: an old backup undoes moves of groups
-
-Found by the cluster simulation: `simulate_cluster 116 1 --verbose` at 94f5eab. It has not been tried on real
-processes, and no fix has been attempted. It may lose data, so it comes first.
-
-A stale disk moves groups away from `storage-2`, which collects its copies. The operator then restores a backup from
-before the moves. `storage-1` deletes shards because their group "has moved" to `storage-2` and `storage-0`, the
-holders in the restored placement. At the end, three nodes lack files that no node can supply. It is not established
-whether those files were deleted, or only lie on nodes that the placement no longer names.
-
-Test: `test_cluster_simulation.py::test_old_backup_is_restored_after_groups_have_moved`. A change of the node's disk
-requests can change that seed's schedule, so a pass alone shows no fix.
-
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains. O6, U16, VW2 and H13 have an expected failure beside their other

@@ -13,7 +13,6 @@ from harness.cluster import NEARCUT_BINARY
 SIMULATION_BINARY = NEARCUT_BINARY.with_name("simulate_cluster")
 SEED_COUNT = 200
 MAX_MUTATION_SEED_COUNT = 2000
-RESTORE_AFTER_MOVES_SEED = 116
 
 pytestmark = pytest.mark.skipif(
     NEARCUT_BINARY.parent.parent.name in ("asan", "tsan"),
@@ -36,15 +35,7 @@ def reports():
 
 def test_seeds_have_no_violation(reports):
     assert [report["seed"] for report in reports] == list(range(SEED_COUNT))
-    messages = {report["seed"]: report["message"] for report in reports if "violation" in report}
-    if "no reachable node can supply" in messages.get(RESTORE_AFTER_MOVES_SEED, ""):
-        del messages[RESTORE_AFTER_MOVES_SEED]
-    assert messages == {}
-
-
-@pytest.mark.xfail(reason="SM1: files are lacking after an old backup undoes moves of groups")
-def test_old_backup_is_restored_after_groups_have_moved(reports):
-    assert "violation" not in reports[RESTORE_AFTER_MOVES_SEED]
+    assert {report["seed"]: report["message"] for report in reports if "violation" in report} == {}
 
 
 def test_seeds_exercise_the_operations_and_faults(reports):

@@ -35,8 +35,8 @@ bool is_transient(const KeyValue& entry) {
 
 /// A write that the backup lacks may have restored or tagged a retired version, so it must not
 /// expire before an operator says so. A prefix of a later version stays readable without its
-/// record, whose last blob may have been collected since the backup.
-void tag_retired_versions(std::vector<KeyValue>& entries) {
+/// record. Only a discarded write can need its own files, so it is tagged only if `is_discarding`.
+void tag_retired_versions(std::vector<KeyValue>& entries, bool is_discarding) {
   std::vector<std::pair<KeyValue*, VersionRecord>> retired_versions;
   std::set<std::pair<std::string, std::int64_t>> prefix_versions;
   const auto add_prefixes = [&](const VersionRecord& version) {
@@ -55,7 +55,8 @@ void tag_retired_versions(std::vector<KeyValue>& entries) {
     }
   }
   for (auto& [entry, version] : retired_versions) {
-    if (version.tags().empty() && !prefix_versions.contains({version.name(), version.version()})) {
+    if (version.tags().empty() &&
+        (is_discarding || !prefix_versions.contains({version.name(), version.version()}))) {
       version.add_tags(format_restore_tag(version.version()));
       entry->value = version.SerializeAsString();
     }
@@ -294,7 +295,7 @@ Result<fs::path> restore_catalog(EtcdClient& etcd, const RestoreOptions& options
     return is_transient(entry) || entry.key == kCatalogHeadKey || entry.key == kCatalogEpochKey ||
            entry.key == kGarbageCollectionSuspendedKey || entry.key.starts_with(get_ingest_key(""));
   });
-  tag_retired_versions(backup.entries);
+  tag_retired_versions(backup.entries, options.should_discard_newer_writes);
   backup.entries.push_back({std::string(kGarbageCollectionSuspendedKey), "restore"});
   backup.entries.push_back({std::string(kCatalogEpochKey), epoch});
   // Nodes refuse a catalog without its identity, so they never see a partial one.

@@ -35,7 +35,7 @@ struct RestoreOptions {
 ///
 /// Suspends garbage collection, because the files of acknowledged versions that are newer than the
 /// backup have no record afterwards. Tags each retired version N as "catalog-restore-N", unless it
-/// is a prefix of a later one.
+/// is a prefix of a later one and `should_discard_newer_writes` is false.
 [[nodiscard]] Result<std::filesystem::path> restore_catalog(EtcdClient& etcd,
                                                             const RestoreOptions& options);
 

@@ -45,7 +45,7 @@ Status run_restore(EtcdClient& etcd, const Arguments& arguments) {
   NEARCUT_ASSIGN_OR_RETURN(const auto path, restore_catalog(etcd, options));
   fmt::print(
       "Restored '{}'. Storage nodes delete no file until `nearcut catalog resume-gc`.\n"
-      "Each replaced or deleted version N is kept until `nearcut dataset untag DATASET "
+      "Each version with the tag catalog-restore-N is kept until `nearcut dataset untag DATASET "
       "catalog-restore-N`.\n",
       path.string());
   return {};

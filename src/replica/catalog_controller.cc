@@ -127,7 +127,8 @@ Status CatalogController::expire_records() {
     // An extended version stays readable without its record.
     const bool is_due = version.is_extended() ? now > retention.get_expiry_time(version)
                                               : expiry_timers_.is_expired(get_timer_id(version));
-    return (is_due && !is_version_retained(*snapshot, version)) ||
+    return (is_due && (!is_version_retained(*snapshot, version) ||
+                       is_restore_tag_obsolete(*snapshot, version))) ||
            is_version_purged(*snapshot, version);
   };
   if (Clock::now() - pruning_time_ >= kPruningInterval) {
@@ -135,6 +136,25 @@ Status CatalogController::expire_records() {
     NEARCUT_RETURN_IF_ERROR(prune_removal_records(node_.etcd, now));
   }
   return remove_records(node_.catalog, {is_aborted, is_expired}, node_.load_version);
+}
+
+bool CatalogController::is_restore_tag_obsolete(const DataSnapshot& snapshot,
+                                                const VersionRecord& version) {
+  if (!version.is_extended() || version.tags_size() != 1 ||
+      version.tags(0) != format_restore_tag(version.version()) ||
+      intact_generations_.contains(version.generation())) {
+    return false;
+  }
+  VersionRecord untagged = version;
+  untagged.clear_tags();
+  if (is_version_retained(snapshot, untagged)) {
+    return false;
+  }
+  const auto dataset = node_.load_version(version);
+  if (dataset) {
+    intact_generations_.insert(version.generation());
+  }
+  return !dataset && dataset.error().code == ErrorCode::data_loss;
 }
 
 Status CatalogController::control_placement() {

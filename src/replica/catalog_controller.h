@@ -50,6 +50,10 @@ class CatalogController {
 
   [[nodiscard]] Status control_catalog();
   [[nodiscard]] Status expire_records();
+  /// Returns whether only the tag of a catalog restore retains the extended `version`, and its
+  /// blobs were collected before that restore. It is then readable only without its record.
+  [[nodiscard]] bool is_restore_tag_obsolete(const DataSnapshot& snapshot,
+                                             const VersionRecord& version);
   [[nodiscard]] Status control_placement();
   /// Returns the nodes whose liveness has contradicted the placement map for long enough.
   [[nodiscard]] Transitions observe_liveness(const DataSnapshot& snapshot);
@@ -63,6 +67,8 @@ class CatalogController {
   std::map<std::pair<NodeId, bool>, Clock::time_point> contradiction_times_;
   /// The last one of each node.
   std::map<NodeId, Readmission> readmissions_;
+  /// Those of the versions that is_restore_tag_obsolete() has loaded.
+  std::set<std::string> intact_generations_;
   Clock::time_point pruning_time_ = Clock::now();
   ExpiryTimers expiry_timers_{node_.etcd};
   PeriodicTask task_;

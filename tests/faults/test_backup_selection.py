@@ -113,7 +113,10 @@ def test_rolled_back_etcd_replaces_no_backup_and_wins_no_repeated_restore(tmp_pa
             assert f"Restored '{paths[1]}'" in result.stdout
 
 
-def test_backup_outlasts_the_blobs_of_extended_versions_and_has_no_discards(sources, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--discard-newer-writes"]])
+def test_backup_outlasts_the_blobs_of_extended_versions_and_has_no_discards(
+    sources, tmp_path, options
+):
     with start_cluster(2, 1, settings={"version_retention_seconds": 5}) as cluster:
 
         def list_blob_ids():
@@ -131,7 +134,7 @@ def test_backup_outlasts_the_blobs_of_extended_versions_and_has_no_discards(sour
             path.unlink()
         directory = Path(cluster.get_nodes("compute")[0]["data_dir"], "blobs")
 
-        run_catalog_command(cluster, "restore", tmp_path / "backup")
+        run_catalog_command(cluster, "restore", tmp_path / "backup", *options)
         cluster.stop()
         shutil.rmtree(directory)
         directory.mkdir()

@@ -84,3 +84,34 @@ def test_old_backup_does_not_expire_a_version_that_was_restored_after_it(sources
 
         assert cluster.query({**APPENDED_QUERY, "version": "catalog-restore-1"}).equals(expected)
         cluster.run("dataset", "untag", "appended", "catalog-restore-1")
+
+
+def test_old_backup_keeps_the_files_of_an_extended_version_that_was_restored(sources, tmp_path):
+    with start_cluster(2, 1, settings={"garbage_collection_interval_seconds": 1}) as cluster:
+        nodes = cluster.get_nodes("storage")
+        config = ["--config", nodes[0]["config_path"]]
+        # The append completes the second segment, and so supersedes a part of the first generation.
+        cluster.run("ingest", "appended", *sources.appended_paths[:3], "--segment-shape", "2,6,6")
+        expected = cluster.query(APPENDED_QUERY)
+        cluster.run("ingest", "appended", sources.appended_paths[3], "--append")
+        cluster.run("catalog", "backup", tmp_path / "old", *config)
+        cluster.run("dataset", "restore", "appended", "--version", 1)
+        cluster.run("ingest", "newer", sources.appended_paths[0])
+        cluster.run("catalog", "backup", tmp_path / "current", *config)
+        uuid = cluster.run_json("dataset", "show", "newer")["uuid"]
+
+        empty_etcd(cluster)
+        cluster.run("catalog", "restore", tmp_path / "old", "--discard-newer-writes", *config)
+        cluster.stop()
+        cluster.run(
+            "cluster", "up", "--dir", cluster.directory, "--set", "version_retention_seconds=1"
+        )
+        cluster.run("catalog", "resume-gc", *config)
+        report = f"keeping shards/{uuid}"
+        wait_until(
+            lambda: all(report in Path(node["log_path"]).read_text() for node in nodes),
+            "each node has collected garbage twice",
+        )
+        restore_lost_catalog(cluster, tmp_path / "current", config)
+
+        assert cluster.query(APPENDED_QUERY).equals(expected)
