@@ -151,3 +151,21 @@ def test_regrid_error_is_independent_of_offset(cluster, stored_type, max_amount,
     weights = np.broadcast_to(np.cos(np.radians(lat)).reshape(-1, ratio, 1, 1), blocks.shape)
     expected = np.average(blocks, (1, 3), weights)
     np.testing.assert_allclose(result["rain"][0], expected, rtol=0, atol=1e-11 * max_amount * scale)
+
+
+@pytest.mark.parametrize("first", [-100, -70, -3])
+def test_generated_edge_near_zero_includes_packed_value(cluster, first):
+    stored = np.arange(first, first + 201, dtype="i2")
+    variables = {
+        "single": (stored, {"scale_factor": np.float32(0.1)}),
+        "double": (stored * np.int16(10), {"scale_factor": 0.01}),
+        "unpacked": (stored / 10, {}),
+    }
+    dataset = ingest_fields(cluster, variables, lat=[0], lon=range(stored.size))
+    unpacked_counts, edges = np.histogram(stored / 10, 200)
+
+    for parameters in ({"bins": 200, "range": [edges[0], edges[-1]]}, {"edges": edges.tolist()}):
+        result = run_chain(cluster, dataset, {"name": "histogram"} | parameters)
+        for name in ("single", "double"):
+            assert result[f"{name}_histogram"].values.tolist() == [1] * 199 + [2], name
+        np.testing.assert_array_equal(result["unpacked_histogram"], unpacked_counts)

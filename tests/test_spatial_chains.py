@@ -164,3 +164,38 @@ def test_cyclic_column_with_half_cells_leaves_no_hole(cluster, dataset_name, tmp
 
     area = run_chain(cluster, dataset_name, AREA)["x_area"].item()
     assert area == pytest.approx(4 * np.pi * 6371**2)
+
+
+@pytest.mark.parametrize("box", [[-170.2, -163.7], [-4.2, 4.3]])
+@pytest.mark.parametrize("is_cropped", [False, True])
+@pytest.mark.parametrize("target", ["resolution", "grid", "crop"])
+def test_second_regrid_keeps_box(cluster, global_dataset, target_dataset, box, is_cropped, target):
+    """The first target has the other longitude convention, and cells that exceed the box."""
+    second = {"grid": global_dataset, "crop": target == "crop"}
+    centres = np.arange(-180, 180, 0.25)
+    if target == "resolution":
+        second, centres = {"resolution": 0.25}, centres + 0.125
+    first = {"name": "regrid", "grid": target_dataset, "crop": is_cropped}
+
+    result = run_chain(
+        cluster, global_dataset, first, {"name": "regrid"} | second, box={"lon": box}
+    )
+
+    margin = 0 if target == "crop" else 0.125
+    expected = centres[(centres > box[0] - margin) & (centres < box[1] + margin)]
+    valid_lon = result["x"].dropna("lon", how="all")["lon"].values
+    np.testing.assert_array_equal(np.sort((valid_lon + 180) % 360 - 180), expected)
+    assert target == "grid" or result.sizes["lon"] == expected.size
+
+
+def test_gradient_reads_no_count_outside_polygon(cluster, ice_dataset):
+    count = {"name": "reduce_time", "statistics": ["count"]}
+    result = run_chain(cluster, ice_dataset, TRIANGLE, count, {"name": "gradient"})
+    assert result["ice_count_gradient"].max() == 0
+
+
+def test_mean_has_no_correlation_count_outside_polygon(cluster, ice_dataset):
+    correlation = {"name": "correlation", "variable": "ice", "other": "twice"}
+    filters = [make_derive("twice", "2 * ice"), correlation, MEAN]
+    result = run_chain(cluster, ice_dataset, TRIANGLE, *filters)
+    np.testing.assert_allclose(result["ice_count_mean"], 2)

@@ -72,7 +72,7 @@ bool is_count(const StreamVariable& variable) {
 
 bool combines_cells(const FilterRequest& filter) {
   const std::string& name = filter.definition.name;
-  return name == "reduce_space" || name == "histogram" || name == "regrid" ||
+  return name == "reduce_space" || name == "histogram" || name == "regrid" || name == "gradient" ||
          is_registered_filter(filter);
 }
 
@@ -104,8 +104,9 @@ Result<std::vector<std::string>> list_filled_variables(std::span<const FilterReq
     }
     return names;
   }
-  const bool masks_counts = filter.definition.name == "reduce_time" &&
-                            std::ranges::any_of(filters.subspan(1), combines_cells);
+  const bool masks_counts =
+      (filter.definition.name == "reduce_time" || filter.definition.name == "correlation") &&
+      std::ranges::any_of(filters.subspan(1), combines_cells);
   for (const StreamVariable& variable : output_schema.variables) {
     if (is_registered_filter(filter) || (masks_counts && is_count(variable))) {
       names.push_back(variable.name);

@@ -22,7 +22,7 @@ namespace {
 
 /// Increase this when a change to a filter, the tiling or the result frames can alter a result's
 /// bytes: cursors and nodes of different kernel versions then refuse each other.
-constexpr int kKernelVersion = 6;
+constexpr int kKernelVersion = 7;
 constexpr std::int64_t kMaxCopyCount = 10000;
 
 Schema project_schema(const Schema& schema, const std::vector<std::size_t>& columns) {

@@ -145,7 +145,7 @@ AxisMapping compute_axis_weights(const Axis& source, const Axis& target, const B
     } else {
       taps = source_axis.compute_nearest_taps(target.values[index] + shift);
     }
-    if (!extent.overlaps_cell(target.lower_bounds[index], target.upper_bounds[index], is_modular)) {
+    if (!extent.overlaps_cell(target.lower_bounds[index], target.upper_bounds[index])) {
       taps.clear();
     }
     if (is_modular && !source.is_periodic) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cmath>
 
 #include "grid/box.h"
@@ -12,12 +13,17 @@ struct BoxExtent {
   double lower = -HUGE_VAL;
   double upper = HUGE_VAL;
   double tolerance = 0;
+  /// Coordinates are compared modulo 360.
+  bool is_longitude = false;
 
-  /// `is_modular` compares modulo 360.
-  [[nodiscard]] bool overlaps_cell(double cell_lower, double cell_upper, bool is_modular) const;
+  [[nodiscard]] bool overlaps_cell(double cell_lower, double cell_upper) const;
+
+  /// Returns the outer edges of the parts of the cells of `axis` that lie in the extent.
+  [[nodiscard]] std::array<double, 2> clip_axis(const Axis& axis) const;
 };
 
-/// Returns the extent of `box` along `axis`, which holds the selected latitudes or longitudes.
+/// Returns the extent of `box` along `axis`, which holds latitudes, or longitudes in any
+/// convention.
 [[nodiscard]] BoxExtent find_box_extent(const Axis& axis, const Box& box);
 
 }  // namespace nearcut

@@ -65,7 +65,7 @@ Result<Axis> make_overlapping_cells(const Axis& source, const Box& box, const Re
   for (std::int64_t number = cells.cell_numbers.begin; number < cells.cell_numbers.end; ++number) {
     const double lower = get_edge(number);
     const double upper = get_edge(number + 1);
-    if (extent.overlaps_cell(lower, upper, is_modular) &&
+    if (extent.overlaps_cell(lower, upper) &&
         !source_axis.compute_overlap_taps(lower, upper).empty()) {
       axis.values.push_back((lower + upper) / 2);
       axis.lower_bounds.push_back(lower);
@@ -143,10 +143,7 @@ Result<Grid> make_regular_target_grid(const Grid& source, const Box& box, double
 Result<Grid> make_dataset_target_grid(const Grid& source, const Box& box, const Grid& target,
                                       bool is_cropped) {
   const auto get_crop_bounds = [&](const Axis& axis) {
-    const BoxExtent extent = find_box_extent(axis, box);
-    const double lower = axis.lower_bounds.front();
-    const double upper = axis.is_periodic ? lower + kFullCircle : axis.upper_bounds.back();
-    return std::array{std::max(lower, extent.lower), std::min(upper, extent.upper)};
+    return find_box_extent(axis, box).clip_axis(axis);
   };
   const Result<Selection> selection = select_box(
       target, is_cropped

@@ -1,6 +1,8 @@
 // The filter `histogram`: the number or area of the cells whose value lies in each bin.
 
 #include <algorithm>
+#include <charconv>
+#include <cmath>
 #include <functional>
 #include <numeric>
 
@@ -194,6 +196,30 @@ class HistogramPlan final : public FilterPlan {
   HistogramSettings settings_;
 };
 
+/// Rounds as numpy.linspace does.
+std::vector<double> generate_edges(double first, double last, std::int64_t bin_count) {
+  const double width = (last - first) / static_cast<double>(bin_count);
+  std::vector<double> edges(bin_count + 1, last);
+  for (std::int64_t bin = 0; bin < bin_count; ++bin) {
+    edges[bin] = static_cast<double>(bin) * width + first;
+  }
+  return edges;
+}
+
+/// Returns the decimal numbers that `edges` denote. The error of a generated edge is relative to
+/// the outer edges, so near zero it exceeds that of a constant.
+std::vector<double> round_generated_edges(std::vector<double> edges) {
+  if (edges != generate_edges(edges.front(), edges.back(), std::ssize(edges) - 1)) {
+    return edges;
+  }
+  const int decimal_exponent = std::ilogb(std::max(-edges.front(), edges.back())) * 3 / 10;
+  for (double& edge : std::span(edges).subspan(1, edges.size() - 2)) {
+    const std::string text = fmt::format("{:.{}f}", edge, std::max(12 - decimal_exponent, 0));
+    std::from_chars(text.data(), text.data() + text.size(), edge);
+  }
+  return edges;
+}
+
 std::vector<double> read_edges(JsonObjectReader& parameters) {
   const auto bin_count = parameters.get_in_range<std::int64_t>("bins", 1, kMaxBinCount);
   const auto range = parameters.get_optional<std::vector<double>>("range");
@@ -203,11 +229,7 @@ std::vector<double> read_edges(JsonObjectReader& parameters) {
     return {};
   }
   if (!edges) {
-    const double width = (range->back() - range->front()) / static_cast<double>(*bin_count);
-    edges.emplace(*bin_count + 1, range->back());
-    for (std::int64_t bin = 0; bin < *bin_count; ++bin) {
-      (*edges)[bin] = static_cast<double>(bin) * width + range->front();
-    }
+    edges = generate_edges(range->front(), range->back(), *bin_count);
   }
   if (edges->size() < 2 || edges->size() > kMaxBinCount + 1) {
     parameters.record_error(
@@ -221,12 +243,22 @@ std::vector<double> read_edges(JsonObjectReader& parameters) {
   return *edges;
 }
 
+bool is_packed_origin(const PackedOrigin& origin) {
+  return std::ranges::any_of(origin.variable->packings, [](const Packing& packing) {
+    return packing.scale != 1 || packing.offset != 0;
+  });
+}
+
 /// Moves each of `edges` so that its bin includes the packed values of `variable` that equal it.
 BinIndex make_bin_index(std::vector<double> edges, const StreamVariable& variable) {
-  edges.back() = find_equal_values(variable.packed_origins, edges.back()).inclusive_max;
+  const std::vector<PackedOrigin>& origins = variable.packed_origins;
+  const std::vector<double> decimal_edges =
+      std::ranges::any_of(origins, is_packed_origin) ? round_generated_edges(edges) : edges;
+  const double first_edge = find_equal_values(origins, edges.front()).inclusive_min;
+  edges.back() = find_equal_values(origins, edges.back()).inclusive_max;
   for (std::size_t index = edges.size() - 1; index-- > 0;) {
-    edges[index] = std::min(find_equal_values(variable.packed_origins, edges[index]).inclusive_min,
-                            edges[index + 1]);
+    edges[index] = std::clamp(find_equal_values(origins, decimal_edges[index]).inclusive_min,
+                              first_edge, std::min(edges[index], edges[index + 1]));
   }
   return BinIndex(std::move(edges));
 }
