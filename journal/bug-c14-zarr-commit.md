@@ -9,10 +9,13 @@ store always failed.
 commit needed.
 
 **Fix.** The commit removes the leftovers of an earlier one, and exchanges the two stores with `RENAME_EXCHANGE`. The
-new store first gets a name that `resume` never opens, because that name holds the earlier store afterwards.
+new store first gets a name that `resume` never opens, because that name holds the earlier store afterwards. The
+Python client exchanges the stores too.
 
-**Cost and limits.** NFS and Lustre lack the exchange, and Python's `os` has none, so there the two renames remain, and
-the earlier store is in the temporary directory after such a kill.
+**Cost and limits.** NFS, Lustre and systems other than Linux lack the exchange, and `rename` replaces no directory that
+has entries. There the two renames remain, and the earlier store is in the temporary directory after such a kill. The
+next `query` or `resume` for that output moves it back; the Python client does not.
 
 **Test.** `test_outdated_outputs.py::test_store_survives_a_kill_at_each_rename`,
-`::test_commit_removes_the_store_of_an_interrupted_commit`
+`::test_commit_removes_the_store_of_an_interrupted_commit`, `::test_python_store_survives_a_kill_at_each_rename`. Expected
+to fail: `::test_store_survives_a_kill_without_rename_exchange`.

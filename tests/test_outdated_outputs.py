@@ -1,10 +1,12 @@
 """After `nearcut resume` succeeds, the output holds the result of the last query for it."""
 
 import itertools
+import json
 import resource
 import shutil
 import signal
 import subprocess
+import sys
 
 import pytest
 import xarray as xr
@@ -91,12 +93,14 @@ def test_commit_removes_the_store_of_an_interrupted_commit(cluster, tiled_datase
     arguments = ["--dataset", tiled_dataset, "-o", output_path, "--compress"]
     cluster.run("query", *arguments, "--time", "2020-01-01")
     with (
-        start_stream_proxy(cluster, [("stall", 3)]) as (view, proxy),
+        start_stream_proxy(cluster, [("hold", 3)]) as (view, proxy),
         view.spawn("query", *arguments) as process,
     ):
         proxy.fault_injected.wait()
         for name in ("replaced", "exchanged"):
             shutil.copytree(output_path, tmp_path / "result.zarr.nearcut-partial" / name)
+        # This ends the held response, so the query reconnects and commits.
+        proxy.stopped.set()
         assert process.wait() == 0
 
     assert xr.open_zarr(output_path).sizes["time"] == 40
@@ -116,3 +120,63 @@ def test_refused_equal_query_does_not_outdate_the_output(cluster, tiled_dataset,
     cluster.run("resume", tmp_path / "result.nc")
 
     assert xr.load_dataset(tmp_path / "result.nc").sizes["time"] == 40
+
+
+def test_received_result_survives_full_disk_during_conversion(cluster, tiled_dataset, tmp_path):
+    def limit_file_size():
+        # The spool of 65 KB fits, and the CSV file of 300 KB does not.
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (150_000, 150_000))
+
+    output_path, statistics_path = tmp_path / "mean.csv", tmp_path / "statistics.json"
+    options = ["--dataset", tiled_dataset, "--variables", "sst", "--time-mean", "-o", output_path]
+    result = subprocess.run(
+        [cluster.binary, "query", *options],
+        env=cluster.environment,
+        preexec_fn=limit_file_size,
+        capture_output=True,
+        text=True,
+    )
+    if "staged': File too large" not in result.stderr:
+        raise RuntimeError(f"the conversion did not fail: {result.stderr}")
+
+    cluster.run("resume", output_path, "--stats", statistics_path)
+
+    statistics = json.loads(statistics_path.read_text())
+    assert statistics["resumed_bytes"] == statistics["result_bytes"]
+
+
+def test_python_store_survives_a_kill_at_each_rename(cluster, tiled_dataset, tmp_path):
+    output_path = tmp_path / "result.zarr"
+    cluster.run("query", "--dataset", tiled_dataset, "-o", output_path, "--time", "2020-01-01")
+    program = f"""
+import os, sys, nearcut
+def exit_without_store(event, arguments):
+    if event == "os.rename" and not os.path.exists("{output_path}"):
+        os._exit(1)
+sys.addaudithook(exit_without_store)
+nearcut.connect().dataset("{tiled_dataset}").select().to_zarr("{output_path}")
+"""
+
+    subprocess.run([sys.executable, "-c", program], env=cluster.environment, check=False)
+
+    assert list(tmp_path.iterdir()) == [output_path]
+    assert xr.open_zarr(output_path).sizes["time"] == 40
+
+
+@pytest.mark.xfail(
+    reason="C14: without RENAME_EXCHANGE, a commit is two renames",
+    raises=AssertionError,
+    strict=True,
+)
+def test_store_survives_a_kill_without_rename_exchange(cluster, tiled_dataset, tmp_path):
+    output_path = tmp_path / "result.zarr"
+    arguments = ["query", "--dataset", tiled_dataset, "-o", output_path, "--time", "2020-01-01"]
+    cluster.run(*arguments)
+    paths = ["-P", output_path, "-P", f"{output_path}.nearcut-partial/exchanged"]
+    faults = ["-e", "inject=renameat2:error=EINVAL", "-e", "inject=rename:signal=KILL:when=2"]
+    tracer = ["strace", "-f", "-o", "/dev/null", *paths, *faults]
+
+    subprocess.run([*tracer, NEARCUT_BINARY, *arguments], env=cluster.environment, check=False)
+
+    assert output_path.exists()

@@ -238,3 +238,40 @@ def test_png_memory_does_not_grow_with_the_panel_count(cluster, dataset_name, tm
         return int((tmp_path / "peak").read_text())
 
     assert measure_peak_kib() < measure_peak_kib("--variables", "band0") + 16 * 1024
+
+
+def test_plot_has_no_values_in_longitude_gap(cluster, dataset_name, tmp_path):
+    """The map spans 180 W to 180 E, and the dataset 100 E to 100 W."""
+    lon, plot_path = np.arange(100.5, 260), tmp_path / "result.png"
+    path = write_source_file(tmp_path / "a.nc", {"field": (np.tile(lon, 2), {})}, [0, 1], lon)
+    cluster.run("ingest", dataset_name, path)
+
+    cluster.run("query", "--dataset", dataset_name, "--lon=-180:180", "-o", plot_path)
+
+    # This pixel is at 30 W.
+    color = Image.open(plot_path).convert("RGB").getpixel((516, 150))
+    assert max(color) - min(color) < 16, f"{color=} is not grey"
+
+
+@pytest.mark.parametrize(
+    ("days", "flags", "expected_fraction"),
+    [
+        (np.r_[0:10, 30:40], [], 0.5),
+        (np.r_[0:10, 20, 30:40], [], 19 / 40),
+        (np.r_[0:40], ["--filter", '{"name": "stride", "time": 5}'], 0),
+        (np.r_[0:59, 335:366], ["--filter", '{"name": "reduce_time", "group_by": "month"}'], 0.75),
+    ],
+    ids=["gap", "isolated_step", "stride", "months"],
+)
+def test_plot_has_no_values_in_time_gap(
+    cluster, dataset_name, write_output, tmp_path, days, flags, expected_fraction
+):
+    variables = {"field": (np.tile([1.0, 2], days.size), {})}
+    path = write_source_file(tmp_path / "a.nc", variables, [0], [0, 1], days)
+    cluster.run("ingest", dataset_name, path)
+
+    plot_path = write_output("result.png", *flags, dataset=dataset_name)
+
+    # These rows are the plot area.
+    column = np.asarray(Image.open(plot_path).convert("RGB"))[66:666, 300]
+    assert (np.ptp(column, axis=1) < 16).mean() == pytest.approx(expected_fraction, abs=0.01)

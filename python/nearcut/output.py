@@ -3,7 +3,9 @@
 import abc
 import collections
 import contextlib
+import ctypes
 import os
+import sys
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -21,6 +23,8 @@ MAX_PENDING_BUFFER_COUNT = 24
 SYNC_INTERVAL_SECONDS = 0.03
 # Concurrent calls of fsync share the commits of the file system's journal.
 SYNC_THREAD_COUNT = 16
+AT_FDCWD = -100
+RENAME_EXCHANGE = 2
 
 
 class OutputWriter(abc.ABC):
@@ -110,8 +114,14 @@ def check_variable_names(description: ResultDescription) -> None:
             )
 
 
-def commit_output(staged_path: Path, path: Path) -> None:
-    sync_tree(staged_path)
+def exchange_paths(first_path: Path, second_path: Path) -> bool:
+    """Returns False if they are not exchanged, as on NFS, on Lustre and outside Linux."""
+    renameat2 = getattr(ctypes.CDLL(None), "renameat2", None) if sys.platform == "linux" else None
+    arguments = AT_FDCWD, bytes(first_path), AT_FDCWD, bytes(second_path), RENAME_EXCHANGE
+    return renameat2 is not None and renameat2(*arguments) == 0
+
+
+def replace_path(staged_path: Path, path: Path) -> None:
     replaced_path = staged_path.with_name("replaced")
     try:
         if path.is_dir():
@@ -120,6 +130,12 @@ def commit_output(staged_path: Path, path: Path) -> None:
     finally:
         if replaced_path.exists() and not path.exists():
             replaced_path.rename(path)
+
+
+def commit_output(staged_path: Path, path: Path) -> None:
+    sync_tree(staged_path)
+    if not (path.is_dir() and exchange_paths(staged_path, path)):
+        replace_path(staged_path, path)
     sync_path(path.parent)
 
 

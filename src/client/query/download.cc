@@ -48,6 +48,11 @@ class Download final : private ResultConsumer {
     NEARCUT_ASSIGN_OR_RETURN(
         Json statistics,
         stream_query(connection, request_, *this, options_.is_interrupted, is_resumption_));
+    if (request_.is_output_compressed || destination_.format == OutputFormat::csv ||
+        destination_.format == OutputFormat::png) {
+      // The conversion of the spool may fail or be killed.
+      start_checkpoint();
+    }
     NEARCUT_RETURN_IF_ERROR(writer_->finish_output());
     NEARCUT_RETURN_IF_ERROR(check_replaceable(destination_.path, destination_.format));
     NEARCUT_RETURN_IF_ERROR(destination_.partial_output.commit_output());

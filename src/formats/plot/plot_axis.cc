@@ -5,6 +5,9 @@
 #include <functional>
 #include <numeric>
 
+#include "filters/common/axis_mapping.h"
+#include "filters/time/cadence.h"
+
 namespace nearcut {
 namespace {
 
@@ -41,6 +44,46 @@ std::string format_axis_value(const ResultAxis& axis, Calendar calendar, double 
   return text.substr(0, text.find("T00:00:00"));
 }
 
+/// Returns the cells of `coordinate`. Groups of times, such as months, have no bounds, and get the
+/// least distance between two as their width.
+Axis make_cell_axis(const ResultDescription& description, const ResultCoordinate& coordinate) {
+  Axis axis{.name = coordinate.variable.name, .values = coordinate.values};
+  if (const ResultCoordinate* bounds = find_coordinate(description, coordinate.axis_index, true)) {
+    for (std::size_t index = 0; index + 1 < bounds->values.size(); index += 2) {
+      axis.lower_bounds.push_back(bounds->values[index]);
+      axis.upper_bounds.push_back(bounds->values[index + 1]);
+    }
+  } else if (coordinate.axis_index == kTimeAxis && axis.name != "time") {
+    double width = HUGE_VAL;
+    for (std::int64_t index = 1; index < axis.size(); ++index) {
+      width = std::min(width, axis.values[index] - axis.values[index - 1]);
+    }
+    for (const double value : axis.values) {
+      axis.lower_bounds.push_back(value - width / 2);
+      axis.upper_bounds.push_back(value + width / 2);
+    }
+  }
+  return axis;
+}
+
+void add_time_gaps(Calendar calendar, const Axis& time, PlotAxis& axis) {
+  const Cadence cadence(calendar, time, {0, time.size()});
+  for (std::int64_t step = 1; step < time.size(); ++step) {
+    if (cadence.count_intervals_before(step) > 1) {
+      axis.gaps[step] = {time.values[step - 1] + cadence.get_duration(step - 1) / 2,
+                         time.values[step] - cadence.get_duration(step) / 2};
+    }
+  }
+}
+
+void add_gaps_between_bounds(const Axis& cells, PlotAxis& axis) {
+  for (std::int64_t index = 1; index < std::ssize(cells.lower_bounds); ++index) {
+    if (!is_adjacent_to_next(cells, index - 1)) {
+      axis.gaps[index] = {cells.upper_bounds[index - 1], cells.lower_bounds[index]};
+    }
+  }
+}
+
 }  // namespace
 
 IndexRange PlotAxis::get_pixel_cells(int pixel_index, int pixel_count) const {
@@ -50,6 +93,11 @@ IndexRange PlotAxis::get_pixel_cells(int pixel_index, int pixel_count) const {
   const std::int64_t end = std::ranges::lower_bound(centers, max) - centers.begin();
   if (begin < end) {
     return {begin, end};
+  }
+  if (const auto gap = gaps.find(begin); gap != gaps.end()) {
+    const auto [gap_min, gap_max] = gap->second;
+    const double center = std::midpoint(min, max);
+    return {begin - (center <= gap_min ? 1 : 0), begin + (center >= gap_max ? 1 : 0)};
   }
   const bool is_previous_nearer = begin == std::ssize(centers) ||
                                   (begin > 0 && min - centers[begin - 1] < centers[begin] - max);
@@ -71,14 +119,24 @@ PlotAxis make_plot_axis(const ResultDescription& description, std::size_t axis_i
                   .tick_style = style,
                   .calendar = description.calendar,
                   .is_reversed = get_text(coordinate->variable, "positive") == "down"};
+    if (style == TickStyle::time && axis_index == kTimeAxis) {
+      add_time_gaps(description.calendar, make_cell_axis(description, *coordinate), axis);
+    } else if (axis_index != kLevelAxis) {
+      add_gaps_between_bounds(make_cell_axis(description, *coordinate), axis);
+    }
   } else {
     centers.resize(description.axes[axis_index].size());
     std::iota(centers.begin(), centers.end(), 0);
     axis.scale = {.title = description.axes[axis_index].name + " index",
                   .tick_style = TickStyle::integer};
   }
-  axis.scale.min = std::lerp(centers.front(), centers[1], -0.5);
-  axis.scale.max = std::lerp(centers.back(), centers[centers.size() - 2], -0.5);
+  // An outer cell is symmetric about its centre.
+  const auto get_inner_edges = [&](std::int64_t index) {
+    const double midpoint = std::midpoint(centers[index - 1], centers[index]);
+    return axis.gaps.contains(index) ? axis.gaps.at(index) : std::pair(midpoint, midpoint);
+  };
+  axis.scale.min = std::lerp(centers.front(), get_inner_edges(1).first, -1);
+  axis.scale.max = std::lerp(centers.back(), get_inner_edges(std::ssize(centers) - 1).second, -1);
   return axis;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "formats/plot/scale.h"
@@ -14,9 +16,11 @@ struct PlotAxis {
   PlotScale scale;
   /// The centres of the cells, strictly increasing.
   std::vector<double> centers;
+  /// The open intervals that no cell covers, by the index of the following cell.
+  std::map<std::int64_t, std::pair<double, double>> gaps;
 
-  /// Returns the cells whose centres lie in a pixel, or else the nearest cell. Pixel 0 is at the
-  /// left or bottom.
+  /// Returns the cells whose centres lie in a pixel, or else the nearest cell, or none in a gap.
+  /// Pixel 0 is at the left or bottom.
   [[nodiscard]] IndexRange get_pixel_cells(int pixel_index, int pixel_count) const;
 };
 
