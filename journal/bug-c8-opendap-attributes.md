@@ -18,4 +18,8 @@ That also covers a variable whose name ends in `global`, to which libnetcdf give
 defeats the checks, so units and the fill value of flags can then be absent. An unfinished opening in
 a persistent `HTTP.COOKIEJAR` makes the next opening of that dataset fail once.
 
-**Test.** `test_opendap_sessions.py::test_opening_fails_without_the_attributes`
+The proxy case stays open. Without cookies the gateway cannot tell the second `.dds` from a first one, and refusing all
+such requests would refuse every reader behind that proxy.
+
+**Test.** `test_opendap_sessions.py::test_opening_fails_without_the_attributes`. Expected to fail:
+`::test_opening_fails_without_the_attributes_and_cookies`.

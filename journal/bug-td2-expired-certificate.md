@@ -4,8 +4,7 @@
 - **Symptom:** Clients that chose the node failed, and `cluster status` exited 0.
 - **Cause:** A node reports its expiry over a connection that its peers refuse. Clients took every refused
   certificate for a wrong configuration.
-- **Fix:** The status reads the certificates of up to 8 unreachable nodes. The programs treat an expired server as
-  unavailable, and use another.
+- **Fix:** The status reads the certificates of up to 8 unreachable nodes. The programs and the Python client treat an
+  expired server as unavailable, and use another.
 - **Cost:** With TLS, an unreachable node delays the status by up to 0.5 s.
 - **Test:** `tests/faults/test_etcd_members.py -k certificate_of_a_gateway`
-- **Still open:** The Python client raises `ConfigurationError` at such a gateway instead of using another.

@@ -77,3 +77,26 @@ def test_many_record_variables(cluster, client, dataset_name, tmp_path):
     cluster.run("ingest", dataset_name, path, "--variables", "band7")
 
     assert client.dataset(dataset_name).select().to_xarray().band7.mean() == 7
+
+
+@pytest.mark.parametrize(
+    ("attributes", "max_value"),
+    [({}, 100), ({"units": "1", "standard_name": "sea_ice_area_fraction"}, 1)],
+    ids=["percentage", "fraction"],
+)
+def test_fraction_without_flagged_cell_is_loaded(
+    cluster, client, dataset_name, tmp_path, attributes, max_value
+):
+    def ingest_values(stored):
+        variables = {"ice": (stored, FLAG_ATTRIBUTES | attributes)}
+        path = write_source_file(tmp_path / "in.nc", variables, [0, 1], [0, 1])
+        cluster.run("ingest", dataset_name, path)
+
+    stored = np.float32([0, 0.25, 0.5, 1]) * max_value
+    with pytest.raises(RuntimeError, match="--valid-range ice=MIN:MAX"):
+        ingest_values(stored * 1.016)
+
+    ingest_values(stored)
+
+    values = client.dataset(dataset_name).select().to_xarray().ice.values.ravel()
+    np.testing.assert_array_equal(values, stored)

@@ -56,6 +56,9 @@ def test_file_name_gives_the_time_of_day(archive):
         "20200110_0.25": "10T00:00:00",
         "20200111_001": "11T00:00:00",
         "20200112_24h": "12T00:00:00",
+        "20200113_0000_20200113_2359": "13T00:00:00",
+        "s202001140600_e202001140659": "14T06:00:00",
+        "20200115_1800-20200115_2400": "15T18:00:00",
     }
     for name in times:
         archive.write_source(make_field(), f"rain_{name}.nc")
@@ -208,3 +211,14 @@ def test_append_does_not_repeat_a_new_surface_variable_on_every_level(archive):
     archive.write_source(surface.expand_dims(depth=[0.0, 10]).assign(w=surface.v), "b.nc")
     archive.assert_refused("w(time, lat, lon)", "--variables", options=["--append"])
     archive.ingest_files("--append", "--variables", "v,w")
+
+
+def test_bounds_of_an_axis_without_units_are_not_curvilinear(archive):
+    source = make_source(lat=[0.0, 1, 2])[["wind"]]
+    source["lat_bnds"] = (("lat", "side"), np.c_[source.lat, source.lat + 1], NORTH)
+    source["lat"].attrs = {"bounds": "lat_bnds"}
+    archive.write_source(source)
+
+    archive.ingest_files()
+
+    assert_array_equal(archive.query_values().lat_bnds, source.lat_bnds)

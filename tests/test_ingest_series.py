@@ -1,9 +1,14 @@
 """A series has each step of its sources once, and leaves out no source."""
 
+import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
 from archive_support import Archive, make_series
 from ingest_support import assert_dataset_equals, write_netcdf
+
+from harness.gateway import list_gateway_clients
+from nearcut.xarray_backend import NearcutBackend
 
 SECOND = 1 / 86400
 
@@ -131,3 +136,68 @@ def test_update_compares_more_variables_than_one_query_has(cluster, dataset_name
     cluster.run("ingest", dataset_name, write_netcdf(source, path), "--update")
 
     assert_dataset_equals(cluster, dataset_name, source[["v000", "v256"]])
+
+
+def test_three_files_have_a_common_type(archive):
+    values = [np.int16(-1), np.uint32(2**32 - 3), np.float32(0.5)]
+    for day, value in enumerate(values):
+        archive.write_values(np.array([value]), {}, day)
+
+    assert list(archive.load_values()) == values
+
+
+@pytest.mark.parametrize(
+    ("times", "units", "calendar"),
+    [
+        ([0, 0.25, 0.5], "seconds since 2020-01-01", "standard"),
+        ([0.5, 0.55, 0.555], "seconds since 2020-01-01", "standard"),
+        (365 * np.arange(150_000, 150_003), "days since 0001-01-01", "noleap"),
+        (365 * np.arange(20_000_000, 20_000_003), "days since 0001-01-01", "noleap"),
+    ],
+    ids=["within_one_second", "within_one_tenth", "six_digit_year", "eight_digit_year"],
+)
+def test_first_step_can_be_updated_and_read(archive, client, times, units, calendar):
+    archive.write_source(make_series(times, [1, 2, 3], units=units, calendar=calendar))
+    archive.ingest_files()
+    archive.write_source(make_series(times[:1], [9], units=units, calendar=calendar))
+
+    archive.ingest_files("--update")
+
+    url = list_gateway_clients(archive.cluster)[0].get_opendap_url(archive.dataset_name)
+    with netCDF4.Dataset(url + "#noprefetch") as remote:
+        assert [remote["v"][index].item() for index in range(3)] == [9, 2, 3]
+    # cftime ends near the year 290,000.
+    if times[0] < 1e8:
+        url = f"nearcut://{archive.dataset_name}"
+        lazy = xr.open_dataset(url, engine=NearcutBackend, client=client, decode_times=False)
+        assert [lazy.v[index].item() for index in range(3)] == [9, 2, 3]
+
+
+def test_replacement_compares_dates_across_calendars(archive):
+    units = "days since 1970-01-01"
+    archive.write_source(make_series([800], units=units))
+    dates = archive.load_times()
+
+    archive.write_source(make_series([800], units=units, calendar="noleap"))
+    archive.assert_refused("has time steps that these files lack")
+
+    archive.write_source(make_series([799], units=units, calendar="noleap"))
+    assert archive.load_times() == dates
+
+
+def test_instants_at_noon_are_added_to_a_daily_series(archive):
+    archive.write_source(make_series(np.arange(6)))
+    archive.ingest_files()
+    source = make_series(np.arange(6) + 0.5)
+    source.v.attrs["cell_methods"] = "time: point"
+    archive.write_source(source)
+
+    assert list(archive.load_values("--append", "--skip-existing")) == list(np.arange(12) / 2)
+
+
+def test_twice_daily_steps_are_appended_to_a_daily_series(archive):
+    archive.write_source(make_series(np.arange(4)))
+    archive.ingest_files()
+    archive.write_source(make_series([3.5, 4, 4.5]))
+
+    assert list(archive.load_values("--append")) == [0, 1, 2, 3, 3.5, 4, 4.5]

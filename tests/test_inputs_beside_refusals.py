@@ -120,3 +120,13 @@ def test_alternate_days_of_daily_series_match(cluster):
 def test_alternate_days_control(cluster):
     result = subtract_noon_labels(cluster, np.arange(60.0))
     np.testing.assert_array_equal(result["ice_difference"], 0)
+
+
+@pytest.mark.parametrize(
+    "units", ["seconds since start of day", "hours since 00:00 UTC", "days since 1 January"]
+)
+def test_units_without_a_date_are_not_decoded(cluster, units):
+    dataset = ingest_fields(cluster, {"overpass": (60.0, {"units": units})})
+    result = run_chain(cluster, dataset)
+    assert result["time"].dtype.kind == "M" and result["overpass"].units == units
+    np.testing.assert_array_equal(result["overpass"], 60)

@@ -40,7 +40,7 @@ def ingest_days(cluster, dataset_name, tmp_path):
 
 
 @contextlib.contextmanager
-def start_faulty_link(gateway, fault):
+def start_faulty_link(gateway, fault, drops_cookies=False):
     """Relays TCP, and applies the `fault` "refuse" or "truncate" to each request for a .das."""
     address = urlsplit(gateway.url)
 
@@ -52,6 +52,8 @@ def start_faulty_link(gateway, fault):
                     source = multiprocessing.connection.wait([self.request, upstream])[0]
                     if not (data := source.recv(1 << 16)):
                         return
+                    if drops_cookies:
+                        data = data.replace(b"Set-Cookie:", b"X-Dropped:")
                     if source is upstream and is_das and fault == "truncate" and b"{" in data:
                         self.request.sendall(data[: data.index(b"{") + 1])
                         return
@@ -119,6 +121,15 @@ def test_opening_fails_without_the_attributes(gateway, dataset_name, fault):
         process = run_ncdump("-h", link.get_opendap_url(dataset_name))
 
     assert process.returncode != 0 and "open the dataset again" in process.stderr
+
+
+@pytest.mark.xfail(
+    reason="C8: without cookies, a failed .das is not detected", raises=AssertionError, strict=True
+)
+@pytest.mark.usefixtures("ingest_days")
+def test_opening_fails_without_the_attributes_and_cookies(gateway, dataset_name):
+    with start_faulty_link(gateway, "refuse", drops_cookies=True) as link:
+        assert run_ncdump("-h", link.get_opendap_url(dataset_name)).returncode != 0
 
 
 @pytest.mark.usefixtures("ingest_days")

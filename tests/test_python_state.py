@@ -79,3 +79,15 @@ def test_response_that_ends_in_its_headers_is_repeated():
             server.shutdown()
 
     assert description == {"name": "sst"}
+
+
+def test_lazy_longitudes_beyond_seam_equal_those_of_a_query(
+    cluster, client, dataset_name, tmp_path
+):
+    coordinates = {"lat": [0.0], "lon": np.float32([359.8, 359.9, 0, 0.1])}
+    xr.Dataset({"sst": (("lat", "lon"), np.ones((1, 4)))}, coordinates).to_netcdf(tmp_path / "a.nc")
+    cluster.run("ingest", dataset_name, tmp_path / "a.nc")
+
+    lazy = xr.open_dataset(f"nearcut://{dataset_name}", engine=NearcutBackend, client=client)
+
+    xr.testing.assert_equal(lazy.sst, client.dataset(dataset_name).select().to_xarray().sst)

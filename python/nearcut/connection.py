@@ -32,6 +32,7 @@ JSON_STALL_TIMEOUT_SECONDS = 2.0
 MAX_MONITORED_TIMEOUT_SECONDS = 2.0
 UPLOAD_PART_BYTES = 16 * 1024
 PROBE_PATH = "/health?peers=true"
+X509_V_ERR_CERT_HAS_EXPIRED = 10
 
 # The key is the process id, because a forked child must not share a socket, and the gateway index.
 IdleConnections = dict[tuple[int, int], list[HTTPConnection]]
@@ -236,7 +237,10 @@ class Connection:
                 http_connection.request(method, target, payload and split_payload(payload), headers)
             return http_connection.getresponse()
         except ssl.SSLCertVerificationError as error:
-            raise ConfigurationError(f"cannot verify {http_connection.host}: {error}") from error
+            # An expiry is a failure of this one gateway, so the caller may use another.
+            is_expired = error.verify_code == X509_V_ERR_CERT_HAS_EXPIRED
+            error_type = UnavailableError if is_expired else ConfigurationError
+            raise error_type(f"cannot verify {http_connection.host}: {error}") from error
         except (ConnectionError, ssl.SSLError):
             if not is_reused:
                 raise

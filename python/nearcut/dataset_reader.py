@@ -1,8 +1,8 @@
 """Reads one version of a dataset by index."""
 
-import math
 import time
 from collections.abc import Callable, Iterable
+from fractions import Fraction
 from typing import Any, TypeVar
 
 import numpy as np
@@ -68,7 +68,10 @@ class DatasetReader:
         axis = self.metadata["axes"][coordinate.dimensions[0]]
         if BOUNDS_DIMENSION in coordinate.dimensions:
             return np.column_stack([axis["lower_bounds"], axis["upper_bounds"]])
-        return np.array(axis["values"], coordinate.dtype)
+        # `coordinate` describes only the first cell, which float32 may hold unlike the others.
+        values = np.array(axis["values"], np.float64)
+        narrowed_values = values.astype(coordinate.dtype)
+        return narrowed_values if np.array_equal(narrowed_values, values) else values
 
     def get_block_sizes(self, key: str) -> dict[str, int]:
         """Returns the "segment_shape" or "chunk_shape" by axis name."""
@@ -93,10 +96,7 @@ class DatasetReader:
         if description.dataset["uuid"] != self.metadata["uuid"]:
             raise NotFoundError(f"dataset '{self._dataset.name}' was replaced after it was opened")
         if description.shape != shape:
-            raise NearcutError(
-                f"{box=} selects shape={description.shape}; expected {shape}. "
-                "Time steps within the same second cannot be indexed separately."
-            )
+            raise NearcutError(f"{box=} selects shape={description.shape}; expected {shape}")
 
     def _get_label(self, axis_name: str, index: int) -> Any:
         # Every xarray.open_dataset call imports this module, so it defers its slower imports.
@@ -105,9 +105,9 @@ class DatasetReader:
         value = self.metadata["axes"][axis_name]["values"][index]
         if axis_name != "time":
             return value
-        return cftime.num2date(
-            math.floor(value),
-            "seconds since 1970-01-01",
-            self.metadata["calendar"],
-            has_year_zero=True,
+        seconds, microseconds = divmod(round(Fraction(value) * 10**6), 10**6)
+        date = cftime.num2date(
+            seconds, "seconds since 1970-01-01", self.metadata["calendar"], has_year_zero=True
         )
+        # With fewer decimals, the label would cover other steps.
+        return f"{date.isoformat()}.{microseconds:06}"

@@ -1,5 +1,6 @@
 """Converts a result to an xarray dataset."""
 
+import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -9,6 +10,9 @@ import xarray as xr
 from nearcut.description import ResultVariable
 from nearcut.errors import JsonObject
 from nearcut.stream import ResultStream
+
+# xarray fails on units with "since" and no date, such as "seconds since start of day".
+UNDATED_UNITS_PATTERN = re.compile(r"since(?! +[-+]?\d+(?:[-T]| \d| *$))")
 
 # xarray imports Dask on first use, which fails if several threads do so at once. Here the import
 # lock of this module serializes them.
@@ -31,7 +35,16 @@ def decode_dataset(
     variables = {
         variable.name: make_encoded_variable(variable, data) for variable, data in arrays.items()
     }
-    return xr.decode_cf(xr.Dataset(variables, attrs=attributes), **decode_options)
+    undated_units = {
+        name: variable.attrs.pop("units")
+        for name, variable in variables.items()
+        if UNDATED_UNITS_PATTERN.search(str(variable.attrs.get("units")))
+    }
+    dataset = xr.decode_cf(xr.Dataset(variables, attrs=attributes), **decode_options)
+    for name, units in undated_units.items():
+        if name in dataset.variables:
+            dataset.variables[name].attrs["units"] = units
+    return dataset
 
 
 def load_result(stream: ResultStream, **decode_options: Any) -> xr.Dataset:

@@ -226,6 +226,20 @@ std::string describe_quantity_change(const Dataset& existing, const Dataset& rep
                                    replacement.grid.level->attributes, {});
 }
 
+/// Compares dates, because a time value denotes another date in each calendar.
+bool has_all_steps(const Grid& existing, const Grid& replacement) {
+  const auto make_date_projection = [](Calendar calendar) {
+    return [calendar](double time_value) {
+      const DateTime date =
+          to_date_time(calendar, std::clamp(time_value, -kMaxTimeValue, kMaxTimeValue));
+      return std::tuple(date.year, date.month, date.day, date.second_of_day);
+    };
+  };
+  return std::ranges::includes(replacement.time->values, existing.time->values, {},
+                               make_date_projection(replacement.calendar),
+                               make_date_projection(existing.calendar));
+}
+
 /// Names the first kind of contents of `existing` that `replacement` lacks, or returns "".
 std::string_view find_absent_contents(const Dataset& existing, const Dataset& replacement) {
   const auto has_variable = [&](const DatasetVariable& variable) {
@@ -243,7 +257,7 @@ std::string_view find_absent_contents(const Dataset& existing, const Dataset& re
   if (!std::ranges::all_of(existing.variables, has_variable)) {
     return "variables";
   }
-  if (!has_all_values(&Grid::time)) {
+  if (!has_all_steps(existing.grid, replacement.grid)) {
     return "time steps";
   }
   return std::ranges::all_of(std::array{&Grid::level, &Grid::lat, &Grid::lon}, has_all_values)

@@ -68,7 +68,12 @@ std::string_view consume_date_field(std::string_view& text) {
 }
 
 DateFields consume_date_fields(std::string_view& text) {
-  if (is_number(text.substr(0, 8), 8, 8)) {
+  constexpr std::string_view kLongestDate = "yyyyyyyy-mm-ddt";
+  const bool has_eight_digit_year = std::ranges::equal(
+      text.substr(0, kLongestDate.size()), kLongestDate, [](char character, char expected) {
+        return character == expected || (expected != '-' && expected != 't');
+      });
+  if (is_number(text.substr(0, 8), 8, 8) && !has_eight_digit_year) {
     const DateFields fields{text.substr(0, 4), text.substr(4, 2), text.substr(6, 2)};
     text.remove_prefix(8);
     return fields;
@@ -94,7 +99,9 @@ DateFields consume_date_fields(std::string_view& text) {
 
 bool convert_date_fields(const DateFields& fields, DateText& result) {
   const int named_month = parse_month_name(fields.month);
-  const bool is_valid = is_number(fields.year, named_month != 0 ? 4 : 1, 5) &&
+  // Alone, "202001" is more likely a month than a year.
+  const std::size_t max_year_digits = fields.day.empty() ? 5 : 8;
+  const bool is_valid = is_number(fields.year, named_month != 0 ? 4 : 1, max_year_digits) &&
                         (named_month != 0 || is_number(fields.month, 0, 2)) &&
                         is_number(fields.day, 0, 2);
   if (!is_valid) {
@@ -203,6 +210,13 @@ Result<DateText> parse_date_text(std::string_view text) {
   }
   result.date_time.year *= is_negative_year ? -1 : 1;
   return result;
+}
+
+std::string format_time_bound(Calendar calendar, double time_value) {
+  constexpr std::string_view kZeroFraction = ".000000";
+  std::string text = format_time_value(calendar, time_value);
+  const std::size_t fraction_length = text.size() - std::min(text.find('.'), text.size());
+  return text.append(kZeroFraction.substr(std::min(fraction_length, kZeroFraction.size())));
 }
 
 }  // namespace nearcut

@@ -24,4 +24,7 @@ struct DateText {
 /// "01/05/2020", whose field order is ambiguous. Does not check that the day exists.
 [[nodiscard]] Result<DateText> parse_date_text(std::string_view text);
 
+/// Formats `time_value` with microseconds, so that as a bound of a box it includes no other step.
+[[nodiscard]] std::string format_time_bound(Calendar calendar, double time_value);
+
 }  // namespace nearcut

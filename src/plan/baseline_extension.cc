@@ -1,6 +1,7 @@
 #include "plan/baseline_extension.h"
 
 #include "filters/common/gather.h"
+#include "grid/date_text.h"
 
 namespace nearcut {
 
@@ -25,8 +26,8 @@ Result<std::optional<BaselineExtension>> BaselineExtension::create_extension(
                           std::max(steps.end, selection.time.end)};
   if (extended != needed) {
     extension.extended_box_.time = {
-        format_time_value(dataset_grid.calendar, dataset_grid.time->values[needed.begin]),
-        format_time_value(dataset_grid.calendar, dataset_grid.time->values[needed.end - 1])};
+        format_time_bound(dataset_grid.calendar, dataset_grid.time->values[needed.begin]),
+        format_time_bound(dataset_grid.calendar, dataset_grid.time->values[needed.end - 1])};
   }
   extension.box_step_count_ = time.size();
   extension.midpoints_ = {get_step_midpoint(time, 0), get_step_midpoint(time, time.size() - 1)};

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import pytest
 
+import nearcut
 from harness.cluster import start_cluster, wait_until
 from harness.deployment import start_networked_cluster
 from harness.etcd import call_etcd_member
@@ -213,7 +214,7 @@ def expire_certificate(cluster, node):
     )
 
 
-def test_expired_certificate_of_a_gateway_causes_a_failover_and_is_reported():
+def test_expired_certificate_of_a_gateway_causes_a_failover_and_is_reported(monkeypatch, tmp_path):
     with start_networked_cluster([{}] * 2, [{}] * 2) as cluster:
         gateway = cluster.get_nodes("compute")[0]
         expire_certificate(cluster, gateway)
@@ -231,6 +232,11 @@ def test_expired_certificate_of_a_gateway_causes_a_failover_and_is_reported():
         # Each client starts at a random gateway.
         for _ in range(10):
             assert list_user_names(cluster) == []
+        # Clients avoid a gateway whose failure is recorded in the cache.
+        monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+        for _ in range(10):
+            with nearcut.connect(cluster.config_path) as client:
+                assert client.list_datasets() == []
 
 
 def test_expired_certificate_of_a_member_causes_a_failover_and_is_reported(cluster):

@@ -44,16 +44,6 @@ def test_append_is_repeatable_without_the_read_role(cluster, dataset_name, tmp_p
 
 
 @pytest.mark.xfail(
-    reason="I13: the order of files decides whether types mix", raises=AssertionError, strict=True
-)
-def test_three_files_have_a_common_type(cluster, dataset_name, tmp_path):
-    for day, dtype in enumerate(["i2", "u4", "f4"]):
-        write_steps(tmp_path / f"{day}.nc", [day], [day], dtype)
-
-    assert_ingest_succeeds(cluster, dataset_name, tmp_path)
-
-
-@pytest.mark.xfail(
     reason="TR5: a retried removal gets another response", raises=AssertionError, strict=True
 )
 def test_retried_removal_gets_original_response_after_deletion(cluster, dataset_name, tmp_path):
@@ -73,25 +63,3 @@ def test_retried_removal_gets_original_response_after_deletion(cluster, dataset_
     cluster.run("dataset", "delete", dataset_name)
 
     assert send_removal() == original_response
-
-
-@pytest.mark.xfail(
-    reason="TR6: a step that no date names cannot be updated", raises=AssertionError, strict=True
-)
-@pytest.mark.parametrize(
-    ("times", "time_units", "calendar"),
-    [
-        ([0, 0.25, 0.5], "seconds since 2020-01-01", "standard"),
-        (365 * np.arange(150_000, 150_003), "days since 0001-01-01", "noleap"),
-    ],
-    ids=["within_one_second", "after_year_99999"],
-)
-def test_first_step_can_be_updated(cluster, dataset_name, tmp_path, times, time_units, calendar):
-    metadata = {"time_units": time_units, "calendar": calendar}
-    path = write_steps(tmp_path / "all.nc", times, [1, 2, 3], **metadata)
-    cluster.run("ingest", dataset_name, path)
-    path = write_steps(tmp_path / "first.nc", times[:1], [9], **metadata)
-
-    assert_ingest_succeeds(cluster, dataset_name, path, "--update")
-
-    assert cluster.query({"dataset": dataset_name}).sst.values[:, 0, 0].tolist() == [9, 2, 3]

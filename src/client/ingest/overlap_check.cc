@@ -10,6 +10,7 @@
 #include "client/ingest/chunk_workers.h"
 #include "client/query/query_stream.h"
 #include "formats/cf/int64_validity.h"
+#include "grid/date_text.h"
 #include "grid/step_copying.h"
 #include "plan/query.h"
 
@@ -162,8 +163,8 @@ QueryRequest make_subset_query(const Dataset& dataset, std::span<const DatasetVa
   const Grid& grid = dataset.grid;
   Json query = {{"dataset", dataset.name}, {"version", dataset.version}, {"dtype", "float64"}};
   query["box"]["time"] =
-      Json::array({format_time_value(grid.calendar, get_time_value(dataset, time.begin)),
-                   format_time_value(grid.calendar, get_time_value(dataset, time.end - 1))});
+      Json::array({format_time_bound(grid.calendar, get_time_value(dataset, time.begin)),
+                   format_time_bound(grid.calendar, get_time_value(dataset, time.end - 1))});
   for (const DatasetVariable& variable : variables) {
     query["variables"].push_back(variable.name);
   }

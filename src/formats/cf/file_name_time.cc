@@ -1,6 +1,7 @@
 #include "formats/cf/file_name_time.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <regex>
 #include <string>
@@ -135,20 +136,27 @@ void add_distinct_time(const FileNameTime& time, std::vector<FileNameTime>& time
 }  // namespace
 
 std::vector<FileNameTime> detect_file_name_times(std::string_view file_name) {
-  std::vector<FileNameTime> times;
+  // The start and the end of a period within one day are one date.
+  std::map<double, double> earliest_time_by_day;
   for (std::size_t offset = 0; offset < file_name.size(); ++offset) {
     for (const std::string_view pattern : kCommonPatterns) {
       std::size_t end_offset = offset;
       std::optional<FileNameTime> time = match_pattern(file_name, end_offset, pattern);
       if (time && time->start >= to_time_value(Calendar::standard, {1800}) &&
           time->start < to_time_value(Calendar::standard, {2200})) {
+        const double day_number = std::floor(time->start / kSecondsPerDay);
         if (pattern.find('H') == std::string_view::npos) {
           time->start += parse_time_of_day(std::string(file_name.substr(end_offset)));
         }
-        add_distinct_time(*time, times);
+        double& earliest_time = earliest_time_by_day.emplace(day_number, time->start).first->second;
+        earliest_time = std::min(earliest_time, time->start);
         break;
       }
     }
+  }
+  std::vector<FileNameTime> times;
+  for (const auto& [day_number, start] : earliest_time_by_day) {
+    add_distinct_time({.start = start}, times);
   }
   return times;
 }

@@ -17,7 +17,8 @@ struct FileNameTime {
   bool operator==(const FileNameTime&) const = default;
 };
 
-/// Returns the distinct dates from 1800 to 2199 in `file_name` that have a common year-first form.
+/// Returns the distinct dates from 1800 to 2199 in `file_name` that have a common year-first form,
+/// each with its earliest time of day.
 [[nodiscard]] std::vector<FileNameTime> detect_file_name_times(std::string_view file_name);
 
 /// Returns the only time with which a part of `file_name` matches `pattern`. The pattern has the

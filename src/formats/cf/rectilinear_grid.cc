@@ -50,13 +50,25 @@ Result<bool> has_displaced_cell(const SourceArray& auxiliary, const SourceDimens
   });
 }
 
+/// Returns whether `candidate` has a dimension of size 2 that `field` lacks, as cell bounds do.
+bool has_vertex_dimension(const SourceArray& candidate, const SourceArray& field) {
+  for (std::size_t index = 0; index < candidate.dimensions.size(); ++index) {
+    if (candidate.shape[index] == 2 &&
+        std::ranges::count(field.dimensions, candidate.dimensions[index]) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// An axis without units may hold indices, so any two-dimensional array may be its true coordinate.
 std::vector<const SourceArray*> list_auxiliary_coordinates(const ArraySource& source,
                                                            const SourceArray& array,
                                                            const SourceArray& axis) {
   std::vector<const SourceArray*> candidates = list_referenced_arrays(source, array, "coordinates");
   for (const SourceArray& other : source.arrays) {
-    if (other.shape.size() == 2 && !axis.attributes.contains("units")) {
+    if (other.shape.size() == 2 && !axis.attributes.contains("units") &&
+        !has_vertex_dimension(other, array)) {
       candidates.push_back(&other);
     }
   }

@@ -444,6 +444,25 @@ Result<bool> detect_sentinel_flags(const SourceArray& array, const DatasetVariab
   });
 }
 
+/// Returns whether `variable` is a fraction with no value outside 0 to 100%. Its measurements can
+/// fill that range, so an unpacked sentinel would lie outside it.
+Result<bool> has_only_fraction_values(const SourceArray& array, const DatasetVariable& variable) {
+  std::string description = variable.name;
+  for (const char* name : {"standard_name", "long_name", "units"}) {
+    description += " " + get_attribute<std::string>(variable.attributes, name);
+  }
+  const std::string units = to_lower_case(get_attribute<std::string>(variable.attributes, "units"));
+  const bool is_percentage = units == "%" || units == "percent";
+  if (!is_percentage && to_lower_case(description).find("fraction") == std::string::npos) {
+    return false;
+  }
+  const auto is_out_of_range = [&, &packing = variable.packings.front()](double stored) {
+    const double value = stored * packing.scale + packing.offset;
+    return !packing.is_missing_value(stored) && (value < 0 || value > (is_percentage ? 100 : 1));
+  };
+  return contains_value(array, is_out_of_range).map(std::logical_not());
+}
+
 /// Tools that unpack or repack a variable change its sentinels, but not its `flag_values`, whose
 /// integer type is then narrower than the variable's.
 Status check_sentinel_flags(const SourceArray& array, const DatasetVariable& variable) {
@@ -462,6 +481,10 @@ Status check_sentinel_flags(const SourceArray& array, const DatasetVariable& var
     const auto is_flag = [&](double value) { return std::ranges::count(flags, value) != 0; };
     NEARCUT_ASSIGN_OR_RETURN(const bool has_flag, contains_value(array, is_flag));
     if (has_flag) {
+      return {};
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const bool has_no_sentinel, has_only_fraction_values(array, variable));
+    if (has_no_sentinel) {
       return {};
     }
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
 
 #include "base/text.h"
@@ -129,10 +130,10 @@ Status align_axis(CfAxis& actual, const Axis& expected, double period) {
   return {};
 }
 
-std::optional<DataType> find_common_type(DataType left, DataType right) {
+std::optional<DataType> find_common_type(const std::set<DataType>& source_types) {
   using enum DataType;
   for (const DataType type : {int8, uint8, int16, uint16, int32, uint32, int64, float32, float64}) {
-    if (can_hold_values(type, left) && can_hold_values(type, right)) {
+    if (std::ranges::all_of(source_types, std::bind_front(can_hold_values, type))) {
       return type;
     }
   }
@@ -196,7 +197,11 @@ Status MetadataMerger::check_widened_types(const DatasetVariable& merged) {
 Status MetadataMerger::merge_attributes_and_type(const DatasetVariable& variable,
                                                  DatasetVariable& merged) {
   VariableHistory& history = histories_[merged.name];
-  history.types.insert({variable.stored_type, merged.stored_type});
+  if (history.types.empty()) {
+    // Later calls see a widened type, which no source need have.
+    history.types.insert(merged.stored_type);
+  }
+  history.types.insert(variable.stored_type);
   NEARCUT_RETURN_IF_ERROR(check_units(variable.name, variable.attributes, merged.attributes));
   NEARCUT_RETURN_IF_ERROR(merge_variable_meaning(variable, merged));
   if (const DatasetVariable flags{.name = variable.name,
@@ -208,7 +213,7 @@ Status MetadataMerger::merge_attributes_and_type(const DatasetVariable& variable
     }
     history.flag_definitions.push_back(flags.attributes);
   }
-  const std::optional<DataType> type = find_common_type(variable.stored_type, merged.stored_type);
+  const std::optional<DataType> type = find_common_type(history.types);
   if (!type) {
     return make_error(ErrorCode::invalid_argument,
                       "variable '{}' has the types {} and {}, and no type holds the values of both",

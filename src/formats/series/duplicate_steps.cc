@@ -24,7 +24,7 @@ bool is_same_month(Calendar calendar, double first_time, double second_time) {
 
 /// `regular_times` ascend, and have one of the two times and its neighbours.
 bool are_times_of_one_step(Calendar calendar, double first_time, double second_time,
-                           std::span<const double> regular_times) {
+                           std::span<const double> regular_times, bool are_instants) {
   std::vector<double> spacings;
   for (std::size_t index = 1; index < regular_times.size(); ++index) {
     spacings.push_back(regular_times[index] - regular_times[index - 1]);
@@ -37,7 +37,7 @@ bool are_times_of_one_step(Calendar calendar, double first_time, double second_t
   if (distance <= compute_step_tolerance(min_spacing)) {
     return true;
   }
-  if (spacings.size() < kNeighbourCount) {
+  if (are_instants || spacings.size() < kNeighbourCount) {
     return false;
   }
   if (std::floor(first_time / kSecondsPerDay) == std::floor(second_time / kSecondsPerDay) &&
@@ -54,6 +54,13 @@ std::span<const double> select_neighbourhood(std::span<const double> times, doub
   const std::size_t index = std::ranges::lower_bound(times, time_value) - times.begin();
   const std::size_t begin = index - std::min(index, kNeighbourCount);
   return times.subspan(begin, std::min(index + kNeighbourCount + 1, times.size()) - begin);
+}
+
+bool is_subdaily_series(std::span<const double> times) {
+  return times.size() > kNeighbourCount &&
+         std::ranges::adjacent_find(times, [](double earlier, double later) {
+           return later - earlier > kSecondsPerDay / 2;
+         }) == times.end();
 }
 
 /// Returns the times around steps `index` - 1 and `index`, without that of `omitted_index`.
@@ -96,11 +103,16 @@ std::optional<std::pair<double, double>> find_repeated_period(const StepTime& fi
   return std::pair(std::max(lower, first_lower), std::min(upper, first_upper));
 }
 
-std::optional<std::size_t> find_repeated_step(Calendar calendar, std::span<const StepTime> steps) {
+std::optional<std::size_t> find_repeated_step(Calendar calendar, std::span<const StepTime> steps,
+                                              bool are_instants) {
   std::vector<double> stored_times;
+  std::vector<double> source_times;
   for (const StepTime& step : steps) {
     if (step.is_stored) {
       stored_times.push_back(step.value);
+    }
+    if (step.file_index >= 0) {
+      source_times.push_back(step.value);
     }
   }
   for (std::size_t index = 1; index < steps.size(); ++index) {
@@ -111,13 +123,16 @@ std::optional<std::size_t> find_repeated_step(Calendar calendar, std::span<const
       continue;
     }
     const auto is_one_step_among = [&](std::span<const double> regular_times) {
-      return are_times_of_one_step(calendar, first.value, second.value, regular_times);
+      return are_times_of_one_step(calendar, first.value, second.value, regular_times,
+                                   are_instants);
     };
     // If a correction has other times for many steps, only the stored ones show the spacing.
     const StepTime& stored = first.is_stored ? first : second;
+    const StepTime& added = first.is_stored ? second : first;
     if (is_one_step_among(list_times_without(steps, index, index - 1)) ||
         is_one_step_among(list_times_without(steps, index, index)) ||
         (stored.file_index < 0 &&
+         !is_subdaily_series(select_neighbourhood(source_times, added.value)) &&
          is_one_step_among(select_neighbourhood(stored_times, stored.value)))) {
       return index;
     }

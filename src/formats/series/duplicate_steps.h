@@ -31,9 +31,10 @@ struct StepTime {
                                                                             const StepTime& second);
 
 /// Returns the index of a step that seems to repeat its predecessor from another source: they are
-/// within the tolerance of their neighbours' spacing, or share a day of a daily series or a month
-/// of a monthly one. `steps` ascend.
+/// within the tolerance of their neighbours' spacing or, unless `are_instants`, share a day of a
+/// daily series or a month of a monthly one. `steps` ascend.
 [[nodiscard]] std::optional<std::size_t> find_repeated_step(Calendar calendar,
-                                                            std::span<const StepTime> steps);
+                                                            std::span<const StepTime> steps,
+                                                            bool are_instants);
 
 }  // namespace nearcut

@@ -8,6 +8,7 @@
 #include "formats/cf/overrides.h"
 #include "formats/series/compatibility.h"
 #include "formats/series/duplicate_steps.h"
+#include "formats/series/variable_meaning.h"
 #include "grid/metadata_corrections.h"
 #include "grid/step_copying.h"
 
@@ -411,12 +412,15 @@ class SeriesBuilder {
             format_time_value(calendar, period->second));
       }
     }
-    if (const auto index = find_repeated_step(calendar, steps)) {
+    const bool are_instants =
+        std::ranges::all_of(series_.dataset.variables, is_instantaneous_variable);
+    if (const auto index = find_repeated_step(calendar, steps, are_instants)) {
       return make_error(
           ErrorCode::invalid_argument,
           "duplicate step: {} are much closer than their neighbours; omit one file, or remove the "
           "stored step with `nearcut dataset remove-steps`; if the series becomes more frequent, "
-          "pass the files of both and of the next two steps in one command",
+          "pass the files of both and of the next two steps in one command; if the values are "
+          "instantaneous, pass --attribute 'VARIABLE:cell_methods=time: point' for each variable",
           describe_pair(*index));
     }
     return {};

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "formats/cf/dimensions.h"
+#include "grid/appended_attributes.h"
 #include "grid/units.h"
 
 namespace nearcut {
@@ -127,8 +128,8 @@ Status merge_scalar_coordinates(const DatasetVariable& variable, DatasetVariable
 
 /// Returns the first method that `cell_methods` states for time, or "". Stored datasets may have
 /// the name that their source gave the time dimension.
-std::string find_time_method(const Attributes& attributes) {
-  std::istringstream words(to_lower_case(get_attribute<std::string>(attributes, "cell_methods")));
+std::string find_time_method(const Attributes& attributes, std::string_view name = "cell_methods") {
+  std::istringstream words(to_lower_case(get_attribute<std::string>(attributes, name)));
   bool follows_time = false;
   for (std::string word; words >> word;) {
     if (follows_time && !word.ends_with(':')) {
@@ -173,6 +174,12 @@ Status merge_variable_meaning(const DatasetVariable& variable, DatasetVariable& 
   }
   NEARCUT_RETURN_IF_ERROR(merge_flags(variable, merged));
   return merge_scalar_coordinates(variable, merged);
+}
+
+bool is_instantaneous_variable(const DatasetVariable& variable) {
+  return find_time_method(variable.attributes) == "point" ||
+         find_time_method(variable.attributes, std::string(kAppendedPrefix) + "cell_methods") ==
+             "point";
 }
 
 Status check_flag_widening(const DatasetVariable& variable, DataType source_type) {

@@ -11,6 +11,9 @@ namespace nearcut {
 [[nodiscard]] Status merge_variable_meaning(const DatasetVariable& variable,
                                             DatasetVariable& merged);
 
+/// Returns whether the stored or appended `cell_methods` of `variable` state "time: point".
+[[nodiscard]] bool is_instantaneous_variable(const DatasetVariable& variable);
+
 /// Returns ErrorCode::invalid_argument if widening a negative value of `source_type` would set
 /// other flags of `variable` than that of its sign bit.
 [[nodiscard]] Status check_flag_widening(const DatasetVariable& variable, DataType source_type);

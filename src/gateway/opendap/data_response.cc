@@ -7,6 +7,7 @@
 #include "gateway/opendap/documents.h"
 #include "gateway/opendap/xdr.h"
 #include "gateway/stored_body.h"
+#include "grid/date_text.h"
 
 namespace nearcut {
 namespace {
@@ -52,7 +53,7 @@ std::string format_hyperslab_query(const Dataset& dataset, const DapArray& array
     for (const std::int64_t index : {slice->first, slice->get_index(slice->count - 1)}) {
       const double value = axis->values[index];
       query["box"][axis->name].push_back(
-          axis == grid.time ? Json(format_time_value(grid.calendar, value)) : Json(value));
+          axis == grid.time ? Json(format_time_bound(grid.calendar, value)) : Json(value));
     }
     if (slice->stride > 1) {
       stride_filter[axis->name] = slice->stride;
