@@ -12,7 +12,6 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | H4 | independent tester (model), part `histories` | A gateway dies, and the resumed query must queue for a slot or its user's limit | The completed fraction goes from 0.5 to 0 | `schedule/admission.cc` (`apply_grant`) gives the freed quota to a query that never started. A queued resumption has no sessions (`gateway/gateway.cc`), so its checkpoints expire after 30 s (`schedule/worker/worker.cc`) | Renew the checkpoints of a queued resumption, and hold a lost gateway's quota briefly for resumptions | `test_lost_work.py::test_resumed_query_keeps_work_while_queued` |
 | H11 | independent tester (model), part `histories` | A gateway is cut off from the clients only, while the user is at `max_running_queries` | The query waits behind its abandoned copy; H3 then discards that copy's work | Progress frames fit in the socket buffer, so `client_stall_timeout_seconds` never starts (`net/http_server.cc`). A queued resumption does not supersede the old coordinator (`gateway/gateway.cc`) | Supersede before admission, and set `TCP_USER_TIMEOUT` on client sockets | `test_lost_work.py::test_unreachable_gateway_frees_user_limit` |
 | X4 | independent tester (model), part `scale` | One gateway is cut off from some storage nodes during a drain or readmission | After 30 s its clients fail with "no replica of segment N can be read", and try no other gateway | From reading: `schedule/coordinator/router.cc` uses a third node only if no listed holder is usable. A moving group lists a reachable holder without the file (`dispatcher.cc` freezes the list) | Use a third node once the reachable holders have failed; report `unavailable` while a holder is unreachable | `test_lost_work.py::test_queries_survive_partial_partition_during_drain` |
-| TP2 | independent tester (model), part `python` | The conversion of a received result to CSV, PNG or a compressed file fails or is killed | `resume` recomputes everything since the last checkpoint, which may be the whole scan | `client/query/download.cc` starts no checkpoint once all bytes have arrived, and `finish_output()` in `background_writer.cc` stores its error, so `handle_error` skips its checkpoint | For spooled writers, checkpoint the complete cursor before `finish_output()` | `test_clients.py::test_received_result_survives_full_disk_during_conversion` |
 
 ## Disk space
 
@@ -58,17 +57,15 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
 |---|---|---|---|---|---|---|
-| TP6 | independent tester (model), part `python` | A PNG of a box with a gap, such as a Pacific dataset with `--lon=-180:180` | The gap has the colours of the edge columns | `formats/plot/plot_axis.cc` gives a pixel without a cell centre the nearest cell, however far | Return an empty range for a pixel outside that cell's bounds | `test_clients.py::test_plot_has_no_values_in_longitude_gap` |
 | W18 | independent tester (model), part `writes` | A user without the role `read` repeats `--append` | A permission error; no data changes | `client/ingest/overlap_check.cc` compares through a user query | Compare on the server under the role `ingest`, without revealing values | `test_writes.py::test_append_is_repeatable_without_the_read_role` |
 | TR5 | independent tester (model), part `retention` | A `remove-steps` request is retried after the dataset was deleted or replaced | 404 or 400 instead of the original response | `gateway/step_removal_route.cc` returns other errors than `failed_precondition` before it reads the write log | Read the log first | `test_writes.py::test_retried_removal_gets_original_response_after_deletion` |
-| TR6 | independent tester (model), part `retention` | `--update` or a repeated `--append` of a step on a whole second with another in that second, or after the year 99999 | It fails for good | `client/ingest/overlap_check.cc` selects steps by formatted dates | Always format six fractional digits, and parse every year in `grid/date_text.cc` | `test_writes.py::test_first_step_can_be_updated` |
-| I13 | independent tester (model), part `sources` | Files with int16, uint32 and float32, in this order | Refused, although another order loads | `formats/series/compatibility.cc` widens pairwise, first to int64 | Choose the type from the set of all source types | `test_writes.py::test_three_files_have_a_common_type` |
 | U18 | independent tester (model), part `suspects` | Shards written by the unreleased commit 6f07657 | Queries fail with "malformed frame", while scrubs pass and replication is `healthy` | They have format version 2 too, but another codec, and `replica/scrubber.cc` does not decode | Decode one frame per shard in a scrub | `test_operations.py::test_undecodable_shards_are_not_healthy` |
 
 ## Partly fixed
 
-The file `bug-ID-*.md` of each states what remains. O6, U16, VW2 and H13 have an expected failure beside their other
-tests. O1, O2, U1, U4, U6, R15, TD2, TD6 and H8 have none yet.
+The file `bug-ID-*.md` of each states what remains.
+C8, C14, O6, U16, VW2 and H13 have an expected failure beside their other
+tests. O1, O2, U1, U4, U6, R15, TD6 and H8 have none yet.
 
 Three finds of an independent tester (model), part `core`, have neither a fix nor a test: slow clients fill the combine
 pool (TC1), a list of unreadable segments is wrongly called complete (TC2), and the order of the queue is unfair (TC4).
@@ -79,21 +76,13 @@ These come from reading or from a single run, and have no test.
 
 - Part `retention`: TR2 also blocks `drain --wait`. The 400 of TR5, after a replacement that has only the removed steps,
   was seen once.
-- Part `python`: TP6 also fills gaps in time in a Hovmöller diagram.
 - Planning tables, a combiner's second copy and TLS peers use unreserved memory (K22).
 - Part `retention`: a node whose remaining disk is too small after a disk failure never collects or rejoins
-  (`check_capacity`). `collect_blobs` can delete a moved blob just after a commit has counted it. `--replace` compares
-  times without their calendars. The tiling is not part of the computation id.
+  (`check_capacity`). `collect_blobs` can delete a moved blob just after a commit has counted it.
+  The tiling is not part of the computation id.
 - Part `backup`: a removed member with an empty disk adds itself again. `admit-member` on the only survivor gives no
   quorum. An interrupted restore beside an empty node may create a new identity. `catalog backup` replaces a symbolic
   link. The status does not show suspended collection.
-- Part `python`: `to_xarray()` raises `ValueError` for `seconds since start of day`. Some track errors name no line.
-- Part `query and source fixes`: `x_20200131_0000_20200131_2359.nc` now loads without a date. A `lat` without units
-  beside edge-labelled bounds is refused as curvilinear. A floating-point fraction with byte `flag_values` is refused
-  if no cell has a flag. Files at 12:00 cannot be added to a daily dataset.
+- Part `python`: Some track errors name no line.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
-- The geometry fuzzer differs for a bilinear regrid of one cell that is 310 degrees wide.
-- From a review of the fixes for A21, A28 and A30: a generated histogram edge near zero, as with 200 bins from -10 to
-  10, can have more rounding error than its tolerance, so a packed value falls into the lower bin. `has_selected_axis`
-  does not compare modulo 360, so a second `regrid` after `crop` ignores the box. `combines_cells` omits `gradient`.
 - `test_user_with_small_and_large_queries_gets_one_share_of_storage_link` failed once on an overloaded machine (K20).
