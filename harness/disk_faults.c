@@ -29,7 +29,8 @@ enum Mode {
   kBlockedReads,
   kBlockedSyncs,
   kUnreadable,
-  kSlowSyncs
+  kSlowSyncs,
+  kUnlistable
 };
 enum { kFaultCount = 16, kPathBytes = 1008 };
 
@@ -41,7 +42,7 @@ struct Fault {
   char directory[kPathBytes];
 };
 
-enum Operation { kLookup, kRead, kCachedRead, kWrite, kSync };
+enum Operation { kLookup, kList, kRead, kCachedRead, kWrite, kSync };
 enum { kMaxDescriptorCount = 65536 };
 
 static struct Fault* faults;
@@ -112,6 +113,7 @@ static int inject_fault(enum Operation operation, int descriptor, const char* pa
   }
   const int error_count = fault->writeback_error_count;
   if (mode == kEio || (mode == kUnreadable && operation == kRead) ||
+      (mode == kUnlistable && operation == kList) ||
       (operation == kSync && descriptor < kMaxDescriptorCount &&
        atomic_exchange(&seen_error_counts[descriptor], error_count) < error_count)) {
     return EIO;
@@ -158,7 +160,7 @@ INTERCEPT_PATH(unlink, (const char* path), (path), kWrite)
 INTERCEPT_PATH(remove, (const char* path), (path), kWrite)
 INTERCEPT(int, unlinkat, (int directory, const char* path, int flags), (directory, path, flags),
           kWrite, directory, path, -1)
-INTERCEPT(struct dirent*, readdir, (DIR* stream), (stream), kLookup, dirfd(stream), NULL, NULL)
+INTERCEPT(struct dirent*, readdir, (DIR* stream), (stream), kList, dirfd(stream), NULL, NULL)
 // clang-format on
 
 static int open_file(int directory, const char* path, int flags, va_list arguments) {

@@ -27,6 +27,7 @@ MODES = (
     "blocked_syncs",
     "unreadable",
     "slow_syncs",
+    "unlistable",
 )
 FAULT_COUNT = 16
 

@@ -48,6 +48,22 @@ def test_a_disk_that_cannot_read_staged_shards_is_bypassed(own_cluster, faults, 
     assert_values_are_stored(own_cluster)
 
 
+def test_a_disk_with_an_unreadable_directory_is_bypassed(own_cluster, faults, tmp_path):
+    lat, lon = np.arange(-87, 90, 6), np.arange(3, 360, 6)
+    first_path, second_path = (
+        write_source_file(tmp_path / f"{days[0]}.nc", {"sst": (VALUES[days], {})}, lat, lon, days)
+        for days in (range(3), range(3, 8))
+    )
+    own_cluster.run("ingest", "sst", first_path, "--segment-shape", "2,10,20")
+    uuid = own_cluster.run_json("dataset", "show", "sst")["uuid"]
+    directory = Path(own_cluster.get_nodes("storage")[1]["data_dir"], "shards", uuid)
+
+    with faults.inject_fault(directory, "unlistable"):
+        own_cluster.run("ingest", "sst", second_path, "--append")
+
+    assert_values_are_stored(own_cluster)
+
+
 def test_a_disk_whose_syncs_stall_is_bypassed(own_cluster, faults, ingest_arguments):
     node = own_cluster.get_nodes("storage")[1]
 

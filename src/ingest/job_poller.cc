@@ -12,7 +12,7 @@ namespace {
 struct JobSummary {
   CommitProgress progress;
   std::set<NodeId> unreachable_nodes;
-  /// The errors of the nodes that answered, but could not reach etcd or a peer.
+  /// The errors of the nodes that answered, but could not use etcd, a peer or a disk.
   std::map<NodeId, std::string> isolated_nodes;
 };
 
@@ -29,6 +29,7 @@ Status add_response(const NodeId& id, const CommitJobResponse& response, JobSumm
   progress.set_is_running(true);
   switch (const ErrorCode code = parse_error_code(response.error_code())) {
     case ErrorCode::unavailable:
+    case ErrorCode::io_error:
       summary.isolated_nodes[id] = response.error_message();
       return {};
     // The map or the attempt has changed, which the next call finds in the records.
