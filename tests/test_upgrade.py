@@ -1,4 +1,4 @@
-"""Opens a cluster directory that the first release wrote; make_release_fixture.py describes it."""
+"""Opens cluster directories that earlier releases wrote; make_release_fixture.py describes them."""
 
 import contextlib
 import json
@@ -19,8 +19,11 @@ from harness.gateway import GatewayClient
 from harness.network import can_create_namespaces
 from harness.replicas import count_replicas, read_shards, wait_until_replicated
 
-FIXTURE_PATH = REPOSITORY_DIRECTORY / "tests/fixtures/cluster-v1.tar.xz"
 RELEASE_COMMIT = "ab8f75c"
+FIXTURE_PATHS = {
+    RELEASE_COMMIT: REPOSITORY_DIRECTORY / "tests/fixtures/cluster-v1.tar.xz",
+    "2c3af03": REPOSITORY_DIRECTORY / "tests/fixtures/cluster-v2.tar.xz",
+}
 RELEASE_BINARY = os.environ.get("NEARCUT_RELEASE_BINARY")
 QUERY = {"dataset": "appended", "version": 4, "variables": ["sst"], "dtype": "float64"}
 CLIENT_PROGRAM = """
@@ -39,8 +42,8 @@ requires_release_binary = pytest.mark.skipif(
 
 
 @contextlib.contextmanager
-def start_fixture_cluster(directory, binary=NEARCUT_BINARY):
-    shutil.unpack_archive(FIXTURE_PATH, directory)
+def start_fixture_cluster(directory, binary=NEARCUT_BINARY, commit=RELEASE_COMMIT):
+    shutil.unpack_archive(FIXTURE_PATHS[commit], directory)
     settings = {"garbage_collection_interval_seconds": 1}
     # The fixture has fixed addresses, because etcd stores them.
     with (
@@ -50,9 +53,14 @@ def start_fixture_cluster(directory, binary=NEARCUT_BINARY):
         yield cluster
 
 
+@pytest.fixture(params=FIXTURE_PATHS)
+def commit(request):
+    return request.param
+
+
 @pytest.fixture
-def cluster(tmp_path):
-    with start_fixture_cluster(tmp_path) as running_cluster:
+def cluster(tmp_path, commit):
+    with start_fixture_cluster(tmp_path, commit=commit) as running_cluster:
         yield running_cluster
 
 
@@ -145,9 +153,9 @@ def test_tokens_roles_and_restrictions_are_kept(cluster):
     assert statuses == {"alice": [200] * 3, "bob": [200, 403, 403], "revoked": [401] * 3}
 
 
-def test_python_client_of_the_release_queries_the_cluster(cluster):
+def test_python_client_of_the_release_queries_the_cluster(cluster, commit):
     archive = subprocess.check_output(
-        ["git", "-C", REPOSITORY_DIRECTORY, "archive", RELEASE_COMMIT, "python/nearcut"]
+        ["git", "-C", REPOSITORY_DIRECTORY, "archive", commit, "python/nearcut"]
     )
     subprocess.run(["tar", "-x", "-C", cluster.directory], input=archive, check=True)
     directory = cluster.directory / "python"

@@ -54,6 +54,9 @@ void supervise_service(Machine& machine) {
     start_thread(process, [&] {
       const Status& status = machine.exit_status = machine.run_service();
       count_event("service exit", status ? "" : status.error().message);
+      if (!status) {
+        machine.last_failure = status;
+      }
       kill_process(process);
     });
     while (process.is_alive) {

@@ -25,6 +25,8 @@ struct Machine {
   /// The latest process.
   Process* process = nullptr;
   Status exit_status;
+  /// The last failed exit, also after a restart.
+  Status last_failure;
   /// The service is not restarted while this is positive.
   int stop_count = 0;
 

@@ -179,8 +179,9 @@ Result<DatasetContents> read_dataset(const Connection& connection, DatasetModel&
   Result<DatasetContents> contents =
       query_dataset(connection, dataset.name, should_interrupt, /*version=*/nullptr);
   const auto permitted_values = dataset.latest.list_permitted_values(index);
-  // The version of a running query may expire or be purged after a concurrent write.
-  if (!contents && (contents.error().code != ErrorCode::not_found || permitted_values.size() > 1)) {
+  // After a concurrent write, the version of an interrupted query may expire before it resumes.
+  const bool may_have_expired = should_interrupt && permitted_values.size() > 1;
+  if (!contents && (contents.error().code != ErrorCode::not_found || may_have_expired)) {
     return contents;
   }
   const StepWrites steps = contents ? contents->steps : StepWrites{};

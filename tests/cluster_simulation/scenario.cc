@@ -53,8 +53,10 @@ class Scenario {
  private:
   static Duration draw_fault_duration() { return draw_duration(0s, draw_choice({1s, 6s, 16s})); }
 
-  /// Every dataset must be readable during each fault.
+  /// Every dataset must be readable during each fault, and no operation or node may fail because of
+  /// one.
   void inject_single_faults() {
+    workload_.require_fault_tolerance();
     const auto wait_during_fault = [this] {
       sleep_for(draw_fault_duration());
       workload_.require_readable_datasets("unavailable during a single fault");
@@ -63,6 +65,11 @@ class Scenario {
       draw_weighted_element(fault_kinds_)
           .inject({cluster_, damage_, rollback_, wait_during_fault, /*is_single_fault=*/true});
       wait_for_recovery();
+    }
+    for (const Machine& machine : cluster_.machines) {
+      if (!machine.last_failure) {
+        report_violation("crash", machine.name + ": " + machine.last_failure.error().message);
+      }
     }
   }
 

@@ -13,6 +13,10 @@ constexpr int kClientHost = 2;
 constexpr auto kOperationTimeout = 300s;
 constexpr auto kMaxStepInterval = 5s;
 constexpr int kMaxAttemptCount = 5;
+/// The other codes answer requests that are invalid in the resource's state.
+constexpr ErrorCode kFaultErrorCodes[] = {
+    ErrorCode::resource_exhausted,  ErrorCode::unavailable, ErrorCode::data_loss,
+    ErrorCode::unreadable_segments, ErrorCode::cancelled,   ErrorCode::io_error};
 
 /// Runs `function`, which returns a Result, and checks that it ends without an internal error.
 auto run_operation(const std::string& name, const auto& function) {
@@ -108,8 +112,11 @@ void Workload::start_writer(Resource& resource,
                             std::span<const WriteOperation<Resource>> operations) {
   start_client(resource.name, [this, &resource, operations](const Connection& connection) {
     const WriteOperation<Resource>& operation = draw_weighted_element(operations);
-    std::ignore = run_operation(
+    const Status status = run_operation(
         operation.name, [&] { return operation.run(connection, resource, ++last_write_id_); });
+    if (!status) {
+      check_fault_tolerance(operation.name, status.error());
+    }
   });
 }
 
@@ -119,10 +126,24 @@ void Workload::run_queries(const Connection& connection) {
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       DatasetModel& dataset = draw_element(datasets_);
-      std::ignore = run_operation("query", [&] {
+      const auto contents = run_operation("query", [&] {
         return read_dataset(connection, dataset, /*should_interrupt=*/draw_one_in(4));
       });
+      if (!contents) {
+        check_fault_tolerance("query", contents.error());
+      }
     });
+  }
+}
+
+void Workload::check_fault_tolerance(const std::string& name, const Error& error) const {
+  // A full disk or queue is no failure, and clients are told about it.
+  const bool is_overload = error.message.find("No space left") != std::string::npos ||
+                           error.message.find("queue is full") != std::string::npos;
+  if (is_fault_tolerance_required_ && !is_overload &&
+      std::ranges::count(kFaultErrorCodes, error.code) > 0) {
+    report_violation("unavailable during a single fault",
+                     fmt::format("'{}' failed: {}", name, error.message));
   }
 }
 

@@ -16,6 +16,9 @@ class Workload {
 
   void start_clients();
 
+  /// From now on, an operation that fails because of a fault is a violation.
+  void require_fault_tolerance() { is_fault_tolerance_required_ = true; }
+
   /// Waits until each client has ended its operation.
   void stop_clients();
 
@@ -30,6 +33,7 @@ class Workload {
   template <typename Resource>
   void start_writer(Resource& resource, std::span<const WriteOperation<Resource>> operations);
   void run_queries(const Connection& connection);
+  void check_fault_tolerance(const std::string& name, const Error& error) const;
 
   const Cluster& cluster_;
   std::array<DatasetModel, 2> datasets_{{{"first"}, {"second"}}};
@@ -37,6 +41,7 @@ class Workload {
   WriteId last_write_id_ = 0;
   std::vector<Thread*> client_threads_;
   bool is_stopping_ = false;
+  bool is_fault_tolerance_required_ = false;
 };
 
 }  // namespace nearcut::cluster_simulation
