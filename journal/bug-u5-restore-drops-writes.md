@@ -8,5 +8,6 @@
   node, and fails if a running node reports a write that its files lack. A node refuses a restored catalog
   that lacks one of its writes.
 - **Cost:** Restoring an older state on purpose needs `--discard-newer-writes`. That, or the loss of every
-  copy, still has the old effects.
-- **Test:** `tests/faults/test_backup_selection.py -k old_backup`
+  copy, still has the old effects. The values are then only in generations that the backup does not name, and keeping the
+  files of every backup's versions would end garbage collection.
+- **Test:** `tests/faults/test_backup_selection.py -k old_backup`; `-k expired_append` is expected to fail.

@@ -149,3 +149,27 @@ def test_backup_outlasts_the_blobs_of_extended_versions_and_has_no_discards(
         wait_until(lambda: set(directory.iterdir()) - {unknown_path}, "the gateway mirrors blobs")
         assert unknown_path.exists()
         assert b"shards/discarded" not in (tmp_path / "backup").read_bytes()
+
+
+@pytest.mark.xfail(
+    reason="O2: the files of an extended version are collected after a day", raises=RuntimeError
+)
+def test_backup_that_lacks_an_expired_append_is_readable(sources, tmp_path):
+    settings = {
+        "version_retention_seconds": 1,
+        "garbage_collection_interval_seconds": 1,
+        "unreadable_timeout_seconds": 1,
+    }
+    with start_cluster(2, 1, settings=settings) as cluster:
+        cluster.run("ingest", "appended", sources.appended_paths[0], "--segment-shape", "2,6,6")
+        expected = cluster.query(APPENDED_QUERY)
+        tail_directories = list(cluster.directory.glob("data/storage-*/shards/*/*/"))
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        cluster.run("ingest", "appended", sources.appended_paths[1], "--append")
+        wait_until(lambda: not any(map(Path.exists, tail_directories)), "the tails are collected")
+        empty_etcd(cluster)
+
+        run_catalog_command(cluster, "restore", tmp_path / "backup", "--discard-newer-writes")
+        cluster.start()
+
+        assert cluster.query(APPENDED_QUERY).equals(expected)
