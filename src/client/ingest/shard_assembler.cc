@@ -9,6 +9,7 @@ namespace {
 
 /// Keeps a slab in the processor's cache until it is compressed.
 constexpr std::int64_t kMaxSlabCellCount = 256 * 1024;
+constexpr std::size_t kBatchPieceCount = 128;
 
 /// Returns the row-major index in `region` of a cell in dataset indices.
 std::int64_t get_cell_index(const Region& region, std::int64_t time, std::int64_t lat,
@@ -47,24 +48,60 @@ Result<bool> ShardAssembler::add_cells(const Region& region, ByteSpan values) {
   const std::lock_guard lock(mutex_);
   NEARCUT_RETURN_IF_ERROR(values_.write_at(cell_count_ * element_bytes_, values));
   pieces_.push_back({region, cell_count_});
+  if (pieces_.size() == kBatchPieceCount) {
+    NEARCUT_RETURN_IF_ERROR(spill_pieces());
+  }
   cell_count_ += region.get_cell_count();
   return cell_count_ == region_.get_cell_count();
+}
+
+Status ShardAssembler::spill_pieces() {
+  const ByteSpan bytes = std::as_bytes(std::span(pieces_));
+  NEARCUT_RETURN_IF_ERROR(spilled_pieces_.write_at(batch_bounds_.size() * bytes.size(), bytes));
+  Region& bounds = batch_bounds_.emplace_back(pieces_.front().region);
+  for (const Piece& piece : pieces_) {
+    for (const auto axis : {&Region::time, &Region::lat, &Region::lon}) {
+      IndexRange& range = bounds.*axis;
+      range = {std::min(range.begin, (piece.region.*axis).begin),
+               std::max(range.end, (piece.region.*axis).end)};
+    }
+  }
+  pieces_.clear();
+  return {};
 }
 
 Status ShardAssembler::move_cells(ShardWriter& writer) {
   Block slab_values;
   for (const Region& slab : list_stored_slabs(region_, writer.get_descriptor().chunk_shape)) {
     reserve_block_bytes(slab_values, slab.get_cell_count() * element_bytes_);
-    for (const Piece& piece : pieces_) {
-      if (!intersect_regions(piece.region, slab).empty()) {
-        NEARCUT_RETURN_IF_ERROR(copy_piece(piece, slab, slab_values.data()));
-      }
-    }
+    NEARCUT_RETURN_IF_ERROR(copy_slab(slab, slab_values.data()));
     NEARCUT_RETURN_IF_ERROR(writer.add_cells(
         slab, {slab_values.data(), slab.lon.size(), slab.lat.size() * slab.lon.size()}));
   }
   values_.clear();
+  spilled_pieces_.clear();
   return {};
+}
+
+Status ShardAssembler::copy_slab(const Region& slab, std::byte* slab_values) {
+  const auto copy_pieces = [&](std::span<const Piece> pieces) -> Status {
+    for (const Piece& piece : pieces) {
+      if (!intersect_regions(piece.region, slab).empty()) {
+        NEARCUT_RETURN_IF_ERROR(copy_piece(piece, slab, slab_values));
+      }
+    }
+    return {};
+  };
+  std::vector<Piece> batch;
+  for (std::size_t index = 0; index < batch_bounds_.size(); ++index) {
+    if (!intersect_regions(batch_bounds_[index], slab).empty()) {
+      batch.resize(kBatchPieceCount);
+      const MutableByteSpan bytes = std::as_writable_bytes(std::span(batch));
+      NEARCUT_RETURN_IF_ERROR(spilled_pieces_.read_at(index * bytes.size(), bytes));
+      NEARCUT_RETURN_IF_ERROR(copy_pieces(batch));
+    }
+  }
+  return copy_pieces(pieces_);
 }
 
 Status ShardAssembler::copy_piece(const Piece& piece, const Region& slab, std::byte* slab_values) {

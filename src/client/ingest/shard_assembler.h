@@ -13,7 +13,10 @@ namespace nearcut {
 class ShardAssembler {
  public:
   ShardAssembler(const Region& region, DataType type, SpillPool& pool)
-      : region_(region), element_bytes_(get_element_bytes(type)), values_(pool) {}
+      : region_(region),
+        element_bytes_(get_element_bytes(type)),
+        values_(pool),
+        spilled_pieces_(pool) {}
 
   /// Adds the dense `values` of `region`, which must not overlap an earlier one. Returns true from
   /// the call that completes the shard. Thread-safe.
@@ -29,6 +32,9 @@ class ShardAssembler {
     std::int64_t first_index = 0;
   };
 
+  /// Moves `pieces_` to `spilled_pieces_` as one batch.
+  [[nodiscard]] Status spill_pieces();
+  [[nodiscard]] Status copy_slab(const Region& slab, std::byte* slab_values);
   /// Copies the cells of `piece` that lie in `slab` to `slab_values`.
   [[nodiscard]] Status copy_piece(const Piece& piece, const Region& slab, std::byte* slab_values);
 
@@ -36,7 +42,12 @@ class ShardAssembler {
   const std::size_t element_bytes_;
   std::mutex mutex_;
   SpillBuffer values_;
+  /// The latest pieces. Those of small source chunks can take more memory than their values, so
+  /// full batches are stored in the pool.
   std::vector<Piece> pieces_;
+  SpillBuffer spilled_pieces_;
+  /// The bounding box of each batch in `spilled_pieces_`.
+  std::vector<Region> batch_bounds_;
   std::int64_t cell_count_ = 0;
   Block read_buffer_;
 };

@@ -3,6 +3,7 @@
 #include <hdf5.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "formats/array/library_call_guard.h"
 #include "formats/netcdf_library.h"
@@ -40,6 +41,11 @@ namespace {
 
 constexpr H5Z_filter_t kBloscFilterId = 32001;
 constexpr H5Z_filter_t kZstandardFilterId = 32015;
+/// Per file. HDF5 counts stored bytes, and a node of a chunk index takes 7 times as many in memory.
+constexpr std::size_t kMetadataCacheBytes = 32 * kKibibyte;
+/// An open dataset takes about 30 KiB, and an ingest reads one variable of up to 96 files at a
+/// time.
+constexpr std::size_t kMaxOpenDatasetCount = 256;
 
 using Hdf5Indices = std::vector<hsize_t>;
 
@@ -77,7 +83,7 @@ hid_t get_native_type(DataType type) {
 }
 
 /// The library lock guards the members.
-class Hdf5Variable {
+class Hdf5Variable : public std::enable_shared_from_this<Hdf5Variable> {
  public:
   Hdf5Variable(std::shared_ptr<const Hdf5Handle> group, std::filesystem::path path,
                const SourceArray& array, ChunkEncoding encoding)
@@ -155,6 +161,7 @@ class Hdf5Variable {
     written_shape_.resize(shape_.size());
     H5Sget_simple_extent_dims(space.get_id(), written_shape_.data(), nullptr);
     encoding_.is_big_endian = H5Tget_order(type.get_id()) == H5T_ORDER_BE;
+    filters_.clear();
     for (int index = 0; index < H5Pget_nfilters(properties.get_id()); ++index) {
       filters_.push_back(H5Pget_filter2(properties.get_id(), index, nullptr, nullptr, nullptr, 0,
                                         nullptr, nullptr));
@@ -165,7 +172,21 @@ class Hdf5Variable {
         H5Tget_precision(type.get_id()) == 8 * get_element_bytes(encoding_.type) &&
         written_shape_ == shape_ && add_filters(filters_, 0, encoding);
     dataset_ = std::move(dataset);
+    register_open_dataset();
     return {};
+  }
+
+  /// Closes the oldest dataset of the process beyond kMaxOpenDatasetCount. Its next read reopens
+  /// it.
+  void register_open_dataset() {
+    static std::deque<std::weak_ptr<Hdf5Variable>> open_variables;
+    open_variables.push_back(weak_from_this());
+    if (open_variables.size() > kMaxOpenDatasetCount) {
+      if (const auto oldest = open_variables.front().lock()) {
+        oldest->dataset_.reset();
+      }
+      open_variables.pop_front();
+    }
   }
 
   Status read_hyperslab(const Hdf5Indices& origin, MutableByteSpan destination) const {
@@ -214,6 +235,11 @@ Result<std::shared_ptr<const Hdf5Handle>> open_hdf5_file(const std::filesystem::
   const Hdf5Handle properties(H5Pcreate(H5P_FILE_ACCESS));
   // Each chunk is read once, so a chunk cache would only use memory.
   H5Pset_cache(properties.get_id(), 0, 0, 0, 0);
+  H5AC_cache_config_t cache{.version = H5AC__CURR_CACHE_CONFIG_VERSION};
+  H5Pget_mdc_config(properties.get_id(), &cache);
+  cache.set_initial_size = true;
+  cache.initial_size = cache.min_size = cache.max_size = kMetadataCacheBytes;
+  H5Pset_mdc_config(properties.get_id(), &cache);
   auto file = std::make_shared<const Hdf5Handle>(
       H5Fopen(path.c_str(), H5F_ACC_RDONLY, properties.get_id()));
   if (file->get_id() < 0) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 
 namespace nearcut {
 namespace {
@@ -16,6 +17,8 @@ struct AxisRun {
   std::int64_t stride = 0;
 };
 
+using IndexPairs = std::vector<std::pair<std::int64_t, std::int64_t>>;
+
 struct AxisChunk {
   std::int64_t chunk_index = 0;
   std::vector<AxisRun> runs;
@@ -25,9 +28,8 @@ struct AxisChunk {
 class AxisMapping {
  public:
   /// Dataset index `indices[i].first`, increasing with i, has the source index `indices[i].second`.
-  AxisMapping(const std::vector<std::pair<std::int64_t, std::int64_t>>& indices,
-              const ArrayIndices& chunk_shape, std::optional<std::size_t> dimension,
-              std::int64_t segment_extent)
+  AxisMapping(const IndexPairs& indices, const ArrayIndices& chunk_shape,
+              std::optional<std::size_t> dimension, std::int64_t segment_extent)
       : dimension_(dimension) {
     const std::int64_t chunk_extent = dimension ? chunk_shape[*dimension] : 1;
     const std::int64_t element_stride =
@@ -79,10 +81,33 @@ class AxisMapping {
   std::map<std::int64_t, std::vector<AxisChunk>> chunks_;
 };
 
+/// Shares equal mappings between variables and files, because one takes up to 100 bytes per index.
+class AxisMappingCache {
+ public:
+  /// Takes the arguments of AxisMapping's constructor.
+  std::shared_ptr<const AxisMapping> get_mapping(const IndexPairs& indices,
+                                                 const ArrayIndices& chunk_shape,
+                                                 std::optional<std::size_t> dimension,
+                                                 std::int64_t segment_extent) {
+    const auto key = std::tie(dimension, segment_extent, chunk_shape, indices);
+    if (const auto entry = mappings_.find(key); entry != mappings_.end()) {
+      return entry->second;
+    }
+    std::erase_if(mappings_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    return mappings_[key] =
+               std::make_shared<const AxisMapping>(indices, chunk_shape, dimension, segment_extent);
+  }
+
+ private:
+  using Key = std::tuple<std::optional<std::size_t>, std::int64_t, ArrayIndices, IndexPairs>;
+
+  std::map<Key, std::shared_ptr<const AxisMapping>, std::less<>> mappings_;
+};
+
 struct VariableMapping {
   /// Lacks only the chunk position and the pieces.
   ChunkTask task_template;
-  PerAxis<AxisMapping> axes;
+  PerAxis<std::shared_ptr<const AxisMapping>> axes;
 };
 
 /// Calls `visit` with each combination of one element per axis.
@@ -195,9 +220,9 @@ class ChunkTraversal {
     }
   }
 
-  Result<FileMapping> map_file(std::int32_t file_index) const {
+  Result<FileMapping> map_file(std::int32_t file_index) {
     NEARCUT_ASSIGN_OR_RETURN(CfFile file, open_series_file(series_, file_index));
-    PerAxis<std::vector<std::pair<std::int64_t, std::int64_t>>> indices;
+    PerAxis<IndexPairs> indices;
     const std::vector<double>& times = dataset_.grid.time->values;
     for (std::int64_t index = 0; index < file.axes.time.axis.size(); ++index) {
       const std::vector<double>& file_times = file.axes.time.axis.values;
@@ -231,27 +256,28 @@ class ChunkTraversal {
       const auto& dimensions = variable->dimension_indices;
       mapping.emplace(
           variable_index,
-          VariableMapping{{file_index, variable_index, variable, ArrayIndices(shape.size())},
-                          {{indices.time, shape, dimensions.time, segment_shape.time},
-                           {indices.level, shape, dimensions.level, 1},
-                           {indices.lat, shape, dimensions.lat, segment_shape.lat},
-                           {indices.lon, shape, dimensions.lon, segment_shape.lon}}});
+          VariableMapping{
+              {file_index, variable_index, variable, ArrayIndices(shape.size())},
+              {axis_mappings_.get_mapping(indices.time, shape, dimensions.time, segment_shape.time),
+               axis_mappings_.get_mapping(indices.level, shape, dimensions.level, 1),
+               axis_mappings_.get_mapping(indices.lat, shape, dimensions.lat, segment_shape.lat),
+               axis_mappings_.get_mapping(indices.lon, shape, dimensions.lon, segment_shape.lon)}});
     }
     return mapping;
   }
 
   Status visit_tile(const VariableMapping& mapping, const SegmentPosition& position) const {
-    const PerAxis<AxisMapping>& axes = mapping.axes;
+    const auto& axes = mapping.axes;
     return visit_combinations<AxisChunk>(
-        {axes.time.get_chunks(position.time), axes.level.get_chunks(position.level),
-         axes.lat.get_chunks(position.lat), axes.lon.get_chunks(position.lon)},
+        {axes.time->get_chunks(position.time), axes.level->get_chunks(position.level),
+         axes.lat->get_chunks(position.lat), axes.lon->get_chunks(position.lon)},
         [&](const AxisChunk& time, const AxisChunk& level, const AxisChunk& lat,
             const AxisChunk& lon) -> Status {
           ChunkTask task = mapping.task_template;
-          axes.time.set_position(time, task.chunk_position);
-          axes.level.set_position(level, task.chunk_position);
-          axes.lat.set_position(lat, task.chunk_position);
-          axes.lon.set_position(lon, task.chunk_position);
+          axes.time->set_position(time, task.chunk_position);
+          axes.level->set_position(level, task.chunk_position);
+          axes.lat->set_position(lat, task.chunk_position);
+          axes.lon->set_position(lon, task.chunk_position);
           NEARCUT_RETURN_IF_ERROR(add_pieces({time.runs, level.runs, lat.runs, lon.runs}, task));
           return task.pieces.empty() ? Status() : consume_task_(std::move(task));
         });
@@ -277,6 +303,7 @@ class ChunkTraversal {
   const Dataset& dataset_;
   const ChunkSelection& selection_;
   const std::function<Status(ChunkTask)>& consume_task_;
+  AxisMappingCache axis_mappings_;
   std::map<std::int32_t, FileMapping> open_files_;
 };
 
