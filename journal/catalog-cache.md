@@ -52,5 +52,5 @@ saved copy and free heap pages were not measured.
 | Option | Outcome |
 |---|---|
 | Reserve it in a pool | Rejected: admission assumes the pools' full sizes, so accepted work could wait for ever |
-| Refuse new records at a limit | Not built: default nodes would refuse ingests at about 2,500 records, which work today |
+| Refuse new records at a limit | Not at the block cache's size: default nodes would refuse ingests at about 2,500 records. [U14](bug-u14-catalog-size.md) added a higher limit. |
 | Subtract it from the block cache | Chosen. It covers 27 MiB of a default node, and a larger catalog is still outside the budget. Unfinished plans count against the same share. |

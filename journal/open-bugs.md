@@ -37,19 +37,12 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 |---|---|---|---|---|---|---|
 | S3 | independent tester (model), part `stress` | `stride`, `rolling_mean`, `stride` and a percentile on 30 daily years | Planning takes 900 MiB; with five filters over 2 GiB | `measure_input` in `plan/tiling.cc` stores every source region of a task | Merge the regions as for S2, and count them against the planning pool | `test_planning.py::test_planning_stays_within_memory` |
 | S12 | independent tester (model), part `stress` | Clients abandon and repeat large queries that plan slowly | The gateway grows by each query's text, without bound | `gateway/request_planner.cc` releases the reservation when the client leaves, but the text stays queued in the thread pool of `worker/plan_service.cc` | Let the queue entry own the reservation, and remove it when the client leaves | `test_planning.py::test_abandoned_requests_free_memory` |
-| S4 | independent tester (model), part `stress` | Concurrent requests for 50 versions with 745,000 steps | 1,084 MiB on a gateway of 512 MiB | `replica/version_resolver.cc` loads without a reservation, and `gateway/opendap/opendap_service.cc` and `gateway/dataset_routes.cc` hold the dataset while they wait for the request pool | Reserve from the record's step count before loading | `test_node_memory.py::test_dataset_metadata_stays_within_memory` |
-| X1 | independent tester (model), part `scale` | The first query with a filter library of 3 MB, on 100 storage nodes | 801 MiB on the two nodes of 512 MiB that store it; 8 MiB more per node | `replica/blob_service.cc` answers each request with an unreserved copy, and each node asks several times | Share or reserve the response buffers, and fetch once per node | `test_node_memory.py::test_first_query_with_registered_filter_stays_within_memory` |
-| U14 | independent tester (model), part `suspects` | 100 access lists of 4,000 users | Idle nodes of 64 MiB use 80 MiB | `service/catalog_memory.cc` only shrinks the block cache; no write is refused for the catalog's size | Refuse a write that takes `estimate_catalog_bytes` beyond what the smallest node can hold | `test_node_memory.py::test_access_lists_stay_within_memory` |
-| U20 | independent tester (model), part `suspects` | 110 concurrent `GET /v1/datasets` of 500 KB, right after a start | 70 to 196 MiB on a gateway of 64 MiB; none after one earlier listing | `net/http_router.cc` reserves too little before a route's first response | Serialize a route's requests until its response size is known | `test_node_memory.py::test_first_listings_stay_within_memory` |
-| W14 | independent tester (model), part `writes` | A source of 365 x 720 x 1440 cells in chunks of 365 x 1 x 1 | `ingest --memory 256MiB` uses 459 MiB | `pieces_` in `client/ingest/shard_assembler.cc` keeps 64 bytes per source chunk and incomplete shard outside the pool | Merge adjacent pieces, or count them against the pool | `test_ingest_memory.py::test_time_series_chunks_stay_within_memory` |
-| I15 | independent tester (model), part `sources` | 64 daily NetCDF-4 files of 4320 x 8640 cells in chunks of 44 x 87 | `ingest --memory 256MiB` uses about 290 MiB more per variable | Not profiled: 64 files stay open (`formats/series/chunk_traversal.h`), each with an HDF5 metadata cache that `formats/array/hdf5_chunks.cc` does not limit | Limit the cache with `H5Fset_mdc_config`, and count it in `client/ingest/resource_plan.cc` | `test_ingest_memory.py::test_small_chunks_stay_within_memory` |
 
 ## Admitted work fails for memory
 
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
 |---|---|---|---|---|---|---|
 | S7 | independent tester (model), part `stress` | `correlation` and two `regrid` on nodes of 256 MiB | `resource_exhausted`, although `explain` says that it fits | `schedule/work_memory.cc` counts combine memory only for several tasks, but `schedule/coordinator/segment_table.cc` opens a combiner for one task with `has_remote_root` | Use one condition in both | `test_node_memory.py::test_admitted_query_does_not_fail_for_memory` |
-| S14 | independent tester (model), part `stress` | 16 slow CSV downloads of one user | Other users' downloads get 429 without `Retry-After` | The pool `download files` of 4 GiB in `gateway/file_response.cc` has no queue and no share per user; a CSV reserves 64 times its values | Wait before admission, limit a user's share, and shrink the reservation to the file's size | `test_fairness.py::test_slow_downloads_fail_no_other_user` |
 | S17 | independent tester (model), part `stress` | Long queries on three datasets with 9 MB of metadata each, and a query on a fourth; depends on timing | It fails after 31 s with "node is unreachable" | `worker/plan_service.cc` reserves twice the metadata without waiting (`plan_cache.cc`), and the coordinator takes `unavailable` for a lost node | Wait for the plan pool, and tell the coordinator that the node is busy | `test_fairness.py::test_admitted_query_gets_metadata_memory` |
 | U19 | independent tester (model), part `suspects` | Stalled clients fill the plan pool for over 60 s | A query with a large plan fails instead of queueing. The other parts of U19 are fixed | A full pool gives `unavailable` (`worker/plan_cache.cc`), which clients retry only for 60 s | Queue for the plan pool as for a query slot | `test_node_memory.py::test_large_plan_is_queued` |
 
@@ -64,8 +57,8 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O6, U16, VW2 and H13 have an expected failure beside their other
-tests. O1, O2, U1, U4, U6, R15, TD6 and H8 have none yet.
+C8, C14, O6, U1, U16, VW2 and H13 have an expected failure beside their other
+tests. O1, O2, U4, U6, R15, TD6 and H8 have none yet.
 
 Three finds of an independent tester (model), part `core`, have neither a fix nor a test: slow clients fill the combine
 pool (TC1), a list of unreadable segments is wrongly called complete (TC2), and the order of the queue is unfair (TC4).
@@ -76,7 +69,9 @@ These come from reading or from a single run, and have no test.
 
 - Part `retention`: TR2 also blocks `drain --wait`. The 400 of TR5, after a replacement that has only the removed steps,
   was seen once.
-- Planning tables, a combiner's second copy and TLS peers use unreserved memory (K22).
+- Planning tables and a combiner's second copy use unreserved memory (K22).
+- A catalog beyond the block cache's size and full pools together may exceed a node's budget (U14). A purge loads
+  metadata without a reservation (S4).
 - Part `retention`: a node whose remaining disk is too small after a disk failure never collects or rejoins
   (`check_capacity`). `collect_blobs` can delete a moved blob just after a commit has counted it.
   The tiling is not part of the computation id.

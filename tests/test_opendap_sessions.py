@@ -2,6 +2,7 @@
 
 import contextlib
 import multiprocessing.connection
+import pickle
 import socket
 import socketserver
 import subprocess
@@ -13,6 +14,7 @@ from urllib.parse import urlsplit
 import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
 
 from harness.gateway import add_user, list_gateway_clients
 from harness.source_files import write_source_file
@@ -97,6 +99,68 @@ def test_open_client_does_not_read_a_new_dataset_of_that_name(
 
         with pytest.raises(RuntimeError, match="NetCDF"):
             dataset["sst"][:]
+
+
+@pytest.mark.parametrize("change", ["insertion", "removal", "replacement"])
+def test_client_without_cookies_must_state_the_version_of_a_corrected_dataset(
+    cluster, gateway, dataset_name, ingest_days, change
+):
+    def read_third_step(prefix=""):
+        """Returns the value, or the text of the error."""
+        response = gateway.send_request("GET", f"/opendap/{prefix}{dataset_name}.dods?sst[2][0][0]")
+        if response.status != 200:
+            return response.read().decode()
+        return np.frombuffer(response.read().partition(b"Data:\n")[2], ">f4")[2].item()
+
+    ingest_days([6], "--append")
+    assert read_third_step() == DAYS[2]
+
+    if change == "insertion":
+        ingest_days([2], "--append", "--skip-existing")
+    elif change == "removal":
+        cluster.run("dataset", "remove-steps", dataset_name, "--time", "2020-01-01", "--yes")
+    else:
+        ingest_days(range(7), "--replace")
+    ingest_days([7], "--append")
+
+    assert f"use /opendap/versions/4/{dataset_name}" in str(read_third_step())
+    assert read_third_step("versions/2/") == DAYS[2]
+    assert read_third_step("versions/4/") == (4 if change == "removal" else 2)
+
+
+def test_client_without_cookies_reads_after_an_append_of_a_variable(
+    cluster, gateway, dataset_name, ingest_days, tmp_path
+):
+    variables = dict.fromkeys(["sst", "air"], (np.ones(4, "f4"), {"units": "K"}))
+    path = write_source_file(tmp_path / "air.nc", variables, [0, 1], [0, 1], [7])
+    ingest_days([6], "--append")
+    cluster.run("ingest", dataset_name, path, "--append")
+
+    assert gateway.send_request("GET", f"/opendap/{dataset_name}.dods?air").status == 200
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        "versions/1/",
+        pytest.param(
+            "",
+            marks=pytest.mark.xfail(
+                reason="U1: xarray opens the URL again without its cookie", raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_reopened_xarray_dataset_keeps_its_version(gateway, dataset_name, ingest_days, prefix):
+    """Dask sends a dataset to another process as a pickle."""
+    with xr.open_dataset(
+        gateway.get_opendap_url(prefix + dataset_name), engine="netcdf4"
+    ) as dataset:
+        pickled = pickle.dumps(dataset)
+    ingest_days([2], "--append", "--skip-existing")
+
+    with pickle.loads(pickled) as dataset:
+        assert dataset["sst"].sel(time="2020-01-04")[0, 0].item() == 3
 
 
 def test_persistent_cookie_jar_does_not_pin_the_next_opening(

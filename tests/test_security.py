@@ -196,3 +196,21 @@ def test_python_client_finds_ca_file_in_the_home_directory(tls_cluster, monkeypa
 
     with nearcut.connect("~/cluster.json", ca_file="~/credentials/ca.pem") as client:
         assert client.list_datasets() == tls_cluster.run_json("dataset", "list")
+
+
+def test_tls_peers_reduce_the_limit_of_http_connections():
+    """64 MiB allow 128 connections, and the links to 4 nodes take the memory of 2."""
+    with (
+        start_cluster(3, 1, memory="64MiB", arguments=["--tls"]) as cluster,
+        contextlib.ExitStack() as cleanup,
+    ):
+        context, config = create_tls_context(cluster), cluster.read_config()
+        address = urlsplit(cluster.get_nodes("compute")[0]["http_url"]).netloc
+        headers = {"Authorization": f"Bearer {config['token']}", "Content-Length": "100000"}
+        for _ in range(129):
+            connection = http.client.HTTPSConnection(address, context=context, timeout=60)
+            cleanup.callback(connection.close)
+            # The body is incomplete, so the connection is not idle.
+            connection.request("POST", "/v1/query", b"{", headers)
+
+        assert b"limit of 126 connections" in connection.getresponse().read()

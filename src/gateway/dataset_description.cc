@@ -63,6 +63,16 @@ Json summarize_version(const VersionRecord& version) {
           {"uncompressed_bytes", version.uncompressed_bytes()}};
 }
 
+std::size_t estimate_summary_text_bytes(const VersionRecord& version) {
+  // A short name takes as much memory in a document as this many further bytes of text.
+  constexpr std::size_t kNameOverheadBytes = 8;
+  std::size_t text_bytes = kSummaryTextBytes;
+  for (const std::string& name : version.variable_names()) {
+    text_bytes += name.size() + kNameOverheadBytes;
+  }
+  return text_bytes;
+}
+
 Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version,
                       const Dataset& dataset, bool has_coordinates) {
   Json description = summarize_version(version);

@@ -9,6 +9,10 @@ namespace nearcut {
 
 [[nodiscard]] Json summarize_version(const VersionRecord& version);
 
+/// The size of the text of summarize_version(), without and with the names of the variables.
+inline constexpr std::size_t kSummaryTextBytes = 300;
+[[nodiscard]] std::size_t estimate_summary_text_bytes(const VersionRecord& version);
+
 /// Extends summarize_version() with axes, variables and layout. `has_coordinates` adds the values
 /// and bounds of each axis.
 [[nodiscard]] Json describe_dataset(const DataSnapshot& snapshot, const VersionRecord& version,

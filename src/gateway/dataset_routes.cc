@@ -3,6 +3,7 @@
 #include "catalog/dataset_codec.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_description.h"
+#include "gateway/reserved_version.h"
 #include "grid/tag_name.h"
 #include "service/catalog_lease.h"
 #include "service/path_parameters.h"
@@ -32,8 +33,18 @@ Result<VersionRecord> find_requested_version(const DatasetSources& data,
   return record;
 }
 
+std::size_t estimate_listing_text_bytes(const DataSnapshot& snapshot) {
+  std::size_t text_bytes = 0;
+  for (const auto& [key, record] : snapshot.datasets) {
+    text_bytes += record.has_latest() ? estimate_summary_text_bytes(record.latest()) : 0;
+  }
+  return text_bytes;
+}
+
 Status list_datasets(const DatasetSources& data, HttpExchange& exchange) {
   NEARCUT_RETURN_IF_ERROR(data.lease.confirm_catalog());
+  const std::size_t text_bytes = estimate_listing_text_bytes(*data.catalog.get_snapshot());
+  NEARCUT_RETURN_IF_ERROR(exchange.reserve_json_memory(text_bytes));
   const auto snapshot = data.catalog.get_snapshot();
   Json datasets = Json::array();
   for (const auto& [key, record] : snapshot->datasets) {
@@ -49,9 +60,11 @@ Status show_dataset(const DatasetSources& data, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const bool has_coordinates,
                            read_flag_parameter(exchange, "coordinates"));
   NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
-  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, data.resolver.load_version(version));
-  NEARCUT_RETURN_IF_ERROR(
-      exchange.reserve_memory(estimate_document_memory_bytes(*dataset, has_coordinates)));
+  const auto estimate_bytes = [&](const Dataset& dataset) {
+    return estimate_document_memory_bytes(dataset, has_coordinates);
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
+                           load_reserved_version(data.resolver, version, exchange, estimate_bytes));
   return exchange.send_json(
       describe_dataset(*data.catalog.get_snapshot(), version, *dataset, has_coordinates));
 }
@@ -59,9 +72,12 @@ Status show_dataset(const DatasetSources& data, HttpExchange& exchange) {
 Status send_binary_metadata(const DatasetSources& data, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const bool is_suffix, read_flag_parameter(exchange, "suffix"));
   NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
-  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, is_suffix ? data.resolver.load_suffix(version)
-                                                         : data.resolver.load_version(version));
-  NEARCUT_RETURN_IF_ERROR(exchange.reserve_memory(3 * estimate_metadata_memory_bytes(*dataset)));
+  const auto estimate_bytes = [](const Dataset& dataset) {
+    return 3 * estimate_metadata_memory_bytes(dataset);
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
+                           load_reserved_version(data.resolver, version, exchange, estimate_bytes,
+                                                 is_suffix ? get_last_time_index(version) : 0));
   return exchange.send_response(kBinaryContentType, serialize_dataset(*dataset));
 }
 
@@ -69,7 +85,11 @@ Status locate_segment(const DatasetSources& data, HttpExchange& exchange) {
   constexpr std::int64_t kMaxSegmentId = std::int64_t{1} << 40;
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t segment_id, get_path_index(exchange, "segment_id"));
   NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
-  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, data.resolver.load_version(version));
+  const auto estimate_bytes = [](const Dataset& dataset) {
+    return kKibibyte * dataset.variables.size();
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
+                           load_reserved_version(data.resolver, version, exchange, estimate_bytes));
   if (segment_id > kMaxSegmentId ||
       get_segment_region(*dataset, get_segment_position(*dataset, segment_id)).empty()) {
     return make_error(ErrorCode::not_found, "dataset '{}' has no segment_id={}: segment_count={}",

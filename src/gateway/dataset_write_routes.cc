@@ -58,8 +58,11 @@ Status list_versions(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, routes.catalog.read_snapshot());
   NEARCUT_RETURN_IF_ERROR(check_dataset_access(*snapshot, name, exchange.get_user()));
   const DatasetRecord& record = snapshot->get_dataset(name);
+  const auto readable_versions = list_readable_versions(*snapshot, name);
+  NEARCUT_RETURN_IF_ERROR(
+      exchange.reserve_json_memory(kSummaryTextBytes * readable_versions.size()));
   Json versions = Json::array();
-  for (const VersionRecord* version : list_readable_versions(*snapshot, name)) {
+  for (const VersionRecord* version : readable_versions) {
     Json& summary = versions.emplace_back(summarize_version(*version));
     summary.erase("variable_names");
     summary["owner"] = get_version_owner(record, version->version());
@@ -154,6 +157,7 @@ Status tag_version(const DatasetWriteRoutes& routes, HttpExchange& exchange) {
     const std::int64_t version = requested_version.value_or(record.last_version());
     NEARCUT_ASSIGN_OR_RETURN(Transaction transaction,
                              build_tag_transaction(snapshot, name, version, tag));
+    NEARCUT_RETURN_IF_ERROR(routes.capacity.check_transaction(transaction));
     return PlannedWrite{std::move(transaction),
                         format_json({{"name", name}, {"tag", tag}, {"version", version}})};
   };
@@ -205,10 +209,12 @@ Status restrict_dataset(const DatasetWriteRoutes& routes, HttpExchange& exchange
   for (std::string& user : users) {
     NEARCUT_ASSIGN_OR_RETURN(user, normalize_user_name(user));
   }
-  const auto plan_restriction = [&](const DataSnapshot& snapshot) {
+  const auto plan_restriction = [&](const DataSnapshot& snapshot) -> Result<PlannedWrite> {
     DatasetRecord record = snapshot.get_dataset(name);
     record.mutable_allowed_users()->Assign(users.begin(), users.end());
-    return PlannedWrite{build_dataset_transaction(snapshot, name, record, {})};
+    Transaction transaction = build_dataset_transaction(snapshot, name, record, {});
+    NEARCUT_RETURN_IF_ERROR(routes.capacity.check_transaction(transaction));
+    return PlannedWrite{std::move(transaction)};
   };
   NEARCUT_RETURN_IF_ERROR(write_dataset(routes, exchange,
                                         fmt::format("allowed_users=[{}]", join_names(users)),

@@ -4,6 +4,7 @@
 #include "net/http_server.h"
 #include "replica/version_resolver.h"
 #include "service/catalog_lease.h"
+#include "service/catalog_memory.h"
 
 namespace nearcut {
 
@@ -19,6 +20,7 @@ struct DatasetWriteRoutes {
   CatalogLease& lease;
   VersionResolver& resolver;
   VersionRetention retention;
+  CatalogCapacity capacity;
 };
 
 }  // namespace nearcut

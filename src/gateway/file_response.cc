@@ -9,12 +9,11 @@
 #include "formats/plot/plot_file.h"
 #include "gateway/routes.h"
 #include "gateway/stored_body.h"
+#include "net/spool.h"
 #include "worker/capacity.h"
 
 namespace nearcut {
 namespace {
-
-constexpr std::size_t kMaxDiskBytes = 4 * kGibibyte;
 
 struct FileFormat {
   std::string_view name;
@@ -47,16 +46,33 @@ Result<FileFormat> find_file_format(std::string_view name) {
                     join_names(names));
 }
 
+/// While it waits, the query's text is spooled, and the query has no plan, slot or memory.
+Result<DiskReservation> reserve_disk_space(ResponseFileBudget& budget, std::size_t byte_count,
+                                           QueryRequest& request, HttpExchange& exchange) {
+  if (auto reservation = budget.try_reserve_bytes(byte_count, exchange.get_user())) {
+    return reservation;
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const Spool text,
+                           exchange.spool_bytes(as_byte_span(request.query_text)));
+  std::string().swap(request.query_text);
+  NEARCUT_ASSIGN_OR_RETURN(DiskReservation reservation,
+                           budget.wait_for_bytes(byte_count, exchange));
+  NEARCUT_RETURN_IF_ERROR(
+      exchange.reserve_memory(text.size(), [&] { return check_client_connection(exchange); }));
+  NEARCUT_ASSIGN_OR_RETURN(request.query_text, text.read_text());
+  return reservation;
+}
+
 /// Appends frames to a spool file, so that a writer's memory is needed only after the query.
 class FileSink final : public ResultSink {
  public:
-  FileSink(FileFormat format, std::filesystem::path directory, MemoryBudget& disk_budget,
+  FileSink(FileFormat format, std::filesystem::path directory, DiskReservation disk_reservation,
            HttpExchange& exchange)
       : format_(format),
         directory_(std::move(directory)),
         output_path_(directory_ / fmt::format("result.{}", format.extension)),
-        disk_budget_(disk_budget),
-        exchange_(exchange) {}
+        exchange_(exchange),
+        disk_reservation_(std::move(disk_reservation)) {}
 
   ~FileSink() override {
     std::error_code ignored_error;
@@ -72,6 +88,7 @@ class FileSink final : public ResultSink {
                         format_byte_size(plan.stream_bytes.back()),
                         format_byte_size(format_.max_result_bytes), format_.name);
     }
+    disk_reservation_.shrink_to(plan.stream_bytes.back() * format_.disk_factor);
     return {};
   }
 
@@ -79,14 +96,10 @@ class FileSink final : public ResultSink {
     if (format_.output_format == OutputFormat::png) {
       NEARCUT_RETURN_IF_ERROR(check_plot_shape(description));
     }
-    NEARCUT_ASSIGN_OR_RETURN(
-        disk_reservation_,
-        disk_budget_.reserve_bytes(description.get_result_bytes() * format_.disk_factor));
     exchange_.set_header("Nearcut-Job-Id", description.origin.job_id);
     std::error_code ignored_error;
     std::filesystem::create_directories(directory_, ignored_error);
-    NEARCUT_ASSIGN_OR_RETURN(spool_,
-                             File::open(directory_ / "frames", O_RDWR | O_CREAT, kOwnerOnlyMode));
+    NEARCUT_ASSIGN_OR_RETURN(spool_, create_unlinked_file(directory_));
     return accept_frame(as_byte_span(serialize_description(description)));
   }
 
@@ -128,16 +141,18 @@ class FileSink final : public ResultSink {
     return writer->finish();
   }
 
-  Status send_output(ClientLinkState link_state) const {
+  Status send_output(ClientLinkState link_state, ResponseFileBudget& disk_budget) {
     NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(output_path_, O_RDONLY));
     NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+    spool_.reset();
+    disk_reservation_.shrink_to(size);
     exchange_.set_header("Content-Disposition",
                          "attachment; filename=" + output_path_.filename().string());
     const auto send_file = [&](const BodySink& sink) {
       return send_file_range(sink, file, 0, size);
     };
     return send_stored_body(exchange_, {format_.content_type, size, send_file}, link_state,
-                            directory_, disk_budget_);
+                            directory_, disk_budget);
   }
 
  private:
@@ -150,9 +165,8 @@ class FileSink final : public ResultSink {
   const FileFormat format_;
   const std::filesystem::path directory_;
   const std::filesystem::path output_path_;
-  MemoryBudget& disk_budget_;
   HttpExchange& exchange_;
-  Reservation disk_reservation_;
+  DiskReservation disk_reservation_;
   /// The description, then the result frames.
   std::optional<File> spool_;
   std::vector<std::uint64_t> frame_offsets_ = {0};
@@ -168,7 +182,7 @@ Status check_client_connection(const HttpExchange& exchange) {
 }
 
 FileResponder::FileResponder(Gateway& gateway)
-    : gateway_(gateway), disk_budget_("download files", kMaxDiskBytes) {}
+    : gateway_(gateway), disk_budget_("download files") {}
 
 Status FileResponder::serve_query(QueryRequest request, std::string_view format_name,
                                   HttpExchange& exchange) {
@@ -180,9 +194,14 @@ Status FileResponder::serve_query(QueryRequest request, std::string_view format_
   const std::size_t limit_bytes = gateway_.context.memory.request.get_limit_bytes();
   NEARCUT_RETURN_IF_ERROR(check_memory_demand(
       {"request", format.writer_memory_bytes, limit_bytes, gateway_.context.self.id}));
+  // Only the plan states the size of the result, so the reservation starts with the format's limit.
+  NEARCUT_ASSIGN_OR_RETURN(
+      DiskReservation disk_reservation,
+      reserve_disk_space(disk_budget_, format.max_result_bytes * format.disk_factor, request,
+                         exchange));
   NEARCUT_ASSIGN_OR_RETURN(const auto directory,
                            choose_temporary_directory(gateway_.context.disks));
-  FileSink sink(format, generate_staging_path(directory), disk_budget_, exchange);
+  FileSink sink(format, generate_staging_path(directory), std::move(disk_reservation), exchange);
   if (const auto outcome = run_query(gateway_, exchange, std::move(request), sink); !outcome) {
     return send_failure(exchange, outcome.error());
   }
@@ -191,7 +210,8 @@ Status FileResponder::serve_query(QueryRequest request, std::string_view format_
                               [&] { return check_client_connection(exchange); }));
   NEARCUT_RETURN_IF_ERROR(sink.write_output());
   NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
-  return sink.send_output(gateway_.client_links.get_link_state(exchange.get_user().name));
+  return sink.send_output(gateway_.client_links.get_link_state(exchange.get_user().name),
+                          disk_budget_);
 }
 
 }  // namespace nearcut

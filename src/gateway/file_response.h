@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "gateway/gateway.h"
+#include "gateway/response_file_budget.h"
 
 namespace nearcut {
 
@@ -22,7 +23,7 @@ class FileResponder {
 
  private:
   Gateway& gateway_;
-  MemoryBudget disk_budget_;
+  ResponseFileBudget disk_budget_;
 };
 
 }  // namespace nearcut

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "service/catalog_lease.h"
+#include "service/catalog_memory.h"
 #include "service/write_requests.h"
 
 namespace nearcut {
@@ -46,6 +47,16 @@ Status check_owner(const CatalogCache::Entry& first_version, const User& user) {
                       record.at("name").get<std::string>(), owner);
   }
   return {};
+}
+
+Status send_records(const char* member_name, const std::vector<CatalogCache::Entry>& entries,
+                    HttpExchange& exchange) {
+  NEARCUT_RETURN_IF_ERROR(exchange.reserve_json_memory(count_stored_bytes(entries)));
+  Json records = Json::array();
+  for (const CatalogCache::Entry& entry : entries) {
+    NEARCUT_ASSIGN_OR_RETURN(records.emplace_back(), parse_record(entry));
+  }
+  return exchange.send_json({{member_name, std::move(records)}});
 }
 
 }  // namespace
@@ -137,7 +148,10 @@ Result<PlannedWrite> FilterService::plan_registration(const Json& manifest,
   const std::string key = get_version_key(name, version);
   const Json record = {
       {"name", name}, {"version", version}, {"user", user.name}, {"manifest", manifest}};
-  return PlannedWrite{{.conditions = {{key, 0}}, .puts = {{key, format_json(record)}}}, key};
+  Transaction transaction{.conditions = {{key, 0}}, .puts = {{key, format_json(record)}}};
+  const CatalogCapacity capacity{context_.catalog, context_.membership};
+  NEARCUT_RETURN_IF_ERROR(capacity.check_transaction(transaction));
+  return PlannedWrite{std::move(transaction), key};
 }
 
 Status FilterService::register_filter(HttpExchange& exchange) {
@@ -163,21 +177,17 @@ Status FilterService::register_filter(HttpExchange& exchange) {
 
 Status FilterService::list_filters(HttpExchange& exchange) {
   NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.confirm_catalog());
-  Json records = Json::array();
+  std::vector<CatalogCache::Entry> entries;
   for (const auto& [name, entry] : list_latest_entries(context_.catalog)) {
-    NEARCUT_ASSIGN_OR_RETURN(records.emplace_back(), parse_record(entry));
+    entries.push_back(entry);
   }
-  return exchange.send_json({{"filters", records}});
+  return send_records("filters", entries, exchange);
 }
 
 Status FilterService::show_filter(HttpExchange& exchange) {
   const std::string name = to_lower_case(exchange.get_path_parameter("filter"));
   NEARCUT_RETURN_IF_ERROR(find_record(name, std::nullopt));
-  Json records = Json::array();
-  for (const CatalogCache::Entry& entry : context_.catalog.list_entries(get_filter_prefix(name))) {
-    NEARCUT_ASSIGN_OR_RETURN(records.emplace_back(), parse_record(entry));
-  }
-  return exchange.send_json({{"versions", records}});
+  return send_records("versions", context_.catalog.list_entries(get_filter_prefix(name)), exchange);
 }
 
 }  // namespace nearcut

@@ -113,6 +113,9 @@ Result<Json> describe_replication(const ReplicationDependencies& node) {
 }
 
 Status show_replication(const ReplicationDependencies& node, HttpExchange& exchange) {
+  constexpr std::size_t kTextBytesPerNode = 200;
+  NEARCUT_RETURN_IF_ERROR(
+      exchange.reserve_json_memory(kTextBytesPerNode * node.membership.get_members()->size()));
   NEARCUT_ASSIGN_OR_RETURN(const Json description, describe_replication(node));
   return exchange.send_json(description);
 }

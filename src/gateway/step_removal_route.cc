@@ -6,6 +6,7 @@
 #include "catalog/dataset_codec.h"
 #include "catalog/dataset_validation.h"
 #include "filters/time/time_axis.h"
+#include "gateway/reserved_version.h"
 #include "grid/box.h"
 #include "ingest/ingest_attempt.h"
 #include "service/path_parameters.h"
@@ -48,13 +49,16 @@ Result<OpenedRemoval> open_removal(const StepRemovalRoute& route, HttpExchange& 
   if (!record.has_latest()) {
     return make_unknown_dataset_error(*snapshot, name);
   }
-  NEARCUT_ASSIGN_OR_RETURN(const auto dataset, route.resolver.load_version(record.latest()));
+  const auto estimate_bytes = [](const Dataset& dataset) {
+    return kMetadataCopyCount * estimate_metadata_memory_bytes(dataset);
+  };
+  NEARCUT_ASSIGN_OR_RETURN(
+      const auto dataset,
+      load_reserved_version(route.resolver, record.latest(), exchange, estimate_bytes));
   NEARCUT_ASSIGN_OR_RETURN(const IndexRange steps, select_time_steps(dataset->grid, bounds));
   if (steps.empty()) {
     return OpenedRemoval{dataset->version};
   }
-  NEARCUT_RETURN_IF_ERROR(
-      exchange.reserve_memory(kMetadataCopyCount * estimate_metadata_memory_bytes(*dataset)));
   NEARCUT_ASSIGN_OR_RETURN(const auto suffix, route.resolver.load_suffix(record.latest()));
   BeginIngestRequest request;
   request.set_dataset(serialize_dataset(*suffix));

@@ -41,14 +41,14 @@ Status send_file_range(const BodySink& sink, const File& file, std::uint64_t beg
 }
 
 Status send_stored_body(HttpExchange& exchange, const StoredBody& body, ClientLinkState link_state,
-                        const std::filesystem::path& directory, MemoryBudget& disk_budget) {
+                        const std::filesystem::path& directory, ResponseFileBudget& disk_budget) {
   exchange.set_header("Vary", "Accept-Encoding");
   const auto encoding =
       select_content_encoding(exchange.find_header("accept-encoding").value_or(""));
   if (!encoding || !should_encode_body(exchange, body, link_state)) {
     return send_body(exchange, body);
   }
-  const Result<Reservation> disk_reservation = disk_budget.reserve_bytes(body.size);
+  auto disk_reservation = disk_budget.try_reserve_bytes(body.size, exchange.get_user());
   if (!disk_reservation) {
     return send_body(exchange, body);
   }
@@ -63,6 +63,7 @@ Status send_stored_body(HttpExchange& exchange, const StoredBody& body, ClientLi
   if (size >= body.size) {
     return send_body(exchange, body);
   }
+  disk_reservation->shrink_to(size);
   exchange.set_header("Content-Encoding", get_content_encoding_name(*encoding));
   const auto send_file = [&](const BodySink& sink) { return send_file_range(sink, file, 0, size); };
   return send_body(exchange, {body.content_type, size, send_file});

@@ -4,9 +4,9 @@
 
 #include "base/file.h"
 #include "gateway/link_bottlenecks.h"
+#include "gateway/response_file_budget.h"
 #include "net/content_encoding.h"
 #include "net/http_exchange.h"
-#include "stream/memory_budget.h"
 
 namespace nearcut {
 
@@ -28,6 +28,6 @@ struct StoredBody {
 [[nodiscard]] Status send_stored_body(HttpExchange& exchange, const StoredBody& body,
                                       ClientLinkState link_state,
                                       const std::filesystem::path& directory,
-                                      MemoryBudget& disk_budget);
+                                      ResponseFileBudget& disk_budget);
 
 }  // namespace nearcut

@@ -57,15 +57,29 @@ Status protect_stored_attributes(const DataSnapshot& snapshot, const Dataset& ba
   return {};
 }
 
+/// A time axis that exceeds `budget` takes all of it.
+Result<Reservation> reserve_time_axis(MemoryBudget& budget, std::size_t step_count) {
+  // A time and its bounds in the stored dataset, the changed one, and the blobs of both.
+  constexpr std::size_t kBytesPerStep = 4 * (3 * sizeof(double));
+  constexpr std::chrono::seconds kReservationTimeout{10};
+  return budget
+      .reserve_bytes(std::min(kBytesPerStep * step_count, budget.get_limit_bytes()),
+                     kReservationTimeout)
+      .map_error(
+          [](Error error) { return Error{ErrorCode::unavailable, std::move(error.message)}; });
+}
+
 }  // namespace
 
 IngestOpener::IngestOpener(DataCatalog& catalog, const Membership& membership,
-                           VersionResolver& resolver, BlobService& blobs,
-                           std::chrono::seconds ingest_timeout)
+                           VersionResolver& resolver, BlobService& blobs, CatalogCapacity capacity,
+                           MemoryBudget& metadata_memory, std::chrono::seconds ingest_timeout)
     : catalog_(catalog),
       membership_(membership),
       resolver_(resolver),
       blobs_(blobs),
+      capacity_(capacity),
+      metadata_memory_(metadata_memory),
       renewal_interval_seconds_(
           std::clamp<std::int64_t>(ingest_timeout.count() / 4, 1, kMaxRenewalIntervalSeconds)) {}
 
@@ -171,6 +185,10 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
     return make_error(ErrorCode::invalid_argument,
                       "dataset '{}' lacks the grid or variables of synthetic data", name);
   }
+  const std::int64_t step_count =
+      std::max(get_step_count(dataset), record.has_latest() ? record.latest().shape(0) : 0);
+  NEARCUT_ASSIGN_OR_RETURN(const Reservation reservation,
+                           reserve_time_axis(metadata_memory_, step_count));
   NEARCUT_ASSIGN_OR_RETURN(const Planner plan_attempt,
                            is_change ? prepare_change(*base, std::move(dataset), request, user)
                                      : prepare_creation(record, std::move(dataset), request));
@@ -195,12 +213,14 @@ Result<IngestState> IngestOpener::open_attempt(BeginIngestRequest request, const
   proposal.set_abort_count(record.abort_count());
 
   const std::string key = get_attempt_key(std::move(request), record);
-  NEARCUT_ASSIGN_OR_RETURN(const std::string generation,
-                           catalog_.commit_write(get_write_log_key(ResourceKind::dataset, name),
-                                                 token, [&](const DataSnapshot& current) {
-                                                   return plan_attempt_opening(current, key,
-                                                                               proposal);
-                                                 }));
+  const auto plan_opening = [&](const DataSnapshot& current) -> Result<PlannedWrite> {
+    NEARCUT_ASSIGN_OR_RETURN(PlannedWrite write, plan_attempt_opening(current, key, proposal));
+    NEARCUT_RETURN_IF_ERROR(capacity_.check_transaction(write.transaction));
+    return write;
+  };
+  NEARCUT_ASSIGN_OR_RETURN(
+      const std::string generation,
+      catalog_.commit_write(get_write_log_key(ResourceKind::dataset, name), token, plan_opening));
   const auto snapshot = catalog_.get_snapshot();
   NEARCUT_ASSIGN_OR_RETURN(const IngestRecord ingest,
                            find_permitted_ingest(*snapshot, generation, user));

@@ -132,6 +132,13 @@ Result<Json> HttpExchange::read_json(std::size_t max_bytes) {
   return parse_json(text, "the request body");
 }
 
+Status HttpExchange::reserve_json_memory(std::size_t text_bytes) {
+  // A JSON document of short values, and its text while that grows.
+  constexpr std::size_t kMemoryBytesPerResponseByte = 12;
+  return reserve_memory(
+      std::min(kMemoryBytesPerResponseByte * text_bytes, get_memory_limit_bytes()));
+}
+
 Status HttpExchange::send_json(const Json& body, int http_status) {
   return send_response(kJsonContentType, format_json(body), http_status);
 }

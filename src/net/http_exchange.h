@@ -58,6 +58,11 @@ class HttpExchange {
   /// given, until that fails. Returns ErrorCode::resource_exhausted if `byte_count` can never fit.
   [[nodiscard]] virtual Status reserve_memory(
       std::size_t byte_count, const std::function<Status()>& check_interruption = {}) = 0;
+  /// Calls reserve_memory() for building a JSON response of about `text_bytes`, with at most the
+  /// whole pool.
+  [[nodiscard]] Status reserve_json_memory(std::size_t text_bytes);
+  /// Returns the size of the `request` pool.
+  [[nodiscard]] virtual std::size_t get_memory_limit_bytes() const = 0;
   /// Ends the reservation, then sends the output that was spooled while it was held.
   [[nodiscard]] virtual Status release_memory() = 0;
   /// Copies `bytes` that the handler must keep while it waits. The spool needs no reservation.

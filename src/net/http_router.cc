@@ -91,12 +91,9 @@ Status authorize_request(Role role, const Authenticator& authenticator, HttpSess
 /// Reserves memory for the route's largest response so far, so that a handler that declares nothing
 /// still cannot build more responses at once than the pool holds.
 Status run_handler(const HttpRoute& route, HttpSession& session) {
-  // A JSON document of short values, and its text while that grows.
-  constexpr std::size_t kMemoryBytesPerResponseByte = 12;
   std::size_t max_bytes = *route.max_response_bytes;
   if (session.get_content_length() == 0) {
-    NEARCUT_RETURN_IF_ERROR(session.reserve_memory(
-        std::min(kMemoryBytesPerResponseByte * max_bytes, session.get_memory_limit_bytes()), {}));
+    NEARCUT_RETURN_IF_ERROR(session.reserve_json_memory(max_bytes));
   }
   Status status = route.handler(session);
   while (

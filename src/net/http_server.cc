@@ -83,6 +83,10 @@ class ThreadedHttpServer final : public HttpServer {
   };
   using ClientIterator = std::list<Client>::iterator;
 
+  std::size_t get_connection_limit() const {
+    return options_.max_connection_count - options_.count_reserved_connections();
+  }
+
   void accept_clients();
   void add_client(Socket socket);
   bool acquire_connection_slot();
@@ -118,7 +122,8 @@ void ThreadedHttpServer::accept_clients() {
     }
     std::unique_lock lock(mutex_);
     state_changed_.wait(lock, [this] {
-      return is_stopping_ || clients_.size() < options_.max_connection_count + kMaxRefusingCount;
+      return is_stopping_ || clients_.size() < std::max(get_connection_limit(), admitted_count_) +
+                                                   kMaxRefusingCount;
     });
     if (is_stopping_) {
       return;
@@ -152,7 +157,7 @@ void ThreadedHttpServer::add_client(Socket socket) {
 }
 
 bool ThreadedHttpServer::acquire_connection_slot() {
-  if (admitted_count_ < options_.max_connection_count) {
+  if (admitted_count_ < get_connection_limit()) {
     ++admitted_count_;
     return true;
   }
@@ -206,7 +211,7 @@ Status ThreadedHttpServer::begin_request(Client& client) {
   if (!client.is_admitted) {
     return make_error(ErrorCode::unavailable,
                       "{} has reached its limit of {} connections; retry in 1 s", url_,
-                      options_.max_connection_count);
+                      get_connection_limit());
   }
   return {};
 }

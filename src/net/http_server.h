@@ -41,6 +41,8 @@ struct HttpServerOptions {
   TlsContext tls;
   /// At this limit a new connection replaces the longest idle one, or else is refused.
   std::size_t max_connection_count = 512;
+  /// Returns the part of `max_connection_count` whose memory has another use. Must not block.
+  std::function<std::size_t()> count_reserved_connections = [] { return std::size_t{0}; };
   std::chrono::milliseconds stall_timeout{30000};
   /// Bounds the wait for the complete header of the next request.
   std::chrono::milliseconds idle_timeout{60000};

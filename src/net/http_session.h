@@ -38,7 +38,7 @@ class HttpSession final : public HttpExchange {
   void set_error_status(int http_status) { exchange_.error_status = http_status; }
   /// Returns the size of the body that was passed to send_response().
   [[nodiscard]] std::size_t get_response_bytes() const { return exchange_.response_bytes; }
-  [[nodiscard]] std::size_t get_memory_limit_bytes() const;
+  [[nodiscard]] std::size_t get_memory_limit_bytes() const override;
 
   const User& get_user() const override { return exchange_.user; }
   const std::string& get_path_parameter(std::string_view name) const override;

@@ -22,6 +22,7 @@
 namespace nearcut {
 namespace {
 
+constexpr std::size_t kMinHttpConnectionCount = 64;
 constexpr std::chrono::seconds kConnectTimeout{3};
 /// A node that 1,000 peers dial at once needs about 5 s for their TLS handshakes.
 constexpr std::chrono::seconds kTlsConnectTimeout{10};
@@ -201,10 +202,16 @@ Status Node::open_listeners() {
     NEARCUT_ASSIGN_OR_RETURN(http_tls, load_tls_context({.certificate_file = files.certificate_file,
                                                          .key_file = files.key_file}));
   }
+  // A link to a peer has 31 KB of TLS state, half the allowance of an HTTP connection.
+  const auto count_reserved_connections = [this, has_tls = transport_tls != nullptr] {
+    const std::size_t peer_count = has_tls ? membership_.get_members()->size() : 0;
+    return std::min(peer_count / 2, layout_.max_http_connection_count - kMinHttpConnectionCount);
+  };
   NEARCUT_ASSIGN_OR_RETURN(
       http_server_, HttpServer::create({.listen_address = config_.http_address,
                                         .tls = http_tls,
                                         .max_connection_count = layout_.max_http_connection_count,
+                                        .count_reserved_connections = count_reserved_connections,
                                         .request_memory = &memory_.request,
                                         .spool = {&memory_.spool, [this] {
                                                     return choose_temporary_directory(disks_);

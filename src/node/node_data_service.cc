@@ -2,7 +2,6 @@
 
 #include "base/periodic_task.h"
 #include "catalog/backup.h"
-#include "catalog/dataset_versions.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_write_routes.h"
 #include "gateway/step_removal_route.h"
@@ -17,6 +16,8 @@ namespace nearcut {
 namespace {
 
 constexpr std::chrono::seconds kBlobMirrorInterval{60};
+/// The openings of ingests take this fraction of the node's memory, out of its overhead.
+constexpr std::size_t kOpeningMemoryDivisor = 32;
 
 class NodeDataService final : public DataService {
  public:
@@ -72,10 +73,12 @@ class NodeDataService final : public DataService {
 
   Result<std::shared_ptr<const Dataset>> resolve_dataset(
       const std::string& name, std::optional<std::int64_t> version) override {
-    NEARCUT_ASSIGN_OR_RETURN(const VersionRecord record, resolver_.find_version(name, version));
-    return resolver_.load_version(
-        version ? select_longest_lived_record(*catalog_.get_snapshot(), record) : record);
+    NEARCUT_ASSIGN_OR_RETURN(const VersionRecord record,
+                             resolver_.find_queried_version(name, version));
+    return resolver_.load_version(record);
   }
+
+  VersionResolver& get_version_resolver() override { return resolver_; }
 
   Result<std::int64_t> resolve_tag(const User& user, const std::string& name,
                                    const std::string& tag) override {
@@ -115,25 +118,32 @@ class NodeDataService final : public DataService {
     HttpServer& server = node.http_server;
     const NodeConfig& config = node.config;
     const JobPoller poller(catalog_, node.membership, node.rpc);
+    const CatalogCapacity capacity{node.catalog, node.membership};
     add_write_token_routes(server, node.etcd);
     add_synthesis_route(server, catalog_, poller);
     const IngestRoutes ingest_routes{
         node.etcd, catalog_, node.rpc,
-        IngestOpener(catalog_, node.membership, resolver_, blobs_, config.ingest_timeout),
+        IngestOpener(catalog_, node.membership, resolver_, blobs_, capacity, opening_memory_,
+                     config.ingest_timeout),
         IngestCommitter(node.etcd, catalog_, node.catalog_lease, poller)};
     ingest_routes.add_routes(server);
     StepRemovalRoute{ingest_routes, resolver_}.add_route(server);
     const DatasetWriteRoutes dataset_routes{
-        node.etcd,          node.catalog, catalog_,
-        node.catalog_lease, resolver_,    {config.version_retention, config.discarded_retention}};
+        node.etcd, node.catalog,
+        catalog_,  node.catalog_lease,
+        resolver_, {config.version_retention, config.discarded_retention},
+        capacity};
     dataset_routes.add_routes(server);
   }
 
   NodeContext& node_;
   DataCatalog catalog_{node_.etcd, node_.catalog};
+  MemoryBudget opening_memory_{"ingest metadata",
+                               node_.config.memory_bytes / kOpeningMemoryDivisor};
   PeerStatusTable peer_statuses_;
   HedgedCaller caller_{node_.rpc, peer_statuses_};
-  BlobService blobs_{node_.rpc, node_.membership, node_.disks, catalog_, caller_};
+  BlobService blobs_{node_.rpc, node_.membership, node_.disks,
+                     catalog_,  caller_,          node_.memory.read};
   VersionResolver resolver_{node_.catalog, catalog_, node_.catalog_lease, blobs_,
                             node_.config.memory_bytes};
   const ReplicationDependencies replication_{node_.etcd,       node_.catalog,       catalog_,

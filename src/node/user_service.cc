@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "catalog/users.h"
 #include "service/catalog_lease.h"
+#include "service/catalog_memory.h"
 #include "service/write_requests.h"
 
 namespace nearcut {
@@ -44,8 +45,10 @@ class UserService final : public Service {
  private:
   Status list_users(HttpExchange& exchange) {
     NEARCUT_RETURN_IF_ERROR(context_.catalog_lease.confirm_catalog());
+    const auto entries = context_.catalog.list_entries(kUsersPrefix);
+    NEARCUT_RETURN_IF_ERROR(exchange.reserve_json_memory(count_stored_bytes(entries)));
     Json users = Json::array();
-    for (const CatalogCache::Entry& entry : context_.catalog.list_entries(kUsersPrefix)) {
+    for (const CatalogCache::Entry& entry : entries) {
       NEARCUT_ASSIGN_OR_RETURN(const UserRecord record, parse_user_record(*entry));
       users.push_back(describe_user(record));
     }
@@ -66,6 +69,10 @@ class UserService final : public Service {
         write.response = format_json(describe_user(*record));
       } else {
         write.transaction.deleted_keys.push_back(key);
+      }
+      if (!entry) {
+        const CatalogCapacity capacity{context_.catalog, context_.membership};
+        NEARCUT_RETURN_IF_ERROR(capacity.check_transaction(write.transaction));
       }
       return write;
     };

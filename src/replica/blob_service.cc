@@ -25,8 +25,13 @@ bool is_corruption(const Error& error) {
 }  // namespace
 
 BlobService::BlobService(Rpc& rpc, const Membership& membership, const DiskSet& disks,
-                         DataCatalog& catalog, HedgedCaller& caller)
-    : rpc_(rpc), membership_(membership), catalog_(catalog), caller_(caller), store_(disks) {
+                         DataCatalog& catalog, HedgedCaller& caller, MemoryBudget& response_memory)
+    : rpc_(rpc),
+      membership_(membership),
+      catalog_(catalog),
+      caller_(caller),
+      store_(disks),
+      responses_(response_memory, std::bind_front(&BlobService::read_local_blob, this)) {
   rpc.set_handler(kPutBlob, [this](IncomingMessage request, Rpc::Responder respond) {
     std::unique_lock lock(mutex_);
     pending_writes_.push_back({std::move(request), std::move(respond)});
@@ -35,9 +40,8 @@ BlobService::BlobService(Rpc& rpc, const Membership& membership, const DiskSet& 
   });
   set_blocking_handler(
       rpc, kGetBlob, pool_, [this](const IncomingMessage& request) -> Result<RpcResponse> {
-        NEARCUT_ASSIGN_OR_RETURN(const std::string bytes, read_local_blob(request.header));
-        return RpcResponse{.payload = copy_to_block(as_byte_span(bytes)),
-                           .lane = Lane::interactive};
+        NEARCUT_ASSIGN_OR_RETURN(auto payload, responses_.acquire_payload(request.header));
+        return RpcResponse{.payload = std::move(payload), .lane = Lane::interactive};
       });
 }
 
@@ -118,15 +122,13 @@ Result<IncomingMessage> BlobService::search_blob(const std::vector<NodeId>& hold
     }
   }
   const auto members = membership_.get_members();
-  std::vector<NodeId> gateways;
+  // Every gateway has a copy, so concurrent requests would receive one from each.
   for (const Member& member : *members) {
     if (member.role == NodeRole::compute && member.is_live) {
-      gateways.push_back(member.id);
-    }
-  }
-  for (auto& response : rpc_.call_all_and_wait(gateways, kGetBlob, blob_id, kSearchTimeout)) {
-    if (response) {
-      return std::move(response);
+      if (auto response = rpc_.call_and_wait(member.id, {.type = kGetBlob, .header = blob_id},
+                                             kSearchTimeout)) {
+        return response;
+      }
     }
   }
   return tl::make_unexpected(Error{code});

@@ -9,6 +9,7 @@
 
 #include "base/thread.h"
 #include "catalog/data_catalog.h"
+#include "replica/blob_responses.h"
 #include "replica/blob_store.h"
 #include "replica/hedged_caller.h"
 #include "service/context.h"
@@ -20,7 +21,7 @@ namespace nearcut {
 class BlobService {
  public:
   BlobService(Rpc& rpc, const Membership& membership, const DiskSet& disks, DataCatalog& catalog,
-              HedgedCaller& caller);
+              HedgedCaller& caller, MemoryBudget& response_memory);
 
   /// `handler` gets the id of each blob that a read finds absent or corrupt on this node. It must
   /// be set before the node serves requests.
@@ -72,6 +73,7 @@ class BlobService {
   DataCatalog& catalog_;
   HedgedCaller& caller_;
   BlobStore store_;
+  BlobResponses responses_;
   std::function<void(const std::string&)> on_bad_blob_;
   std::mutex mutex_;
   std::vector<PendingWrite> pending_writes_;

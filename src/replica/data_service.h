@@ -20,6 +20,7 @@ inline constexpr std::size_t kMaxBlobBytes = 16 * kMebibyte;
 class PeerStatusTable;
 class ScanMember;
 class SegmentStore;
+class VersionResolver;
 
 /// Connects region readers to their owner. It may serve several readers on one thread.
 struct ReadContext {
@@ -41,6 +42,8 @@ class DataService : public Service {
   /// Returns ErrorCode::not_found for an unknown name or an expired version.
   [[nodiscard]] virtual Result<std::shared_ptr<const Dataset>> resolve_dataset(
       const std::string& name, std::optional<std::int64_t> version) = 0;
+
+  [[nodiscard]] virtual VersionResolver& get_version_resolver() = 0;
 
   /// Returns the version that has `tag`, if `user` has access to the dataset. May block.
   [[nodiscard]] virtual Result<std::int64_t> resolve_tag(const User& user, const std::string& name,

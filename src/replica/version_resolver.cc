@@ -17,6 +17,10 @@ constexpr std::size_t kMaxListedDatasetCount = 20;
 
 }  // namespace
 
+std::int64_t get_last_time_index(const VersionRecord& record) {
+  return std::max<std::int64_t>(record.shape(0) - 1, 0);
+}
+
 tl::unexpected<Error> make_unknown_dataset_error(const DataSnapshot& snapshot,
                                                  const std::string& name) {
   std::vector<std::string> names;
@@ -57,6 +61,21 @@ Result<VersionRecord> VersionResolver::find_version(const std::string& name,
   return std::move(readable.record);
 }
 
+Result<VersionRecord> VersionResolver::find_queried_version(const std::string& name,
+                                                            std::optional<std::int64_t> version) {
+  NEARCUT_ASSIGN_OR_RETURN(const VersionRecord record, find_version(name, version));
+  return version ? select_longest_lived_record(*catalog_.get_snapshot(), record) : record;
+}
+
+bool VersionResolver::has_append_only_history(const VersionRecord& record) const {
+  if (record.retained_versions().empty()) {
+    return get_first_prefix_version(record) == 1;
+  }
+  const auto oldest =
+      find_readable_version(*catalog_.get_snapshot(), record.name(), record.retained_versions(0));
+  return oldest && get_first_prefix_version(oldest->record) == 1;
+}
+
 Result<std::int64_t> VersionResolver::resolve_tag(const std::string& name, const std::string& tag,
                                                   const User& user) {
   NEARCUT_RETURN_IF_ERROR(validate_dataset_name(name));
@@ -71,24 +90,10 @@ Result<std::int64_t> VersionResolver::resolve_tag(const std::string& name, const
 
 Result<std::shared_ptr<const Dataset>> VersionResolver::load_version(const VersionRecord& record,
                                                                      std::int64_t time_index) {
-  const CacheKey key{record.generation(), time_index};
-  std::unique_lock lock(mutex_);
-  if (auto cached = find_cached(key)) {
-    return cached;
-  }
-  const auto [entry, is_first] = running_loads_.try_emplace(key);
-  if (is_first) {
-    entry->second =
-        std::async(std::launch::deferred, &VersionResolver::read_version, this, record, time_index);
-  }
-  const std::shared_future<LoadResult> load = entry->second;
-  lock.unlock();
-  load.wait();
-  if (is_first) {
-    lock.lock();
-    running_loads_.erase(key);
-  }
-  return load.get();
+  return running_loads_.run_or_join({record.generation(), time_index}, [&] {
+    const std::shared_ptr<const Dataset> cached = find_cached_version(record, time_index);
+    return cached ? cached : read_version(record, time_index);
+  });
 }
 
 VersionResolver::LoadResult VersionResolver::read_version(const VersionRecord& record,
@@ -117,11 +122,13 @@ VersionResolver::LoadResult VersionResolver::read_version(const VersionRecord& r
 }
 
 Result<std::shared_ptr<const Dataset>> VersionResolver::load_suffix(const VersionRecord& record) {
-  const std::int64_t step_count = record.shape(0);
-  return load_version(record, std::max<std::int64_t>(step_count - 1, 0));
+  return load_version(record, get_last_time_index(record));
 }
 
-std::shared_ptr<const Dataset> VersionResolver::find_cached(const CacheKey& key) {
+std::shared_ptr<const Dataset> VersionResolver::find_cached_version(const VersionRecord& record,
+                                                                    std::int64_t time_index) {
+  const CacheKey key{record.generation(), time_index};
+  const std::lock_guard lock(mutex_);
   const auto entry = std::ranges::find(cache_, key, &CacheEntry::key);
   if (entry == cache_.end()) {
     return nullptr;

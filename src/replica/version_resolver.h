@@ -1,13 +1,12 @@
 #pragma once
 
-#include <future>
 #include <list>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/single_flight.h"
 #include "catalog/record_removal.h"
 #include "replica/blob_service.h"
 #include "service/catalog_lease.h"
@@ -30,6 +29,14 @@ class VersionResolver {
   [[nodiscard]] Result<VersionRecord> find_version(const std::string& name,
                                                    std::optional<std::int64_t> version);
 
+  /// Like find_version(), but returns the record that a query reads: the one that expires last.
+  [[nodiscard]] Result<VersionRecord> find_queried_version(const std::string& name,
+                                                           std::optional<std::int64_t> version);
+
+  /// Returns whether `record` derives from version 1 of its name by appends only, so that an index
+  /// denotes the same cell in all versions up to it.
+  [[nodiscard]] bool has_append_only_history(const VersionRecord& record) const;
+
   /// See DataService::resolve_tag().
   [[nodiscard]] Result<std::int64_t> resolve_tag(const std::string& name, const std::string& tag,
                                                  const User& user);
@@ -38,6 +45,10 @@ class VersionResolver {
   /// step `time_index`, and costs no more than the steps that it has.
   [[nodiscard]] Result<std::shared_ptr<const Dataset>> load_version(const VersionRecord& record,
                                                                     std::int64_t time_index = 0);
+
+  /// Returns the result of load_version() if it is cached, or else nullptr.
+  [[nodiscard]] std::shared_ptr<const Dataset> find_cached_version(const VersionRecord& record,
+                                                                   std::int64_t time_index);
 
   [[nodiscard]] VersionLoader get_loader() {
     return [this](const VersionRecord& record) { return load_version(record); };
@@ -58,8 +69,6 @@ class VersionResolver {
   };
 
   [[nodiscard]] LoadResult read_version(const VersionRecord& record, std::int64_t time_index);
-  /// Requires `mutex_`.
-  [[nodiscard]] std::shared_ptr<const Dataset> find_cached(const CacheKey& key);
   void add_to_cache(CacheEntry entry);
 
   CatalogCache& catalog_cache_;
@@ -70,9 +79,11 @@ class VersionResolver {
   std::mutex mutex_;
   /// The most recently used first.
   std::list<CacheEntry> cache_;
-  /// Concurrent requests share one load, so that memory does not grow with their number.
-  std::map<CacheKey, std::shared_future<LoadResult>> running_loads_;
+  SingleFlight<CacheKey, LoadResult> running_loads_;
 };
+
+/// Returns the `time_index` with which VersionResolver::load_suffix() loads `record`.
+[[nodiscard]] std::int64_t get_last_time_index(const VersionRecord& record);
 
 /// The message lists the datasets that are not restricted.
 [[nodiscard]] tl::unexpected<Error> make_unknown_dataset_error(const DataSnapshot& snapshot,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "catalog/catalog_cache.h"
+#include "catalog/membership.h"
 
 namespace nearcut {
 
@@ -11,8 +12,22 @@ namespace nearcut {
 /// copies. Members count as the overhead of their connections instead.
 [[nodiscard]] std::size_t estimate_catalog_bytes(const std::vector<CatalogCache::Entry>& entries);
 
+/// Returns the total size of the keys and values.
+[[nodiscard]] std::size_t count_stored_bytes(const std::vector<CatalogCache::Entry>& entries);
+
 /// Until `catalog` stops, lets the block cache keep only what the catalog leaves of `shared_bytes`.
 /// A node cannot refuse a part of the catalog, and nothing waits for the block cache.
 void reserve_catalog_memory(CatalogCache& catalog, std::size_t shared_bytes);
+
+/// Limits the catalog to what the smallest node can cache. Writes that add datasets, versions,
+/// tags, access lists, users or filters consult it. Deletions, commits and repair are never
+/// refused.
+struct CatalogCapacity {
+  /// Returns ErrorCode::resource_exhausted if `transaction` enlarges the catalog beyond the limit.
+  [[nodiscard]] Status check_transaction(const Transaction& transaction) const;
+
+  const CatalogCache& cache;
+  const Membership& membership;
+};
 
 }  // namespace nearcut

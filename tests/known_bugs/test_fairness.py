@@ -110,22 +110,6 @@ def test_cancelled_work_ends(private_cluster):
     )
 
 
-@pytest.mark.xfail(reason="S14: slow downloads fail other users' ones", raises=AssertionError)
-def test_slow_downloads_fail_no_other_user(private_cluster):
-    """Each download has 3.96 MiB of values. The slow clients read only the response's header."""
-    generate_dataset(private_cluster, "sst", 64, 2)
-    alice, bob = add_user(private_cluster, "alice")[0], add_user(private_cluster, "bob")[0]
-    request = "POST", "/v1/query?format=csv", {"dataset": "sst", "variables": ["sst"]}, 90
-    with contextlib.ExitStack() as cleanup:
-        connections = [cleanup.enter_context(start_request(alice, *request)) for _ in range(16)]
-        for connection in connections:
-            cleanup.enter_context(connection.getresponse())
-
-        response = cleanup.enter_context(start_request(bob, *request)).getresponse()
-
-        assert response.status == 200, response.read()
-
-
 @pytest.mark.xfail(reason="S16: slow clients of cut chains stop others", raises=AssertionError)
 def test_slow_clients_slow_no_other_user(private_cluster):
     cluster = private_cluster

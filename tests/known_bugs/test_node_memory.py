@@ -2,128 +2,16 @@
 
 import contextlib
 import json
-import subprocess
-import time
-from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
 import pytest
 
-from harness.cluster import get_ip_address
-from harness.faults import enter_network_namespace
 from harness.gateway import list_gateway_clients
-from harness.registered_filters import register_filter
-from harness.source_files import write_source_file
 
 from .support import (
-    MEBIBYTE,
     generate_dataset,
-    requires_namespaces,
     run_query,
     start_small_cluster,
-    try_request,
-    write_hourly_file,
 )
-
-# Its library has 3 MB.
-LARGE_FILTER_SOURCE = """
-#include <nearcut/filter.h>
-const volatile unsigned char kTable[3000000] = {1};
-static const char* process_block(const nearcut_block* block) {
-  for (long row = 0; row < block->row_count; ++row)
-    for (long column = 0; column < block->column_count; ++column)
-      block->outputs[0][row * block->output_stride + column] =
-          block->inputs[0][row * block->input_stride + column] + kTable[0];
-  return 0;
-}
-static const nearcut_output kOutput = {"offset", "offset", "{input}"};
-static const nearcut_filter kFilter = {
-    .abi_version = NEARCUT_FILTER_ABI_VERSION, .name = "offset", .description = "Adds 1",
-    .input_count = 1, .memory_bytes = 262144, .outputs = &kOutput, .output_count = 1,
-    .process = process_block};
-const nearcut_filter* nearcut_get_filter(void) { return &kFilter; }
-"""
-
-
-@pytest.mark.opt_in
-@pytest.mark.xfail(reason="S4: dataset metadata is loaded unreserved", raises=AssertionError)
-def test_dataset_metadata_stays_within_memory(private_cluster, tmp_path):
-    cluster, path, step_count, version_count = private_cluster, tmp_path / "a.nc", 745_000, 50
-    cluster.run("ingest", "hourly", write_hourly_file(path, np.arange(step_count)))
-    for index in range(version_count - 1):
-        hours = step_count + 24 * index + np.arange(24)
-        cluster.run("ingest", "hourly", write_hourly_file(path, hours), "--append")
-    gateway = list_gateway_clients(cluster)[0]
-
-    with ThreadPoolExecutor(version_count) as executor:
-        for version in range(1, version_count + 1):
-            url_path = f"/opendap/versions/{version}/hourly.dds"
-            executor.submit(try_request, gateway, "GET", url_path, timeout_seconds=90)
-
-    cluster.assert_peak_memory_within(512 * MEBIBYTE)
-
-
-@pytest.mark.opt_in
-@pytest.mark.xfail(reason="U14: access lists exceed the memory budget", raises=AssertionError)
-def test_access_lists_stay_within_memory():
-    """A budget of 64 MiB permits 312 catalog records."""
-    with start_small_cluster(memory="64MiB") as cluster:
-        gateway = list_gateway_clients(cluster)[0]
-        body = {"allowed_users": [f"user{index}" for index in range(4000)]}
-        for index in range(100):
-            if gateway.send_request("PUT", f"/v1/datasets/d{index}/access", body).status != 200:
-                break
-        time.sleep(2)
-
-        cluster.assert_peak_memory_within(64 * MEBIBYTE)
-
-
-@pytest.mark.opt_in
-@pytest.mark.xfail(reason="U20: the first listings exceed the budget", raises=AssertionError)
-def test_first_listings_stay_within_memory(tmp_path):
-    """After each of 5 restarts, the gateway gets 110 concurrent requests for a list of 500 KB."""
-    names = [f"remote_sensing_reflectance_{wavelength}" for wavelength in range(400, 520)]
-    variables = dict.fromkeys(names, (np.ones(4, "f4"), {}))
-    path = write_source_file(tmp_path / "a.nc", variables, [0, 1], [0, 1])
-    with start_small_cluster(2, 1, memory="64MiB") as cluster:
-        with ThreadPoolExecutor(3) as executor:
-            list(executor.map(lambda index: cluster.run("ingest", f"d{index}", path), range(120)))
-        gateway = list_gateway_clients(cluster)[0]
-        for _ in range(5):
-            cluster.kill_node(cluster.get_nodes("compute")[0])
-            cluster.start()
-            time.sleep(0.5)
-
-            with ThreadPoolExecutor(110) as executor:
-                for _ in range(110):
-                    executor.submit(try_request, gateway, "GET", "/v1/datasets")
-
-            cluster.assert_peak_memory_within(64 * MEBIBYTE)
-
-
-@pytest.mark.opt_in
-@requires_namespaces
-@pytest.mark.xfail(reason="X1: each node gets an unreserved copy of a blob", raises=AssertionError)
-def test_first_query_with_registered_filter_stays_within_memory(tmp_path):
-    (source_path := tmp_path / "offset.c").write_text(LARGE_FILTER_SOURCE)
-    with enter_network_namespace(), start_small_cluster(100, 2, 1) as cluster:
-        generate_dataset(cluster, "sst", 200, 1, "4,30,30")
-        register_filter(cluster, source_path)
-        # Each node sends at most 1 Gb/s on the namespace's loopback device.
-        commands = ["qdisc replace dev lo root handle 1: htb"]
-        for index, node in enumerate(cluster.get_nodes("storage", "compute"), 1):
-            commands += [
-                f"class add dev lo parent 1: classid 1:{index:x} htb "
-                "rate 1gbit burst 512k cburst 512k quantum 65536",
-                "filter add dev lo parent 1: protocol ip prio 1 u32 "
-                f"match ip src {get_ip_address(node)}/32 flowid 1:{index:x}",
-            ]
-        subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-        filters = [{"name": "offset"}, {"name": "reduce_time"}]
-
-        cluster.query({"dataset": "sst", "variables": ["sst"], "filters": filters})
-
-        cluster.assert_peak_memory_within(512 * MEBIBYTE)
 
 
 @pytest.mark.xfail(reason="S7: an admitted query fails for combine memory", raises=AssertionError)

@@ -5,14 +5,6 @@
 #include "base/blocking_scope.h"
 
 namespace nearcut::sandbox {
-namespace {
-
-Result<std::string> load_code(const Program& program) {
-  const BlockingScope blocking;
-  return program.load_code();
-}
-
-}  // namespace
 
 Result<PooledProcess> ProcessPool::acquire_process(const std::shared_ptr<const Program>& program,
                                                    std::size_t value_count, bool is_reserved) {
@@ -99,18 +91,27 @@ PooledProcess ProcessPool::take_oldest_idle_process() {
   return pooled;
 }
 
+std::shared_ptr<const CodeFile> ProcessPool::find_code_file(const Program& program) {
+  const std::scoped_lock lock(mutex_);
+  return code_files_by_hash_[program.code_sha256].lock();
+}
+
 Result<std::shared_ptr<const CodeFile>> ProcessPool::load_code_file(const Program& program) {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (auto file = code_files_by_hash_[program.code_sha256].lock()) {
+  if (auto file = find_code_file(program)) {
+    return file;
+  }
+  const auto create_file = [&]() -> Result<std::shared_ptr<const CodeFile>> {
+    if (auto file = find_code_file(program)) {
       return file;
     }
-  }
-  NEARCUT_ASSIGN_OR_RETURN(const auto file, load_code(program).and_then(CodeFile::create));
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(code_files_by_hash_, [](const auto& entry) { return entry.second.expired(); });
-  code_files_by_hash_[program.code_sha256] = file;
-  return file;
+    NEARCUT_ASSIGN_OR_RETURN(const auto file, program.load_code().and_then(CodeFile::create));
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(code_files_by_hash_, [](const auto& entry) { return entry.second.expired(); });
+    code_files_by_hash_[program.code_sha256] = file;
+    return file;
+  };
+  const BlockingScope blocking;
+  return running_loads_.run_or_join(program.code_sha256, create_file);
 }
 
 Result<Reservation> ProcessPool::reserve_memory(std::string_view filter_name,

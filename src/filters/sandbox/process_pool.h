@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/single_flight.h"
 #include "filters/sandbox/process.h"
 #include "stream/memory_budget.h"
 
@@ -53,6 +54,7 @@ class ProcessPool {
   PooledProcess take_idle_process(const Program& program, std::size_t value_count);
   /// Returns no process if none is idle.
   PooledProcess take_oldest_idle_process();
+  std::shared_ptr<const CodeFile> find_code_file(const Program& program);
   /// Blocks only if no process has this code.
   Result<std::shared_ptr<const CodeFile>> load_code_file(const Program& program);
 
@@ -61,6 +63,7 @@ class ProcessPool {
   /// The most recently released process is first.
   std::list<PooledProcess> idle_processes_;
   std::map<std::string, std::weak_ptr<const CodeFile>> code_files_by_hash_;
+  SingleFlight<std::string, Result<std::shared_ptr<const CodeFile>>> running_loads_;
 };
 
 }  // namespace nearcut::sandbox

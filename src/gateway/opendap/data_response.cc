@@ -22,6 +22,11 @@ std::string_view get_data_marker(const HttpExchange& exchange) {
   return is_libnetcdf_request(exchange) ? "Data:\r\n" : "Data:\n";
 }
 
+std::string format_data_header(const Dataset& dataset, const std::vector<DapArray>& arrays,
+                               const HttpExchange& exchange) {
+  return format_dds(arrays, dataset.name).append(get_data_marker(exchange));
+}
+
 /// A coordinate has an optional axis dimension and an optional bounds dimension.
 Status write_coordinate(const File& file, std::uint64_t offset, const DapArray& array) {
   const bool is_bounds = array.coordinate->is_bounds;
@@ -135,29 +140,34 @@ class ArraySink final : public ResultSink {
 
 }  // namespace
 
-Result<DapResponse> prepare_dap_response(const Dataset& dataset,
-                                         const std::vector<DapArray>& arrays,
-                                         const std::filesystem::path& directory,
-                                         MemoryBudget& disk_budget, const HttpExchange& exchange) {
-  const std::string header = format_dds(arrays, dataset.name).append(get_data_marker(exchange));
-  std::vector<std::uint64_t> offsets = {header.size()};
+Result<std::uint64_t> compute_dap_body_bytes(const Dataset& dataset,
+                                             const std::vector<DapArray>& arrays,
+                                             const HttpExchange& exchange) {
+  std::uint64_t body_bytes = format_data_header(dataset, arrays, exchange).size();
   for (const DapArray& array : arrays) {
-    offsets.push_back(offsets.back() + get_array_bytes(array));
-    if (offsets.back() > kMaxResponseBytes) {
+    body_bytes += get_array_bytes(array);
+    if (body_bytes > kMaxResponseBytes) {
       return make_error(ErrorCode::invalid_argument,
                         "with '{}', the response has {}, above the limit of {}; request smaller "
                         "hyperslabs, or use `nearcut query` or the Python client",
-                        array.variable->name, format_byte_size(offsets.back()),
+                        array.variable->name, format_byte_size(body_bytes),
                         format_byte_size(kMaxResponseBytes));
     }
   }
-  NEARCUT_ASSIGN_OR_RETURN(Reservation reservation, disk_budget.reserve_bytes(offsets.back()));
-  NEARCUT_ASSIGN_OR_RETURN(File file, create_unlinked_file(directory));
+  return body_bytes;
+}
 
-  DapResponse response{std::move(reservation), std::move(file), offsets.back()};
+Result<DapResponse> prepare_dap_response(const Dataset& dataset,
+                                         const std::vector<DapArray>& arrays,
+                                         const std::filesystem::path& directory,
+                                         const HttpExchange& exchange) {
+  const std::string header = format_data_header(dataset, arrays, exchange);
+  NEARCUT_ASSIGN_OR_RETURN(File file, create_unlinked_file(directory));
+  DapResponse response{std::move(file), header.size()};
   NEARCUT_RETURN_IF_ERROR(response.file.write_at(0, as_byte_span(header)));
-  for (std::size_t index = 0; index < arrays.size(); ++index) {
-    NEARCUT_RETURN_IF_ERROR(add_array(dataset, arrays[index], offsets[index], response));
+  for (const DapArray& array : arrays) {
+    NEARCUT_RETURN_IF_ERROR(add_array(dataset, array, response.body_bytes, response));
+    response.body_bytes += get_array_bytes(array);
   }
   return response;
 }

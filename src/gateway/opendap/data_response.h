@@ -28,17 +28,20 @@ struct DapRead {
 /// The body of a DAP2 data response, in a file without a name. Result frames arrive in any order,
 /// and DAP2 cannot report an error after its first byte, so all jobs end before it is sent.
 struct DapResponse {
-  Reservation disk_reservation;
   File file;
   std::uint64_t body_bytes = 0;
   std::vector<DapRead> reads;
 };
 
+/// Returns the `body_bytes` of prepare_dap_response().
+[[nodiscard]] Result<std::uint64_t> compute_dap_body_bytes(const Dataset& dataset,
+                                                           const std::vector<DapArray>& arrays,
+                                                           const HttpExchange& exchange);
+
 /// Creates the response for `arrays` of `dataset` in `directory`, less the data variables' values.
 [[nodiscard]] Result<DapResponse> prepare_dap_response(const Dataset& dataset,
                                                        const std::vector<DapArray>& arrays,
                                                        const std::filesystem::path& directory,
-                                                       MemoryBudget& disk_budget,
                                                        const HttpExchange& exchange);
 
 /// Runs the reads of `response` in turn, as jobs of the user of `exchange`.

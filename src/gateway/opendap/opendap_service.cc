@@ -8,6 +8,7 @@
 #include "gateway/opendap/client_session.h"
 #include "gateway/opendap/data_response.h"
 #include "gateway/opendap/documents.h"
+#include "gateway/reserved_version.h"
 #include "gateway/routes.h"
 #include "gateway/stored_body.h"
 #include "plan/query.h"
@@ -17,13 +18,15 @@
 namespace nearcut {
 namespace {
 
-constexpr std::size_t kMaxDiskBytes = 4 * kGibibyte;
 constexpr std::string_view kTextContentType = "text/plain; charset=utf-8";
 
 /// A dataset with the variables that a query without a box or filters returns.
 struct DatasetView {
   std::shared_ptr<const Dataset> dataset;
   ResultDescription description;
+  /// These point into `description`. The request's constraint selects the second.
+  std::vector<DapArray> all_arrays;
+  std::vector<DapArray> selected_arrays;
 };
 
 /// libnetcdf returns zeros and success if a response ends inside its last array, but fails if an
@@ -124,33 +127,65 @@ class OpendapService final : public Service {
         const DapSession session,
         DapSession::begin_request(exchange, version ? fmt::format("{}/{}", *version, name) : name,
                                   suffix));
-    NEARCUT_ASSIGN_OR_RETURN(
-        auto view, open_dataset(name, version ? version : session.get_pinned_version(), exchange));
-    NEARCUT_RETURN_IF_ERROR(session.check_dataset(*view->dataset));
-    const std::vector<DapArray> all_arrays = list_served_arrays(view->description);
-    NEARCUT_ASSIGN_OR_RETURN(
-        auto arrays,
-        apply_constraint(all_arrays, decode_url_component(exchange.get_query_string())));
+    if (!version) {
+      version = session.get_pinned_version();
+    }
+    VersionResolver& resolver = data_.get_version_resolver();
+    const Result<VersionRecord> record = resolver.find_queried_version(name, version);
+    NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(name, exchange.get_user()));
+    NEARCUT_RETURN_IF_ERROR(record);
     if (suffix != ".dods") {
-      const std::string text = suffix == ".dds"
-                                   ? format_dds(arrays, name)
-                                   : format_das(all_arrays, view->description.attributes);
-      session.set_cookie(*view->dataset, exchange);
-      view.reset();
-      exchange.set_header("Content-Description", "dods_" + suffix.substr(1));
-      return exchange.send_response(kTextContentType, text);
+      return serve_document(*record, suffix, session, exchange);
     }
-    if (arrays.back().variable != all_arrays.back().variable) {
-      arrays.push_back(all_arrays.back());
+    if (!version && !resolver.has_append_only_history(*record)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "dataset '{0}' was corrected or replaced, so its indices depend on the "
+                        "version, which this request does not state; send the cookie of the .dds "
+                        "response, or use /opendap/versions/{1}/{0} for the latest version",
+                        record->name(), record->version());
     }
-    NEARCUT_ASSIGN_OR_RETURN(const auto directory,
-                             choose_temporary_directory(gateway_.context.disks));
-    NEARCUT_ASSIGN_OR_RETURN(
-        DapResponse response,
-        prepare_dap_response(*view->dataset, arrays, directory, disk_budget_, exchange));
-    view.reset();
+    DiskReservation disk_reservation;
+    NEARCUT_ASSIGN_OR_RETURN(DapResponse response,
+                             prepare_data(*record, session, disk_reservation, exchange));
     NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
     return send_data(response, exchange);
+  }
+
+  Status serve_document(const VersionRecord& record, const std::string& suffix,
+                        const DapSession& session, HttpExchange& exchange) {
+    NEARCUT_ASSIGN_OR_RETURN(auto view, open_dataset(record, session, exchange));
+    const std::string text = suffix == ".dds"
+                                 ? format_dds(view->selected_arrays, record.name())
+                                 : format_das(view->all_arrays, view->description.attributes);
+    session.set_cookie(*view->dataset, exchange);
+    view.reset();
+    exchange.set_header("Content-Description", "dods_" + suffix.substr(1));
+    return exchange.send_response(kTextContentType, text);
+  }
+
+  /// Makes `disk_reservation` cover the response. It holds no dataset while it waits for that.
+  Result<DapResponse> prepare_data(const VersionRecord& record, const DapSession& session,
+                                   DiskReservation& disk_reservation, HttpExchange& exchange) {
+    while (true) {
+      NEARCUT_ASSIGN_OR_RETURN(auto view, open_dataset(record, session, exchange));
+      std::vector<DapArray>& arrays = view->selected_arrays;
+      if (arrays.back().variable != view->all_arrays.back().variable) {
+        arrays.push_back(view->all_arrays.back());
+      }
+      NEARCUT_ASSIGN_OR_RETURN(const std::uint64_t body_bytes,
+                               compute_dap_body_bytes(*view->dataset, arrays, exchange));
+      if (disk_reservation.total.get_bytes() == 0) {
+        disk_reservation = disk_budget_.try_reserve_bytes(body_bytes, exchange.get_user())
+                               .value_or(DiskReservation{});
+      }
+      if (disk_reservation.total.get_bytes() > 0) {
+        NEARCUT_ASSIGN_OR_RETURN(const auto directory,
+                                 choose_temporary_directory(gateway_.context.disks));
+        return prepare_dap_response(*view->dataset, arrays, directory, exchange);
+      }
+      view.reset();
+      NEARCUT_ASSIGN_OR_RETURN(disk_reservation, disk_budget_.wait_for_bytes(body_bytes, exchange));
+    }
   }
 
   Status send_data(DapResponse& response, HttpExchange& exchange) {
@@ -169,15 +204,17 @@ class OpendapService final : public Service {
   }
 
   /// The exchange's reservation covers the view, and a document made from it.
-  Result<std::unique_ptr<DatasetView>> open_dataset(const std::string& name,
-                                                    std::optional<std::int64_t> version,
+  Result<std::unique_ptr<DatasetView>> open_dataset(const VersionRecord& record,
+                                                    const DapSession& session,
                                                     HttpExchange& exchange) {
     auto view = std::make_unique<DatasetView>();
-    const auto resolved_dataset = data_.resolve_dataset(name, version);
-    NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(name, exchange.get_user()));
-    NEARCUT_ASSIGN_OR_RETURN(view->dataset, resolved_dataset);
-    NEARCUT_RETURN_IF_ERROR(exchange.reserve_memory(
-        estimate_document_memory_bytes(*view->dataset, /*has_coordinates=*/false)));
+    const auto estimate_bytes = [](const Dataset& dataset) {
+      return estimate_document_memory_bytes(dataset, /*has_coordinates=*/false);
+    };
+    NEARCUT_ASSIGN_OR_RETURN(
+        view->dataset,
+        load_reserved_version(data_.get_version_resolver(), record, exchange, estimate_bytes));
+    NEARCUT_RETURN_IF_ERROR(session.check_dataset(*view->dataset));
     NEARCUT_ASSIGN_OR_RETURN(view->description, describe_all_variables(view->dataset));
     for (ResultVariable& variable : view->description.variables) {
       if (const DataType type = get_served_type(variable); type != variable.type) {
@@ -191,12 +228,16 @@ class OpendapService final : public Service {
     attributes["nearcut_dataset_version"] =
         std::vector{static_cast<double>(view->dataset->version)};
     attributes.insert(view->dataset->attributes.begin(), view->dataset->attributes.end());
+    view->all_arrays = list_served_arrays(view->description);
+    NEARCUT_ASSIGN_OR_RETURN(
+        view->selected_arrays,
+        apply_constraint(view->all_arrays, decode_url_component(exchange.get_query_string())));
     return view;
   }
 
   Gateway& gateway_;
   DataService& data_;
-  MemoryBudget disk_budget_{"OPeNDAP response files", kMaxDiskBytes};
+  ResponseFileBudget disk_budget_{"OPeNDAP response files"};
 };
 
 }  // namespace
