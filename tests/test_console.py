@@ -8,8 +8,10 @@ import cftime
 import numpy as np
 import pytest
 import xarray as xr
+from constant_fields import ingest_fields
 from selenium.webdriver import ActionChains
 
+import nearcut
 from harness.browser import start_browser
 from harness.cluster import NEARCUT_BINARY, start_cluster, wait_until
 from harness.gateway import add_user, list_gateway_clients
@@ -367,3 +369,41 @@ def test_blank_time_bound_includes_a_last_step_that_is_labelled_at_its_start(
     browser.wait_for_text("Save as NetCDF", RESULT)
     result = run_python_text(browser, cluster, monkeypatch)
     assert result["day"][:, 0, 0].values.tolist() == [3, 4]
+
+
+@pytest.fixture(scope="module")
+def regional_dataset(cluster):
+    lon = np.arange(200, 331.0, 10)
+    return ingest_fields(cluster, {"x": (lon, {})}, lat=range(15, 76, 10), lon=lon)
+
+
+def test_blank_bound_ends_at_the_end_of_the_axis(
+    browser, cluster, gateway, regional_dataset, monkeypatch
+):
+    browser.open_page(gateway, f"datasets/{regional_dataset}")
+    fill_fields(browser, West=-100)
+    result = run_python_text(browser, cluster, monkeypatch)
+    assert result["lon"].values.tolist() == list(range(-100, -29, 10))
+
+
+def test_blank_bound_adds_no_row_to_an_empty_selection(
+    cluster, gateway, regional_dataset, monkeypatch
+):
+    # The refused estimate would be an error in the log of the shared browser.
+    with start_browser() as browser:
+        browser.open_page(gateway, f"datasets/{regional_dataset}")
+        fill_fields(browser, South=80)
+        with pytest.raises(nearcut.InvalidQueryError, match="empty selection"):
+            run_python_text(browser, cluster, monkeypatch)
+
+
+@pytest.mark.parametrize(("west", "east", "expected_alpha"), [(220, 300, 255), (300, 220, 0)])
+def test_map_has_no_values_in_gap(browser, gateway, regional_dataset, west, east, expected_alpha):
+    browser.open_page(gateway, f"datasets/{regional_dataset}")
+    fill_fields(browser, West=west, East=east)
+    run_query(browser)
+    script = """const canvas = arguments[0];
+        const [x, y] = [canvas.width / 2, canvas.height / 2];
+        return canvas.getContext("2d").getImageData(x, y, 1, 1).data[3];"""
+    canvas = browser.find_elements(f"{RESULT} canvas")[0]
+    assert browser.driver.execute_script(script, canvas) == expected_alpha

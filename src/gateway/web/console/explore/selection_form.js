@@ -11,6 +11,7 @@ const BOUND_LABELS = {
   lat: ["South", "North"],
   lon: ["West", "East"],
 };
+const LONGITUDE_TOLERANCE = 1e-4;
 export const AXIS_NAMES = Object.keys(BOUND_LABELS);
 
 function createBoundFields(axisName, { first, last }) {
@@ -24,11 +25,30 @@ function createBoundFields(axisName, { first, last }) {
   });
 }
 
+/** Returns the end `index` of an axis, such that the range to `otherBound` does not pass it. */
+function getDefaultBound(axisName, fields, index, otherBound) {
+  const { limit } = fields[index];
+  if (axisName === "time") {
+    return limit;
+  }
+  const isDescending = fields[1].limit < fields[0].limit;
+  const direction = (index === 0) === isDescending ? 1 : -1;
+  const span = direction * (limit - otherBound);
+  if (axisName === "lon") {
+    const excessTurns = Math.max(Math.floor((span - LONGITUDE_TOLERANCE) / 360), 0);
+    return limit - direction * 360 * excessTurns;
+  }
+  // The gateway accepts these bounds in either order.
+  return span < 0 ? otherBound : limit;
+}
+
 /** A blank bound is the end of the axis. Returns undefined if both are blank. */
-function readBounds(fields) {
+function readBounds(axisName, fields) {
   const bounds = fields.map(({ control, type, label }) => readValue(control, type, label));
   const isBlank = bounds.every((bound) => bound === undefined);
-  return isBlank ? undefined : bounds.map((bound, index) => bound ?? fields[index].limit);
+  const fillBound = (bound, index) =>
+    bound ?? getDefaultBound(axisName, fields, index, bounds[1 - index]);
+  return isBlank ? undefined : bounds.map(fillBound);
 }
 
 /** Selects the first of `variableNames`. The read functions throw for a malformed field. */
@@ -62,7 +82,8 @@ export function createSelectionForm(dataset, variableNames, onChange) {
   return {
     element,
     setBounds,
-    readBox: () => omitUndefinedValues(axes.map(({ name, fields }) => [name, readBounds(fields)])),
+    readBox: () =>
+      omitUndefinedValues(axes.map(({ name, fields }) => [name, readBounds(name, fields)])),
     readVariables: () => checkboxes.filter((box) => box.checked).map((box) => box.value),
   };
 }

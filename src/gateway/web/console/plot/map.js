@@ -14,6 +14,8 @@ import { listTicks } from "./ticks.js";
 
 const MAX_HEIGHT = 380;
 const MIN_SIDE = 150;
+// In cell widths. Covers rounded bounds and unequal months.
+const MAX_CELL_RADIUS = 0.65;
 const COLOR_BAR_WIDTH = 12;
 const SEQUENTIAL_COLORS = [
   [34, 26, 92],
@@ -91,14 +93,33 @@ function createScales(rows, columns) {
   ];
 }
 
+/** Returns a function that maps a coordinate to the index of its cell, or to NaN in a gap. */
+function createCellLocator({ name, values, bounds }) {
+  const distances = Float64Array.from(values.slice(1), (value, index) => value - values[index]);
+  const medianSpacing = distances.sort()[(distances.length - 1) >> 1] ?? Infinity;
+  // The bounds of a time step may be much shorter than the period that it stands for.
+  const minWidth = bounds && (name === "lat" || name === "lon") ? 0 : medianSpacing;
+  const containsCoordinate = (index, coordinate) => {
+    const [lower, upper] = [0, 1].map((side) => bounds?.[2 * index + side] ?? values[index]);
+    return (
+      Math.abs(coordinate - (lower + upper) / 2) <= MAX_CELL_RADIUS * Math.abs(upper - lower) ||
+      Math.abs(coordinate - values[index]) <= MAX_CELL_RADIUS * minWidth
+    );
+  };
+  return (coordinate) => {
+    const index = findNearestIndex(values, coordinate);
+    const isCovered = [-1, 0, 1].some((offset) => containsCoordinate(index + offset, coordinate));
+    return isCovered || name === "level" ? index : NaN;
+  };
+}
+
 /** `variable.values` is row-major over the coordinates `rows` and `columns`. */
 export function createMapPlot(variable, rows, columns) {
   const [xScale, yScale] = createScales(rows, columns);
-  const [columnByPixel, rowByPixel] = [xScale, yScale].map((scale) =>
-    Array.from({ length: scale.length }, (_, pixel) =>
-      findNearestIndex(scale.variable.values, scale.getValue(pixel + 0.5)),
-    ),
-  );
+  const [findColumn, findRow] = [columns, rows].map(createCellLocator);
+  const listCells = (scale, findCell) =>
+    Array.from({ length: scale.length }, (_, pixel) => findCell(scale.getValue(pixel + 0.5)));
+  const [columnByPixel, rowByPixel] = [listCells(xScale, findColumn), listCells(yScale, findRow)];
   const getCellIndex = (row, column) => row * columns.values.length + column;
   const colorScale = chooseColorScale(variable.values);
   const { colors, min, max } = colorScale;
@@ -109,7 +130,10 @@ export function createMapPlot(variable, rows, columns) {
     ...createColorBar(variable, colorScale, xScale.length + 14, yScale.length),
   ];
   return createPlotFrame(xScale, yScale, content, (x, y) => {
-    const [row, column] = [findNearestIndex(rows.values, y), findNearestIndex(columns.values, x)];
+    const [row, column] = [findRow(y), findColumn(x)];
+    if (Number.isNaN(row + column)) {
+      return "";
+    }
     return describeElements([rows, row], [columns, column], [variable, getCellIndex(row, column)]);
   });
 }
