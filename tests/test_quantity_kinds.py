@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from constant_fields import ingest_fields, make_derive, run_chain
 
+from harness.source_files import write_source_file
 from nearcut import InvalidQueryError
 
 KELVIN = {"units": "K"}
@@ -96,3 +97,95 @@ def test_floating_point_flag_is_not_averaged(cluster):
     dataset = ingest_fields(cluster, variables, time=(0, 1))
     result = run_chain(cluster, dataset, {"name": "reduce_time"})
     assert "sst_mean" in result and "ice_edge_mean" not in result
+
+
+@pytest.mark.parametrize(("units", "target_units"), [("K", "degC"), ("m", "cm")])
+def test_equal_datasets_have_no_bias_if_only_the_bias_is_an_output(cluster, units, target_units):
+    observed, model = (ingest_fields(cluster, {"x": (291.0, {"units": units})}) for _ in range(2))
+    filters = [TO_CELSIUS | {"units": target_units}, make_derive("bias", f"x - {model}:x")]
+    result = run_chain(cluster, observed, *filters, variables=["bias"])
+    np.testing.assert_array_equal(result["bias"], 0)
+
+
+def test_conversion_beside_an_output_includes_both_operands_or_is_refused(cluster):
+    height = (1.0, {"units": "m"})
+    observed = ingest_fields(cluster, {"wave": height, "ssh": height})
+    model = ingest_fields(cluster, {"ssh": height, "zos": height})
+
+    def compute_bias(name):
+        filters = [TO_CELSIUS | {"units": "cm"}, make_derive("bias", f"ssh - {model}:{name}")]
+        return run_chain(cluster, observed, *filters, variables=["wave", "bias"])["bias"]
+
+    np.testing.assert_array_equal(compute_bias("ssh"), 0)
+    with pytest.raises(InvalidQueryError, match="but not 'ssh'"):
+        compute_bias("zos")
+
+
+def test_conversion_without_outputs_applies_to_operands(cluster, dataset):
+    condition = make_derive("is_mild", "sst < 28 and wind < 9")
+    result = run_chain(cluster, dataset, TO_CELSIUS, condition, variables=["is_mild"])
+    np.testing.assert_array_equal(result["is_mild"], 1)
+    with pytest.raises(InvalidQueryError, match="no variable has units"):
+        run_chain(cluster, dataset, TO_CELSIUS | {"units": "Pa"}, condition, variables=["is_mild"])
+
+
+@pytest.mark.parametrize(
+    ("name", "expression"),
+    [
+        ("sst_bias_adj", "sst - wind / 10"),
+        ("excess", "max(sst - 290, 0)"),
+        ("heating", "max(310 - sst, 0)"),
+        ("doubled", "2 * sst"),
+    ],
+)
+def test_derivation_of_unclear_kind_needs_parameter(cluster, dataset, name, expression):
+    derivation = make_derive(name, expression, **KELVIN)
+    with pytest.raises(InvalidQueryError, match="set 'difference'"):
+        run_chain(cluster, dataset, derivation, TO_CELSIUS, variables=[name])
+
+
+@pytest.mark.parametrize(
+    ("name", "expression", "units", "target_units", "expected"),
+    [
+        ("skin", "sst - 0.17", "K", "degC", 26.68),
+        ("anomaly", "sst - 290", "K", "degC", 10),
+        ("celsius", "sst - 273.15", "degC", "K", 300),
+        ("fahrenheit", "(sst - 273.15) * 1.8 + 32", "degF", "K", 300),
+        ("average", "(sst + normal) / 2", "K", "degC", 26.35),
+    ],
+)
+def test_derivation_of_clear_kind_is_converted(
+    cluster, dataset, name, expression, units, target_units, expected
+):
+    filters = [make_derive(name, expression, units=units), TO_CELSIUS | {"units": target_units}]
+    result = run_chain(cluster, dataset, *filters, variables=[name])
+    np.testing.assert_allclose(result[name], expected)
+
+
+def test_copy_of_sum_is_not_converted_with_offset(cluster, dataset):
+    sums = {"name": "reduce_time", "statistics": ["sum"]}
+    with pytest.raises(InvalidQueryError, match="set 'difference'"):
+        convert_expression(cluster, dataset, "sst_sum", sums)
+
+
+def test_direction_that_is_no_output_has_no_anomaly(cluster):
+    attributes = {"units": "degree", "standard_name": "wind_to_direction"}
+    dataset = ingest_fields(cluster, {"heading": ([[[350.0]], [[10]]], attributes)}, time=(0, 1))
+    filters = [{"name": "anomaly"}, make_derive("veering", "abs(heading_anomaly)")]
+    with pytest.raises(InvalidQueryError, match="sine and cosine"):
+        run_chain(cluster, dataset, *filters, variables=["veering"])
+
+
+@pytest.mark.parametrize(("calendar", "year_days"), [("360_day", 360), ("standard", 365.25)])
+def test_trend_is_converted_with_year_of_calendar(
+    cluster, dataset_name, tmp_path, calendar, year_days
+):
+    days = np.arange(9.0)
+    path = tmp_path / "a.nc"
+    write_source_file(path, {"x": (days, KELVIN)}, [0], [0], days, calendar=calendar)
+    cluster.run("ingest", dataset_name, path)
+    trend = {"name": "reduce_time", "statistics": ["trend"]}
+
+    for units, expected in {"degC day-1": 1, "mK yr-1": 1000 * year_days}.items():
+        result = run_chain(cluster, dataset_name, trend, TO_CELSIUS | {"units": units})
+        np.testing.assert_allclose(result["x_trend"], expected, rtol=1e-11)

@@ -199,3 +199,35 @@ def test_mean_has_no_correlation_count_outside_polygon(cluster, ice_dataset):
     filters = [make_derive("twice", "2 * ice"), correlation, MEAN]
     result = run_chain(cluster, ice_dataset, TRIANGLE, *filters)
     np.testing.assert_allclose(result["ice_count_mean"], 2)
+
+
+@pytest.mark.parametrize("size", [2, 19])
+def test_count_after_regrid_covers_the_cells_with_values(cluster, ice_dataset, size):
+    geometry = {"type": "Polygon", "coordinates": [[[0, 0], [size, 0], [0, size]]]}
+    filters = [
+        TRIANGLE | {"geometry": geometry},
+        {"name": "regrid", "resolution": 4.5},
+        {"name": "reduce_time", "statistics": ["mean", "count"]},
+        make_derive("error", "ice_mean / sqrt(ice_count)"),
+        MEAN | {"statistics": ["count"]},
+    ]
+    result = run_chain(cluster, ice_dataset, *filters)
+    assert result["ice_count_count"] == result["error_count"] == result["ice_mean_count"] > 0
+
+
+@pytest.mark.parametrize(
+    ("stage", "name"),
+    [
+        ({"name": "mask", "keep": "ice_count < 9"}, "ice_count"),
+        ({"name": "reduce_time"}, "ice_count_mean"),
+    ],
+)
+def test_derive_of_processed_count_fills_no_outside_cell(cluster, ice_dataset, stage, name):
+    count = {"name": "reduce_time", "statistics": ["count"], "resample": "month"}
+    cloud = make_derive("cloud", f"1 - {name} / 2")
+    assert run_chain(cluster, ice_dataset, TRIANGLE, count, stage, cloud)["cloud"].count() == 210
+
+
+def test_crop_omits_gap_of_regional_dataset(cluster, regional_dataset, target_dataset):
+    regrid = {"name": "regrid", "grid": target_dataset, "crop": True}
+    assert_convention_is_irrelevant(cluster, regional_dataset, regrid, "x")

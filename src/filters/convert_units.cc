@@ -1,10 +1,14 @@
 // The filter `convert_units`: linear conversion of decoded values.
 
+#include <regex>
+
+#include "base/text.h"
 #include "filters/common/column_kernels.h"
 #include "filters/common/packed_thresholds.h"
 #include "filters/common/quantity.h"
 #include "filters/common/variables.h"
 #include "filters/registry.h"
+#include "filters/time/time_axis.h"
 #include "grid/units.h"
 #include "stream/matchable_plan.h"
 
@@ -75,19 +79,97 @@ class ConvertUnitsPlan final : public CellwisePlan<ConvertUnitsPlan> {
   std::vector<VariableConversion> conversions_;
 };
 
-/// Returns whether `compared`, of a second dataset, is the same quantity as a converted variable.
-bool has_converted_counterpart(const StreamVariable& compared, const Schema& schema,
-                               std::span<const std::size_t> variable_indices) {
-  const std::string standard_name = get_text_attribute(compared, "standard_name");
-  return std::ranges::any_of(variable_indices, [&](std::size_t index) {
-    const StreamVariable& variable = schema.variables[index];
-    return compared.name.ends_with(":" + variable.name) ||
-           (!standard_name.empty() &&
-            standard_name == get_text_attribute(variable, "standard_name"));
-  });
+bool is_of_second_dataset(const StreamVariable& variable) {
+  return variable.name.find(':') != std::string::npos;
 }
 
-/// Converts a second dataset's variable that `difference` does not describe.
+bool is_convertible(const StreamVariable& variable, const std::string& target_units) {
+  const std::string units = get_comparable_units(variable.attributes);
+  return !units.empty() && !is_categorical_variable(variable) &&
+         find_unit_conversion(units, target_units);
+}
+
+/// Returns whether `compared`, of a second dataset, is the same quantity as `variable`.
+bool is_counterpart(const StreamVariable& compared, const StreamVariable& variable) {
+  const std::string standard_name = get_text_attribute(compared, "standard_name");
+  return compared.name.ends_with(":" + variable.name) ||
+         (!standard_name.empty() && standard_name == get_text_attribute(variable, "standard_name"));
+}
+
+/// What decides whether a variable gets the offset of a conversion, if it is converted.
+enum class ConversionBasis : std::uint8_t { none, parameters, metadata };
+
+/// Returns the default of `variables` for a stream whose outputs are all derived later.
+Result<std::vector<std::size_t>> select_operands(Schema schema, const std::string& target_units,
+                                                 bool has_source_units) {
+  for (StreamVariable& variable : schema.variables) {
+    variable.is_output = !is_of_second_dataset(variable) &&
+                         (has_source_units || is_convertible(variable, target_units));
+  }
+  return select_variables(schema, {});
+}
+
+/// Adds the convertible variables of second datasets to `bases`, together with their counterparts,
+/// so that both operands of a comparison have the same units.
+Status add_compared_variables(const Schema& schema, const std::string& target_units,
+                              std::vector<ConversionBasis>& bases) {
+  const std::vector<StreamVariable>& variables = schema.variables;
+  std::vector<bool> can_convert(variables.size());
+  for (std::size_t index = 0; index < variables.size(); ++index) {
+    can_convert[index] = is_convertible(variables[index], target_units);
+  }
+  for (std::size_t index = 0; index < variables.size(); ++index) {
+    if (bases[index] != ConversionBasis::none || !is_of_second_dataset(variables[index]) ||
+        !can_convert[index]) {
+      continue;
+    }
+    const StreamVariable* unconverted_variable = nullptr;
+    for (std::size_t other = 0; other < variables.size(); ++other) {
+      const StreamVariable& variable = variables[other];
+      if (is_of_second_dataset(variable)) {
+        continue;
+      }
+      if (is_counterpart(variables[index], variable)) {
+        if (bases[other] == ConversionBasis::none && can_convert[other]) {
+          bases[other] = ConversionBasis::metadata;
+        }
+        if (bases[index] != ConversionBasis::parameters) {
+          bases[index] = bases[other];
+        }
+      } else if (bases[other] == ConversionBasis::none && can_convert[other] &&
+                 infer_scale_kind(variable) != ScaleKind::difference) {
+        unconverted_variable = &variable;
+      }
+    }
+    if (bases[index] != ConversionBasis::none) {
+      continue;
+    }
+    if (unconverted_variable != nullptr) {
+      return make_error(ErrorCode::invalid_argument,
+                        "filter 'convert_units' would convert '{}' but not '{}'; list the "
+                        "variables to convert in 'variables'",
+                        variables[index].name, unconverted_variable->name);
+    }
+    bases[index] = ConversionBasis::metadata;
+  }
+  return {};
+}
+
+/// The year of a trend is that of `calendar`, whereas UDUNITS has the tropical year.
+std::string expand_trend_units(const StreamVariable& variable, const std::string& units,
+                               const std::string& target_units, Calendar calendar) {
+  static const std::regex per_year("year-1");
+  const bool is_target_in_years =
+      std::ranges::any_of(std::array{"year", "yr", "month"}, [&](const char* name) {
+        return to_lower_case(target_units).find(name) != std::string::npos;
+      });
+  return is_target_in_years || variable.name.find("_trend") == std::string::npos
+             ? units
+             : std::regex_replace(units, per_year,
+                                  fmt::format("({} day)^-1", get_mean_days_per_year(calendar)));
+}
+
+/// Converts a variable that `difference` does not describe.
 Result<UnitConversion> find_stated_conversion(const StreamVariable& variable,
                                               const std::string& units,
                                               const std::string& target_units) {
@@ -112,23 +194,41 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
   NEARCUT_RETURN_IF_ERROR(reader.check_members());
 
   Schema schema = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(const auto variable_indices, select_variables(schema, names));
+  NEARCUT_ASSIGN_OR_RETURN(auto variable_indices, select_variables(schema, names));
+  ConversionBasis selected_basis = ConversionBasis::parameters;
+  if (variable_indices.empty()) {
+    NEARCUT_ASSIGN_OR_RETURN(variable_indices,
+                             select_operands(schema, target_units, source_units.has_value()));
+    // Of several quantities, one may be a correction of another.
+    const auto is_other_quantity = [&](const StreamVariable& variable) {
+      const StreamVariable& first = schema.variables[variable_indices.front()];
+      return &variable != &first && !is_counterpart(variable, first) &&
+             is_convertible(variable, target_units);
+    };
+    if (!variable_indices.empty() && !is_difference &&
+        std::ranges::any_of(schema.variables, is_other_quantity)) {
+      selected_basis = ConversionBasis::metadata;
+    }
+  }
+  std::vector<ConversionBasis> bases(schema.variables.size());
+  for (const std::size_t index : variable_indices) {
+    bases[index] = selected_basis;
+  }
+  if (names.empty()) {
+    NEARCUT_RETURN_IF_ERROR(add_compared_variables(schema, target_units, bases));
+  }
   std::vector<VariableConversion> conversions;
   for (std::size_t index = 0; index < schema.variables.size(); ++index) {
-    StreamVariable& variable = schema.variables[index];
-    std::string units = get_comparable_units(variable.attributes);
-    // By default, a second dataset's variable stays comparable with the converted outputs.
-    const bool is_compared = names.empty() && variable.name.find(':') != std::string::npos &&
-                             !units.empty() && !is_categorical_variable(variable) &&
-                             find_unit_conversion(units, target_units);
-    if (std::ranges::count(variable_indices, index) != 0) {
-      units = source_units.value_or(units);
-    } else if (!is_compared) {
+    if (bases[index] == ConversionBasis::none) {
       continue;
     }
-    const bool uses_parameters =
-        std::ranges::count(variable_indices, index) != 0 ||
-        has_converted_counterpart(variable, arguments.input_schema, variable_indices);
+    StreamVariable& variable = schema.variables[index];
+    std::string units = get_comparable_units(variable.attributes);
+    if (std::ranges::count(variable_indices, index) != 0) {
+      units = source_units.value_or(units);
+    }
+    units = expand_trend_units(variable, units, target_units, schema.grid.calendar);
+    const bool uses_parameters = bases[index] == ConversionBasis::parameters;
     const Result<UnitConversion> conversion =
         uses_parameters ? find_variable_conversion(variable, units, target_units, is_difference)
                         : find_stated_conversion(variable, units, target_units);
@@ -145,6 +245,11 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
     if (is_difference && uses_parameters) {
       set_scale_kind(variable, *is_difference ? ScaleKind::difference : ScaleKind::on_scale);
     }
+  }
+  if (conversions.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "filter 'convert_units': no variable has units that convert to '{:.128}'",
+                      target_units);
   }
   return std::make_unique<ConvertUnitsPlan>(std::move(schema), std::move(conversions));
 }

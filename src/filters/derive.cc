@@ -140,9 +140,11 @@ Result<std::unique_ptr<FilterPlan>> create_derive_plan(const FilterArguments& ar
   // A name such as "anomaly" decides for `sst - 300`. The default long_name must not decide.
   const ScaleKind named_kind = infer_scale_kind(
       {.name = variable.name, .attributes = {{"long_name", long_name.value_or("")}}});
-  const std::optional<ScaleKind> computed_kind = infer_result_scale_kind(program, schema);
+  const std::optional<ScaleKind> computed_kind =
+      infer_result_scale_kind(program, schema, get_text_attribute(variable, "units"));
   if (named_kind != ScaleKind::on_scale && computed_kind != ScaleKind::difference) {
-    set_scale_kind(variable, named_kind);
+    set_scale_kind(variable,
+                   computed_kind == ScaleKind::on_scale ? ScaleKind::ambiguous : named_kind);
   } else if (computed_kind) {
     set_scale_kind(variable, *computed_kind);
   } else {

@@ -141,8 +141,9 @@ Status check_averaged_directions(const FilterRequest& filter, const Schema& inpu
     const auto is_reference = [&](const std::string& name) {
       return to_lower_case(name) == to_lower_case(variable.name);
     };
+    // The default of `anomaly` includes floating-point variables that only later filters read.
     const bool is_selected = filter.referenced_names.empty()
-                                 ? variable.is_output
+                                 ? variable.is_output || !is_integer_variable(variable)
                                  : std::ranges::any_of(filter.referenced_names, is_reference);
     if (is_direction &&
         (is_averaging_filter(filter) || (is_selected && has_name(filter, {"anomaly"})))) {

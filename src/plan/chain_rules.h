@@ -21,6 +21,8 @@ struct FilterRequest {
   std::int64_t copy_count = 0;
   std::vector<std::string> referenced_names;
   std::optional<DateBounds> baseline;
+  /// The output grid of a `polygon` that has been planned.
+  std::optional<Grid> polygon_grid;
 };
 
 /// Returns whether `filter` computes means, sums or other moments of all its input variables.

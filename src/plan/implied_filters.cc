@@ -76,15 +76,44 @@ bool combines_cells(const FilterRequest& filter) {
          is_registered_filter(filter);
 }
 
+/// Later filters change the type of a count, but only append to its name.
+bool may_derive_from_count(const StreamVariable& variable) {
+  return (variable.name + "_").find("_count_") != std::string::npos;
+}
+
 bool can_fill_missing_cells(const ExpressionProgram& program, const Schema& schema) {
   const std::vector<std::size_t> indices = program.list_variable_indices();
-  return indices.empty() ||
-         std::ranges::any_of(
-             indices, [&](std::size_t index) { return is_count(schema.variables[index]); }) ||
-         std::ranges::any_of(program.instructions, [](const Instruction& instruction) {
-           return instruction.opcode == Opcode::test_missing ||
-                  instruction.opcode == Opcode::test_nan;
-         });
+  const auto is_count_operand = [&](std::size_t index) {
+    return may_derive_from_count(schema.variables[index]);
+  };
+  const auto has_opcode = [&](Opcode opcode) {
+    return std::ranges::count(program.instructions, opcode, &Instruction::opcode) != 0;
+  };
+  return std::ranges::all_of(indices, is_count_operand) ||
+         (has_opcode(Opcode::select) && std::ranges::any_of(indices, is_count_operand)) ||
+         has_opcode(Opcode::test_missing) || has_opcode(Opcode::test_nan);
+}
+
+/// Returns whether `filters` change the grid, and give a value to each cell that overlaps a valid
+/// one.
+bool fills_overlapping_cells(std::span<const FilterRequest> filters) {
+  bool has_regrid = false;
+  for (const FilterRequest& filter : filters) {
+    JsonObjectReader parameters = filter.parameters;
+    if (filter.definition.name == "regrid") {
+      has_regrid = true;
+      if (parameters.get_choice("method", {"conservative", "bilinear", "nearest"})
+                  .value_or("conservative") != "conservative" ||
+          parameters.get_optional<double>("min_valid_fraction") > 0) {
+        return false;
+      }
+    } else if (filter.definition.name == "stride" &&
+               (parameters.get_optional<std::int64_t>("lat") > 1 ||
+                parameters.get_optional<std::int64_t>("lon") > 1)) {
+      return false;
+    }
+  }
+  return has_regrid;
 }
 
 /// Returns the variables that the first of `filters` can fill. A count stays 0 unless a later
@@ -136,13 +165,14 @@ void insert_gap_padding(std::vector<FilterRequest>& filters, std::size_t index, 
 
 Status insert_polygon_masks(std::vector<FilterRequest>& filters, std::size_t index,
                             const Schema& input_schema, const Schema& output_schema) {
-  std::vector<FilterRequest> masks;
-  for (const FilterRequest& filter : std::span(filters).first(index)) {
-    if (filter.definition.name == "polygon") {
-      masks.push_back({.parameters = filter.parameters});
-    }
+  if (filters[index].definition.name == "polygon") {
+    filters[index].polygon_grid = output_schema.grid;
   }
-  if (masks.empty() || !check_horizontal_axes(output_schema.grid, "")) {
+  const auto is_polygon = [](const FilterRequest& filter) {
+    return filter.polygon_grid.has_value();
+  };
+  if (std::ranges::none_of(std::span(filters).first(index), is_polygon) ||
+      !check_horizontal_axes(output_schema.grid, "")) {
     return {};
   }
   NEARCUT_ASSIGN_OR_RETURN(
@@ -151,8 +181,15 @@ Status insert_polygon_masks(std::vector<FilterRequest>& filters, std::size_t ind
   if (names.empty()) {
     return {};
   }
-  for (FilterRequest& mask : masks) {
-    mask.definition = define_polygon_mask_filter(names);
+  std::vector<FilterRequest> masks;
+  for (std::size_t earlier = 0; earlier < index; ++earlier) {
+    if (const FilterRequest& filter = filters[earlier]; is_polygon(filter)) {
+      const bool uses_overlap =
+          fills_overlapping_cells(std::span(filters).first(index).subspan(earlier));
+      masks.push_back(
+          {define_polygon_mask_filter(names, uses_overlap ? filter.polygon_grid : std::nullopt),
+           filter.parameters});
+    }
   }
   auto position = filters.begin() + static_cast<std::ptrdiff_t>(index) + 1;
   if (position != filters.end() && position->definition.name == kRemovePadding) {

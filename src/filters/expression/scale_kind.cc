@@ -1,6 +1,7 @@
 #include "filters/expression/scale_kind.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 
@@ -67,21 +68,57 @@ std::optional<double> find_variable_shift(const StreamVariable& variable) {
   if (!may_be_temperature(variable) || kind == ScaleKind::difference) {
     return 0;
   }
+  if (has_temperature_units(variable) && has_cell_method(variable, "sum")) {
+    return kNan;
+  }
   const bool is_known =
       kind == ScaleKind::on_scale && !is_scale_kind_assumed(variable) &&
       (has_temperature_units(variable) || variable.attributes.contains("units_metadata"));
   return is_known ? std::optional(1.0) : std::nullopt;
 }
 
-/// `shifts` has the result of find_variable_shift() for each variable of `program`.
+/// Returns the conversion from `result_units`, by default degC, to the units of the first
+/// temperature operand.
+UnitConversion find_scale_change(const Schema& schema,
+                                 std::span<const std::optional<double>> shifts,
+                                 const std::string& result_units) {
+  for (std::size_t index = 0; index < shifts.size(); ++index) {
+    if (shifts[index] == 1.0 && has_temperature_units(schema.variables[index])) {
+      return find_unit_conversion(result_units.empty() ? "degC" : result_units,
+                                  get_text_attribute(schema.variables[index], "units"))
+          .value_or(UnitConversion());
+    }
+  }
+  return {};
+}
+
+/// Returns whether the operation subtracts from a temperature a constant that may be one, as in
+/// degree days. A small constant is a correction, and `zero_point` changes the scale.
+bool subtracts_threshold(Opcode opcode, const Term& left, const Term& right, double zero_point) {
+  constexpr double kMinThreshold = 4;
+  constexpr double kZeroPointTolerance = 0.2;
+  if ((opcode != Opcode::subtract && opcode != Opcode::add) || left.shift + right.shift == 0) {
+    return false;
+  }
+  const double constant = (left.is_constant ? left : right).constant;
+  const double threshold = opcode == Opcode::add ? -constant : constant;
+  return threshold >= kMinThreshold && std::abs(threshold - zero_point) > kZeroPointTolerance;
+}
+
+/// `shifts` has the result of find_variable_shift() for each variable of `program`. Unless
+/// `zero_point` is NaN, the subtraction of a threshold has the shift NaN.
 double compute_shift(const ExpressionProgram& program,
-                     std::span<const std::optional<double>> shifts, double default_shift) {
+                     std::span<const std::optional<double>> shifts, double default_shift,
+                     double zero_point = kNan) {
   std::vector<Term> stack;
   for (const Instruction& instruction : program.instructions) {
     const std::size_t first = stack.size() - get_operand_count(instruction.opcode);
     Term term;
     if (first < stack.size()) {
       term = combine_terms(instruction.opcode, std::span(stack).subspan(first));
+      if (subtracts_threshold(instruction.opcode, stack[first], stack.back(), zero_point)) {
+        term.shift = kNan;
+      }
     } else if (instruction.opcode == Opcode::load_constant) {
       term.constant = instruction.type == ExpressionType::real
                           ? std::bit_cast<double>(instruction.constant_bits)
@@ -99,7 +136,8 @@ double compute_shift(const ExpressionProgram& program,
 }  // namespace
 
 std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& program,
-                                                 const Schema& schema) {
+                                                 const Schema& schema,
+                                                 const std::string& result_units) {
   std::vector<std::optional<double>> shifts(schema.variables.size());
   bool may_have_temperature = false;
   bool has_temperature = false;
@@ -126,8 +164,16 @@ std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& progra
   if (!has_temperature) {
     return std::nullopt;
   }
-  return std::isnan(first_shift) && std::isnan(second_shift) ? ScaleKind::ambiguous
-                                                             : ScaleKind::on_scale;
+  const UnitConversion scale_change = find_scale_change(schema, shifts, result_units);
+  // A conversion to or from degF may subtract any of several constants.
+  const double zero_point = scale_change.scale == 1 ? scale_change.offset : kNan;
+  const bool is_temperature = std::ranges::any_of(std::array{1.0, 0.0}, [&](double default_shift) {
+    // Covers rounded weights and the slope of a calibration.
+    constexpr double kShiftTolerance = 0.1;
+    const double shift = compute_shift(program, shifts, default_shift, zero_point);
+    return std::abs(shift * scale_change.scale - 1) < kShiftTolerance;
+  });
+  return is_temperature ? ScaleKind::on_scale : ScaleKind::ambiguous;
 }
 
 }  // namespace nearcut

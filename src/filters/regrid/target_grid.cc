@@ -93,10 +93,22 @@ Status check_target_size(double resolution, std::int64_t row_count, std::int64_t
 }
 
 /// Returns the cells `range` of the longitude axis `target`. The range may wrap around its end.
-Axis crop_longitudes(const Axis& target, IndexRange range) {
+/// Omits the cells whose centre is in a gap of `source`, unless all are.
+Axis crop_longitudes(const Axis& source, const Axis& target, IndexRange range) {
   std::vector<std::int64_t> indices;
   for (std::int64_t index = range.begin; index < range.end; ++index) {
     indices.push_back(wrap_index(index, target.size()));
+  }
+  const SourceAxis source_axis(source, std::max(source.overlap_tolerance, target.overlap_tolerance),
+                               /*is_repeated=*/true);
+  const auto is_in_gap = [&](std::int64_t index) {
+    const double first = source.values.front();
+    return source_axis
+        .compute_nearest_taps(first + std::remainder(target.values[index] - first, kFullCircle))
+        .empty();
+  };
+  if (has_gaps(source) && !std::ranges::all_of(indices, is_in_gap)) {
+    std::erase_if(indices, is_in_gap);
   }
   std::ranges::sort(indices);
   Axis axis = gather_axis(target, indices);
@@ -154,9 +166,10 @@ Result<Grid> make_dataset_target_grid(const Grid& source, const Box& box, const 
                       "filter 'regrid': cannot crop the target grid: {}",
                       selection.error().message);
   }
-  return Grid{source.calendar, source.time, source.level, selection->grid.lat,
-              is_cropped ? std::make_shared<Axis>(crop_longitudes(*target.lon, selection->lon))
-                         : target.lon};
+  return Grid{
+      source.calendar, source.time, source.level, selection->grid.lat,
+      is_cropped ? std::make_shared<Axis>(crop_longitudes(*source.lon, *target.lon, selection->lon))
+                 : target.lon};
 }
 
 }  // namespace nearcut

@@ -156,15 +156,16 @@ Result<std::vector<Polygon>> read_polygons(JsonObjectReader& parameters) {
   return parse_geojson_polygons(*geometry, rule);
 }
 
-Result<std::vector<RowRanges>> find_inside_cells(const FilterArguments& arguments) {
+Result<std::vector<RowRanges>> find_inside_cells(const FilterArguments& arguments,
+                                                 const Grid& grid) {
   NEARCUT_ASSIGN_OR_RETURN(const auto polygons, read_polygons(arguments.parameters));
-  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(arguments.input_schema.grid, "polygon"));
-  return rasterize_polygons(polygons, arguments.input_schema.grid);
+  NEARCUT_RETURN_IF_ERROR(check_horizontal_axes(grid, "polygon"));
+  return rasterize_polygons(polygons, grid);
 }
 
 Result<std::unique_ptr<FilterPlan>> create_polygon_plan(const FilterArguments& arguments) {
   Schema schema = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(auto rows, find_inside_cells(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(auto rows, find_inside_cells(arguments, schema.grid));
   NEARCUT_ASSIGN_OR_RETURN(const Selection selection, select_enclosing_box(schema.grid, rows));
   PolygonMask mask{std::move(rows), schema.grid.lon->size(), selection.lat.begin,
                    selection.lon.begin};
@@ -184,9 +185,14 @@ Result<std::unique_ptr<FilterPlan>> create_polygon_plan(const FilterArguments& a
 }
 
 Result<std::unique_ptr<FilterPlan>> create_polygon_mask_plan(
-    const FilterArguments& arguments, const std::vector<std::string>& variable_names) {
+    const FilterArguments& arguments, const std::vector<std::string>& variable_names,
+    const std::optional<Grid>& polygon_grid) {
   Schema schema = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(auto rows, find_inside_cells(arguments));
+  NEARCUT_ASSIGN_OR_RETURN(auto rows,
+                           find_inside_cells(arguments, polygon_grid.value_or(schema.grid)));
+  if (polygon_grid) {
+    rows = find_overlapping_cells(rows, *polygon_grid, schema.grid);
+  }
   // A coarser grid may have no cell centre in the polygon.
   NEARCUT_RETURN_IF_ERROR(select_enclosing_box(schema.grid, rows));
   PolygonMask mask{std::move(rows), schema.grid.lon->size()};
@@ -203,9 +209,11 @@ Result<std::unique_ptr<FilterPlan>> create_polygon_mask_plan(
 
 FilterDefinition define_polygon_filter() { return {"polygon", create_polygon_plan}; }
 
-FilterDefinition define_polygon_mask_filter(std::vector<std::string> variable_names) {
-  return {"polygon_mask", [names = std::move(variable_names)](const FilterArguments& arguments) {
-            return create_polygon_mask_plan(arguments, names);
+FilterDefinition define_polygon_mask_filter(std::vector<std::string> variable_names,
+                                            std::optional<Grid> polygon_grid) {
+  return {"polygon_mask", [names = std::move(variable_names),
+                           grid = std::move(polygon_grid)](const FilterArguments& arguments) {
+            return create_polygon_mask_plan(arguments, names, grid);
           }};
 }
 

@@ -7,6 +7,7 @@
 
 // The cells of a ring are ranges of the row-major cell index, with one unused index after each row
 // so that no range joins two rows.
+#include "filters/common/axis_mapping.h"
 
 namespace nearcut {
 namespace {
@@ -114,6 +115,31 @@ class Rasterizer {
   std::int64_t crossing_count_ = 0;
 };
 
+/// Returns the cells of `target` that overlap the `cells` of `source`, moved by `shift` degrees.
+IndexRange find_overlapping_range(const Axis& source, IndexRange cells, double shift,
+                                  const Axis& target) {
+  const double width = std::min(source.upper_bounds[cells.begin] - source.lower_bounds[cells.begin],
+                                target.upper_bounds.front() - target.lower_bounds.front());
+  const double tolerance =
+      std::max(get_coordinate_tolerance(source, width), target.overlap_tolerance);
+  const double lower = source.lower_bounds[cells.begin] + shift + tolerance;
+  const double upper = source.upper_bounds[cells.end - 1] + shift - tolerance;
+  return {std::ranges::lower_bound(target.upper_bounds, lower) - target.upper_bounds.begin(),
+          std::ranges::upper_bound(target.lower_bounds, upper) - target.lower_bounds.begin()};
+}
+
+/// Returns the runs of adjacent cells of `axis`.
+std::vector<IndexRange> list_contiguous_ranges(const Axis& axis) {
+  std::vector<IndexRange> ranges;
+  for (std::int64_t index = 0; index < axis.size(); ++index) {
+    if (index == 0 || !is_adjacent_to_next(axis, index - 1)) {
+      ranges.push_back({index, index});
+    }
+    ++ranges.back().end;
+  }
+  return ranges;
+}
+
 }  // namespace
 
 RowRanges unite_ranges(std::vector<IndexRange> ranges) {
@@ -150,6 +176,33 @@ Result<std::vector<RowRanges>> rasterize_polygons(std::span<const Polygon> polyg
     rows[row].push_back(shift_range(range, -row * rasterizer.get_row_stride()));
   }
   return rows;
+}
+
+std::vector<RowRanges> find_overlapping_cells(std::span<const RowRanges> rows, const Grid& source,
+                                              const Grid& target) {
+  const std::vector<IndexRange> contiguous_ranges = list_contiguous_ranges(*source.lon);
+  const double nearest_turn =
+      std::round((target.lon->values.front() - source.lon->values.front()) / kFullCircle);
+  std::vector<RowRanges> target_rows(target.lat->size());
+  for (std::int64_t row = 0; row < std::ssize(rows); ++row) {
+    std::vector<IndexRange> columns;
+    for (const IndexRange range : rows[row]) {
+      for (const IndexRange contiguous_range : contiguous_ranges) {
+        const IndexRange cells = intersect_ranges(range, contiguous_range);
+        for (int turn = -2; turn <= 2 && !cells.empty(); ++turn) {
+          columns.push_back(find_overlapping_range(
+              *source.lon, cells, (nearest_turn + turn) * kFullCircle, *target.lon));
+        }
+      }
+    }
+    std::erase_if(columns, [](IndexRange range) { return range.empty(); });
+    const IndexRange lat = find_overlapping_range(*source.lat, {row, row + 1}, 0, *target.lat);
+    for (std::int64_t index = lat.begin; index < lat.end; ++index) {
+      std::ranges::copy(columns, std::back_inserter(target_rows[index]));
+      target_rows[index] = unite_ranges(std::move(target_rows[index]));
+    }
+  }
+  return target_rows;
 }
 
 }  // namespace nearcut
