@@ -13,4 +13,5 @@ one starts once the segments that did not overtake have finished.
 means start late. Their merge trees need more memory than the pools have, and preemption would discard finished work.
 Nothing overtakes a segment that needs the whole share of large queries.
 
-**Test.** `CombinerBackfillTest` in `tests/simulation/combiner_test.cc`
+**Test.** `CombinerBackfillTest` in `tests/simulation/combiner_test.cc`. The remainder is the expected failure
+`test_short_reduction_advances_beside_long_one` in `tests/test_combine_pool.py`; it needs partials that spill to disk.

@@ -4,15 +4,6 @@ Causes are paths under `src/`, as the finders reported them. The fixes are sugge
 `tests/known_bugs/` ([how to run them](../docs/simulation.md#open-bugs)). Each finder also ran a control without the
 trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 
-## Lost work and failed queries
-
-| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
-|---|---|---|---|---|---|---|
-| H3 | independent tester (model), part `histories` | The client's packets are dropped for 10 s while a result segment finishes, and the result fits in the socket buffer | The reduction starts again; the nodes read the dataset twice | A frame counts as delivered once `write()` accepts it: `schedule/coordinator/segment_table.cc` discards the segment's partials, and `gateway/gateway.cc` (`discard_partials`) the job's | Keep the partials for the 30 s of a disconnection unless the client has acknowledged the frame | `test_lost_work.py::test_finished_work_survives_client_outage` |
-| H4 | independent tester (model), part `histories` | A gateway dies, and the resumed query must queue for a slot or its user's limit | The completed fraction goes from 0.5 to 0 | `schedule/admission.cc` (`apply_grant`) gives the freed quota to a query that never started. A queued resumption has no sessions (`gateway/gateway.cc`), so its checkpoints expire after 30 s (`schedule/worker/worker.cc`) | Renew the checkpoints of a queued resumption, and hold a lost gateway's quota briefly for resumptions | `test_lost_work.py::test_resumed_query_keeps_work_while_queued` |
-| H11 | independent tester (model), part `histories` | A gateway is cut off from the clients only, while the user is at `max_running_queries` | The query waits behind its abandoned copy; H3 then discards that copy's work | Progress frames fit in the socket buffer, so `client_stall_timeout_seconds` never starts (`net/http_server.cc`). A queued resumption does not supersede the old coordinator (`gateway/gateway.cc`) | Supersede before admission, and set `TCP_USER_TIMEOUT` on client sockets | `test_lost_work.py::test_unreachable_gateway_frees_user_limit` |
-| X4 | independent tester (model), part `scale` | One gateway is cut off from some storage nodes during a drain or readmission | After 30 s its clients fail with "no replica of segment N can be read", and try no other gateway | From reading: `schedule/coordinator/router.cc` uses a third node only if no listed holder is usable. A moving group lists a reachable holder without the file (`dispatcher.cc` freezes the list) | Use a third node once the reachable holders have failed; report `unavailable` while a holder is unreachable | `test_lost_work.py::test_queries_survive_partial_partition_during_drain` |
-
 ## Disk space
 
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
@@ -42,7 +33,6 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
 |---|---|---|---|---|---|---|
-| S7 | independent tester (model), part `stress` | `correlation` and two `regrid` on nodes of 256 MiB | `resource_exhausted`, although `explain` says that it fits | `schedule/work_memory.cc` counts combine memory only for several tasks, but `schedule/coordinator/segment_table.cc` opens a combiner for one task with `has_remote_root` | Use one condition in both | `test_node_memory.py::test_admitted_query_does_not_fail_for_memory` |
 | S17 | independent tester (model), part `stress` | Long queries on three datasets with 9 MB of metadata each, and a query on a fourth; depends on timing | It fails after 31 s with "node is unreachable" | `worker/plan_service.cc` reserves twice the metadata without waiting (`plan_cache.cc`), and the coordinator takes `unavailable` for a lost node | Wait for the plan pool, and tell the coordinator that the node is busy | `test_fairness.py::test_admitted_query_gets_metadata_memory` |
 | U19 | independent tester (model), part `suspects` | Stalled clients fill the plan pool for over 60 s | A query with a large plan fails instead of queueing. The other parts of U19 are fixed | A full pool gives `unavailable` (`worker/plan_cache.cc`), which clients retry only for 60 s | Queue for the plan pool as for a query slot | `test_node_memory.py::test_large_plan_is_queued` |
 
@@ -57,11 +47,8 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O6, U1, U16, VW2 and H13 have an expected failure beside their other
-tests. O1, O2, U4, U6, R15, TD6 and H8 have none yet.
-
-Three finds of an independent tester (model), part `core`, have neither a fix nor a test: slow clients fill the combine
-pool (TC1), a list of unreadable segments is wrongly called complete (TC2), and the order of the queue is unfair (TC4).
+C8, C14, O6, U1, U16, VW2, H8 and H13 have an expected failure beside their other
+tests. O1, O2, U4, U6, R15 and TD6 have none yet.
 
 ## Leads
 

@@ -64,13 +64,12 @@ AdmissionService::AdmissionService(NodeContext& context, bool is_small)
                             [this](const IncomingMessage& request, const Rpc::Responder& respond) {
                               respond(serve_quota_request(request));
                             });
-    context.rpc.set_handler(kCountFreeSlots, [this](const IncomingMessage&,
-                                                    const Rpc::Responder& respond) {
-      const AdmissionLoad load = get_load();
-      query_wire::FreeSlots response;
-      response.set_slot_count(load.capacity.slot_count - load.running_count - load.queued_count);
-      respond(RpcResponse{response.SerializeAsString()});
-    });
+    context.rpc.set_handler(kCountFreeSlots,
+                            [this](const IncomingMessage&, const Rpc::Responder& respond) {
+                              query_wire::FreeSlots response;
+                              response.set_slot_count(get_load().unclaimed_slot_count);
+                              respond(RpcResponse{response.SerializeAsString()});
+                            });
   }
 }
 
@@ -85,7 +84,7 @@ void AdmissionService::start_ticks() {
 AdmissionLoad AdmissionService::get_load() const {
   const std::scoped_lock lock(mutex_);
   return {controller_.get_capacity(), controller_.get_running_count(),
-          controller_.get_waiting_count()};
+          controller_.get_waiting_count(), controller_.count_unclaimed_slots()};
 }
 
 QueryCounts AdmissionService::get_user_limits(const User& user) const {
@@ -112,11 +111,17 @@ NodeId AdmissionService::find_quota_node(const QuotaRequest& request) const {
 
 Result<RpcResponse> AdmissionService::serve_quota_request(const IncomingMessage& message) {
   NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<query_wire::QuotaRequest>(message));
+  std::vector<WaitingQuery> startable_queries;
+  for (const auto& query : request.startable_queries()) {
+    startable_queries.push_back(
+        {query.is_reconnect(), std::chrono::nanoseconds(query.wait_nanoseconds())});
+  }
   const std::scoped_lock lock(mutex_);
   const QuotaGrant grant = quota_table_.grant_quota(
       message.sender,
       {request.user_name(), decode_counts(request.limits()), decode_counts(request.current()),
-       decode_counts(request.requested()), QueryCost(request.max_running_cost_seconds())},
+       decode_counts(request.requested()), QueryCost(request.max_running_cost_seconds()),
+       std::move(startable_queries)},
       Clock::now());
   query_wire::QuotaGrant response;
   encode_counts(grant.quota, *response.mutable_quota());
@@ -198,6 +203,11 @@ void AdmissionService::send_quota_request(const NodeId& node_id, const QuotaRequ
   encode_counts(request.current, *message.mutable_current());
   encode_counts(request.requested, *message.mutable_requested());
   message.set_max_running_cost_seconds(request.max_running_cost.count());
+  for (const WaitingQuery& query : request.startable_queries) {
+    auto& encoded_query = *message.add_startable_queries();
+    encoded_query.set_is_reconnect(query.is_reconnect);
+    encoded_query.set_wait_nanoseconds(query.wait_time.count());
+  }
   const auto on_response = [this, request](const Result<IncomingMessage>& response) {
     const auto grant = response.and_then(parse_header<query_wire::QuotaGrant>);
     const std::scoped_lock lock(mutex_);

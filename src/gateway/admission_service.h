@@ -13,6 +13,7 @@ struct AdmissionLoad {
   AdmissionCapacity capacity;
   std::int64_t running_count = 0;
   std::int64_t queued_count = 0;
+  std::int64_t unclaimed_slot_count = 0;
 };
 
 /// Runs a gateway's AdmissionController for one size class. The quota table of a user's large

@@ -9,7 +9,9 @@
 #include "gateway/stored_sizes.h"
 #include "worker/capacity.h"
 #include "worker/exceptions.h"
+#include "worker/message_types.h"
 #include "worker/node_scheduler.h"
+#include "worker/query.pb.h"
 #include "worker/unreadable_segments.h"
 
 namespace nearcut {
@@ -22,11 +24,22 @@ constexpr std::size_t kMaxReportedTextBytes = 4 * kKibibyte;
 constexpr std::size_t kJobIdBytes = 8;
 /// A cursor up to this size counts as part of its connection's memory, and so does an error.
 constexpr std::size_t kMaxUnreservedBytes = 16 * kKibibyte;
+/// A shorter job is repeated if its last frames are lost, which bounds the jobs that nodes keep.
+constexpr std::chrono::seconds kMinRetainedRunTime{1};
 
 /// Covers the copies of `cursor` in the request, the coordinator and the sink.
 std::size_t estimate_cursor_memory_bytes(const Cursor& cursor) {
   return 80 * cursor.complete_segments.size() +
          320 * (cursor.partial_segments.size() + cursor.pinned_versions.size());
+}
+
+std::size_t find_min_combine_pool_bytes(const Membership& membership) {
+  std::size_t byte_count = SIZE_MAX;
+  const auto members = membership.get_members();
+  for (const Member& member : *members) {
+    byte_count = std::min(byte_count, compute_query_pools(member).combine_bytes);
+  }
+  return byte_count;
 }
 
 JobState get_final_state(const QueryFailure& failure) {
@@ -71,9 +84,11 @@ class QueryRun {
       if (!status) {
         statistics_ = gateway_.scheduler.get_job_statistics(coordinator_id_);
       }
-      gateway_.scheduler.stop_job(coordinator_id_, report_.state == JobState::disconnected
-                                                       ? StopMode::keep_partials
-                                                       : StopMode::discard_partials);
+      gateway_.scheduler.stop_job(coordinator_id_, select_stop_mode());
+    } else if (failure_.retry_after_seconds) {
+      retain_earlier_work();
+    } else if (request_.cursor && report_.is_large && report_.state == JobState::cancelled) {
+      gateway_.scheduler.broadcast_discard(user_.name, report_.job_id);
     }
     admission_.reset();
     publish_report();
@@ -120,6 +135,41 @@ class QueryRun {
     return deliver_result();
   }
 
+  StopMode select_stop_mode() const {
+    if (report_.state == JobState::disconnected) {
+      return StopMode::keep_partials;
+    }
+    // Frames that the socket has accepted may still be lost, here or in a proxy.
+    const bool may_resume =
+        report_.state == JobState::completed && report_.is_large && !request_.job_id.empty();
+    return may_resume && (statistics_.restored_partial_count > 0 ||
+                          Clock::now() - run_start_time_ >= kMinRetainedRunTime)
+               ? StopMode::keep_roots
+               : StopMode::discard_partials;
+  }
+
+  /// Keeps the work of the job's earlier coordinators from expiring while it has none.
+  void retain_earlier_work() {
+    if (request_.cursor && !request_.job_id.empty()) {
+      gateway_.scheduler.get_retention().retain_job(user_.name, report_.job_id);
+    }
+  }
+
+  /// A gateway that the client cannot reach would otherwise keep the job's slot and quota.
+  void supersede_other_connections() {
+    // A request that its client has abandoned must not interrupt a later one.
+    if (request_.job_id.empty() || !exchange_.is_client_connected()) {
+      return;
+    }
+    NodeContext& context = gateway_.context;
+    for (const NodeId& node_id : list_node_ids(context.membership, NodeRole::compute)) {
+      if (node_id != context.self.id) {
+        context.transport.send(node_id,
+                               {kSupersedeJob, encode_job_selector(user_.name, report_.job_id)});
+      }
+    }
+  }
+
   Status reserve_cursor_memory() {
     const std::size_t byte_count =
         request_.cursor ? estimate_cursor_memory_bytes(*request_.cursor) : 0;
@@ -144,6 +194,9 @@ class QueryRun {
                        [this](AdmissionState state) { channel_->push_event(state); });
     NEARCUT_ASSIGN_OR_RETURN(const JobEvent decision, wait_for_event());
     const AdmissionState state = std::get<AdmissionState>(decision);
+    if (!is_small && (request_.cursor || state != AdmissionState::running)) {
+      supersede_other_connections();
+    }
     if (state == AdmissionState::refused) {
       const AdmissionStatus status = admission_->get_status();
       failure_.retry_after_seconds = status.retry_after.count();
@@ -231,7 +284,8 @@ class QueryRun {
         .storage_node_ids = list_node_ids(membership, NodeRole::storage),
         .compute_node_ids = list_node_ids(membership, NodeRole::compute),
         .is_resumed = request_.cursor.has_value(),
-        .can_reconnect = !request_.job_id.empty()};
+        .can_reconnect = !request_.job_id.empty(),
+        .min_combine_pool_bytes = find_min_combine_pool_bytes(membership)};
     if (request_.cursor) {
       // The sink verifies the delivered part of a segment, so it needs all of the segment's frames.
       request.find_first_missing_frame = [cursor = *request_.cursor](std::int64_t segment_id) {
@@ -245,6 +299,7 @@ class QueryRun {
                           user_.name, *offer, exchange_.is_client_local());
     }
     coordinator_id_ = request.coordinator_id;
+    run_start_time_ = Clock::now();
     placement_check_.emplace(gateway_.context.catalog);
     gateway_.scheduler.start_job(std::move(request), channel_);
     report_.state = JobState::running;
@@ -303,6 +358,8 @@ class QueryRun {
   Status send_heartbeat() {
     if (coordinator_id_ != 0) {
       statistics_ = gateway_.scheduler.get_job_statistics(coordinator_id_);
+    } else {
+      retain_earlier_work();
     }
     publish_report();
     next_heartbeat_time_ = Clock::now() + kResultHeartbeatInterval;
@@ -378,6 +435,7 @@ class QueryRun {
   std::optional<AdmissionService::Registration> admission_;
   /// 0 until the job runs.
   CoordinatorId coordinator_id_ = 0;
+  Clock::time_point run_start_time_;
   std::optional<PlacementCheck> placement_check_;
   JobStatistics statistics_;
   std::uint64_t result_bytes_ = 0;
@@ -394,7 +452,13 @@ Gateway::Gateway(NodeContext& context, PlanService& plans, NodeScheduler& schedu
       small_admission(context, /*is_small=*/true),
       large_admission(context, /*is_small=*/false),
       client_links(context),
-      jobs(context.config.memory_bytes / kNodeBytesPerHistoryByte) {}
+      jobs(context.config.memory_bytes / kNodeBytesPerHistoryByte) {
+  context.transport.set_handler(kSupersedeJob, [this](const IncomingMessage& message) {
+    if (const auto selector = parse_header<query_wire::JobSelector>(message)) {
+      jobs.supersede_job(selector->user_name(), selector->job_id());
+    }
+  });
+}
 
 void Gateway::cancel_job(const std::string& user_name, const std::string& job_id) {
   if (jobs.cancel_job(user_name, job_id)) {

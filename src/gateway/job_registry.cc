@@ -22,6 +22,10 @@ Error make_cancellation_error(const std::string& job_id) {
   return {ErrorCode::cancelled, fmt::format("job '{}' was cancelled", job_id)};
 }
 
+Error make_superseded_error(const std::string& job_id) {
+  return {ErrorCode::unavailable, fmt::format("job '{}' continues on a newer connection", job_id)};
+}
+
 Error make_shutdown_error() { return {ErrorCode::unavailable, "the gateway is shutting down"}; }
 
 }  // namespace
@@ -43,13 +47,7 @@ JobRegistry::Handle JobRegistry::add_job(JobReport report, std::shared_ptr<JobCh
       channel->interrupt_job(make_cancellation_error(report.job_id));
     }
   }
-  for (const ActiveJob& job : active_jobs_) {
-    if (is_same_job(job.report, report)) {
-      job.channel->interrupt_job(
-          {ErrorCode::unavailable,
-           fmt::format("job '{}' continues on a newer connection", report.job_id)});
-    }
-  }
+  interrupt_connections(report.user_name, report.job_id, make_superseded_error(report.job_id));
   return active_jobs_.insert(active_jobs_.end(), {std::move(report), std::move(channel)});
 }
 
@@ -88,11 +86,7 @@ bool JobRegistry::cancel_job(const std::string& user_name, const std::string& jo
         std::ranges::find(cancellations_, largest->first, &Cancellation::user_name));
   }
   cancellations_.push_back(cancellation);
-  for (const ActiveJob& job : active_jobs_) {
-    if (is_same_job(job.report, cancellation)) {
-      job.channel->interrupt_job(make_cancellation_error(job_id));
-    }
-  }
+  interrupt_connections(user_name, job_id, make_cancellation_error(job_id));
   bool was_disconnected = false;
   for (History& history : histories_) {
     for (JobReport& report : history.reports) {
@@ -103,6 +97,20 @@ bool JobRegistry::cancel_job(const std::string& user_name, const std::string& jo
     }
   }
   return was_disconnected;
+}
+
+void JobRegistry::supersede_job(const std::string& user_name, const std::string& job_id) {
+  const std::scoped_lock lock(mutex_);
+  interrupt_connections(user_name, job_id, make_superseded_error(job_id));
+}
+
+void JobRegistry::interrupt_connections(const std::string& user_name, const std::string& job_id,
+                                        const Error& error) {
+  for (const ActiveJob& job : active_jobs_) {
+    if (job.report.job_id == job_id && job.report.user_name == user_name) {
+      job.channel->interrupt_job(error);
+    }
+  }
 }
 
 void JobRegistry::stop_jobs() {

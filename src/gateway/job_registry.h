@@ -75,6 +75,8 @@ class JobRegistry {
   /// Interrupts the job and its reconnections. The job need not be on this gateway. Returns true if
   /// it was disconnected from this one, so that nodes may still keep its work.
   [[nodiscard]] bool cancel_job(const std::string& user_name, const std::string& job_id);
+  /// Interrupts the job's connections, because its client has a newer one to another gateway.
+  void supersede_job(const std::string& user_name, const std::string& job_id);
   /// Interrupts every job, including later ones, with ErrorCode::unavailable.
   void stop_jobs();
 
@@ -98,6 +100,10 @@ class JobRegistry {
     std::string job_id;
     std::chrono::steady_clock::time_point expiry_time;
   };
+
+  /// Requires the mutex.
+  void interrupt_connections(const std::string& user_name, const std::string& job_id,
+                             const Error& error);
 
   const std::size_t history_bytes_;
   mutable std::mutex mutex_;

@@ -396,6 +396,10 @@ Status HttpSession::begin_stream(std::string_view content_type,
   NEARCUT_ASSIGN_OR_RETURN(const std::string header,
                            start_response(200, content_type, content_length));
   exchange_.unsent_body_bytes = content_length.value_or(0);
+  // Small writes to an unreachable client would not block for a long time.
+  socket_.set_option(
+      IPPROTO_TCP, TCP_USER_TIMEOUT,
+      static_cast<int>(std::min<std::int64_t>(exchange_.stall_timeout.count(), INT32_MAX)));
   return write_all({as_byte_span(header)});
 }
 

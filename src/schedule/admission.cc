@@ -12,7 +12,7 @@ namespace {
 
 using std::chrono::seconds;
 
-constexpr std::chrono::milliseconds kQuotaRetryInterval{200};
+constexpr std::chrono::milliseconds kQuotaRetryInterval{100};
 constexpr seconds kMaxRetryAfter{60};
 constexpr double kRunTimeSmoothing = 0.125;
 /// A backfilled query costs less than this fraction of a running one, and of each of its user's
@@ -101,7 +101,9 @@ std::vector<QuotaRequest> AdmissionController::take_quota_requests(Time now) {
       user.requested = requested;
       user.first_later_query_id = next_sequence_number_;
       user.refresh_time = now + kQuotaRefreshInterval;
-      requests.push_back({name, user.limits, user.counts, requested, user.max_running_cost});
+      user.claimed_slot_count = claimed_slot_counts[name];
+      requests.push_back({name, user.limits, user.counts, requested, user.max_running_cost,
+                          list_startable_queries(user, now)});
     }
   }
   return requests;
@@ -110,14 +112,18 @@ std::vector<QuotaRequest> AdmissionController::take_quota_requests(Time now) {
 void AdmissionController::apply_grant(const std::string& user_name, const QuotaGrant& grant,
                                       Time now) {
   UserState& user = users_.at(user_name);
-  if (grant.quota.running < user.requested->running) {
-    user.retry_time = now + kQuotaRetryInterval;
+  if (user.claimed_slot_count > 0) {
+    user.is_at_limit = grant.quota.running < user.requested->running;
+    user.retry_time = user.is_at_limit ? now + kQuotaRetryInterval : now;
   }
   user.last_grant = grant;
   decide_queries(user, grant.quota.accepted);
   user.requested.reset();
-  while (user.counts.running < std::min(grant.quota.running, user.counts.accepted) &&
-         running_count_ < capacity_.slot_count) {
+  // The grant also covers queries that have ended since the request, whose slots may be due to
+  // other users.
+  const std::int64_t max_running_count = std::min(
+      {grant.quota.running, user.counts.accepted, user.counts.running + user.claimed_slot_count});
+  while (user.counts.running < max_running_count && running_count_ < capacity_.slot_count) {
     start_first_query(user, now);
   }
 }
@@ -128,6 +134,14 @@ std::int64_t AdmissionController::get_waiting_count() const {
     waiting_count += std::ssize(user.waiting);
   }
   return waiting_count;
+}
+
+std::int64_t AdmissionController::count_unclaimed_slots() const {
+  std::int64_t slot_count = capacity_.slot_count - running_count_;
+  for (const auto& [name, user] : users_) {
+    slot_count -= user.is_at_limit ? 0 : std::ssize(user.waiting);
+  }
+  return std::max<std::int64_t>(slot_count, 0);
 }
 
 void AdmissionController::update_running_costs() {
@@ -147,11 +161,11 @@ void AdmissionController::update_running_costs() {
 
 void AdmissionController::backfill_queries(Time now) {
   for (auto& [query_id, query] : queries_) {
+    query.queue_time = query.queue_time.value_or(now);
     if (query.status.state != AdmissionState::queued) {
       continue;
     }
     const AdmissionRequest& request = query.request;
-    query.queue_time = query.queue_time.value_or(now);
     if (std::ssize(backfilled_query_ids_) < capacity_.backfill_slot_count &&
         request.limits.running > 0 && now - *query.queue_time >= request.cost &&
         request.cost < kMaxBackfillCostRatio * get_blocking_cost(request.user_name)) {
@@ -194,6 +208,18 @@ std::vector<AdmissionController::QueryId> AdmissionController::sort_waiting_quer
     query_ids.push_back(query_id);
   }
   return query_ids;
+}
+
+std::vector<WaitingQuery> AdmissionController::list_startable_queries(const UserState& user,
+                                                                      Time now) const {
+  const std::int64_t max_count =
+      std::min(capacity_.slot_count - running_count_, std::ssize(user.waiting));
+  std::vector<WaitingQuery> startable_queries;
+  for (std::int64_t index = 0; index < max_count; ++index) {
+    const Query& query = queries_.at(user.waiting[index]);
+    startable_queries.push_back({query.request.is_reconnect, now - query.queue_time.value_or(now)});
+  }
+  return startable_queries;
 }
 
 void AdmissionController::decide_queries(UserState& user, std::int64_t accepted_quota) {

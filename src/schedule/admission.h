@@ -67,12 +67,15 @@ class AdmissionController {
   [[nodiscard]] AdmissionCapacity get_capacity() const { return capacity_; }
   [[nodiscard]] std::int64_t get_running_count() const { return running_count_; }
   [[nodiscard]] std::int64_t get_waiting_count() const;
+  /// Counts the free slots that no waiting query within its user's limit will take.
+  [[nodiscard]] std::int64_t count_unclaimed_slots() const;
 
  private:
   struct Query {
     AdmissionRequest request;
     AdmissionStatus status;
     Time start_time;
+    /// Set by the first take_quota_requests() after the query's arrival.
     std::optional<Time> queue_time;
   };
 
@@ -89,6 +92,10 @@ class AdmissionController {
     /// `first_later_query_id`.
     std::optional<QueryCounts> requested;
     QueryId first_later_query_id = 0;
+    /// The free slots that were the user's when that request was sent.
+    std::int64_t claimed_slot_count = 0;
+    /// True if the last claim of a slot exceeded the user's limit.
+    bool is_at_limit = false;
     Time refresh_time;
     /// The user is at the limit of running queries and claims no slot before this time.
     Time retry_time;
@@ -99,6 +106,8 @@ class AdmissionController {
   /// Returns the cost of the queries for which a query of the user waits.
   [[nodiscard]] QueryCost get_blocking_cost(const std::string& user_name) const;
   [[nodiscard]] std::vector<QueryId> sort_waiting_queries() const;
+  [[nodiscard]] std::vector<WaitingQuery> list_startable_queries(const UserState& user,
+                                                                 Time now) const;
   void decide_queries(UserState& user, std::int64_t accepted_quota);
   void accept_query(Query& query, UserState& user);
   void refuse_query(Query& query, std::string reason, std::int64_t running_count) const;

@@ -12,7 +12,9 @@ QuotaGrant QuotaTable::grant_quota(const std::string& gateway_id, const QuotaReq
   });
   QueryCounts remote;
   QueryCost max_remote_cost{};
+  std::vector<StartRank> remote_ranks;
   for (const auto& [id, lease] : leases) {
+    remote_ranks.insert(remote_ranks.end(), lease.waiting_ranks.begin(), lease.waiting_ranks.end());
     remote.running += lease.quota.running;
     remote.accepted += lease.quota.accepted;
     max_remote_cost = std::max(max_remote_cost, lease.max_running_cost);
@@ -23,8 +25,22 @@ QuotaGrant QuotaTable::grant_quota(const std::string& gateway_id, const QuotaReq
   };
   QueryCounts quota{.accepted = compute_quota(&QueryCounts::accepted)};
   quota.running = std::min(quota.accepted, compute_quota(&QueryCounts::running));
+  std::vector<StartRank> waiting_ranks;
+  std::int64_t running_count = request.current.running;
+  for (const WaitingQuery& query : request.startable_queries) {
+    const StartRank rank{!query.is_reconnect, now - query.wait_time};
+    const std::int64_t earlier_count =
+        std::ranges::count_if(remote_ranks, [&](const StartRank& other) { return other < rank; });
+    if (running_count + remote.running + earlier_count >= request.limits.running) {
+      quota.running = std::min(quota.running, running_count);
+    }
+    if (++running_count > quota.running && running_count <= quota.accepted) {
+      waiting_ranks.push_back(rank);
+    }
+  }
   if (quota.accepted > 0) {
-    leases[gateway_id] = {quota, now + kQuotaLifetime, request.max_running_cost};
+    leases[gateway_id] = {quota, now + kQuotaLifetime, request.max_running_cost,
+                          std::move(waiting_ranks)};
   } else if (leases.empty()) {
     leases_.erase(request.user_name);
   }

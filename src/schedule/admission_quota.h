@@ -5,6 +5,8 @@
 #include <limits>
 #include <map>
 #include <string>
+#include <utility>
+#include <vector>
 
 namespace nearcut {
 
@@ -26,6 +28,11 @@ inline constexpr std::chrono::seconds kQuotaLifetime{3};
 /// The time in which one core or disk would finish a query, estimated from its plan.
 using QueryCost = std::chrono::duration<double>;
 
+struct WaitingQuery {
+  bool is_reconnect = false;
+  std::chrono::nanoseconds wait_time{};
+};
+
 struct QuotaRequest {
   std::string user_name;
   /// For the whole cluster.
@@ -35,6 +42,9 @@ struct QuotaRequest {
   QueryCounts requested;
   /// Of the user's running queries on the gateway.
   QueryCost max_running_cost{};
+  /// The user's first queries for which the gateway has free slots, in the order in which they
+  /// start. Includes those that `requested` would start.
+  std::vector<WaitingQuery> startable_queries;
 };
 
 struct QuotaGrant {
@@ -45,7 +55,8 @@ struct QuotaGrant {
   QueryCost max_remote_cost{};
 };
 
-/// Divides users' limits between gateways. The state is soft: requests rebuild it within
+/// Divides users' limits between gateways, so that a user's queries start in order of arrival,
+/// reconnecting ones first. The state is soft: requests rebuild it within
 /// kQuotaRefreshInterval. Performs no I/O; not thread-safe.
 class QuotaTable {
  public:
@@ -54,10 +65,15 @@ class QuotaTable {
                                        std::chrono::steady_clock::time_point now);
 
  private:
+  /// Whether a query is new, and when it arrived. The lowest starts first.
+  using StartRank = std::pair<bool, std::chrono::steady_clock::time_point>;
+
   struct Lease {
     QueryCounts quota;
     std::chrono::steady_clock::time_point expiry_time;
     QueryCost max_running_cost{};
+    /// Of the startable queries that `quota` does not cover.
+    std::vector<StartRank> waiting_ranks;
   };
 
   /// By user name, then gateway id.

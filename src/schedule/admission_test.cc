@@ -177,6 +177,46 @@ TEST_F(AdmissionTest, AppliesUserLimitsAcrossGateways) {
   EXPECT_EQ(get_status(second).state, running);
 }
 
+TEST_F(AdmissionTest, StartsAUsersQueriesInOrderAcrossGateways) {
+  set_capacity({.slot_count = 4, .queue_length = 10});
+  const QueryCounts limits{.running = 1, .accepted = 10};
+  const auto advance_time = [this] {
+    for (const std::size_t gateway_index : {0, 1, 2}) {
+      now_ += 200ms;
+      exchange_quotas(gateway_index);
+    }
+  };
+  Handle current = add_query(0, {"ada", limits});
+  std::deque<Handle> expected_order;
+  for (const std::size_t gateway_index : {1, 0, 1, 0, 0, 2}) {
+    advance_time();
+    expected_order.push_back(add_query(gateway_index, {"ada", limits}));
+  }
+  expected_order.push_front(add_query(2, {"ada", limits, /*is_reconnect=*/true}));
+
+  for (const Handle expected : expected_order) {
+    remove_query(current);
+    advance_time();
+    ASSERT_EQ(get_status(expected).state, running);
+    current = expected;
+  }
+}
+
+TEST_F(AdmissionTest, LateGrantDoesNotTakeTheSlotOfAnotherUser) {
+  set_capacity({.slot_count = 2, .queue_length = 10});
+  const std::array busy{add_query(0, {"busy"}), add_query(0, {"busy"}), add_query(0, {"busy"})};
+  now_ += kQuotaRefreshInterval;
+  const QuotaRequest refresh = gateways_[0].take_quota_requests(now_).at(0);
+  const Handle idle = add_query(0, {"idle"});
+
+  gateways_[0].remove_query(busy[0].query_id, now_);
+  gateways_[0].apply_grant("busy", quota_table_.grant_quota("0", refresh, now_), now_);
+  exchange_quotas(0);
+
+  EXPECT_EQ(get_status(idle).state, running);
+  EXPECT_EQ(get_status(busy[2]).state, queued);
+}
+
 TEST_F(AdmissionTest, ReleasesQuotaOfFailedGateway) {
   set_capacity({.slot_count = 1, .queue_length = 1});
   const QueryCounts limits{.running = 1, .accepted = 1};

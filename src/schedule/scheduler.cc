@@ -240,6 +240,10 @@ void Scheduler::discard_jobs(const std::function<bool(const JobIdentity&)>& is_s
   implementation_->begin_input().get_worker().discard_jobs(is_selected);
 }
 
+void Scheduler::retain_jobs(const std::function<bool(const JobIdentity&)>& is_selected) {
+  implementation_->begin_input().get_worker().retain_jobs(is_selected);
+}
+
 void Scheduler::handle_result_frame_released(CoordinatorId coordinator_id) {
   if (Coordinator* coordinator = implementation_->find_coordinator(coordinator_id)) {
     coordinator->handle_result_frame_released();

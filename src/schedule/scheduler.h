@@ -88,6 +88,8 @@ struct JobRequest {
   bool is_resumed = false;
   /// False if the client would not resume at another gateway.
   bool can_reconnect = true;
+  /// The smallest SchedulerOptions::combine_pool_bytes of the cluster's nodes.
+  std::size_t min_combine_pool_bytes = SIZE_MAX;
   /// The client's cursor: returns the first sequence number of a result segment that the client
   /// lacks, or nothing if it has the whole segment. If empty, the client has no frame.
   std::function<std::optional<std::int64_t>(std::int64_t segment_id)> find_first_missing_frame;
@@ -262,10 +264,13 @@ class SchedulerHost {
 };
 
 enum class StopMode : std::uint8_t {
-  /// The job is complete, failed or cancelled: every node frees its state at once.
+  /// Every node frees the job's state at once.
   discard_partials,
   /// The client may reconnect: finished work stays for SchedulerOptions::orphan_timeout.
   keep_partials,
+  /// The job is complete, but its last frames may not reach the client: only the latest roots stay
+  /// for SchedulerOptions::orphan_timeout.
+  keep_roots,
 };
 
 struct SchedulerMetrics {
@@ -298,6 +303,8 @@ class Scheduler {
   void stop_job(CoordinatorId coordinator_id, StopMode mode);
   /// Frees this node's partials and orphans of the selected jobs, which need no coordinator for it.
   void discard_jobs(const std::function<bool(const JobIdentity&)>& is_selected);
+  /// Restarts SchedulerOptions::orphan_timeout for the selected jobs on this node.
+  void retain_jobs(const std::function<bool(const JobIdentity&)>& is_selected);
   void handle_result_frame_released(CoordinatorId coordinator_id);
 
   /// Ignores a malformed `message`. `payload` is empty unless it came from send_payload().

@@ -74,6 +74,12 @@ struct Subtree {
   return job.get_partial_memory_bytes(segment_id) + kBookkeepingBytes;
 }
 
+/// Returns the least memory with which a combiner accepts a result segment.
+[[nodiscard]] inline std::size_t get_min_combine_bytes(const JobDescription& job,
+                                                       std::int64_t segment_id) {
+  return get_min_slot_count(job.get_task_count(segment_id)) * get_slot_bytes(job, segment_id);
+}
+
 /// Returns the entry of `disjoint`, a map from disjoint subtrees, that contains `subtree`.
 template <typename Map>
 [[nodiscard]] auto find_covering_entry(Map& disjoint, const Subtree& subtree) {

@@ -30,10 +30,13 @@ void include_cuts(const JobDescription& job, TaskId task, WorkOutput output, Wor
 void WorkMemory::include_task(const JobDescription& job, TaskId task) {
   const ChainProfile& profile = job.get_chain_profile();
   const bool may_combine_on_compute = profile.combiner_placement != Placement::storage;
-  if (const std::int64_t task_count = job.get_task_count(task.segment_id); task_count > 1) {
-    combine_bytes = std::max(combine_bytes, schedule::get_min_slot_count(task_count) *
-                                                schedule::get_slot_bytes(job, task.segment_id));
-  } else {
+  const bool has_single_task = job.get_task_count(task.segment_id) == 1;
+  // Unless the query demands a compute node, a single task gets a combiner only if it fits.
+  if (!has_single_task ||
+      (profile.can_separate_root() && profile.combiner_placement == Placement::compute)) {
+    combine_bytes = std::max(combine_bytes, schedule::get_min_combine_bytes(job, task.segment_id));
+  }
+  if (has_single_task) {
     include_cuts(job, task, WorkOutput::result, *this);
     if (!may_combine_on_compute || !profile.can_separate_root()) {
       return;

@@ -5,8 +5,10 @@
 namespace nearcut {
 
 inline constexpr MessageType kSchedulerMessage{Channel::schedule, 0};
-/// The header is a JobSelector.
+// Their header is a JobSelector.
 inline constexpr MessageType kDiscardJob{Channel::schedule, 1};
+inline constexpr MessageType kRetainJob{Channel::schedule, 2};
+inline constexpr MessageType kSupersedeJob{Channel::schedule, 3};
 
 // Requests, with the headers of query.proto.
 inline constexpr MessageType kFetchPlanInput{Channel::query, 1};

@@ -6,6 +6,7 @@
 
 #include "service/context.h"
 #include "worker/job_channel.h"
+#include "worker/job_retention.h"
 #include "worker/plan_service.h"
 #include "worker/scan_prefetcher.h"
 #include "worker/scheduler_loop.h"
@@ -34,6 +35,7 @@ class NodeScheduler final : private SchedulerHost {
   /// Makes every node free the work that it keeps for a reconnection of the job. `job_id` is the
   /// client's, which is JobIdentity::job_id up to its last dot.
   void broadcast_discard(const std::string& user_name, const std::string& job_id);
+  [[nodiscard]] JobRetention& get_retention() { return retention_; }
 
   /// Returns the values of the last tick.
   [[nodiscard]] SchedulerMetrics get_metrics() const;
@@ -75,6 +77,7 @@ class NodeScheduler final : private SchedulerHost {
   WorkExecutor executor_;
   ScanPrefetcher prefetcher_;
   StorageConnections storage_connections_{context_};
+  JobRetention retention_{context_, scheduler_};
   std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;
   mutable std::mutex metrics_mutex_;
   SchedulerMetrics metrics_;

@@ -9,26 +9,8 @@ from harness.gateway import list_gateway_clients
 
 from .support import (
     generate_dataset,
-    run_query,
     start_small_cluster,
 )
-
-
-@pytest.mark.xfail(reason="S7: an admitted query fails for combine memory", raises=AssertionError)
-def test_admitted_query_does_not_fail_for_memory(samples_directory):
-    regrid = {"name": "regrid", "grid": "chl", "method": "bilinear"}
-    correlation = {"name": "correlation", "variable": "chlor_a", "other": "chlor_a"}
-    box = {"lat": [-47, 68.2], "lon": [88.96, 125.75]}
-    query = {"dataset": "chl", "box": box, "filters": [correlation, regrid, regrid]}
-    with start_small_cluster(memory="256MiB") as cluster:
-        cluster.run("ingest", "chl", samples_directory / "seawifs_l3m_chlorophyll.nc")
-        gateway = list_gateway_clients(cluster)[0]
-        explanation = gateway.request_json("POST", "/v1/explain", query)
-
-        outcome = run_query(gateway, query, 60)
-
-    is_refused = not outcome.is_accepted and not explanation.get("fits_in_memory")
-    assert outcome.is_complete or is_refused, outcome
 
 
 @pytest.mark.opt_in

@@ -209,7 +209,10 @@ void Client::receive_outcome() {
 }
 
 void Client::end_job() {
-  close_connection(StopMode::discard_partials, world_.shape.latency);
+  // A gateway keeps the roots of some complete jobs.
+  const bool keeps_roots = outcome_ && outcome_->status && job_index_ % 2 == 1;
+  close_connection(keeps_roots ? StopMode::keep_roots : StopMode::discard_partials,
+                   world_.shape.latency);
   end_time_ = world_.events.get_time();
   --world_.active_client_count;
 }

@@ -149,6 +149,33 @@ TEST(SchedulerTest, StalledClientsSlowOnlyTheirOwnQueries) {
   EXPECT_LT(measure_seconds(12), 1.1 * undisturbed_seconds + 5);
 }
 
+TEST(SchedulerTest, StalledAndSlowClientsReleaseCombineMemory) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(make_small_memory_cluster(), seed);
+    for (int index = 0; index < 6; ++index) {
+      Client& slow = world.add_client({.user = fmt::format("slow-{}", index),
+                                       .segment_count = 60,
+                                       .tasks_per_segment = seed % 3 == 0 ? 12 : 3,
+                                       .task_input_bytes = 8'000'000,
+                                       .partial_bytes = 2 * kMebibyte,
+                                       .result_frame_count = 4,
+                                       .result_frame_bytes = 1'000'000},
+                                      {.bytes_per_second = 500e3});
+      slow.stall_reading(seed % 2 == 0 ? 100s : 0s);
+      world.events.schedule_at(110s + index * 10s, [&slow] { slow.reconnect_job(); });
+    }
+    JobShape job = make_time_mean(8);
+    job.partial_bytes = 6 * kMebibyte;
+    const Client& client = world.add_client(job, {.start_time = 20s});
+
+    world.run_clients(2 * kDeadline);
+
+    ASSERT_EQ(world.get_violation(), std::nullopt);
+    EXPECT_LT(to_seconds(client.get_elapsed_time()), 30);
+  }
+}
+
 TEST(SchedulerTest, SharesNodesEquallyBetweenUsersWithUnequalJobCounts) {
   World world(make_small_memory_cluster(), kSeed);
   JobShape job = make_time_mean(100);

@@ -230,6 +230,11 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
       segments_.handle_withdrawn_scan(
           session, decode_scan_key(event.withdrawn_scan(), job_.description.get_chain_profile()));
       break;
+    case wire::Event::kIsCombinePoolContended:
+      if (phase_ == Phase::running || phase_ == Phase::delivered) {
+        segments_.evict_waiting_roots();
+      }
+      break;
     case wire::Event::kJobFailed:
       if (phase_ != Phase::delivered) {
         finish_job({tl::make_unexpected(decode_error(event.job_failed()))});

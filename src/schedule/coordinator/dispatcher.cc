@@ -349,7 +349,8 @@ void Dispatcher::schedule_retry(Task& task, const Session* failed_node) {
 void Dispatcher::retry_due_tasks() {
   while (!retry_schedule_.empty() && retry_schedule_.begin()->first <= job_.node.now) {
     Task& task = tasks_.at(retry_schedule_.begin()->second);
-    if (const auto route = job_.router.find_retry_route(task.replicas, task.failed_node)) {
+    if (const auto route =
+            job_.router.find_retry_route(task.replicas, task.failed_node, task.failure_count)) {
       start_execution(task, *route);
     } else {
       schedule_retry(task, nullptr);

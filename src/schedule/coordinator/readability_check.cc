@@ -93,8 +93,7 @@ std::optional<TaskId> ReadabilityCheck::take_next_task() {
 bool ReadabilityCheck::resolve_without_probe(TaskId task) {
   const Time now = job_.node.now;
   const Time unreachable_timeout = job_.node.options.unreadable_timeout / 2;
-  // Until then, a third node can show that a replica is unreachable only from the coordinator.
-  if (now - start_time_ < unreachable_timeout) {
+  if (now - start_time_ < std::max(kMinCheckTimeout, unreachable_timeout)) {
     return false;
   }
   const auto is_unreachable = [&](const std::string& node_id) {
@@ -104,11 +103,8 @@ bool ReadabilityCheck::resolve_without_probe(TaskId task) {
   if (std::ranges::all_of(job_.description.locate_task(task).replica_node_ids, is_unreachable)) {
     const std::vector<std::int64_t> segment_ids = job_.description.list_run_segment_ids(task);
     unreadable_ids_.insert(segment_ids.begin(), segment_ids.end());
-    return true;
   }
-  if (now - start_time_ < std::max(kMinCheckTimeout, unreachable_timeout)) {
-    return false;
-  }
+  // A task can also read other runs and datasets, which only a probe checks.
   ++unchecked_task_count_;
   return true;
 }

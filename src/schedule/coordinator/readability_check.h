@@ -29,7 +29,8 @@ class ReadabilityCheck : private TaskOwner {
   bool reserve_hedge(TaskId /*task*/) override { return false; }
 
   [[nodiscard]] std::optional<TaskId> take_next_task();
-  /// Returns false if the task needs a probe. Otherwise records it as unreadable or unchecked.
+  /// Returns false before the deadline. Otherwise counts the task as unchecked, and lists its run
+  /// if no replica of that is reachable.
   [[nodiscard]] bool resolve_without_probe(TaskId task);
   [[nodiscard]] JobOutcome build_outcome() const;
 

@@ -114,10 +114,12 @@ std::optional<Route> Router::find_hedge_route(const Execution& execution, Replic
   return Route{current.node, other_replicas.front(), current.cut_index};
 }
 
-std::optional<Route> Router::find_retry_route(Replicas replicas, const Session* avoided) {
+std::optional<Route> Router::find_retry_route(Replicas replicas, const Session* avoided,
+                                              int failure_count) {
   const std::size_t cut_index = model_.get_preferred_cut();
   Session* substitute = nullptr;
-  if (std::ranges::none_of(replicas, [&](Session* node) { return sessions_.is_usable(*node); })) {
+  if (failure_count % 2 == 0 ||
+      std::ranges::none_of(replicas, [&](Session* node) { return sessions_.is_usable(*node); })) {
     substitute = select_remote_reader(/*prefers_compute=*/cut_index == 0);
     if (substitute->is_compute_node || cut_index == 0) {
       return sessions_.is_usable(*substitute) ? std::optional(get_local_route(*substitute))

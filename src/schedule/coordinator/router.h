@@ -33,8 +33,10 @@ class Router {
                                                       const NodePredicate& accepts,
                                                       bool may_keep_host);
   /// Returns a route whatever the load, if possible without `avoided`. If no replica is usable,
-  /// another node reads the input remotely.
-  [[nodiscard]] std::optional<Route> find_retry_route(Replicas replicas, const Session* avoided);
+  /// another node reads the input remotely. It also does so after every second failure, since the
+  /// usual nodes may lack a part of the input and be cut off from its holders.
+  [[nodiscard]] std::optional<Route> find_retry_route(Replicas replicas, const Session* avoided,
+                                                      int failure_count);
   [[nodiscard]] std::optional<Route> find_storage_route(Replicas replicas,
                                                         const NodePredicate& accepts) const;
   /// Returns the route of a task that runs on `node` alone.
@@ -51,7 +53,7 @@ class Router {
   /// Returns a storage node that holds input of a large job's result segment with few tasks.
   [[nodiscard]] Session* find_combining_replica(std::int64_t segment_id);
   [[nodiscard]] Replicas select_responsive_replicas(Replicas replicas) const;
-  /// Returns a node for a task of which no replica is usable.
+  /// Returns a node for a task that its replicas cannot serve.
   [[nodiscard]] Session* select_remote_reader(bool prefers_compute);
   [[nodiscard]] Session* select_least_loaded(Replicas nodes, const NodePredicate& accepts) const;
   [[nodiscard]] std::optional<Route> find_cut_route(std::size_t cut_index, Replicas replicas,

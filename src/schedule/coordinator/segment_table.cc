@@ -12,6 +12,7 @@ constexpr std::int64_t kSlotsPerWaitingTask = 8;
 constexpr std::int64_t kOpenSegmentsPerWaitingTask = 4;
 constexpr std::int64_t kMinOpenSegmentLimit = 1024;
 constexpr Time kMinMoveDelay = std::chrono::milliseconds(500);
+constexpr Time kMinRootEvictionDelay = std::chrono::seconds(2);
 constexpr int kMaxFinalizationFailureCount = 8;
 constexpr std::size_t kMaxCheckpointsPerSegment = 32;
 
@@ -52,6 +53,9 @@ void SegmentTable::handle_held_partial(const wire::HeldPartial& event) {
   job_.statistics.restored_partial_count += segment->restorations.contains(subtree) ? 1 : 0;
   release_restorations(*segment, subtree);
   if (subtree == segment->get_root()) {
+    segment->progress_time = job_.node.now;
+    segment->compute_duration =
+        std::max(segment->compute_duration, job_.node.now - segment->open_time);
     merged_segment_ids_.insert(segment->id);
     unfinalized_segment_ids_.insert(segment->id);
   }
@@ -108,6 +112,7 @@ bool SegmentTable::handle_result_frame(Execution& execution, std::int64_t frame_
   execution.has_output = true;
   if (!is_duplicate) {
     ++segment.next_frame_index;
+    segment.progress_time = job_.node.now;
     job_.statistics.result_bytes += frame_bytes;
   }
   handle_execution_progress(execution);
@@ -180,6 +185,32 @@ void SegmentTable::handle_node_lost(const Session& node) {
   }
 }
 
+void SegmentTable::evict_waiting_roots() {
+  const bool is_client_slow =
+      is_paused_ ? !job_.results.is_drained() : job_.results.is_client_limited();
+  // The checkpoint store may drop a root, so it first waits for as long as it took to compute.
+  const auto is_evictable = [&](const Segment& segment) {
+    return is_client_slow && merged_segment_ids_.contains(segment.id) &&
+           job_.node.now - segment.progress_time >
+               std::max(kMinRootEvictionDelay, segment.compute_duration);
+  };
+  for (auto& [segment_id, segment] : segments_) {
+    Session* combiner = segment.destination.combiner;
+    if (combiner == nullptr) {
+      continue;
+    }
+    if (segment.is_delivered) {
+      release_combiner(segment);
+    } else if (is_evictable(segment)) {
+      release_combiner(segment);
+      directory_.add_partial({segment.get_root(), combiner, /*is_saved=*/true});
+      unassigned_segment_ids_.insert(segment_id);
+      max_active_segment_count_ = std::max<std::size_t>(count_active_segments(), 1);
+      is_paused_ = true;
+    }
+  }
+}
+
 void SegmentTable::handle_tick() {
   dispatcher_.handle_tick();
   if (!checkpoint_policy_.begin_round(job_.node.now, job_.node.scan_job_count)) {
@@ -227,20 +258,34 @@ void SegmentTable::advance_segments() {
          delivered_segments_.front().first <= job_.results.get_released_count()) {
     close_segment(segments_.at(delivered_segments_.front().second));
     delivered_segments_.pop_front();
+    if (max_active_segment_count_ && job_.results.is_drained()) {
+      ++*max_active_segment_count_;
+    }
   }
   is_paused_ &= !job_.results.is_drained();
-  if (is_paused_) {
+  if (!is_paused_) {
+    start_waiting_segments();
+  } else if (std::ranges::none_of(segments_, [this](const auto& entry) {
+               return entry.second.slot_count > 0 && !entry.second.is_delivered &&
+                      !merged_segment_ids_.contains(entry.first);
+             })) {
     return;
-  }
-  for (const std::int64_t segment_id : std::exchange(unfinalized_segment_ids_, {})) {
-    start_finalization(segments_.at(segment_id));
-  }
-  for (const std::int64_t segment_id : std::exchange(unassigned_segment_ids_, {})) {
-    request_slots(segments_.at(segment_id));
   }
   do {
     create_tasks();
   } while (dispatcher_.dispatch_tasks());
+}
+
+void SegmentTable::start_waiting_segments() {
+  for (const std::int64_t segment_id : std::exchange(unfinalized_segment_ids_, {})) {
+    start_finalization(segments_.at(segment_id));
+  }
+  for (std::size_t count = unassigned_segment_ids_.size();
+       count > 0 && count_active_segments() < max_active_segment_count_.value_or(SIZE_MAX);
+       --count) {
+    request_slots(
+        segments_.at(unassigned_segment_ids_.extract(unassigned_segment_ids_.begin()).value()));
+  }
 }
 
 std::vector<std::int64_t> SegmentTable::close_segments() {
@@ -270,7 +315,9 @@ double SegmentTable::get_partial_progress() const {
 }
 
 bool SegmentTable::request_link(TaskId task, const Route& route, std::uint64_t input_bytes) {
-  return job_.link.request_start(estimate_link_bytes(task, route, input_bytes));
+  const bool writes_result = segments_.at(task.segment_id).destination.combiner == nullptr;
+  return !(is_paused_ && writes_result) &&
+         job_.link.request_start(estimate_link_bytes(task, route, input_bytes));
 }
 
 ExecutionId SegmentTable::start_task(TaskId task, const Route& route, std::uint64_t input_bytes) {
@@ -309,12 +356,17 @@ std::int64_t SegmentTable::estimate_link_bytes(TaskId task, const Route& route,
                                    static_cast<double>(input_bytes));
 }
 
+std::size_t SegmentTable::count_active_segments() const {
+  return segments_.size() - delivered_segments_.size() - unassigned_segment_ids_.size();
+}
+
 bool SegmentTable::can_open_segment() const {
   // Roots that wait for a slow client hold combiner memory, so their number is bounded too.
-  return opened_.get_next_id() < job_.description.get_segment_count() &&
+  return !is_paused_ && opened_.get_next_id() < job_.description.get_segment_count() &&
          std::ssize(segments_) < std::max(kMinOpenSegmentLimit, kOpenSegmentsPerWaitingTask *
                                                                     dispatcher_.get_capacity()) &&
          unassigned_segment_ids_.empty() &&
+         count_active_segments() < max_active_segment_count_.value_or(SIZE_MAX) &&
          dispatcher_.get_free_capacity() > expected_task_count_ &&
          std::ssize(merged_segment_ids_) < dispatcher_.get_capacity() / 2;
 }
@@ -355,7 +407,9 @@ void SegmentTable::open_segment(std::int64_t segment_id) {
                                .next_frame_index = *first_frame_index};
   // A single task needs a combiner only to run the stages after the merge behind the link.
   const bool has_remote_root =
-      job_.description.get_chain_profile().can_separate_root() && job_.model.combines_on_compute();
+      job_.description.get_chain_profile().can_separate_root() &&
+      job_.model.combines_on_compute() &&
+      get_min_combine_bytes(job_.description, segment_id) <= job_.request.min_combine_pool_bytes;
   if (segment.task_count > 1 || has_remote_root) {
     request_slots(segment);
   } else {
@@ -529,17 +583,25 @@ void SegmentTable::reset_segment(Segment& segment) {
     expected_task_count_ -= segment.slot_count == 0 ? segment.task_count : 0;
   }
   filling_segment_ids_.erase(segment.id);
-  segment = {segment.id, segment.task_count, segment.next_frame_index, segment.is_delivered,
-             segment.finalization_failure_count};
+  segment = {segment.id,
+             segment.task_count,
+             segment.next_frame_index,
+             segment.is_delivered,
+             segment.finalization_failure_count,
+             segment.compute_duration};
+}
+
+void SegmentTable::release_combiner(Segment& segment) {
+  Session* combiner = segment.destination.combiner;
+  reset_segment(segment);
+  if (combiner != nullptr) {
+    job_.sessions.add_command(*combiner).set_close_segment_id(segment.id);
+  }
 }
 
 void SegmentTable::close_segment(Segment& segment) {
   const Subtree root = segment.get_root();
-  Session* combiner = segment.destination.combiner;
-  reset_segment(segment);
-  if (combiner != nullptr) {
-    job_.sessions.add_command(*combiner).set_close_segment_id(root.segment_id);
-  }
+  release_combiner(segment);
   directory_.discard_subtree(root);
   segments_.erase(root.segment_id);
 }

@@ -43,6 +43,9 @@ class SegmentTable : private TaskOwner {
   [[nodiscard]] bool fail_execution(const Execution& execution, const Session* failed_node);
   /// Restarts the segments that `node` combined. Requires that its session is closed.
   void handle_node_lost(const Session& node);
+  /// Frees the roots that wait for a slow client, on all combiners: their finalizations also block
+  /// the tasks of segments that other nodes combine.
+  void evict_waiting_roots();
   void handle_tick();
   /// Returns a combiner that delays the job and that a better node can replace, or nullptr.
   [[nodiscard]] Session* select_lagging_combiner();
@@ -66,12 +69,16 @@ class SegmentTable : private TaskOwner {
     std::int64_t next_frame_index = 0;
     bool is_delivered = false;
     int finalization_failure_count = 0;
+    /// The longest time from a grant of slots to the root.
+    Time compute_duration{};
 
     // The rest is reset when the combiner is lost.
     PartialDestination destination;
     /// The time of the request for slots, then of the grant.
     Time open_time{};
     std::optional<Time> first_partial_time;
+    /// When the root was merged, and then when its latest frame arrived.
+    Time progress_time{};
     bool has_move_times = false;
     /// 0 until the combiner has reserved memory.
     std::int64_t slot_count = 0;
@@ -102,6 +109,8 @@ class SegmentTable : private TaskOwner {
   [[nodiscard]] std::int64_t estimate_link_bytes(TaskId task, const Route& route,
                                                  std::uint64_t input_bytes) const;
   [[nodiscard]] CombinerLag measure_combiner_lag(const Segment& segment) const;
+  /// Counts the undelivered segments that have a combiner or need none.
+  [[nodiscard]] std::size_t count_active_segments() const;
   [[nodiscard]] bool can_open_segment() const;
   [[nodiscard]] std::optional<std::int64_t> select_next_segment() const;
   void open_segment(std::int64_t segment_id);
@@ -112,6 +121,8 @@ class SegmentTable : private TaskOwner {
   /// deadline.
   void set_move_times(Segment& segment);
   void request_slots(Segment& segment);
+  /// Finalizes the merged segments, and assigns combiners to those that lack one.
+  void start_waiting_segments();
   void create_tasks();
   void create_segment_tasks(Segment& segment);
   /// Obtains the partial of an unfinished task: from a checkpoint, an orphan or a new execution.
@@ -123,6 +134,8 @@ class SegmentTable : private TaskOwner {
   void start_checkpoints(Segment& segment);
   /// Ends the segment's executions and unassigns its combiner. Running tasks become orphans.
   void reset_segment(Segment& segment);
+  /// Resets the segment, and closes it on its combiner.
+  void release_combiner(Segment& segment);
   void close_segment(Segment& segment);
 
   JobContext& job_;
@@ -141,9 +154,12 @@ class SegmentTable : private TaskOwner {
   /// The segments with an undelivered root, and those among them without a finalization execution.
   std::set<std::int64_t> merged_segment_ids_;
   std::set<std::int64_t> unfinalized_segment_ids_;
-  /// Set when a node has evicted work that waited for the client. Nothing starts until the client
-  /// has caught up.
+  /// Set when work or a root that waited for the client has been evicted. Until the client has
+  /// caught up, only the tasks of segments with slots start, because merging frees those slots.
   bool is_paused_ = false;
+  /// Falls when roots are evicted, so that they are not computed again long before the client reads
+  /// them. Rises whenever the client has caught up.
+  std::optional<std::size_t> max_active_segment_count_;
   /// Delivered segments, each with the number of frames that the host must release before the
   /// segment's partials are freed.
   std::deque<std::pair<std::uint64_t, std::int64_t>> delivered_segments_;

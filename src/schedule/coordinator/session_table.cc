@@ -3,6 +3,21 @@
 #include <algorithm>
 
 namespace nearcut::schedule {
+namespace {
+
+wire::Commands::Ending encode_stop_mode(StopMode mode) {
+  switch (mode) {
+    case StopMode::keep_partials:
+      return wire::Commands::KEEP_PARTIALS;
+    case StopMode::keep_roots:
+      return wire::Commands::KEEP_ROOTS;
+    case StopMode::discard_partials:
+      break;
+  }
+  return wire::Commands::DISCARD_PARTIALS;
+}
+
+}  // namespace
 
 Session& SessionTable::get_session(const std::string& node_id) {
   const auto [entry, is_new] = sessions_.try_emplace(node_id);
@@ -85,9 +100,7 @@ wire::Command& SessionTable::add_command(Session& session, Urgency urgency) {
 void SessionTable::close_session(Session& session, StopMode mode) {
   if (mode == StopMode::keep_partials ? session.session_id != 0 : session.was_opened) {
     session.commands = {};
-    session.commands.open_message().set_ending(mode == StopMode::keep_partials
-                                                   ? wire::Commands::KEEP_PARTIALS
-                                                   : wire::Commands::DISCARD_PARTIALS);
+    session.commands.open_message().set_ending(encode_stop_mode(mode));
     send_commands(session);
   }
   session.session_id = 0;

@@ -1,8 +1,16 @@
 #include "schedule/worker/checkpoint_store.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace nearcut::schedule {
+namespace {
+
+/// Bounds a session's first report. If a node closes more of a job's segments while their frames
+/// are in transit, each is little work.
+constexpr std::size_t kMaxClosedRootsPerJob = 256;
+
+}  // namespace
 
 void CheckpointStore::start_execution(WorkerJob& job, ExecutionId execution_id,
                                       const Subtree& subtree) {
@@ -37,7 +45,7 @@ void CheckpointStore::release_executions(const WorkerJob& job) {
 
 bool CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree,
                                    SharedBlock partial, std::size_t slot_bytes) {
-  if (find_partial(job, subtree) != nullptr) {
+  if (jobs_[job.identity->job_id].saved.contains(subtree)) {
     return false;
   }
   std::optional<Entry> entry = reserve_entry(subtree, slot_bytes);
@@ -49,13 +57,33 @@ bool CheckpointStore::save_partial(const WorkerJob& job, const Subtree& subtree,
   return true;
 }
 
+void CheckpointStore::save_closed_root(const WorkerJob& job, const Subtree& root,
+                                       SharedBlock partial, std::size_t slot_bytes) {
+  JobEntries& entries = jobs_[job.identity->job_id];
+  if (const auto entry = std::ranges::find(entries.closed_roots, root, &Entry::subtree);
+      entry != entries.closed_roots.end()) {
+    entries.closed_roots.splice(entries.closed_roots.end(), entries.closed_roots, entry);
+    return;
+  }
+  entries.closed_roots.push_back({root, slot_bytes, std::move(partial)});
+  entries.closed_root_bytes += slot_bytes;
+  used_bytes_ += slot_bytes;
+  if (entries.closed_roots.size() > kMaxClosedRootsPerJob) {
+    drop_oldest_closed_root(entries);
+  }
+  std::ignore = evict_closed_roots(/*byte_count=*/0);
+}
+
 SharedBlock CheckpointStore::find_partial(const WorkerJob& job, const Subtree& subtree) const {
   if (!has_partials(job)) {
     return nullptr;
   }
-  const std::map<Subtree, Entry>& saved = jobs_.at(job.identity->job_id).saved;
-  const auto entry = saved.find(subtree);
-  return entry == saved.end() ? nullptr : entry->second.partial;
+  const JobEntries& entries = jobs_.at(job.identity->job_id);
+  if (const auto entry = entries.saved.find(subtree); entry != entries.saved.end()) {
+    return entry->second.partial;
+  }
+  const auto root = std::ranges::find(entries.closed_roots, subtree, &Entry::subtree);
+  return root == entries.closed_roots.end() ? nullptr : root->partial;
 }
 
 void CheckpointStore::discard_partial(const WorkerJob& job, const Subtree& subtree) {
@@ -64,25 +92,35 @@ void CheckpointStore::discard_partial(const WorkerJob& job, const Subtree& subtr
   }
 }
 
+void CheckpointStore::discard_partials(const WorkerJob& job) {
+  for (const auto& [subtree, entry] : std::exchange(jobs_[job.identity->job_id].saved, {})) {
+    used_bytes_ -= entry.reserved_bytes;
+  }
+}
+
 void CheckpointStore::discard_job(const WorkerJob& job) {
+  discard_partials(job);
   if (const auto node = jobs_.extract(job.identity->job_id)) {
-    for (const auto& [subtree, entry] : node.mapped().saved) {
-      used_bytes_ -= entry.reserved_bytes;
-    }
+    used_bytes_ -= node.mapped().closed_root_bytes;
   }
 }
 
 void CheckpointStore::report_partials(WorkerJob& job) const {
   if (has_partials(job)) {
-    for (const auto& [subtree, entry] : jobs_.at(job.identity->job_id).saved) {
+    const JobEntries& entries = jobs_.at(job.identity->job_id);
+    for (const auto& [subtree, entry] : entries.saved) {
       encode_subtree(subtree, *job.add_event().mutable_saved_partial());
+    }
+    for (const Entry& root : entries.closed_roots) {
+      encode_subtree(root.subtree, *job.add_event().mutable_saved_partial());
     }
   }
 }
 
 bool CheckpointStore::has_partials(const WorkerJob& job) const {
   const auto entries = jobs_.find(job.identity->job_id);
-  return entries != jobs_.end() && !entries->second.saved.empty();
+  return entries != jobs_.end() &&
+         !(entries->second.saved.empty() && entries->second.closed_roots.empty());
 }
 
 std::size_t CheckpointStore::count_own_partials(const WorkerJob& job) const {
@@ -95,8 +133,11 @@ std::size_t CheckpointStore::count_own_partials(const WorkerJob& job) const {
 
 std::optional<CheckpointStore::Entry> CheckpointStore::reserve_entry(const Subtree& subtree,
                                                                      std::size_t byte_count) {
-  while (used_bytes_ + byte_count > limit_bytes_) {
-    if (byte_count > limit_bytes_ || !evict_smallest_entry(subtree.get_task_count())) {
+  if (byte_count > limit_bytes_) {
+    return std::nullopt;
+  }
+  while (!evict_closed_roots(byte_count)) {
+    if (!evict_smallest_entry(subtree.get_task_count())) {
       return std::nullopt;
     }
   }
@@ -119,6 +160,25 @@ bool CheckpointStore::evict_smallest_entry(std::int64_t task_count) {
     used_bytes_ -= owner->saved.extract(smallest).mapped().reserved_bytes;
   }
   return owner != nullptr;
+}
+
+bool CheckpointStore::evict_closed_roots(std::size_t byte_count) {
+  while (used_bytes_ + byte_count > limit_bytes_) {
+    const auto largest = std::ranges::max_element(
+        jobs_, {}, [](const auto& entry) { return entry.second.closed_root_bytes; });
+    if (largest == jobs_.end() || largest->second.closed_roots.empty()) {
+      return false;
+    }
+    drop_oldest_closed_root(largest->second);
+  }
+  return true;
+}
+
+void CheckpointStore::drop_oldest_closed_root(JobEntries& entries) {
+  const std::size_t byte_count = entries.closed_roots.front().reserved_bytes;
+  entries.closed_roots.pop_front();
+  entries.closed_root_bytes -= byte_count;
+  used_bytes_ -= byte_count;
 }
 
 void CheckpointStore::insert_entry(const WorkerJob& job, Entry entry, SharedBlock partial) {

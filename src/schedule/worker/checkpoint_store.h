@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <string>
 
@@ -8,7 +9,8 @@
 namespace nearcut::schedule {
 
 /// Saved partials: second copies of other combiners' subtrees, and this node's own after a session
-/// ended. Nothing waits for this store. When it is full, subtrees of fewer tasks are dropped.
+/// ended or a segment closed. Nothing waits for this store. When it is full, the roots of closed
+/// segments are dropped, and then subtrees of fewer tasks.
 class CheckpointStore {
  public:
   explicit CheckpointStore(std::size_t limit_bytes) : limit_bytes_(limit_bytes) {}
@@ -23,8 +25,14 @@ class CheckpointStore {
   /// Returns false if the partial is dropped.
   bool save_partial(const WorkerJob& job, const Subtree& subtree, SharedBlock partial,
                     std::size_t slot_bytes);
+  /// Keeps the root of a closed segment, whose frames may not reach the client, in memory that no
+  /// other partial needs.
+  void save_closed_root(const WorkerJob& job, const Subtree& root, SharedBlock partial,
+                        std::size_t slot_bytes);
   [[nodiscard]] SharedBlock find_partial(const WorkerJob& job, const Subtree& subtree) const;
+  /// These two keep the roots of closed segments.
   void discard_partial(const WorkerJob& job, const Subtree& subtree);
+  void discard_partials(const WorkerJob& job);
   /// Requires that the job has no executions.
   void discard_job(const WorkerJob& job);
   void report_partials(WorkerJob& job) const;
@@ -45,11 +53,18 @@ class CheckpointStore {
   struct JobEntries {
     std::map<ExecutionId, Entry> expected;
     std::map<Subtree, Entry> saved;
+    /// The oldest is first.
+    std::list<Entry> closed_roots;
+    std::size_t closed_root_bytes = 0;
   };
 
   [[nodiscard]] std::optional<Entry> reserve_entry(const Subtree& subtree, std::size_t byte_count);
   /// Returns false if no saved subtree has fewer than `task_count` tasks.
   [[nodiscard]] bool evict_smallest_entry(std::int64_t task_count);
+  /// Drops closed roots, each from the job that has the most bytes of them, until `byte_count`
+  /// bytes are free. Returns false if that is not enough.
+  [[nodiscard]] bool evict_closed_roots(std::size_t byte_count);
+  void drop_oldest_closed_root(JobEntries& entries);
   void insert_entry(const WorkerJob& job, Entry entry, SharedBlock partial);
 
   std::size_t limit_bytes_;

@@ -29,7 +29,7 @@ void Combiner::open_segment(const std::shared_ptr<WorkerJob>& job,
                           .task_count = job->description->get_task_count(segment_id),
                           .slot_bytes = get_slot_bytes(*job->description, segment_id),
                           .slot_count = request.slot_count()};
-  const std::size_t min_bytes = get_min_slot_count(segment.task_count) * segment.slot_bytes;
+  const std::size_t min_bytes = get_min_combine_bytes(*job->description, segment_id);
   if (min_bytes > pool_.get_limit_bytes()) {
     job->report_job_failure(
         {ErrorCode::resource_exhausted,
@@ -184,6 +184,13 @@ void Combiner::reserve_slots(std::vector<WaitingSegment>::iterator waiting,
   grant.set_segment_epoch(segment.epoch);
   grant.set_slot_count(segment.slot_count);
   waiting_segments_.erase(waiting);
+}
+
+bool Combiner::is_blocking_other_job(const WorkerJob& job) const {
+  return job.usage.combine_bytes > 0 &&
+         std::ranges::any_of(waiting_segments_, [](const WaitingSegment& waiting) {
+           return waiting.job->usage.combine_bytes == 0;
+         });
 }
 
 SharedBlock Combiner::find_partial(const WorkerJob& job, const Subtree& subtree) {

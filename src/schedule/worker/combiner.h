@@ -33,6 +33,8 @@ class Combiner {
   /// If the first does not fit, others overtake it in the part of the pool that it will not need.
   void grant_slots();
 
+  /// Returns true if `job` holds slots while another job has none and waits for some.
+  [[nodiscard]] bool is_blocking_other_job(const WorkerJob& job) const;
   [[nodiscard]] static SharedBlock find_partial(const WorkerJob& job, const Subtree& subtree);
   [[nodiscard]] std::size_t get_used_bytes() const { return pool_.get_used_bytes(); }
 

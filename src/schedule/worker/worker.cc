@@ -60,6 +60,8 @@ void Worker::handle_commands(const std::string& node_id, CoordinatorId coordinat
       is_current && job->is_session_open && job->session_id == commands.session_id();
   if (is_current && commands.ending() == wire::Commands::DISCARD_PARTIALS) {
     erase_job(job);
+  } else if (is_current && commands.ending() == wire::Commands::KEEP_ROOTS) {
+    complete_job(job);
   } else if (is_open && commands.ending() == wire::Commands::KEEP_PARTIALS) {
     close_session(*job, StopMode::keep_partials);
   } else if (is_open) {
@@ -160,6 +162,8 @@ void Worker::handle_tick() {
     if (job->is_session_open) {
       if (idle_time > context_.options.tuning.session_timeout) {
         abort_session(*job);
+      } else if (combiner_.is_blocking_other_job(*job)) {
+        job->add_event().set_is_combine_pool_contended(true);
       }
     } else if (idle_time > context_.options.orphan_timeout ||
                (job->orphan_work_ids.empty() && !checkpoints_.has_partials(*job))) {
@@ -182,6 +186,14 @@ void Worker::discard_jobs(const std::function<bool(const JobIdentity&)>& is_sele
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     if (const JobPointer job = (entry++)->second; is_selected(*job->identity)) {
       erase_job(job);
+    }
+  }
+}
+
+void Worker::retain_jobs(const std::function<bool(const JobIdentity&)>& is_selected) {
+  for (const auto& [job_id, job] : jobs_) {
+    if (!job->is_session_open && is_selected(*job->identity)) {
+      job->contact_time = context_.now;
     }
   }
 }
@@ -307,11 +319,38 @@ void Worker::abort_session(WorkerJob& job) {
   }
 }
 
-void Worker::erase_job(const JobPointer& job) {
-  close_session(*job, StopMode::discard_partials);
-  while (!job->orphan_work_ids.empty()) {
-    runner_.discard_orphans(*job, Subtree(job->orphan_work_ids.begin()->first));
+void Worker::close_segment(WorkerJob& job, std::int64_t segment_id) {
+  if (const auto entry = job.segments.find(segment_id); entry != job.segments.end()) {
+    const Subtree root{segment_id, 0, entry->second.task_count};
+    if (SharedBlock partial = Combiner::find_partial(job, root)) {
+      checkpoints_.save_closed_root(job, root, std::move(partial), entry->second.slot_bytes);
+    }
   }
+  combiner_.close_segment(job, segment_id);
+}
+
+void Worker::discard_open_work(WorkerJob& job) {
+  close_session(job, StopMode::discard_partials);
+  while (!job.orphan_work_ids.empty()) {
+    runner_.discard_orphans(job, Subtree(job.orphan_work_ids.begin()->first));
+  }
+  checkpoints_.discard_partials(job);
+}
+
+void Worker::complete_job(const JobPointer& job) {
+  while (!job->segments.empty()) {
+    close_segment(*job, job->segments.begin()->first);
+  }
+  discard_open_work(*job);
+  if (!checkpoints_.has_partials(*job)) {
+    erase_job(job);
+  } else if (job->running_count == 0) {
+    job->description.reset();
+  }
+}
+
+void Worker::erase_job(const JobPointer& job) {
+  discard_open_work(*job);
   checkpoints_.discard_job(*job);
   for (const CoordinatorId coordinator_id : job->coordinator_ids) {
     jobs_by_coordinator_.erase(coordinator_id);

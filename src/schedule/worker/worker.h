@@ -34,6 +34,7 @@ class Worker {
   void handle_ping(const std::string& node_id, Time ping_interval);
   void handle_tick();
   void discard_jobs(const std::function<bool(const JobIdentity&)>& is_selected);
+  void retain_jobs(const std::function<bool(const JobIdentity&)>& is_selected);
 
   /// Starts what has memory, and sends the reports.
   void flush();
@@ -54,6 +55,12 @@ class Worker {
   void close_session(WorkerJob& job, StopMode mode);
   /// Closes the session and tells the coordinator.
   void abort_session(WorkerJob& job);
+  /// Keeps the segment's root in the checkpoint store.
+  void close_segment(WorkerJob& job, std::int64_t segment_id);
+  /// Frees all of the job except the roots of its closed segments.
+  void discard_open_work(WorkerJob& job);
+  /// Applies StopMode::keep_roots.
+  void complete_job(const JobPointer& job);
   void erase_job(const JobPointer& job);
   /// Defers the command while the job has no plan.
   void submit_command(const JobPointer& job, const wire::Command& command);

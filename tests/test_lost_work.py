@@ -9,28 +9,27 @@ from urllib.parse import urlsplit
 import numpy as np
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import start_cluster, wait_until
 from harness.faults import drop_packets, enter_network_namespace, get_node_status, partition_node
-from harness.gateway import add_user, list_gateway_clients
+from harness.gateway import ResultStream, add_user, list_gateway_clients
+from harness.network import can_create_namespaces
 from harness.replicas import wait_until_replicated
 from harness.source_files import write_source_file
 
-from .support import (
-    assert_within_timeout,
-    generate_dataset,
-    requires_namespaces,
-    start_small_cluster,
-)
-
-pytestmark = [pytest.mark.opt_in, requires_namespaces]
+pytestmark = pytest.mark.skipif(not can_create_namespaces(), reason="needs network namespaces")
+THREAD_ARGUMENTS = ["--threads", 2]
 
 
 @contextlib.contextmanager
 def start_slow_cluster(day_counts, read_bytes_per_second=400_000, settings=None):
     """Has a dataset for each of `day_counts`. By default, a scan of 128 days takes about 15 s."""
-    with enter_network_namespace(), start_small_cluster(settings=settings) as cluster:
+    with (
+        enter_network_namespace(),
+        start_cluster(settings=settings, arguments=THREAD_ARGUMENTS) as cluster,
+    ):
         for name, day_count in day_counts.items():
-            generate_dataset(cluster, name, day_count, 0.5, "1,360,720")
+            options = ["--days", day_count, "--resolution", 0.5, "--segment-shape", "1,360,720"]
+            cluster.run("generate", name, *options)
         cluster.stop()
         setting = f"disk_read_bytes_per_second={read_bytes_per_second}"
         cluster.run("cluster", "up", "--dir", cluster.directory, "--set", setting)
@@ -54,10 +53,13 @@ def spawn_query(cluster, gateways, name, query):
             process.kill()
 
 
-def spawn_histogram(cluster, gateways, dataset_name):
+def make_histogram_query(dataset_name):
     filters = [{"name": "histogram", "bins": 32, "range": [260, 320]}]
-    query = {"dataset": dataset_name, "variables": ["sst"], "filters": filters}
-    return spawn_query(cluster, gateways, dataset_name, query)
+    return {"dataset": dataset_name, "variables": ["sst"], "filters": filters}
+
+
+def spawn_histogram(cluster, gateways, dataset_name):
+    return spawn_query(cluster, gateways, dataset_name, make_histogram_query(dataset_name))
 
 
 def wait_for_fraction(gateway, dataset_name, fraction):
@@ -90,7 +92,6 @@ def drop_client_packets(gateways):
     )
 
 
-@pytest.mark.xfail(reason="H3: a client outage of 10 s repeats the scan", raises=AssertionError)
 def test_finished_work_survives_client_outage():
     with start_slow_cluster({"scan": 128}) as cluster:
         nodes, gateways = cluster.get_nodes("storage"), list_gateway_clients(cluster)
@@ -112,7 +113,27 @@ def test_finished_work_survives_client_outage():
         assert (get_read_bytes() - initial_bytes) / scan_bytes < 1.5
 
 
-@pytest.mark.xfail(reason="H4: a resumed query that queues restarts", raises=AssertionError)
+def test_finished_work_survives_frames_lost_in_a_proxy():
+    """The gateway's TCP peer acknowledges the whole response, but the cursor has none of it."""
+    with start_slow_cluster({"scan": 80}, 1_000_000) as cluster:
+        gateway, other_gateway = list_gateway_clients(cluster)
+        request = {"query": make_histogram_query("scan"), "job_id": "proxied"}
+        stream = ResultStream(gateway.send_request("POST", "/v1/query", request))
+        payload = stream.skip_to_frame("description")
+        description = json.loads(payload[4 : 4 + int.from_bytes(payload[:4], "little")])
+        expected_buffer = stream.skip_to_frame("buffer")
+        assert stream.read_statistics()["read_bytes"] > 0
+        cursor = {key: description[key] for key in ("computation_id", "pinned_versions")}
+        cursor |= {"version": 1, "complete_segments": [], "partial_segments": [], "result_bytes": 0}
+
+        for next_gateway in (other_gateway, gateway):
+            response = next_gateway.send_request("POST", "/v1/query", request | {"cursor": cursor})
+            stream = ResultStream(response)
+
+            assert stream.skip_to_frame("buffer") == expected_buffer
+            assert stream.read_statistics()["read_bytes"] == 0
+
+
 def test_resumed_query_keeps_work_while_queued():
     with start_slow_cluster({"first": 128, "second": 400}, settings={"query_slots": 1}) as cluster:
         gateways = list_gateway_clients(cluster)
@@ -129,7 +150,6 @@ def test_resumed_query_keeps_work_while_queued():
     assert job_after["completed_fraction"] > 0.8 * job_before["completed_fraction"]
 
 
-@pytest.mark.xfail(reason="H11: a query waits behind its abandoned copy", raises=AssertionError)
 def test_unreachable_gateway_frees_user_limit():
     """The scan takes three minutes, and `client_stall_timeout_seconds` is 60."""
     with start_slow_cluster({"scan": 800}, read_bytes_per_second=200_000) as cluster:
@@ -138,19 +158,36 @@ def test_unreachable_gateway_frees_user_limit():
             job = wait_for_fraction(gateways[0], "scan", 0.02)
             (_, gateway), (other_node, _) = sort_gateways(cluster, job)
             with drop_client_packets([gateway]):
-                assert_within_timeout(
+                wait_until(
                     lambda: get_node_status(cluster, other_node)["query"]["large_running"],
                     "the query runs at the other gateway",
-                    85,
+                    45,
                 )
 
 
-@pytest.mark.xfail(reason="X4: readable segments are called unreadable", raises=AssertionError)
+def test_unreachable_client_loses_its_slot():
+    """The scan takes over two minutes, and its progress frames never fill the socket's buffer."""
+    settings = {"client_stall_timeout_seconds": 2}
+    with start_slow_cluster({"scan": 128}, 40_000, settings) as cluster:
+        node, gateway = cluster.get_nodes("compute")[0], list_gateway_clients(cluster)[0]
+        stream = gateway.start_query(make_histogram_query("scan"), "abandoned")
+        other_gateway = list_gateway_clients(cluster)[1]
+
+        def is_disconnected():
+            job = other_gateway.request_json("GET", "/v1/jobs/abandoned")
+            return (job.get("gateway"), job.get("state")) == (node["id"], "disconnected")
+
+        with contextlib.closing(stream), drop_client_packets([gateway]):
+            wait_until(is_disconnected, "the gateway disconnects the client", 30)
+
+
 def test_queries_survive_partial_partition_during_drain(tmp_path):
     """`repair_bytes_per_second` makes the drain last minutes, as it does with large disks."""
     with (
         enter_network_namespace(),
-        start_small_cluster(12, 3, 1, settings={"repair_bytes_per_second": 500}) as cluster,
+        start_cluster(
+            12, 3, settings={"repair_bytes_per_second": 500}, arguments=["--threads", 1]
+        ) as cluster,
         contextlib.ExitStack() as cleanup,
     ):
         for index in range(8):
