@@ -32,7 +32,7 @@ class BlobResponses {
 
   MemoryBudget& budget_;
   const BlobReader read_blob_;
-  SingleFlight<std::string, PayloadResult> running_reads_;
+  SingleFlight<std::string, std::shared_ptr<const Block>> running_reads_;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<const Block>> payloads_by_id_;
 };

@@ -79,7 +79,7 @@ class VersionResolver {
   std::mutex mutex_;
   /// The most recently used first.
   std::list<CacheEntry> cache_;
-  SingleFlight<CacheKey, LoadResult> running_loads_;
+  SingleFlight<CacheKey, std::shared_ptr<const Dataset>> running_loads_;
 };
 
 /// Returns the `time_index` with which VersionResolver::load_suffix() loads `record`.

@@ -63,7 +63,7 @@ class ProcessPool {
   /// The most recently released process is first.
   std::list<PooledProcess> idle_processes_;
   std::map<std::string, std::weak_ptr<const CodeFile>> code_files_by_hash_;
-  SingleFlight<std::string, Result<std::shared_ptr<const CodeFile>>> running_loads_;
+  SingleFlight<std::string, std::shared_ptr<const CodeFile>> running_loads_;
 };
 
 }  // namespace nearcut::sandbox
