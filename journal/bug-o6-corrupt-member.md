@@ -1,15 +1,25 @@
-# O6: a corrupt etcd member gave stale answers (partly fixed)
+# O6: a corrupt etcd member gave stale answers
 
-- **Found by:** independent tester (model), part `operations`.
-- **Symptom:** After one flipped bit, new gateways served the previous version, and restarted nodes reported a
-  rollback.
-- **Cause:** etcd's database has no checksums, and its comparisons of members were off.
-- **Fix:** A member that starts beside a quorum compares its keys with its peers, and is replaced if they
-  differ, unless the peers differ from each other.
-- **Still open:** etcd 3.4.23 knows no peers for that comparison before its first snapshot, at 10,000 log
-  entries. Corruption of a running member, or during a restart of all, is not detected either. Nodes should
-  compare each load of the catalog with a second member.
-- **Failed attempt:** By etcd's source, the periodic comparison raises an alarm that stops all members and
-  names member 0, so an operator could not tell which disk to replace.
-- **Cost:** Each such start hashes the three databases.
-- **Test:** `tests/faults/test_etcd_founding.py -k corrupt`
+**Found by.** Independent tester (model), part `operations`.
+
+**Symptom.** After one flipped bit, new gateways served the previous version, and restarted nodes reported a rollback.
+Backups had the corrupt record.
+
+**Cause.** etcd's database has no checksums, and a member answers a linearizable read from its own copy.
+
+**Fix.** Nodes and commands confirm each read with a second member (`catalog/read_comparison.cc`). If the two differ,
+the third decides; without it the read fails. A member that differs from both others at one revision is recorded in
+etcd. `cluster status` then shows it as failed, and its next start replaces its database.
+
+A member that starts beside a quorum also compares its keys with its peers. etcd 3.4.23 knows no peers for that before
+its first snapshot, so until then the database is rebuilt from the log, which has checksums.
+
+Rejected: by etcd's source, its periodic comparison raises an alarm that stops all members and names member 0.
+
+**Cost and limits.** Each read takes two requests, and three beside a write of its keys. Queries do not read etcd. A
+node that reaches only one member uses that member's answer, so that a partial partition stops no writes; that is wrong
+only if this member is also corrupt. Watch events are not compared. They come from the log, and differ only if the
+corruption changes the outcome of a transaction while the member runs. A record that nobody reads is compared only when
+the member restarts.
+
+**Test.** `faults/test_etcd_corruption.py`, `faults/test_etcd_founding.py -k corrupt`

@@ -1,11 +1,13 @@
 """Opens cluster directories that earlier releases wrote; make_release_fixture.py describes them."""
 
+import base64
 import contextlib
 import json
 import os
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -14,10 +16,11 @@ import xarray as xr
 from ingest_support import assert_dataset_equals, decode_sources, make_source, write_netcdf
 
 from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, start_cluster, wait_until
+from harness.etcd import call_etcd_member
 from harness.faults import enter_network_namespace
 from harness.gateway import GatewayClient
 from harness.network import can_create_namespaces
-from harness.replicas import count_replicas, read_shards, wait_until_replicated
+from harness.replicas import count_replicas, list_shards, read_shards, wait_until_replicated
 
 RELEASE_COMMIT = "ab8f75c"
 FIXTURE_PATHS = {
@@ -153,6 +156,33 @@ def test_tokens_roles_and_restrictions_are_kept(cluster):
     assert statuses == {"alice": [200] * 3, "bob": [200, 403, 403], "revoked": [401] * 3}
 
 
+def list_format_keys(cluster):
+    member, prefix = cluster.get_nodes("metadata")[0], b"catalog/data/v1/format"
+    response = call_etcd_member(member, "kv/range", key=prefix + b"/", range_end=prefix + b"0")
+    return [base64.b64decode(entry["key"]).decode() for entry in response["kvs"]]
+
+
+def test_upgrade_writes_formats_that_the_releases_do_not_know(cluster):
+    assert list_format_keys(cluster)[-1] > "catalog/data/v1/format/2"
+    for node in cluster.get_nodes("storage", "compute"):
+        assert " version=3 " in Path(node["data_dir"], "label").read_text()
+
+
+def test_upgrade_repairs_a_corrupt_replica_without_a_read(tmp_path, commit):
+    shutil.unpack_archive(FIXTURE_PATHS[commit], tmp_path)
+    directory = tmp_path / "data/storage-0"
+    # The release has just finished a scrub.
+    (directory / "scrub-progress-v1").write_text(f"{time.time():.0f} 0 0\n")
+    path = directory / min(list_shards({"data_dir": directory}))
+    expected = path.read_bytes()
+    corrupt = bytearray(expected)
+    corrupt[len(corrupt) // 2] ^= 1
+    path.write_bytes(corrupt)
+
+    with enter_network_namespace(), start_cluster(3, 1, kept_directory=tmp_path):
+        wait_until(lambda: path.read_bytes() == expected, "the shard is repaired")
+
+
 def test_python_client_of_the_release_queries_the_cluster(cluster, commit):
     archive = subprocess.check_output(
         ["git", "-C", REPOSITORY_DIRECTORY, "archive", commit, "python/nearcut"]
@@ -209,7 +239,7 @@ def test_nodes_of_two_releases_do_not_work_together(tmp_path):
 
         cluster.kill_node(cluster.get_nodes("storage")[1])
         with run_node(cluster, RELEASE_BINARY, old_node) as wait_for_log:
-            wait_for_log("reads 'nearcut data directory version=2")
+            wait_for_log("reads 'nearcut data directory version=3")
         for name in ("label", "catalog.snapshot"):
             shutil.copy(old_directory / name, old_node["data_dir"])
         # The garbage collector of the release would delete the shards of an unknown dataset.
@@ -217,7 +247,7 @@ def test_nodes_of_two_releases_do_not_work_together(tmp_path):
         shutil.copytree(next(directory.iterdir()), directory / ("0" * 32))
         shards = read_shards(old_node)
         with run_node(cluster, RELEASE_BINARY, old_node) as wait_for_log:
-            wait_for_log("format/2' is malformed or unknown")
+            wait_for_log(f"{list_format_keys(cluster)[-1]}' is malformed or unknown")
             assert_all_versions_are_whole(cluster)
             path = write_netcdf(make_source([10]), tmp_path / "10.nc")
             cluster.run("ingest", "appended", path, "--append")

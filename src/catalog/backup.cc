@@ -9,6 +9,7 @@
 #include "catalog/dataset_versions.h"
 #include "catalog/membership.h"
 #include "catalog/publication.h"
+#include "catalog/read_comparison.h"
 #include "catalog/record_removal.h"
 #include "catalog/restore_writer.h"
 #include "catalog/snapshot.h"
@@ -30,7 +31,7 @@ constexpr std::chrono::milliseconds kPollInterval{200};
 bool is_transient(const KeyValue& entry) {
   return entry.lease_id != 0 || entry.key.starts_with(kCatalogHistoryPrefix) ||
          entry.key.starts_with(kCompletionPrefix) || entry.key.starts_with(kRestorePrefix) ||
-         is_discard_record(entry);
+         entry.key.starts_with(kCorruptMemberPrefix) || is_discard_record(entry);
 }
 
 /// A write that the backup lacks may have restored or tagged a retired version, so it must not
@@ -196,9 +197,14 @@ Result<fs::path> select_backup(EtcdClient& etcd, const CopyRanking& ranking,
   if (options.should_discard_newer_writes) {
     return fs::path(files.front().source);
   }
+  const auto has_later_placement = [&](const CatalogCopy& file) {
+    const CatalogSnapshot& latest = files.front().summary;
+    return continues_catalog(file.summary, latest) && !has_same_placement(file.summary, latest);
+  };
   for (const fs::path& directory : options.data_directories) {
     if (const Result<CatalogCopy> file = read_copy(directory / kCatalogSnapshotFile);
-        file && ranking.lacks_writes(files.front().summary, file->summary)) {
+        file && (ranking.lacks_writes(files.front().summary, file->summary) ||
+                 has_later_placement(*file))) {
       files.push_back(*file);
     }
   }
@@ -260,14 +266,29 @@ Status check_backup_source(EtcdClient& etcd, const CatalogSnapshot& summary, con
   return {};
 }
 
+/// Returns the file that a write to `path` would change, because a rename replaces a link itself.
+Result<fs::path> resolve_backup_path(fs::path path) {
+  std::error_code error;
+  if (const fs::file_type type = fs::status(path, error).type();
+      type != fs::file_type::regular && type != fs::file_type::not_found) {
+    return make_error(ErrorCode::invalid_argument, "cannot write a backup to '{}': {}",
+                      path.string(), error ? error.message() : "it is not a regular file");
+  }
+  while (fs::is_symlink(path, error)) {
+    path = path.parent_path() / fs::read_symlink(path);
+  }
+  return path;
+}
+
 }  // namespace
 
 Status back_up_catalog(EtcdClient& etcd, const fs::path& path) {
+  NEARCUT_ASSIGN_OR_RETURN(const fs::path target_path, resolve_backup_path(path));
   NEARCUT_ASSIGN_OR_RETURN(RangeResult range, etcd.get_prefix(""));
   std::erase_if(range.entries, is_transient);
   CatalogSnapshot backup{range.revision, std::move(range.entries)};
   NEARCUT_RETURN_IF_ERROR(check_backup_source(etcd, summarize_catalog(backup), path));
-  return write_catalog_snapshot(path, std::move(backup));
+  return write_catalog_snapshot(target_path, std::move(backup));
 }
 
 Result<fs::path> restore_catalog(EtcdClient& etcd, const RestoreOptions& options) {

@@ -11,6 +11,7 @@
 #include "catalog/catalog_watch.h"
 #include "catalog/membership.h"
 #include "catalog/publication.h"
+#include "catalog/restore_writer.h"
 #include "disk/disk_file.h"
 #include "disk/disk_usage.h"
 
@@ -117,8 +118,9 @@ Status CatalogCache::load_entries() {
       // Reading first lets a node start while etcd refuses writes.
       NEARCUT_ASSIGN_OR_RETURN(const auto identity, etcd_.get_key(key));
       if (!identity) {
-        NEARCUT_RETURN_IF_ERROR(etcd_.commit_transaction(
-            {.conditions = {{key, 0}}, .puts = {{key, generate_random_hex(16)}}}));
+        NEARCUT_RETURN_IF_ERROR(
+            etcd_.commit_transaction({.conditions = {{key, 0}, {kRestoreFenceKey, 0}},
+                                      .puts = {{key, generate_random_hex(16)}}}));
       }
     }
     Status status = reload_entries({});
@@ -400,6 +402,11 @@ Status CatalogCache::compare_catalog(const CatalogLabel& known, std::int64_t kno
         "the data directories are in use, but it has no record of this node");
   }
   if (known.identity.empty()) {
+    if (offered_label.identity.empty()) {
+      return make_error(
+          ErrorCode::unavailable,
+          "a `nearcut catalog restore` has not finished; repeat it if it was interrupted");
+    }
     return {};
   }
   NEARCUT_RETURN_IF_ERROR(compare_label(known, offered_label, timeout));

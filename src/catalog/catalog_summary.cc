@@ -12,8 +12,9 @@ namespace {
 
 /// Is followed by an epoch. The keys sort in the order of the restores.
 constexpr std::string_view kOriginPrefix = "catalog/origins/v1/";
-/// These two keys exist only in summaries.
+/// These three keys exist only in summaries.
 constexpr std::string_view kDigestKey = "summary/digest";
+constexpr std::string_view kPlacementDigestKey = "summary/placement-digest";
 constexpr std::string_view kDiscardKey = "summary/discards-newer-writes";
 
 constexpr std::array kSummaryKeys{kCatalogIdentityKey, kCatalogEpochKey, kCatalogHeadKey,
@@ -67,6 +68,9 @@ CatalogSnapshot summarize_catalog(const CatalogSnapshot& snapshot) {
   for (const KeyValue& entry : snapshot.entries) {
     if (std::ranges::count(kSummaryKeys, entry.key) > 0 || entry.key.starts_with(kOriginPrefix)) {
       summary.entries.push_back(entry);
+    } else if (entry.key == get_placement_key()) {
+      summary.entries.push_back(
+          {std::string(kPlacementDigestKey), compute_sha256(as_byte_span(entry.value))});
     } else if (const std::string record = extract_client_record(entry); !record.empty()) {
       const std::string text = fmt::format("{} {} {}", digest, entry.key, record);
       digest = compute_sha256(as_byte_span(text));
@@ -90,10 +94,18 @@ bool has_same_client_records(const CatalogSnapshot& summary, const CatalogSnapsh
   return get_value(summary, kDigestKey) == get_value(other, kDigestKey);
 }
 
+bool has_same_placement(const CatalogSnapshot& summary, const CatalogSnapshot& other) {
+  return get_value(summary, kPlacementDigestKey) == get_value(other, kPlacementDigestKey);
+}
+
 bool lacks_client_writes(const CatalogSnapshot& summary, const CatalogSnapshot& other) {
   const CatalogLabel label = make_catalog_label(summary);
   const CatalogLabel other_label = make_catalog_label(other);
-  if (label.identity != other_label.identity || has_same_client_records(summary, other)) {
+  // Moves that follow a restore must not prevent its repetition with a more complete file.
+  const bool may_lack_moves =
+      !has_same_placement(summary, other) && !is_later_epoch(other_label.epoch, label.epoch);
+  if (label.identity != other_label.identity ||
+      (has_same_client_records(summary, other) && !may_lack_moves)) {
     return false;
   }
   if (is_later_epoch(label.epoch, other_label.epoch)) {
@@ -108,6 +120,10 @@ bool lacks_client_writes(const CatalogSnapshot& summary, const CatalogSnapshot& 
   }
   const Publication last = PublicationChain::find_in_entries(summary.entries).get_last();
   const PublicationChain other_chain = PublicationChain::find_in_entries(other.entries);
+  // Release 0.1.0 acknowledged writes without a publication.
+  if (last.index == 0 && other_chain.get_last().index == 0) {
+    return other.revision > summary.revision;
+  }
   return other_chain.get_last().index > last.index && other_chain.covers_publication(last);
 }
 

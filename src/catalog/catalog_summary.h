@@ -34,6 +34,8 @@ inline constexpr std::string_view kRestoreTagPrefix = "catalog-restore-";
 [[nodiscard]] bool has_same_client_records(const CatalogSnapshot& summary,
                                            const CatalogSnapshot& other);
 
+[[nodiscard]] bool has_same_placement(const CatalogSnapshot& summary, const CatalogSnapshot& other);
+
 /// Returns whether `summary` is the state of the summary `earlier`, or a successor of it.
 [[nodiscard]] bool continues_catalog(const CatalogSnapshot& summary,
                                      const CatalogSnapshot& earlier);

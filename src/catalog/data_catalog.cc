@@ -1,6 +1,7 @@
 #include "catalog/data_catalog.h"
 
 #include "catalog/catalog_format.h"
+#include "net/handshake.h"
 
 #include <chrono>
 
@@ -16,6 +17,15 @@ constexpr int kMaxTransactionTryCount = 32;
 
 std::string make_key(std::string_view kind, std::string_view name) {
   return fmt::format("{}{}/{}", kDataPrefix, kind, name);
+}
+
+bool is_known_format_key(const std::string& key) {
+  for (std::uint32_t version = 1; version <= kProtocolVersion; ++version) {
+    if (key == get_catalog_format_key(version)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// Returns false for a malformed or unknown record.
@@ -37,7 +47,7 @@ bool add_record(const KeyValue& entry, const DataSnapshot& previous, DataSnapsho
     return true;
   }
   if (kind != kPlacementKind) {
-    return entry.key == get_catalog_format_key();
+    return is_known_format_key(entry.key);
   }
   if (previous.status && previous.require_unchanged(entry.key).mod_revision == entry.mod_revision) {
     snapshot.placement = previous.placement;
@@ -53,7 +63,11 @@ bool add_record(const KeyValue& entry, const DataSnapshot& previous, DataSnapsho
 
 }  // namespace
 
-std::string get_catalog_format_key() { return make_key("format", "2"); }
+std::string get_catalog_format_key(std::uint32_t protocol_version) {
+  return make_key("format", std::to_string(protocol_version));
+}
+
+std::string format_liveness_value() { return fmt::format("protocol={}", kProtocolVersion); }
 
 std::string get_placement_key() { return make_key(kPlacementKind, "map"); }
 

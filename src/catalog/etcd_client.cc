@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/base64.h"
+#include "catalog/read_comparison.h"
 
 namespace nearcut {
 namespace {
@@ -250,7 +251,12 @@ Error EtcdClient::watch_prefix(std::string_view prefix, std::int64_t start_revis
       NEARCUT_ASSIGN_OR_RETURN(auto events, parse_watch_response({text.data(), end}));
       text.erase(0, end + 1);
       if (std::exchange(is_first_response, false) || !events.empty()) {
+        const bool is_established = events.empty();
         on_events(std::move(events));
+        // A read in `on_events` may have found that this member is corrupt.
+        if (is_established && endpoint_index_ != index) {
+          return make_error(ErrorCode::unavailable, "reads have moved to another etcd member");
+        }
       }
     }
     return {};
@@ -269,12 +275,29 @@ Result<Json> EtcdClient::call_method(std::string_view method, const Json& reques
   const milliseconds total_timeout = timeout.value_or(options_.timeout);
   const Clock::time_point deadline = Clock::now() + total_timeout;
   milliseconds try_timeout = method == "kv/range" ? kReadTryTimeout : kWriteTryTimeout;
+  milliseconds comparison_timeout{};
+  ReadComparison comparison(request, options_.endpoints.size(),
+                            [&](std::size_t index, std::string_view name, const Json& body) {
+                              return call_member(options_.endpoints[index], name, body,
+                                                 comparison_timeout);
+                            });
   for (std::size_t try_count = 1;; ++try_count) {
+    const Clock::time_point start_time = Clock::now();
     const std::size_t index = endpoint_index_;
-    const auto remaining_time = std::chrono::ceil<milliseconds>(deadline - Clock::now());
+    const auto remaining_time = std::chrono::ceil<milliseconds>(deadline - start_time);
     Result<Json> response = call_member(options_.endpoints[index], method, request,
                                         std::clamp(remaining_time, kRoundDelay, try_timeout));
-    if (!response && is_stopped_) {
+    if (response && method == "kv/range") {
+      // A large page takes about as long at each member.
+      comparison_timeout =
+          try_timeout + 2 * std::chrono::ceil<milliseconds>(Clock::now() - start_time);
+      std::size_t next_index = index;
+      response = comparison.confirm_response(next_index, *std::move(response));
+      std::size_t expected_index = index;
+      endpoint_index_.compare_exchange_strong(expected_index, next_index);
+    }
+    // A stop also ends a comparison.
+    if (is_stopped_ && (!response || method == "kv/range")) {
       return make_error(ErrorCode::unavailable, "this node is stopping");
     }
     if (response || response.error().code != ErrorCode::unavailable) {

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "catalog/catalog_label.h"
 #include "catalog/member_admission.h"
+#include "catalog/read_comparison.h"
 #include "net/certificate_expiry.h"
 
 namespace nearcut {
@@ -128,6 +129,16 @@ Status check_etcd_member(EtcdClient& etcd, const std::string& endpoint) {
       .map([](const Json&) {});
 }
 
+std::set<std::string> list_corrupt_member_ids(EtcdClient& etcd) {
+  const RangeResult range =
+      etcd.get_prefix(kCorruptMemberPrefix, {.timeout = kProbeTimeout}).value_or(RangeResult{});
+  std::set<std::string> ids;
+  for (const KeyValue& entry : range.entries) {
+    ids.insert(entry.key.substr(kCorruptMemberPrefix.size()));
+  }
+  return ids;
+}
+
 Json describe_etcd_members(EtcdClient& etcd, const EtcdOptions& options) {
   Json descriptions = Json::array();
   std::vector<EtcdMember> members;
@@ -164,12 +175,22 @@ Json describe_etcd_members(EtcdClient& etcd, const EtcdOptions& options) {
       }
     }
   }
+  const bool has_leader =
+      std::any_of(descriptions.begin(), descriptions.end(),
+                  [](const Json& description) { return description.value("has_leader", false); });
+  const auto corrupt_ids = has_leader ? list_corrupt_member_ids(etcd) : std::set<std::string>();
   std::uint64_t last_term = 0;
   for (Json& description : descriptions) {
     const auto member = std::ranges::find(members, description.at("http_url").get<std::string>(),
                                           &EtcdMember::client_url);
     if (member != members.end()) {
       description["id"] = member->name;
+      if (corrupt_ids.contains(member->id) && description.at("state") == "ready") {
+        description.update({{"state", "failed"},
+                            {"reason",
+                             "its database differs from those of the other members; restart it "
+                             "while they run, which replaces the database"}});
+      }
     }
     last_term = std::max(last_term, description.value("term", std::uint64_t{0}));
   }

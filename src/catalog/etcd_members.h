@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ struct EtcdMember {
 
 /// Succeeds if the member at `endpoint` has a leader and has applied every committed write.
 [[nodiscard]] Status check_etcd_member(EtcdClient& etcd, const std::string& endpoint);
+
+/// Returns the ids that a ReadComparison has reported, or none if etcd does not answer.
+[[nodiscard]] std::set<std::string> list_corrupt_member_ids(EtcdClient& etcd);
 
 /// Returns an array with the state of the member at each endpoint of `options`.
 [[nodiscard]] Json describe_etcd_members(EtcdClient& etcd, const EtcdOptions& options);

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "catalog/catalog_format.h"
 
 namespace nearcut {
 namespace {
@@ -43,6 +44,7 @@ const Member* search_members(const std::vector<Member>& members, std::string_vie
 std::vector<Member> build_members(const std::vector<CatalogCache::Entry>& entries,
                                   const std::vector<Member>& previous_members) {
   const std::string record_prefix = get_node_record_key("");
+  const std::string liveness_value = format_liveness_value();
   std::vector<Member> members;
   for (const CatalogCache::Entry& entry : entries) {
     if (!entry->key.starts_with(record_prefix)) {
@@ -57,8 +59,10 @@ std::vector<Member> build_members(const std::vector<CatalogCache::Entry>& entrie
       log_warning("ignoring the record of node '{}': {}", id, member.error().message);
       continue;
     }
-    member->is_live =
-        std::ranges::binary_search(entries, get_node_liveness_key(id), {}, &KeyValue::key);
+    // A node of another release is unreachable.
+    const auto liveness =
+        std::ranges::equal_range(entries, get_node_liveness_key(id), {}, &KeyValue::key);
+    member->is_live = !liveness.empty() && liveness.front()->value == liveness_value;
     members.push_back(*std::move(member));
   }
   return members;

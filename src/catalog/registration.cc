@@ -15,9 +15,6 @@ constexpr std::chrono::milliseconds kRenewalInterval{1500};
 constexpr std::chrono::milliseconds kRetryDelay{200};
 constexpr std::chrono::milliseconds kRevocationTimeout{300};
 
-/// Releases before protocol version 3 leave the value of their liveness key empty.
-std::string format_liveness_value() { return fmt::format("protocol={}", kProtocolVersion); }
-
 /// Returns ErrorCode::not_found if the node is no longer live. A former leader whose disk blocks
 /// still acknowledges the renewals of a lease that has expired (etcd issue 15247).
 Status renew_liveness(EtcdClient& etcd, const CatalogCache& catalog, const NodeId& id,
@@ -54,6 +51,11 @@ Status check_incarnation(const Membership& membership, const NodeId& id,
 }
 
 Status check_live_releases(const CatalogCache& catalog, const Membership& membership) {
+  // A node that has missed the upgrade counts as failed, and must not block the upgraded ones.
+  if (catalog.find_entry(get_catalog_format_key(kProtocolVersion)) &&
+      !catalog.find_entry(get_catalog_format_key(kProtocolVersion + 1))) {
+    return {};
+  }
   const auto members = membership.get_members();
   for (const Member& member : *members) {
     if (const auto entry = catalog.find_entry(get_node_liveness_key(member.id));
@@ -131,8 +133,9 @@ Status NodeRegistration::publish_record() {
       .conditions = {{key, previous ? previous->mod_revision : 0}},
       .puts = {{key, serialize_node_record(record_)},
                {get_node_liveness_key(record_.id), format_liveness_value(), lease_id}}};
-  if (!catalog_.find_entry(get_catalog_format_key())) {
-    transaction.puts.push_back({get_catalog_format_key(), ""});
+  if (const std::string format_key = get_catalog_format_key(kProtocolVersion);
+      !catalog_.find_entry(format_key)) {
+    transaction.puts.push_back({format_key, ""});
   }
   NEARCUT_RETURN_IF_ERROR(catalog_.fence_transaction(transaction));
   NEARCUT_ASSIGN_OR_RETURN(const auto result, etcd_.commit_transaction(std::move(transaction)));

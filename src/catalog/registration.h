@@ -17,7 +17,8 @@ namespace nearcut {
 [[nodiscard]] Status check_incarnation(const Membership& membership, const NodeId& id,
                                        std::string_view incarnation);
 
-/// Returns ErrorCode::unavailable while nodes of an earlier release are live.
+/// Returns ErrorCode::unavailable while nodes of another release are live, unless the catalog has
+/// been upgraded to this release.
 [[nodiscard]] Status check_live_releases(const CatalogCache& catalog, const Membership& membership);
 
 /// Publishes a node's record and renews its liveness lease in the background, until destruction

@@ -8,7 +8,6 @@
 namespace nearcut {
 namespace {
 
-constexpr const char* kFenceKey = "restore/v1/fence";
 /// Both are below the limits of a Transaction.
 constexpr std::size_t kMaxBatchKeyCount = 100;
 constexpr std::size_t kMaxBatchBytes = 500'000;
@@ -16,7 +15,7 @@ constexpr std::size_t kMaxBatchBytes = 500'000;
 }  // namespace
 
 Status RestoreWriter::begin_restore(std::vector<Transaction::Put> puts) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto fence, etcd_.get_key(kFenceKey));
+  NEARCUT_ASSIGN_OR_RETURN(const auto fence, etcd_.get_key(kRestoreFenceKey));
   fence_revision_ = fence ? fence->mod_revision : 0;
   return commit_transaction({.puts = std::move(puts)});
 }
@@ -50,16 +49,16 @@ Status RestoreWriter::replace_keys(std::vector<KeyValue> entries) {
 
 Status RestoreWriter::commit_transaction(Transaction transaction) {
   const std::string value = fmt::format("{} {}", restore_id_, fence_revision_);
-  transaction.conditions.push_back({kFenceKey, fence_revision_});
-  transaction.puts.push_back({kFenceKey, value});
+  transaction.conditions.push_back({kRestoreFenceKey, fence_revision_});
+  transaction.puts.push_back({kRestoreFenceKey, value});
   NEARCUT_RETURN_IF_ERROR(etcd_.commit_transaction(std::move(transaction)));
   // The condition also fails if an earlier try of this transaction was applied.
-  NEARCUT_ASSIGN_OR_RETURN(const auto fence, etcd_.get_key(kFenceKey));
+  NEARCUT_ASSIGN_OR_RETURN(const auto fence, etcd_.get_key(kRestoreFenceKey));
   if (!fence || fence->value != value) {
     return make_error(ErrorCode::failed_precondition,
                       "another `nearcut catalog restore` has changed the key '{}'; repeat this "
                       "command unless that one succeeds",
-                      kFenceKey);
+                      kRestoreFenceKey);
   }
   fence_revision_ = fence->mod_revision;
   return {};

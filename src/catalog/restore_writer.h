@@ -10,6 +10,8 @@ namespace nearcut {
 
 /// The keys below this prefix outlast a restore, and are in no backup.
 inline constexpr std::string_view kRestorePrefix = "restore/";
+/// Exists once a restore has begun.
+inline constexpr const char* kRestoreFenceKey = "restore/v1/fence";
 
 /// Commits the transactions of one restore. Each changes one fence key and is conditional on its
 /// previous revision, so etcd applies none twice, and none after a later one of any restore.

@@ -76,13 +76,23 @@ Status issue_token(std::string_view method, const Arguments& arguments) {
       ::access(std::filesystem::absolute(*output_path).parent_path().c_str(), W_OK) != 0) {
     return make_errno_error("write", *output_path);
   }
+  if (std::error_code error; output_path && std::filesystem::is_directory(*output_path, error)) {
+    return make_error(ErrorCode::invalid_argument, "--output '{}' is a directory; name a file",
+                      *output_path);
+  }
   ClientConfig config = connection.get_config();
   config.token = generate_token(name);
   Json settings = collect_settings(arguments);
   settings["token_sha256"] = hash_token(config.token);
   NEARCUT_RETURN_IF_ERROR(send_user_request(connection, method, arguments, settings));
   if (output_path) {
-    return write_user_config(config, *output_path);
+    Status status = write_user_config(config, *output_path);
+    if (!status) {
+      status.error().message += fmt::format(
+          "; the new token is lost, and no earlier one is valid; run `nearcut user rotate {}`",
+          name);
+    }
+    return status;
   }
   print_json(convert_to_json(config));
   return {};

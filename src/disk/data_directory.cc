@@ -22,8 +22,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kLabelFile = "label";
 /// DataDirectory::get_label() keeps this prefix, so that an upgrade does not change the disk's id.
 constexpr std::string_view kVersion1Prefix = "nearcut data directory version=1 ";
-/// Releases that delete the files that they do not understand refuse a label with this prefix.
-constexpr std::string_view kVersion2Prefix = "nearcut data directory version=2 ";
+/// Earlier releases, which delete the files that they do not understand, refuse this version.
+constexpr int kLabelVersion = 3;
 constexpr std::string_view kProbeFile = "probe";
 /// Marks a bare mount point for later processes. The mounted file system hides it.
 constexpr std::string_view kMountPointFile = "not-mounted";
@@ -44,8 +44,27 @@ std::string append_checksum(std::string_view line) {
   return fmt::format("{}\n{:08x}\n", line, compute_crc32c(as_byte_span(line)));
 }
 
+std::string format_label_prefix(int version) {
+  return fmt::format("nearcut data directory version={} ", version);
+}
+
 std::string format_label_file(std::string label) {
-  return append_checksum(label.replace(0, kVersion1Prefix.size(), kVersion2Prefix));
+  return append_checksum(
+      label.replace(0, kVersion1Prefix.size(), format_label_prefix(kLabelVersion)));
+}
+
+/// Returns the label, with kVersion1Prefix if its version is known, or "" for a wrong checksum.
+std::string parse_label_file(std::string_view contents) {
+  std::string label(contents.substr(0, contents.find('\n')));
+  if (contents != append_checksum(label)) {
+    return "";
+  }
+  for (int version = 2; version <= kLabelVersion; ++version) {
+    if (const std::string prefix = format_label_prefix(version); label.starts_with(prefix)) {
+      label.replace(0, prefix.size(), kVersion1Prefix);
+    }
+  }
+  return label;
 }
 
 /// Returns the line that names the directory and its node. A directory with a missing or corrupt
@@ -57,13 +76,11 @@ Result<std::string> read_or_create_label(const fs::path& path, const std::string
     return stored;
   }
   const std::string contents = stored.value_or("");
-  std::string label = contents.substr(0, contents.find('\n'));
-  if (contents != append_checksum(label)) {
+  std::string label = parse_label_file(contents);
+  if (label.empty()) {
     label = prefix + generate_random_hex(16);
     NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, format_label_file(label)));
-  } else if (label.starts_with(kVersion2Prefix)) {
-    label.replace(0, kVersion2Prefix.size(), kVersion1Prefix);
-  } else if (label.starts_with(prefix)) {
+  } else if (label.starts_with(prefix) && contents != format_label_file(label)) {
     // A full or read-only disk stays readable.
     std::ignore = write_file_atomically(path, format_label_file(label));
   }
@@ -279,7 +296,7 @@ Status DataDirectory::verify_label() const {
     return make_errno_error("read", path_ / kLabelFile);
   }
   const std::string_view contents(sector.bytes.data(), byte_count);
-  if (contents != format_label_file(get_label()) && contents != append_checksum(get_label())) {
+  if (parse_label_file(contents) != get_label()) {
     return make_error(ErrorCode::failed_precondition, "the label of '{}' has changed",
                       path_.string());
   }

@@ -44,11 +44,11 @@ Status check_ingest_permission(const DataSnapshot& snapshot, const std::string& 
     return check_version_owner(snapshot, record.latest(), user, "replace");
   }
   // The owner of a deleted dataset could not restore it over the dataset of another user.
-  const auto deleted = find_readable_version(snapshot, name, record.last_version());
-  if (!deleted || get_version_owner(record, record.last_version()).empty()) {
+  const auto versions = list_readable_versions(snapshot, name);
+  if (versions.empty() || get_version_owner(record, versions.back()->version()).empty()) {
     return {};
   }
-  return check_version_owner(snapshot, deleted->record, user,
+  return check_version_owner(snapshot, *versions.back(), user,
                              "reuse its name until it has expired, or purge");
 }
 

@@ -50,6 +50,13 @@ Status protect_stored_attributes(const DataSnapshot& snapshot, const Dataset& ba
         get_attribute<std::string>(requested, "standard_name")) {
       return ownership;
     }
+    // The stored steps would change their type too, so that flag() could no longer read them.
+    if (base.variables[index].is_flag && !source.variables[index].is_flag) {
+      return check_version_owner(
+          snapshot, snapshot.get_dataset(base.name).latest(), user,
+          fmt::format("add packed or floating-point values to the integer variable '{}' of",
+                      base.variables[index].name));
+    }
     std::erase_if(requested,
                   [](const auto& entry) { return !entry.first.starts_with(kAppendedPrefix); });
     requested.insert(stored.begin(), stored.end());

@@ -106,6 +106,7 @@ class Node {
   const MemoryLayout layout_;
   const DiskSet& disks_;
   std::atomic<bool> is_stopping_ = false;
+  bool has_started_empty_ = false;
   bool may_create_catalog_ = config_.role == NodeRole::storage;
   std::atomic<bool> has_false_catalog_ = false;
   std::jthread exit_thread_{std::bind_front(&Node::exit_if_disk_blocks_shutdown, this)};
@@ -176,7 +177,8 @@ Status Node::start_catalog() {
   const auto has_snapshot = [](const std::unique_ptr<Disk>& disk) {
     return find_file_version(*disk, disk->get_path() / kCatalogSnapshotFile).has_value();
   };
-  if (std::ranges::none_of(disks_.get_disks(), has_snapshot)) {
+  has_started_empty_ = std::ranges::none_of(disks_.get_disks(), has_snapshot);
+  if (has_started_empty_) {
     NEARCUT_ASSIGN_OR_RETURN(const bool is_lost, is_catalog_lost(etcd_));
     if (is_lost) {
       // The restore deletes that report before it writes the catalog.
@@ -234,6 +236,9 @@ Status Node::start_services() {
   reserve_catalog_memory(catalog_, layout_.block_cache_bytes);
   rpc_.emplace(loop_, *transport_);
   catalog_lease_.emplace(record_, *rpc_, etcd_, catalog_, membership_);
+  if (has_started_empty_) {
+    catalog_lease_->record_empty_start();
+  }
   metrics_.add_counter("nearcut_catalog_unconfirmed_requests_total",
                        "Requests refused because the cached catalog may be outdated",
                        [this] { return catalog_lease_->get_failure_count(); });

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "catalog/data_catalog.h"
 #include "catalog/users.h"
 #include "service/catalog_lease.h"
 #include "service/catalog_memory.h"
@@ -10,6 +11,8 @@
 
 namespace nearcut {
 namespace {
+
+constexpr int kMaxRemovalTryCount = 32;
 
 /// Receives a user's current entry, or null. Returns the next record, or none for a deletion.
 using UserChange = std::function<Result<std::optional<UserRecord>>(const CatalogCache::Entry&)>;
@@ -23,6 +26,24 @@ Result<std::string> get_user_name(const HttpExchange& exchange) {
                       name);
   }
   return name;
+}
+
+/// Returns whether `record` named the user. Root takes over, because an empty list admits everyone.
+bool remove_dataset_rights(const std::string& name, DatasetRecord& record) {
+  auto& allowed_users = *record.mutable_allowed_users();
+  const auto removed = std::remove(allowed_users.begin(), allowed_users.end(), name);
+  bool has_changed = removed != allowed_users.end();
+  allowed_users.erase(removed, allowed_users.end());
+  if (has_changed && allowed_users.empty()) {
+    record.add_allowed_users(std::string(kRootUserName));
+  }
+  for (DatasetRecord::Ownership& ownership : *record.mutable_owners()) {
+    if (ownership.user() == name) {
+      ownership.set_user(std::string(kRootUserName));
+      has_changed = true;
+    }
+  }
+  return has_changed;
 }
 
 class UserService final : public Service {
@@ -107,9 +128,41 @@ class UserService final : public Service {
 
   Status delete_user(HttpExchange& exchange) {
     NEARCUT_ASSIGN_OR_RETURN(const std::string name, get_user_name(exchange));
-    return write_user(exchange, name, "delete", [&](const CatalogCache::Entry& entry) {
-      return entry ? UserChange::result_type(std::nullopt) : make_unknown_user_error(name);
-    });
+    const Status status =
+        write_user(exchange, name, "delete", [&](const CatalogCache::Entry& entry) {
+          return entry ? UserChange::result_type(std::nullopt) : make_unknown_user_error(name);
+        });
+    // An interrupted deletion, or that of an earlier release, has left the rights.
+    if (status || status.error().code == ErrorCode::not_found) {
+      NEARCUT_RETURN_IF_ERROR(remove_rights(name));
+    }
+    return status;
+  }
+
+  /// Keeps a later user named `name` from inheriting the datasets of the deleted one.
+  Status remove_rights(const std::string& name) {
+    const std::string user_key = get_user_key(name);
+    for (int try_index = 0; try_index < kMaxRemovalTryCount; ++try_index) {
+      bool has_rights = false;
+      for (const CatalogCache::Entry& entry : context_.catalog.list_entries(get_dataset_key(""))) {
+        if (DatasetRecord record; !context_.catalog.find_entry(user_key) &&
+                                  record.ParseFromString(entry->value) &&
+                                  remove_dataset_rights(name, record)) {
+          has_rights = true;
+          NEARCUT_RETURN_IF_ERROR(context_.etcd.commit_transaction(
+              {.conditions = {{user_key, 0}, {entry->key, entry->mod_revision}},
+               .puts = {{entry->key, record.SerializeAsString()}}}));
+        }
+      }
+      if (!has_rights) {
+        return try_index == 0 ? Status{} : context_.catalog_lease.publish_writes();
+      }
+      NEARCUT_RETURN_IF_ERROR(context_.catalog.refresh());
+    }
+    return make_error(
+        ErrorCode::unavailable,
+        "a dataset of user '{}' changed during each of {} transactions; repeat the command", name,
+        kMaxRemovalTryCount);
   }
 
   NodeContext& context_;

@@ -9,7 +9,10 @@
 namespace nearcut {
 namespace {
 
-constexpr std::string_view kProgressFile = "scrub-progress-v1";
+constexpr std::string_view kProgressFile = "scrub-progress-v2";
+/// The releases that wrote this file scrubbed the page cache, and left damaged replicas after
+/// moves.
+constexpr std::string_view kEarlierProgressFile = "scrub-progress-v1";
 constexpr std::chrono::seconds kMinCheckInterval{1};
 constexpr std::chrono::seconds kMaxCheckInterval{60};
 constexpr std::chrono::milliseconds kRepairQueuePollInterval{100};
@@ -32,7 +35,9 @@ Scrubber::Scrubber(Dependencies dependencies)
   bool is_pass_due = false;
   std::istringstream(files.empty() ? "" : files.front()) >> previous_pass_time_ >>
       next_group_index_ >> is_pass_due;
-  is_pass_requested_ = is_pass_due;
+  is_pass_requested_ =
+      files.empty() ? !read_state_files(node_.store.get_disks(), kEarlierProgressFile).empty()
+                    : is_pass_due;
 }
 
 void Scrubber::start() {

@@ -189,6 +189,7 @@ Result<LeaseResponse> LeaseProtocol::handle_request(const NodeId& sender_id,
   response.set_refuses_etcd(environment_.refuses_etcd());
   // In this order, the version is not older than the recovery.
   response.set_has_recovered(has_recovered_);
+  response.set_has_lost_catalog(has_lost_catalog_ && !response.has_recovered());
   *response.mutable_version() = environment_.get_view()->version;
   return response;
 }
@@ -236,6 +237,7 @@ bool LeaseProtocol::poll_nodes(const LeaseView& view, PollKind kind) {
   NodeIds pending_ids;
   NodeIds approving_ids;
   NodeIds recovered_ids;
+  NodeIds emptied_ids;
   for (const NodeId& id : polled_ids) {
     (has_read_etcd && !environment_.is_member(id) ? approving_ids : pending_ids).insert(id);
   }
@@ -245,6 +247,13 @@ bool LeaseProtocol::poll_nodes(const LeaseView& view, PollKind kind) {
       if (ids.empty() ||
           !is_write_quorum(ids.size() - count_common_ids(ids, recovered), ids.size())) {
         return true;
+      }
+      // If emptied and missing witnesses form a majority, a write may survive on any single node.
+      const std::size_t emptied_count = count_common_ids(ids, emptied_ids);
+      if (emptied_count > 0 &&
+          2 * count_common_ids(ids, approving) < ids.size() + 2 * emptied_count &&
+          approving != polled_ids) {
+        return false;
       }
       // A cluster must start although one node does not.
       const bool is_one_missing = has_read_etcd && approving.size() + 1 >= polled_ids.size();
@@ -268,6 +277,8 @@ bool LeaseProtocol::poll_nodes(const LeaseView& view, PollKind kind) {
         approving_ids.insert(id);
         if (response->has_recovered()) {
           recovered_ids.insert(id);
+        } else if (response->has_lost_catalog()) {
+          emptied_ids.insert(id);
         }
       }
     }

@@ -106,6 +106,9 @@ class LeaseProtocol {
   /// which is not in the future. Never blocks.
   [[nodiscard]] bool is_confirmed_at(std::chrono::nanoseconds time);
 
+  /// Call this before the first request if the node has started without a saved catalog.
+  void record_empty_start() { has_lost_catalog_ = is_witness(); }
+
   /// After success, the cache has every write that was acknowledged before the call.
   [[nodiscard]] Status renew_lease();
 
@@ -144,6 +147,7 @@ class LeaseProtocol {
   LeaseEnvironment& environment_;
   const NodeId node_id_;
   const std::string incarnation_;
+  bool has_lost_catalog_ = false;
   std::atomic<bool> has_recovered_ = false;
   std::atomic<bool> have_witnesses_failed_ = false;
   /// The session that was open before a poll last confirmed the cache, or 0.

@@ -21,6 +21,8 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   NodeCatalogLease(const NodeRecord& self, Rpc& rpc, EtcdClient& etcd, CatalogCache& catalog,
                    const Membership& membership);
 
+  void record_empty_start() { protocol_.record_empty_start(); }
+
   /// Requires a started transport.
   void start();
   /// Requires a stopped EtcdClient, and a stopped Rpc whose loop still runs.

@@ -10,6 +10,7 @@ import pytest
 
 from harness.cluster import start_cluster, wait_until
 from harness.etcd import call_etcd_member
+from harness.replicas import list_shards
 
 from .test_catalog_rollback import assert_start_is_refused, roll_back_etcd, save_etcd_disks
 from .test_etcd_members import run_node_behind_proxy
@@ -173,3 +174,55 @@ def test_backup_that_lacks_an_expired_append_is_readable(sources, tmp_path):
         cluster.start()
 
         assert cluster.query(APPENDED_QUERY).equals(expected)
+
+
+def test_backup_replaces_neither_a_symbolic_link_nor_a_special_file(tmp_path):
+    link_path, target_path, fifo_path = (tmp_path / name for name in ("link", "target", "fifo"))
+    link_path.symlink_to(target_path.name)
+    os.mkfifo(fifo_path)
+    with start_cluster(2, 1) as cluster:
+        for name in ("alice", "bob"):
+            cluster.run("user", "add", name)
+            run_catalog_command(cluster, "backup", link_path)
+            assert link_path.is_symlink() and f"users/{name}".encode() in target_path.read_bytes()
+
+        assert (
+            "regular file" in run_catalog_command(cluster, "backup", fifo_path, check=False).stderr
+        )
+
+
+def test_restore_keeps_a_write_from_before_the_first_publication(tmp_path):
+    """Release 0.1.0 published nothing, like two storage nodes before their first request."""
+    with start_cluster(2, 1) as cluster:
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        assert b"lease/v1/publication" not in (tmp_path / "backup").read_bytes()
+        member, node = cluster.get_nodes("metadata")[0], cluster.get_nodes("storage")[0]
+        key, value = b"catalog/users/alice", b'{"format_version":1}'
+        call_etcd_member(member, "kv/put", key=key, value=value)
+        path = Path(node["data_dir"], "catalog.snapshot")
+        wait_until(lambda: path.exists() and key in path.read_bytes(), "the node has the write")
+        empty_etcd(cluster)
+
+        cluster.run("catalog", "restore", tmp_path / "backup", "--config", node["config_path"])
+
+        assert read_key(cluster, key) == value
+
+
+def test_restore_undoes_no_move(tmp_path):
+    key = b"catalog/data/v1/placement/map"
+    with start_cluster(3, 1, settings={"garbage_collection_interval_seconds": 1}) as cluster:
+        cluster.run("generate", "sst", "--days", 4, "--resolution", 5, "--segment-shape", "1,18,18")
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        drained_node, node, _ = cluster.get_nodes("storage")
+        cluster.run("cluster", "drain", drained_node["id"], "--wait")
+        wait_until(lambda: not list_shards(drained_node), "the moved shards are deleted")
+        expected = read_key(cluster, key)
+        empty_etcd(cluster)
+        summary_key = b"refusals/v1/summaries/storage-1"
+        wait_until(lambda: read_key(cluster, summary_key), "a node has reported its copy")
+
+        result = run_catalog_command(cluster, "restore", tmp_path / "backup", check=False)
+        assert "also give the file" in result.stderr
+
+        cluster.run("catalog", "restore", tmp_path / "backup", "--config", node["config_path"])
+        assert expected and read_key(cluster, key) == expected

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 import time
@@ -15,6 +16,7 @@ from harness.gateway import list_gateway_clients
 
 from .test_backup_selection import read_key, run_catalog_command
 from .test_catalog_rollback import roll_back_etcd, save_etcd_disks
+from .test_etcd_members import run_node_behind_proxy
 from .test_restore import empty_etcd
 
 
@@ -122,10 +124,7 @@ def write_marker(cluster):
         assert "hash" in call_etcd_member(member, "maintenance/hash")
 
 
-@pytest.mark.parametrize(
-    "snapshot_count",
-    [1, pytest.param(10000, marks=pytest.mark.xfail(reason="O6: no comparison before a snapshot"))],
-)
+@pytest.mark.parametrize("snapshot_count", [1, 10000])
 def test_corrupt_member_is_replaced_when_it_restarts(snapshot_count):
     with start_cluster(2, 1) as cluster:
         member = cluster.get_nodes("metadata")[0]
@@ -179,7 +178,6 @@ def test_rollback_to_a_catalog_without_witnesses_is_not_served():
         assert not any(has_exited(node["pid"]) for node in cluster.get_nodes())
 
 
-@pytest.mark.xfail(reason="U16: a poll tolerates one missing node, although the others are empty")
 def test_rollback_is_noticed_although_the_witnesses_of_the_write_are_empty():
     with start_cluster(3, 2) as cluster, contextlib.ExitStack() as cleanup:
         cluster.run("generate", "sst", "--days", 1, "--resolution", 10)
@@ -197,3 +195,85 @@ def test_rollback_is_noticed_although_the_witnesses_of_the_write_are_empty():
 
         with pytest.raises(TimeoutError):
             wait_until(lambda: request_datasets(cluster).status == 200, "a stale answer", 15)
+
+        # The operator declares the last copy lost.
+        cluster.run("cluster", "remove", gateways[1]["id"])
+        wait_until(lambda: request_datasets(cluster).status == 200, "the gateway answers")
+
+
+@pytest.mark.xfail(
+    reason="U6: all running processes have the state of a new cluster", raises=AssertionError
+)
+def test_two_empty_storage_nodes_serve_no_new_catalog():
+    with start_cluster(3, 1) as cluster, contextlib.ExitStack() as cleanup:
+        cluster.run("generate", "sst", "--days", 1, "--resolution", 10)
+        cluster.stop()
+        for node in cluster.get_nodes():
+            if node["id"] != "storage-2":
+                shutil.rmtree(node["data_dir"])
+                spawn_node(cluster, node, cleanup)
+
+        for _ in range(100):
+            assert request_datasets(cluster).status == 503
+            time.sleep(0.1)
+
+
+def test_empty_node_creates_no_catalog_during_a_restore(tmp_path):
+    with start_cluster(2, 1) as cluster, contextlib.ExitStack() as cleanup:
+        cluster.run("user", "add", "alice")
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        member, node = cluster.get_nodes("metadata")[0], cluster.get_nodes("storage")[0]
+        for stopped_node in cluster.get_nodes("storage", "compute"):
+            cluster.kill_node(stopped_node)
+
+        def refuse_last_transaction(method, request):
+            if method == "kv/txn" and not read_key(cluster, b"catalog/identity"):
+                return 400, {}
+            return 200, call_etcd_member(member, method, **request)
+
+        command = ("catalog", "restore", tmp_path / "backup")
+        with run_node_behind_proxy(
+            cluster,
+            cluster.get_nodes("compute")[0],
+            refuse_last_transaction,
+            command=(*command, "--replace"),
+        ) as process:
+            assert process.wait() != 0
+        shutil.rmtree(node["data_dir"])
+        log_path = tmp_path / "node.log"
+
+        spawn_node(cluster, node, cleanup, stderr=cleanup.enter_context(log_path.open("w")))
+
+        wait_until(
+            lambda: re.search("serves at|has not finished", log_path.read_text()),
+            "it has read etcd",
+        )
+        assert not read_key(cluster, b"catalog/identity")
+        cluster.run(*command, "--config", node["config_path"])
+        wait_until(lambda: "serves at" in log_path.read_text(), "the node has started")
+
+
+def test_former_host_of_a_moved_member_adds_no_member(tmp_path):
+    with start_cluster(2, 1) as cluster, contextlib.ExitStack() as cleanup:
+        member = cluster.get_nodes("metadata")[2]
+        path = Path(member["config_path"])
+        config = json.loads(path.read_text()) | {"data-dir": str(tmp_path / "empty")}
+        entry = next(
+            entry for entry in config["nearcut-members"] if entry["name"] == config["name"]
+        )
+        # It never starts etcd, so only its client port is bound.
+        entry |= {"client_url": "https://127.0.0.1:0", "peer_url": "https://127.0.0.1:0"}
+        (path := path.with_name("former-host.yml")).write_text(json.dumps(config))
+        log_path = tmp_path / "member.log"
+        log_file = cleanup.enter_context(log_path.open("w"))
+
+        def count_members():
+            return len(call_etcd_member(member, "cluster/member/list")["members"])
+
+        spawn_node(cluster, member | {"config_path": path}, cleanup, stderr=log_file)
+
+        wait_until(
+            lambda: count_members() > 3 or "remove-member" in log_path.read_text(),
+            "it has found the quorum",
+        )
+        assert count_members() == 3

@@ -1,6 +1,7 @@
 """A node registers only beside its own release, and again after its lease has ended."""
 
 import contextlib
+import json
 
 from harness.cluster import start_cluster, wait_until
 from harness.etcd import call_etcd_member
@@ -8,7 +9,7 @@ from harness.etcd import call_etcd_member
 from .test_etcd_founding import spawn_node
 from .test_etcd_members import run_node_behind_proxy
 
-FORMAT_KEY = b"catalog/data/v1/format/2"
+FORMAT_KEYS = {"key": b"catalog/data/v1/format/", "range_end": b"catalog/data/v1/format0"}
 LIVENESS_PREFIX = b"catalog/members/live/"
 
 
@@ -39,7 +40,7 @@ def test_node_that_starts_before_etcd_waits_for_an_earlier_release():
             cluster.kill_node(node)
         # The first release has live nodes, but no format key.
         call_etcd_member(members[0], "kv/put", key=LIVENESS_PREFIX + b"storage-1")
-        call_etcd_member(members[0], "kv/deleterange", key=FORMAT_KEY)
+        call_etcd_member(members[0], "kv/deleterange", **FORMAT_KEYS)
         log_path = cluster.directory / "node.log"
         with contextlib.ExitStack() as pauses:
             for member in members:
@@ -48,7 +49,7 @@ def test_node_that_starts_before_etcd_waits_for_an_earlier_release():
             wait_until(lambda: "serves at" in log_path.read_text(), "the node has started")
 
         def has_format_key():
-            return "kvs" in call_etcd_member(members[0], "kv/range", key=FORMAT_KEY)
+            return "kvs" in call_etcd_member(members[0], "kv/range", **FORMAT_KEYS)
 
         wait_until(
             lambda: has_format_key() or "earlier release" in log_path.read_text(),
@@ -62,9 +63,28 @@ def test_node_waits_for_a_node_of_another_protocol():
         member, nodes = cluster.get_nodes("metadata")[0], cluster.get_nodes("storage")
         for node in nodes:
             cluster.kill_node(node)
+        # The keys of the second release.
         call_etcd_member(member, "kv/put", key=LIVENESS_PREFIX + b"storage-1")
+        call_etcd_member(member, "kv/deleterange", **FORMAT_KEYS)
+        call_etcd_member(member, "kv/put", key=FORMAT_KEYS["key"] + b"2")
         log_path = cluster.directory / "node.log"
 
         spawn_node(cluster, nodes[0], cleanup, stderr=cleanup.enter_context(log_path.open("w")))
 
         wait_until(lambda: "earlier release" in log_path.read_text(), "the node waits", 30)
+
+
+def test_earlier_node_of_an_upgraded_cluster_is_not_live_and_prevents_no_start():
+    with start_cluster(3, 1) as cluster, contextlib.ExitStack() as cleanup:
+        member, nodes = cluster.get_nodes("metadata")[0], cluster.get_nodes("storage")
+        for node in nodes[:2]:
+            cluster.kill_node(node)
+        call_etcd_member(member, "kv/put", key=LIVENESS_PREFIX + b"storage-1")
+
+        def list_live_ids():
+            status = json.loads(cluster.run("cluster", "status", "--json", check=False).stdout)
+            return {node["id"] for node in status["nodes"] if node.get("is_live")}
+
+        wait_until(lambda: list_live_ids() == {"compute-0", "storage-2"}, "neither node is live")
+        spawn_node(cluster, nodes[0], cleanup)
+        wait_until(lambda: "storage-0" in list_live_ids(), "the upgraded node is live")

@@ -372,6 +372,17 @@ class MemberGuard {
     });
   }
 
+  /// Before its first snapshot, etcd knows no peers with which to compare its database. Its log,
+  /// which has checksums, is then complete, so etcd rebuilds an absent database from it.
+  void discard_uncompared_database() const {
+    const fs::path directory = config_.data_directory / "member" / "snap";
+    std::error_code error;
+    if (std::ranges::all_of(fs::directory_iterator(directory, error),
+                            [](const auto& entry) { return entry.path().filename() == "db"; })) {
+      fs::remove(directory / "db", error);
+    }
+  }
+
   Result<Json> join_quorum(const std::vector<EtcdMember>& members) {
     const auto listed = std::ranges::find(members, config_.self.peer_url, &EtcdMember::peer_url);
     if (log_.position.index > 0) {
@@ -385,13 +396,23 @@ class MemberGuard {
       const fs::path path = config_.data_directory / kLastStartFile;
       const std::string text = fmt::format("version=1 member_id={} term={} index={}\n",
                                            log_.member_id, log_.position.term, log_.position.index);
-      if (listed->id == std::to_string(log_.member_id) && read_file(path).value_or("") != text) {
+      if (listed->id == std::to_string(log_.member_id) && read_file(path).value_or("") != text &&
+          !list_corrupt_member_ids(etcd_).contains(listed->id)) {
+        discard_uncompared_database();
         // etcd's database has no checksums. With this setting, etcd exits if its keys differ from
         // those of any peer, so a corrupt peer must not get an intact member replaced.
         const Json settings = {{"experimental-initial-corrupt-check", !have_peers_diverged()}};
         NEARCUT_RETURN_IF_ERROR(write_file_atomically(path, text));
         return settings;
       }
+    }
+    // etcd cannot start beside a member of its name, but its registration would raise the quorum.
+    if (const auto duplicate = std::ranges::find(members, config_.self.name, &EtcdMember::name);
+        duplicate != members.end() && duplicate != listed) {
+      return make_error(ErrorCode::unavailable,
+                        "the member '{0}' is at {1}; uninstall this one, or, to move the member "
+                        "here, run `nearcut catalog remove-member {0}`",
+                        duplicate->name, duplicate->peer_url);
     }
     NEARCUT_RETURN_IF_ERROR(rename_member_directory());
     if (listed != members.end() && listed->name.empty()) {
