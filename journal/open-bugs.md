@@ -47,8 +47,8 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O6, U1, U16, VW2, H8 and H13 have an expected failure beside their other
-tests. O1, O2, U4, U6, R15 and TD6 have none yet.
+C8, C14, U1, U6, VW2, H8 and H13 have an expected failure beside their other
+tests. O1, O2, U4, R15 and TD6 have none yet.
 
 ## Leads
 
@@ -62,9 +62,6 @@ These come from reading or from a single run, and have no test.
 - Part `retention`: a node whose remaining disk is too small after a disk failure never collects or rejoins
   (`check_capacity`). `collect_blobs` can delete a moved blob just after a commit has counted it.
   The tiling is not part of the computation id.
-- Part `backup`: a removed member with an empty disk adds itself again. `admit-member` on the only survivor gives no
-  quorum. An interrupted restore beside an empty node may create a new identity. `catalog backup` replaces a symbolic
-  link. The status does not show suspended collection.
 - Part `python`: Some track errors name no line.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
 - `test_user_with_small_and_large_queries_gets_one_share_of_storage_link` failed once on an overloaded machine (K20).
