@@ -14,4 +14,6 @@ users and repair are never refused.
 full pools together can still exceed the budget. A limit at that share was rejected: it would refuse the twelfth append
 within a day to a dataset of 745,000 steps. Concurrent writes can pass the limit by one record each.
 
+One run with a full catalog and 15 concurrent queries on nodes of 64 MiB peaked at 57 MiB, so no test shows that excess.
+
 **Test.** `test_catalog_and_metadata_memory.py::test_full_catalog_refuses_only_growth`
