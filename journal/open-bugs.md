@@ -13,29 +13,6 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | TR3 | independent tester (model), part `retention` | A node returns after its repair, on a cluster that is 70% full | It fills its disk, and appends fail. In a later run, all seven disks were 90 to 93% full | `level_loads` (`catalog/placement_balancer.cc`) gives it other groups than it stores, which it copies before it collects the old ones (`replica/replica_maintainer.cc`; TR4) | Readmit it after it has collected its moved shards, or return its former groups | `test_disk_space.py::test_append_after_return_of_a_node` |
 | TR4 | independent tester (model), part `retention` | A purge during a drain or repair | The receiving nodes free nothing until the end, and keep copying the purged dataset | In `replica/replica_maintainer.cc`, collection follows the check in one thread, and the check uses one snapshot | End a check when a collection is due, keeping its progress; continue with a new snapshot | `test_disk_space.py::test_purge_frees_space_during_a_drain` |
 
-## One user blocks others
-
-| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
-|---|---|---|---|---|---|---|
-| S2 | independent tester (model), part `stress` | `points` with 100,000 positions and then `stride` in time, or alternating `stride` and `rolling_mean`, on 30 daily years | The gateway's other queries wait, also after `job cancel`; heartbeats prevent a failover | `stream/pipeline.cc` visits the product of all stages' input regions for each candidate of `plan/tiling.cc`, without interruption checks, and holds the whole planning pool (`worker/planning_memory.cc`) | Merge the regions after each stage, and check for cancellation | `test_planning.py::test_small_query_does_not_wait_for_planning`, `test_cancelled_planning_frees_gateway` |
-| S5 | independent tester (model), part `stress` | A registered filter that needs 1% of its permitted 2 s per block, or that blocks | Other users' queries read nothing | One user may take all work slots of a class (`worker/node_scheduler.cc`), and a task keeps its slot to its end (`schedule/worker/worker_execution.cc`, `work_queue.cc`) | Give users shares of the slots, or preempt a task for a user without one | `test_fairness.py::test_slow_filter_shares_processors` |
-| S13 | independent tester (model), part `stress` | `job cancel` of `marine_heatwave` followed by a very fine `regrid` | The job keeps its processors, slots and memory | `plan/executor.cc` cancels and yields only per source buffer, but `marine_heatwave` emits hundreds of steps for one | Check for each buffer that a stage emits | `test_fairness.py::test_cancelled_work_ends` |
-| S16 | independent tester (model), part `stress` | 12 clients read a chain at 100 kB/s that `placement` cuts between storage and compute nodes; depends on timing | Another user's subset takes 68 s instead of 0.2 s | From reading: each job's oldest stalled cut stream is never evicted (`schedule/worker/stall_eviction.cc`), and consumers keep their slots while their producers queue (`worker_execution.cc`) | Limit a user's share of the work pool for stalled streams | `test_fairness.py::test_slow_clients_slow_no_other_user` |
-
-## Memory is used before it is reserved
-
-| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
-|---|---|---|---|---|---|---|
-| S3 | independent tester (model), part `stress` | `stride`, `rolling_mean`, `stride` and a percentile on 30 daily years | Planning takes 900 MiB; with five filters over 2 GiB | `measure_input` in `plan/tiling.cc` stores every source region of a task | Merge the regions as for S2, and count them against the planning pool | `test_planning.py::test_planning_stays_within_memory` |
-| S12 | independent tester (model), part `stress` | Clients abandon and repeat large queries that plan slowly | The gateway grows by each query's text, without bound | `gateway/request_planner.cc` releases the reservation when the client leaves, but the text stays queued in the thread pool of `worker/plan_service.cc` | Let the queue entry own the reservation, and remove it when the client leaves | `test_planning.py::test_abandoned_requests_free_memory` |
-
-## Admitted work fails for memory
-
-| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
-|---|---|---|---|---|---|---|
-| S17 | independent tester (model), part `stress` | Long queries on three datasets with 9 MB of metadata each, and a query on a fourth; depends on timing | It fails after 31 s with "node is unreachable" | `worker/plan_service.cc` reserves twice the metadata without waiting (`plan_cache.cc`), and the coordinator takes `unavailable` for a lost node | Wait for the plan pool, and tell the coordinator that the node is busy | `test_fairness.py::test_admitted_query_gets_metadata_memory` |
-| U19 | independent tester (model), part `suspects` | Stalled clients fill the plan pool for over 60 s | A query with a large plan fails instead of queueing. The other parts of U19 are fixed | A full pool gives `unavailable` (`worker/plan_cache.cc`), which clients retry only for 60 s | Queue for the plan pool as for a query slot | `test_node_memory.py::test_large_plan_is_queued` |
-
 ## Operations, writes and plots
 
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
@@ -47,7 +24,7 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, U1, U6, VW2, H8 and H13 have an expected failure beside their other
+C8, C14, S2, S5, U1, U6, VW2, H8 and H13 have an expected failure beside their other
 tests. O1, O2, U4, R15 and TD6 have none yet.
 
 ## Leads
@@ -56,7 +33,7 @@ These come from reading or from a single run, and have no test.
 
 - Part `retention`: TR2 also blocks `drain --wait`. The 400 of TR5, after a replacement that has only the removed steps,
   was seen once.
-- Planning tables and a combiner's second copy use unreserved memory (K22).
+- A combiner's second copy uses unreserved memory (K22).
 - A catalog beyond the block cache's size and full pools together may exceed a node's budget (U14). A purge loads
   metadata without a reservation (S4).
 - Part `retention`: a node whose remaining disk is too small after a disk failure never collects or rejoins

@@ -36,7 +36,7 @@ and a mutex admitted one large unfinished plan. Up to two plan pools were then o
 They are now reserved. The plan pool cannot provide that memory, since a worker must derive plans while it is full.
 A new pool would take 7% from the others. The cache of free blocks has the right size and can be emptied at any
 time, so planning borrows from it. A plan that cannot grow releases everything and starts again, which rules out
-the deadlock. One stage can still exceed its headroom, because filters do not declare their tables in advance.
+the deadlock. [Large tables](bug-k22-planning-tables.md) are reserved before they are built.
 
 ## Forty plans on a 0.01-degree grid
 

@@ -147,7 +147,8 @@ std::string format_job_statistics(const QueryPlan& plan, const JobStatistics& st
 }
 
 std::string format_explanation(const PlannedJob& job, const Membership& membership,
-                               const PlanMeasurements& measurements) {
+                               const PlanMeasurements& measurements,
+                               const std::vector<MemoryDemand>& demands) {
   const QueryPlan& plan = job.get_plan();
   const Dataset& dataset = *plan.sources.front().scan.dataset;
   const std::int64_t task_count = estimate_task_count(job);
@@ -156,8 +157,6 @@ std::string format_explanation(const PlannedJob& job, const Membership& membersh
   capacity.client_link_bytes_per_second = measurements.client_link_bytes_per_second;
   const PlacementPrediction prediction =
       predict_placement(job, capacity, measurements.stored_ratios);
-  // Without an interruption check, this cannot fail.
-  const std::vector<MemoryDemand> demands = list_memory_demands(job, membership).value();
   Json explanation = {{"dataset", dataset.name},
                       {"dataset_version", dataset.version},
                       {"computation_id", plan.computation_id},

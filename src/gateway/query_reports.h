@@ -6,6 +6,7 @@
 
 #include "catalog/membership.h"
 #include "schedule/scheduler.h"
+#include "worker/capacity.h"
 
 namespace nearcut {
 
@@ -30,6 +31,7 @@ struct PlanMeasurements {
 };
 
 [[nodiscard]] std::string format_explanation(const PlannedJob& job, const Membership& membership,
-                                             const PlanMeasurements& measurements);
+                                             const PlanMeasurements& measurements,
+                                             const std::vector<MemoryDemand>& demands);
 
 }  // namespace nearcut

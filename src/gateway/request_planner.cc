@@ -1,15 +1,10 @@
 #include "gateway/request_planner.h"
 
-#include <future>
+#include <thread>
 
 #include "worker/capacity.h"
 
 namespace nearcut {
-namespace {
-
-constexpr std::chrono::milliseconds kInterruptionCheckInterval{20};
-
-}  // namespace
 
 tl::unexpected<Error> make_plan_pool_error(const NodeId& node_id) {
   return make_error(ErrorCode::unavailable,
@@ -25,6 +20,21 @@ Result<RequestPlanner> RequestPlanner::create(PlanService& plans, HttpExchange& 
 
 PlanService::PlanResult RequestPlanner::create_plan(
     const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption) {
+  constexpr std::chrono::milliseconds kPollInterval{50};
+  while (true) {
+    if (auto job = try_create_plan(pinned_versions, check_interruption); !job || *job) {
+      return job;
+    }
+    NEARCUT_RETURN_IF_ERROR(exchange_->release_memory());
+    do {
+      std::this_thread::sleep_for(kPollInterval);
+      NEARCUT_RETURN_IF_ERROR(check_interruption());
+    } while (!plans_->has_room_for_plan(dropped_plan_bytes_, /*is_small=*/false));
+  }
+}
+
+PlanService::PlanResult RequestPlanner::try_create_plan(
+    const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption) {
   std::size_t required_bytes = query_text_.size();
   while (true) {
     NEARCUT_RETURN_IF_ERROR(exchange_->reserve_memory(required_bytes, check_interruption));
@@ -35,6 +45,7 @@ PlanService::PlanResult RequestPlanner::create_plan(
       return job;
     }
     if (status.error().code == ErrorCode::resource_exhausted) {
+      dropped_plan_bytes_ = required_bytes;
       return nullptr;
     }
   }
@@ -60,16 +71,8 @@ Status RequestPlanner::try_reserve_memory(std::size_t byte_count) {
 PlanService::PlanResult RequestPlanner::run_planner(
     const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption) {
   NEARCUT_ASSIGN_OR_RETURN(std::string text, query_text_.read_text());
-  auto promise = std::make_shared<std::promise<PlanService::PlanResult>>();
-  auto future = promise->get_future();
-  plans_->create_plan(exchange_->get_user(), std::move(text), pinned_versions,
-                      [promise = std::move(promise)](PlanService::PlanResult job) {
-                        promise->set_value(std::move(job));
-                      });
-  while (future.wait_for(kInterruptionCheckInterval) != std::future_status::ready) {
-    NEARCUT_RETURN_IF_ERROR(check_interruption());
-  }
-  return future.get();
+  return plans_->create_plan(exchange_->get_user(), std::move(text), pinned_versions,
+                             check_interruption);
 }
 
 }  // namespace nearcut

@@ -18,9 +18,13 @@ class RequestPlanner {
                                                      std::string query_text);
 
   /// Returns a job that the plan pool or, if it is temporary, the exchange's reservation covers.
-  /// The job is null if the plan pool is full and the plan exceeds the request pool. While it
+  /// A plan that exceeds the request pool waits for the plan pool. While it
   /// waits, it calls `check_interruption`, whose error it returns.
   [[nodiscard]] PlanService::PlanResult create_plan(
+      const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption);
+
+  /// Like create_plan(), but returns a null job instead of waiting for the plan pool.
+  [[nodiscard]] PlanService::PlanResult try_create_plan(
       const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption);
 
   /// Like create_plan(), but the job is null instead of temporary.
@@ -40,9 +44,11 @@ class RequestPlanner {
   PlanService* plans_;
   HttpExchange* exchange_;
   Spool query_text_;
+  /// The size of the plan for which try_create_plan() last returned a null job.
+  std::size_t dropped_plan_bytes_ = 0;
 };
 
-/// Returns the error for a null job of RequestPlanner::create_plan().
+/// Returns the error for a null job of RequestPlanner::try_create_plan().
 [[nodiscard]] tl::unexpected<Error> make_plan_pool_error(const NodeId& node_id);
 
 }  // namespace nearcut

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 
 #include "grid/time_segments.h"
 #include "plan/result_encoder.h"
@@ -13,6 +14,7 @@
 #include "storage/shared_prefix.h"
 #include "stream/cut_stream.h"
 #include "stream/materialized_region.h"
+#include "stream/region_traversal.h"
 
 namespace nearcut {
 namespace {
@@ -32,34 +34,45 @@ Pipeline get_work_pipeline(const QueryPlan& plan, const Work& work) {
   return pipeline;
 }
 
-/// Returns the pipelines that `work` runs in turn. The producer of a cut stream has one for each
-/// region that the consumer requests.
-std::vector<Pipeline> get_work_pipelines(const QueryPlan& plan, const Work& work) {
-  const Pipeline pipeline = get_work_pipeline(plan, work);
-  if (work.output != WorkOutput::cut_stream) {
-    return {pipeline};
+/// Returns the pipeline whose source regions `work` reads.
+Pipeline get_input_pipeline(const QueryPlan& plan, const Work& work, Pipeline work_pipeline) {
+  if (work.output == WorkOutput::cut_stream) {
+    work_pipeline.stages = std::span(plan.stages).first(plan.get_task_stage_count());
   }
-  std::vector<Pipeline> pipelines;
-  pipeline.visit_source_regions([&](const Region& region) {
-    pipelines.push_back({std::span(plan.stages).first(work.cut_stream_index), region});
+  return work_pipeline;
+}
+
+/// Returns what the producer of a cut stream runs for a `region` that the consumer requests.
+Pipeline get_producer_pipeline(const QueryPlan& plan, const Work& work, const Region& region) {
+  return {std::span(plan.stages).first(work.cut_stream_index), region};
+}
+
+std::size_t get_filter_memory_bytes(const QueryPlan& plan, const Work& work,
+                                    const Pipeline& work_pipeline) {
+  if (work.output != WorkOutput::cut_stream) {
+    return work_pipeline.get_memory_bytes();
+  }
+  std::size_t memory_bytes = 0;
+  visit_merged_source_regions(work_pipeline, [&](const Region& region, double) {
+    memory_bytes =
+        std::max(memory_bytes, get_producer_pipeline(plan, work, region).get_memory_bytes());
   });
-  return pipelines;
+  return memory_bytes;
 }
 
 std::int64_t get_source_buffer_cells(
-    std::span<const Pipeline> pipelines,
+    const Pipeline& pipeline,
     const std::function<std::int64_t(const Region&)>& get_cells = get_max_buffer_cells) {
   std::int64_t cell_count = kCellsPerValidityWord;
-  for (const Pipeline& pipeline : pipelines) {
-    pipeline.visit_source_regions(
-        [&](const Region& region) { cell_count = std::max(cell_count, get_cells(region)); });
-  }
+  visit_merged_source_regions(pipeline, [&](const Region& region, double) {
+    cell_count = std::max(cell_count, get_cells(region));
+  });
   return cell_count;
 }
 
 std::int64_t get_input_cells(const QueryPlan& plan, const Work& work,
-                             std::span<const Pipeline> pipelines) {
-  return get_source_buffer_cells(pipelines, [&](const Region& region) {
+                             const Pipeline& input_pipeline) {
+  return get_source_buffer_cells(input_pipeline, [&](const Region& region) {
     return work.input == WorkInput::segments ? SegmentSource::get_max_band_cells(plan, region)
                                              : get_max_buffer_cells(region);
   });
@@ -78,11 +91,11 @@ Region get_local_region(const QueryPlan& plan, const Work& work) {
 }
 
 std::size_t get_input_memory_bytes(const QueryPlan& plan, const Work& work,
-                                   std::span<const Pipeline> pipelines) {
+                                   const Pipeline& input_pipeline) {
   if (work.input == WorkInput::root_partial) {
     return get_block_capacity(plan.get_partial_bytes(work.task.segment_id));
   }
-  const std::int64_t cell_count = get_input_cells(plan, work, pipelines);
+  const std::int64_t cell_count = get_input_cells(plan, work, input_pipeline);
   if (work.input == WorkInput::cut_stream) {
     return BufferStorage::get_memory_bytes(*plan.stages[work.cut_stream_index].input_schema,
                                            cell_count) +
@@ -94,13 +107,11 @@ std::size_t get_input_memory_bytes(const QueryPlan& plan, const Work& work,
     const Region local_region =
         &source == plan.sources.data() ? get_local_region(plan, work) : Region();
     std::size_t reader_bytes = 0;
-    for (const Pipeline& pipeline : pipelines) {
-      pipeline.visit_source_regions([&](const Region& region) {
-        reader_bytes = std::max(
-            reader_bytes,
-            get_reader_memory_bytes(source.scan, to_dataset_region(source, region), local_region));
-      });
-    }
+    visit_merged_source_regions(input_pipeline, [&](const Region& region, double) {
+      reader_bytes = std::max(
+          reader_bytes,
+          get_reader_memory_bytes(source.scan, to_dataset_region(source, region), local_region));
+    });
     memory_bytes += reader_bytes;
   }
   return memory_bytes;
@@ -120,22 +131,21 @@ std::size_t get_output_memory_bytes(const QueryPlan& plan, const Work& work) {
         root->get_memory_bytes() + MaterializedRegion::get_memory_bytes(
                                        *root->stages.front().input_schema,
                                        get_segment_pipeline(plan, result_region).output_region,
-                                       get_source_buffer_cells({&*root, 1}));
+                                       get_source_buffer_cells(*root));
   }
   return memory_bytes;
 }
 
 /// Times a source, yields the CPU before each of its buffers is processed, and frees it after the
-/// last region that `pipelines` request.
+/// last region that `pipeline` requests.
 class MonitoredSource : public BufferSource, private BufferSink {
  public:
-  MonitoredSource(std::unique_ptr<BufferSource> source, std::span<const Pipeline> pipelines,
+  MonitoredSource(std::unique_ptr<BufferSource> source, const Pipeline& pipeline,
                   WorkEnvironment& environment, WorkStatistics& statistics)
-      : source_(std::move(source)), environment_(environment), statistics_(statistics) {
-    for (const Pipeline& pipeline : pipelines) {
-      pipeline.visit_source_regions([this](const Region&) { ++remaining_region_count_; });
-    }
-  }
+      : source_(std::move(source)),
+        remaining_region_count_(count_source_regions(pipeline, /*max_count=*/HUGE_VAL)),
+        environment_(environment),
+        statistics_(statistics) {}
 
   Status stream_region(const Region& region, BufferSink& sink) override {
     sink_ = &sink;
@@ -195,11 +205,9 @@ class WorkRunner {
         work_(work),
         environment_(environment),
         member_(member),
-        pipelines_(get_work_pipelines(plan, work)) {
+        pipeline_(get_work_pipeline(plan, work)) {
     statistics_.stages.resize(plan.stages.size());
-    for (Pipeline& pipeline : pipelines_) {
-      attach_statistics(pipeline);
-    }
+    attach_statistics(pipeline_);
   }
 
   Result<WorkStatistics> run() {
@@ -232,18 +240,19 @@ class WorkRunner {
     };
     return member_ != nullptr && plan_.merge_stage_index && plan_.sources.size() == 1 &&
            work_.output != WorkOutput::cut_stream &&
-           std::ranges::none_of(pipelines_.front().stages, runs_in_other_process);
+           std::ranges::none_of(pipeline_.stages, runs_in_other_process);
   }
 
-  /// Returns the result of `consume(BufferSource&)`, which runs `pipelines_`.
+  /// Returns the result of `consume(BufferSource&)`, which runs the work's stages.
   template <typename Consumer>
   auto run_with_source(const Consumer& consume) {
-    const std::int64_t cell_count = get_input_cells(plan_, work_, pipelines_);
+    const Pipeline input_pipeline = get_input_pipeline(plan_, work_, pipeline_);
+    const std::int64_t cell_count = get_input_cells(plan_, work_, input_pipeline);
     if (work_.input == WorkInput::cut_stream) {
       MonitoredSource source(std::make_unique<CutStreamReader>(
                                  *plan_.stages[work_.cut_stream_index].input_schema, cell_count,
                                  [this] { return environment_.read_frame(); }),
-                             pipelines_, environment_, statistics_);
+                             input_pipeline, environment_, statistics_);
       return consume(source);
     }
     auto owned_segments = std::make_unique<SegmentSource>(plan_, get_local_region(plan_, work_),
@@ -253,14 +262,13 @@ class WorkRunner {
     if (work_.output == WorkOutput::cut_stream) {
       segments.disable_selections();
     }
-    MonitoredSource source(std::move(owned_segments), pipelines_, environment_, statistics_);
+    MonitoredSource source(std::move(owned_segments), input_pipeline, environment_, statistics_);
     if (!can_share_prefix()) {
       return consume(source);
     }
     const Source& input = plan_.sources.front();
     SharedPrefix prefix(*member_, source, input.scan,
-                        std::bind_front(to_dataset_region, std::cref(input)),
-                        pipelines_.front().stages);
+                        std::bind_front(to_dataset_region, std::cref(input)), pipeline_.stages);
     segments.set_shared_prefix(prefix);
     return consume(prefix);
   }
@@ -268,26 +276,35 @@ class WorkRunner {
   Status run_task_stages(BufferSink& sink) {
     if (work_.input == WorkInput::root_partial) {
       NEARCUT_ASSIGN_OR_RETURN(auto partial, environment_.read_root_partial());
-      return pipelines_.front().finalize_partial(std::move(partial), sink);
+      return pipeline_.finalize_partial(std::move(partial), sink);
     }
-    return run_with_source([&](BufferSource& source) -> Status {
-      for (const Pipeline& pipeline : pipelines_) {
-        NEARCUT_RETURN_IF_ERROR(pipeline.run(source, sink));
+    return run_with_source(
+        [&](BufferSource& source) { return pipeline_.run(source, sink, yield_cpu_); });
+  }
+
+  Status run_producer_stages(BufferSource& source, BufferSink& sink) {
+    Status status;
+    pipeline_.visit_source_regions([&](const Region& region) {
+      if (status) {
+        Pipeline producer = get_producer_pipeline(plan_, work_, region);
+        attach_statistics(producer);
+        status = producer.run(source, sink, yield_cpu_);
       }
-      return {};
     });
+    return status;
   }
 
   Status write_cut_stream() {
     CutStreamWriter writer(plan_.stages[work_.cut_stream_index].input_columns, write_frame_);
     TimedSink sink(writer, statistics_);
-    NEARCUT_RETURN_IF_ERROR(run_task_stages(sink));
+    NEARCUT_RETURN_IF_ERROR(
+        run_with_source([&](BufferSource& source) { return run_producer_stages(source, sink); }));
     return writer.finish();
   }
 
   Status write_partial() {
     const auto compute_partial = [this](BufferSource& source) {
-      return pipelines_.front().compute_partial(source);
+      return pipeline_.compute_partial(source, yield_cpu_);
     };
     NEARCUT_ASSIGN_OR_RETURN(Block partial, run_with_source(compute_partial));
     return write_frame_(std::move(partial));
@@ -305,20 +322,21 @@ class WorkRunner {
   Status run_through_root_stages(Pipeline& root, BufferSink& sink) {
     const Stage& first_stage = root.stages.front();
     auto merged = std::make_unique<MaterializedRegion>(
-        *first_stage.input_schema, first_stage.input_columns, pipelines_.front().output_region,
-        get_source_buffer_cells({&root, 1}));
+        *first_stage.input_schema, first_stage.input_columns, pipeline_.output_region,
+        get_source_buffer_cells(root));
     NEARCUT_RETURN_IF_ERROR(run_task_stages(*merged));
     attach_statistics(root);
-    MonitoredSource monitored_source(std::move(merged), {&root, 1}, environment_, statistics_);
-    return root.run(monitored_source, sink);
+    MonitoredSource monitored_source(std::move(merged), root, environment_, statistics_);
+    return root.run(monitored_source, sink, yield_cpu_);
   }
 
   const QueryPlan& plan_;
   const Work& work_;
   WorkEnvironment& environment_;
   ScanMember* const member_;
-  std::vector<Pipeline> pipelines_;
+  Pipeline pipeline_;
   WorkStatistics statistics_;
+  const Pipeline::YieldFunction yield_cpu_ = [this] { return environment_.yield_cpu(); };
   const FrameWriter write_frame_ = [this](Block frame) {
     statistics_.output_bytes += frame.size();
     return environment_.write_frame(std::move(frame));
@@ -328,15 +346,13 @@ class WorkRunner {
 }  // namespace
 
 std::size_t get_work_memory_bytes(const QueryPlan& plan, const Work& work) {
-  const std::vector<Pipeline> pipelines = get_work_pipelines(plan, work);
-  std::size_t filter_bytes = 0;
-  for (const Pipeline& pipeline : pipelines) {
-    filter_bytes = std::max(filter_bytes, pipeline.get_memory_bytes());
-  }
-  const std::size_t input_bytes = get_input_memory_bytes(plan, work, pipelines);
+  const Pipeline pipeline = get_work_pipeline(plan, work);
+  const std::size_t filter_bytes = get_filter_memory_bytes(plan, work, pipeline);
+  const std::size_t input_bytes =
+      get_input_memory_bytes(plan, work, get_input_pipeline(plan, work, pipeline));
   const std::size_t output_bytes = get_output_memory_bytes(plan, work);
   // A partial is allocated after the source is freed.
-  return pipelines.capacity() * sizeof(Pipeline) + filter_bytes +
+  return sizeof(Pipeline) + filter_bytes +
          (work.output == WorkOutput::partial ? std::max(input_bytes, output_bytes)
                                              : input_bytes + output_bytes);
 }

@@ -55,7 +55,7 @@ class WorkEnvironment {
     return std::make_shared<const Block>(std::move(frame));
   }
   [[nodiscard]] virtual Status write_frame(Block frame) = 0;
-  /// The point of preemption and cancellation, called before each input buffer.
+  /// The point of preemption and cancellation, called for each buffer of every stream.
   [[nodiscard]] virtual Status yield_cpu() = 0;
 };
 

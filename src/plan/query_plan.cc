@@ -13,8 +13,10 @@
 #include "plan/chain_rules.h"
 #include "plan/implied_filters.h"
 #include "plan/query.h"
+#include "plan/region_limit.h"
 #include "plan/sources.h"
 #include "plan/tiling.h"
+#include "stream/planning_monitor.h"
 #include "stream/result_buffer.h"
 
 namespace nearcut {
@@ -125,12 +127,20 @@ class Planner {
     NEARCUT_RETURN_IF_ERROR(plan_result(query));
     order_placements(plan_.stages);
     push_down_constraints(filters_, plan_);
-    choose_tiling(plan_);
     plan_.computation_id = compute_identity(document);
+    filters_.clear();
+    document = nullptr;
+    NEARCUT_RETURN_IF_ERROR(check_memory(/*has_all_stages=*/true));
+    NEARCUT_RETURN_IF_ERROR(check_cell_region_count(plan_));
+    choose_tiling(plan_);
     return std::make_shared<const QueryPlan>(std::move(plan_));
   }
 
  private:
+  Status check_memory(bool has_all_stages) const {
+    return catalog_.check_memory ? catalog_.check_memory(plan_, has_all_stages) : Status();
+  }
+
   Status request_dataset_version(const Query& query) {
     const std::string key = "dataset/" + query.dataset_name;
     if (query.dataset_version) {
@@ -327,9 +337,8 @@ class Planner {
       NEARCUT_RETURN_IF_ERROR(insert_polygon_masks(filters_, index, *stage.input_schema, *schema));
       plan_.stream_bytes.push_back(get_stream_bytes(*stage.input_schema));
       plan_.stages.push_back(std::move(stage));
-      if (catalog_.check_memory) {
-        NEARCUT_RETURN_IF_ERROR(catalog_.check_memory(plan_));
-      }
+      poll_planning_interruption();
+      NEARCUT_RETURN_IF_ERROR(check_memory(/*has_all_stages=*/false));
     }
     return {};
   }

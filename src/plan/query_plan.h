@@ -31,8 +31,9 @@ struct PlanCatalog {
       resolve_filter;
   /// Returns the version that a tag names. May be empty.
   std::function<Result<std::int64_t>(const std::string& name, const std::string& tag)> resolve_tag;
-  /// Is given the unfinished plan after each stage. An error ends planning. May be empty.
-  std::function<Status(const QueryPlan&)> check_memory;
+  /// Is given the unfinished plan after each stage, and before the tiling, when the parsed query
+  /// has been freed. An error ends planning. May be empty.
+  std::function<Status(const QueryPlan&, bool has_all_stages)> check_memory;
 };
 
 /// A dataset that feeds stream 0. The columns of all sources are concatenated.

@@ -6,8 +6,10 @@
 
 #include "base/mix_bits.h"
 #include "grid/time_segments.h"
+#include "plan/region_limit.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
+#include "stream/region_traversal.h"
 
 namespace nearcut {
 namespace {
@@ -149,8 +151,7 @@ class TaskSignature {
 
 class TaskClassifier {
  public:
-  TaskClassifier(const QueryPlan& plan, const InterruptionCheck& check_interruption)
-      : plan_(plan), check_interruption_(check_interruption) {}
+  explicit TaskClassifier(const QueryPlan& plan) : plan_(plan) {}
 
   Status visit_representatives(const TaskVisitor& visitor) {
     if (has_few_tasks()) {
@@ -158,18 +159,18 @@ class TaskClassifier {
     }
     // Longitude is first, because a tile of points may have no input at all.
     for (std::size_t axis = kAxisCount; axis-- > 0;) {
-      NEARCUT_RETURN_IF_ERROR(move_reference_to_largest_task(axis));
+      move_reference_to_largest_task(axis);
     }
     for (std::size_t axis = 0; axis < kAxisCount; ++axis) {
-      NEARCUT_RETURN_IF_ERROR(find_classes(axis));
+      find_classes(axis);
     }
     return are_axes_independent_ && reference_cell_count_ > 0 ? visit_combinations(0, {}, visitor)
                                                               : visit_all_tasks(visitor);
   }
 
  private:
-  Status check_interruption() const {
-    return check_interruption_ ? check_interruption_() : Status();
+  Status visit_task(TaskId task, const TaskVisitor& visitor) const {
+    return check_task_region_count(plan_, task).map([&] { visitor(task); });
   }
 
   bool has_few_tasks() const {
@@ -186,8 +187,7 @@ class TaskClassifier {
     for (TaskId task; task.segment_id < plan_.result_tiling.get_tile_count(); ++task.segment_id) {
       const std::int64_t task_count = plan_.get_task_count(task.segment_id);
       for (task.task_index = 0; task.task_index < task_count; ++task.task_index) {
-        NEARCUT_RETURN_IF_ERROR(check_interruption());
-        visitor(task);
+        NEARCUT_RETURN_IF_ERROR(visit_task(task, visitor));
       }
     }
     return {};
@@ -198,8 +198,7 @@ class TaskClassifier {
                             const TaskVisitor& visitor) const {
     if (axis == kAxisCount) {
       const ResultSegment segment(plan_, position);
-      visitor({segment.id, segment.get_task_index(position)});
-      return check_interruption();
+      return visit_task({segment.id, segment.get_task_index(position)}, visitor);
     }
     for (const AxisPosition& representative : classes_[axis]) {
       position[axis] = representative;
@@ -211,7 +210,7 @@ class TaskClassifier {
   /// Calls `visitor(segment, position)` for the tasks that differ from the reference only on
   /// `axis`.
   template <typename Visitor>
-  Status visit_axis(std::size_t axis, const Visitor& visitor) {
+  void visit_axis(std::size_t axis, const Visitor& visitor) {
     TaskPosition position = reference_;
     AxisValues expected_counts = ResultSegment(plan_, position).window_counts;
     auto& [tile_index, window_index] = position[axis];
@@ -220,19 +219,19 @@ class TaskClassifier {
       expected_counts[axis] = segment.window_counts[axis];
       are_axes_independent_ &= segment.window_counts == expected_counts;
       for (window_index = 0; window_index < segment.window_counts[axis]; ++window_index) {
-        NEARCUT_RETURN_IF_ERROR(check_interruption());
         visitor(segment, position);
       }
     }
-    return {};
   }
 
   /// In a small or empty task, differences along the other axes would not show.
-  Status move_reference_to_largest_task(std::size_t axis) {
-    return visit_axis(axis, [this](const ResultSegment& segment, const TaskPosition& position) {
-      std::int64_t cell_count = 0;
-      segment.get_task_pipeline(position).visit_source_regions(
-          [&](const Region& region) { cell_count += region.get_cell_count(); });
+  void move_reference_to_largest_task(std::size_t axis) {
+    visit_axis(axis, [this](const ResultSegment& segment, const TaskPosition& position) {
+      double cell_count = 0;
+      visit_merged_source_regions(
+          segment.get_task_pipeline(position), [&](const Region& region, double request_count) {
+            cell_count += request_count * static_cast<double>(region.get_cell_count());
+          });
       if (cell_count > reference_cell_count_) {
         reference_cell_count_ = cell_count;
         reference_ = position;
@@ -240,9 +239,9 @@ class TaskClassifier {
     });
   }
 
-  Status find_classes(std::size_t axis) {
+  void find_classes(std::size_t axis) {
     std::set<std::uint64_t> hashes;
-    return visit_axis(axis, [&](const ResultSegment& segment, const TaskPosition& position) {
+    visit_axis(axis, [&](const ResultSegment& segment, const TaskPosition& position) {
       if (hashes.insert(TaskSignature(plan_, segment, position).get_hash()).second) {
         classes_[axis].push_back(position[axis]);
       }
@@ -250,9 +249,8 @@ class TaskClassifier {
   }
 
   const QueryPlan& plan_;
-  const InterruptionCheck& check_interruption_;
   TaskPosition reference_{};
-  std::int64_t reference_cell_count_ = 0;
+  double reference_cell_count_ = 0;
   bool are_axes_independent_ = true;
   /// The first position of each class.
   std::array<std::vector<AxisPosition>, kAxisCount> classes_;
@@ -263,7 +261,8 @@ class TaskClassifier {
 Status visit_representative_tasks(const QueryPlan& plan,
                                   const InterruptionCheck& check_interruption,
                                   const std::function<void(TaskId)>& visitor) {
-  return TaskClassifier(plan, check_interruption).visit_representatives(visitor);
+  return run_monitored({check_interruption},
+                       [&] { return TaskClassifier(plan).visit_representatives(visitor); });
 }
 
 }  // namespace nearcut

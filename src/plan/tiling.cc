@@ -10,6 +10,7 @@
 #include "plan/executor.h"
 #include "plan/sources.h"
 #include "plan/work_regions.h"
+#include "stream/region_traversal.h"
 
 namespace nearcut {
 namespace {
@@ -147,23 +148,28 @@ double get_filter_nanoseconds_per_source_cell(const QueryPlan& plan) {
   return nanoseconds / count_cells(plan.stages.front().input_schema->grid);
 }
 
-/// Returns the share of the cells of `regions` that lie outside the time span of their main run.
-double get_remote_fraction(const Source& source, std::span<const Region> regions) {
-  std::map<std::int64_t, double> cells_by_run;
-  double total_cells = 1;
-  double local_cells = 1;
-  for (Region region : regions) {
+/// Counts the cells that a task reads from the time span of each run.
+class RunCellCounter {
+ public:
+  void add_region(const Source& source, Region region, double request_count) {
     for (IndexRange steps = shift_range(region.time, source.time_offset); !steps.empty();) {
       const IndexRange run = find_run_time(*source.scan.dataset, steps.begin);
       region.time = intersect_ranges(steps, run);
       steps.begin = run.end;
-      const auto cell_count = static_cast<double>(region.get_cell_count());
-      total_cells += cell_count;
-      local_cells = std::max(local_cells, cells_by_run[run.begin] += cell_count);
+      const double cell_count = request_count * static_cast<double>(region.get_cell_count());
+      total_cells_ += cell_count;
+      local_cells_ = std::max(local_cells_, cells_by_run_[run.begin] += cell_count);
     }
   }
-  return 1 - local_cells / total_cells;
-}
+
+  /// Returns the share of the cells that lie outside the time span of their main run.
+  [[nodiscard]] double get_remote_fraction() const { return 1 - local_cells_ / total_cells_; }
+
+ private:
+  std::map<std::int64_t, double> cells_by_run_;
+  double total_cells_ = 1;
+  double local_cells_ = 1;
+};
 
 /// Returns the cost of reading `region`, in bytes of whole chunks. A reader fetches every chunk
 /// that the region touches, but decodes only strips of its columns, and stops after its last row.
@@ -186,19 +192,20 @@ double estimate_read_cost(const QueryPlan& plan, const Region& region) {
 }
 
 WorkSize measure_input(const QueryPlan& plan, TaskId task, double task_count) {
-  std::vector<Region> regions;
+  RunCellCounter run_cells;
   double chunk_bytes = 1;
   double cell_count = 0;
-  get_task_pipeline(plan, task).visit_source_regions([&](const Region& region) {
-    regions.push_back(region);
-    chunk_bytes += estimate_read_cost(plan, region);
-    cell_count += static_cast<double>(region.get_cell_count());
-  });
+  visit_merged_source_regions(
+      get_task_pipeline(plan, task), [&](const Region& region, double request_count) {
+        run_cells.add_region(plan.sources.front(), region, request_count);
+        chunk_bytes += request_count * estimate_read_cost(plan, region);
+        cell_count += request_count * static_cast<double>(region.get_cell_count());
+      });
   const double total_bytes = chunk_bytes * task_count;
   return {
       .task_count = task_count,
       .total_chunk_bytes = total_bytes,
-      .total_remote_bytes = total_bytes * get_remote_fraction(plan.sources.front(), regions),
+      .total_remote_bytes = total_bytes * run_cells.get_remote_fraction(),
       .total_nanoseconds = total_bytes * kNanosecondsPerChunkByte +
                            task_count * cell_count * get_filter_nanoseconds_per_source_cell(plan)};
 }
@@ -404,11 +411,21 @@ Candidate choose_time_windows(QueryPlan& plan, std::optional<std::size_t> merge_
 /// Lowers plan.chunk_bytes if filters such as `points` or `polygon` read only part of the box.
 void discount_unread_chunks(QueryPlan& plan) {
   const Grid& grid = plan.result_schema.grid;
-  std::uint64_t level_bytes = 0;
-  Pipeline{plan.stages, {{0, grid.time->size()}, 0, {0, grid.lat->size()}, {0, grid.lon->size()}}}
-      .visit_source_regions(
-          [&](const Region& region) { level_bytes += get_chunk_bytes(plan.sources, region); });
-  plan.chunk_bytes = std::min(plan.chunk_bytes, level_bytes * grid.level->size());
+  const Pipeline pipeline{
+      plan.stages, {{0, grid.time->size()}, 0, {0, grid.lat->size()}, {0, grid.lon->size()}}};
+  const auto box_bytes = static_cast<double>(plan.chunk_bytes);
+  double read_bytes = 0;
+  visit_merged_regions(
+      pipeline, [&](std::size_t stream_index, const Region& region, double request_count) {
+        if (stream_index == 0) {
+          read_bytes += request_count * static_cast<double>(get_chunk_bytes(plan.sources, region) *
+                                                            grid.level->size());
+        }
+        return read_bytes < box_bytes;
+      });
+  if (read_bytes < box_bytes) {
+    plan.chunk_bytes = static_cast<std::uint64_t>(read_bytes);
+  }
 }
 
 }  // namespace

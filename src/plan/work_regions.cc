@@ -4,6 +4,7 @@
 
 #include "grid/time_segments.h"
 #include "plan/sources.h"
+#include "stream/region_traversal.h"
 
 namespace nearcut {
 namespace {
@@ -43,8 +44,9 @@ Pipeline get_segment_pipeline(const QueryPlan& plan, const Region& result_region
   Pipeline pipeline{std::span(plan.stages).first(plan.get_task_stage_count()), result_region};
   if (const auto root_pipeline = get_root_pipeline(plan, result_region)) {
     std::optional<Region> bounds;
-    root_pipeline->visit_source_regions(
-        [&](const Region& region) { bounds = extend_bounds(bounds, region); });
+    visit_merged_source_regions(*root_pipeline, [&](const Region& region, double) {
+      bounds = extend_bounds(bounds, region);
+    });
     pipeline.output_region = bounds.value_or(kFirstCell);
   }
   return pipeline;
@@ -114,12 +116,13 @@ std::int64_t QueryPlan::get_task_count(std::int64_t segment_id) const {
 TaskDescription QueryPlan::describe_task(TaskId task) const {
   Region largest_region = kFirstCell;
   std::int64_t cell_count = 0;
-  get_task_pipeline(*this, task).visit_source_regions([&](const Region& region) {
-    cell_count += region.get_cell_count();
-    if (region.get_cell_count() >= largest_region.get_cell_count()) {
-      largest_region = region;
-    }
-  });
+  visit_merged_source_regions(
+      get_task_pipeline(*this, task), [&](const Region& region, double request_count) {
+        cell_count += static_cast<std::int64_t>(request_count) * region.get_cell_count();
+        if (region.get_cell_count() >= largest_region.get_cell_count()) {
+          largest_region = region;
+        }
+      });
   const Dataset& dataset = *sources.front().scan.dataset;
   const BlockShape& shape = dataset.layout.segment_shape;
   const Region region = to_dataset_region(sources.front(), largest_region);

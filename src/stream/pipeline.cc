@@ -6,20 +6,10 @@
 
 #include "stream/column_window.h"
 #include "stream/observing_source.h"
+#include "stream/region_traversal.h"
 
 namespace nearcut {
 namespace {
-
-std::vector<Region> get_stage_input_regions(const Pipeline& pipeline, std::size_t stage_index,
-                                            const Region& output_region) {
-  std::vector<Region> regions = pipeline.stages[stage_index].plan->get_input_regions(output_region);
-  if (pipeline.input_window && stage_index + 1 == pipeline.stages.size()) {
-    for (Region& region : regions) {
-      region = intersect_regions(region, *pipeline.input_window);
-    }
-  }
-  return regions;
-}
 
 /// Calls `visitor(stream_index, region)` for `region` and each upstream region that it needs.
 template <typename Visitor>
@@ -50,27 +40,27 @@ std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline,
     filters.push_back(
         {is_merging ? stage.plan->create_merging_filter() : stage.plan->create_filter()});
   }
-  visit_regions(pipeline, filters.size(), pipeline.output_region,
-                [&](std::size_t stream_index, const Region& region) {
-                  Arena arena;
-                  if (stream_index > 0) {
-                    MeasuredFilter& producer = filters[stream_index - 1];
-                    producer.filter->allocate_scratch(region, arena);
-                    producer.scratch_bytes =
-                        std::max(producer.scratch_bytes, arena.get_used_bytes());
-                  }
-                  if (visitor) {
-                    visitor(stream_index, region, arena.get_used_bytes());
-                  }
-                });
+  visit_merged_regions(pipeline, [&](std::size_t stream_index, const Region& region, double) {
+    Arena arena;
+    if (stream_index > 0) {
+      MeasuredFilter& producer = filters[stream_index - 1];
+      producer.filter->allocate_scratch(region, arena);
+      producer.scratch_bytes = std::max(producer.scratch_bytes, arena.get_used_bytes());
+    }
+    if (visitor) {
+      visitor(stream_index, region, arena.get_used_bytes());
+    }
+    return true;
+  });
   return filters;
 }
 
 /// The filters and scratch memory of one run of a pipeline.
 class Driver {
  public:
-  Driver(const Pipeline& pipeline, BufferSource* source, BufferSink* sink)
-      : pipeline_(pipeline), source_(source), sink_(sink) {
+  Driver(const Pipeline& pipeline, BufferSource* source, BufferSink* sink,
+         Pipeline::YieldFunction yield_cpu = {})
+      : pipeline_(pipeline), source_(source), sink_(sink), yield_cpu_(std::move(yield_cpu)) {
     for (MeasuredFilter& measured : create_filters(pipeline)) {
       stages_.emplace_back(*this, stages_.size(), std::move(measured));
       if (observer_ != nullptr) {
@@ -146,7 +136,11 @@ class Driver {
     }
 
     Status process_buffer(const Buffer& buffer) override {
-      return driver.process_buffer(*this, buffer);
+      // The caller is the work of another query, which yields for itself.
+      driver.is_called_by_observer_ = true;
+      Status status = driver.process_buffer(*this, buffer);
+      driver.is_called_by_observer_ = false;
+      return status;
     }
 
     Driver& driver;
@@ -166,6 +160,7 @@ class Driver {
         return make_error(ErrorCode::internal,
                           "a mergeable reducer wrote output before finalize()");
       }
+      NEARCUT_RETURN_IF_ERROR(driver.yield_cpu());
       return driver.time_call(kNoStage, [&] { return driver.sink_->write_buffer(buffer); });
     }
 
@@ -191,10 +186,15 @@ class Driver {
     return output_sink_;
   }
 
+  Status yield_cpu() {
+    return yield_cpu_ && !is_called_by_observer_ ? time_call(kNoStage, yield_cpu_) : Status();
+  }
+
   Status receive_buffer(RunningStage& stage, Buffer buffer) {
     if (stage.stage_index == 0) {
       stage.columns.assign(buffer.columns.begin(), buffer.columns.end());
     } else {
+      NEARCUT_RETURN_IF_ERROR(yield_cpu());
       stage.columns.clear();
       for (const std::size_t column_index : pipeline_.stages[stage.stage_index].input_columns) {
         stage.columns.push_back(buffer.columns[column_index]);
@@ -256,6 +256,8 @@ class Driver {
   BufferSource* source_;
   ObservingSource* observer_ = dynamic_cast<ObservingSource*>(source_);
   BufferSink* sink_;
+  const Pipeline::YieldFunction yield_cpu_;
+  bool is_called_by_observer_ = false;
   OutputSink output_sink_{*this};
   std::deque<RunningStage> stages_;
   std::size_t timed_stage_index_ = kNoStage;
@@ -288,12 +290,13 @@ std::size_t Pipeline::get_memory_bytes() const {
   return memory_bytes;
 }
 
-Status Pipeline::run(BufferSource& source, BufferSink& sink) const {
-  return Driver(*this, &source, &sink).run_stage(stages.size() - 1, output_region);
+Status Pipeline::run(BufferSource& source, BufferSink& sink, const YieldFunction& yield_cpu) const {
+  return Driver(*this, &source, &sink, yield_cpu).run_stage(stages.size() - 1, output_region);
 }
 
-Result<Block> Pipeline::compute_partial(BufferSource& source) const {
-  Driver driver(*this, &source, nullptr);
+Result<Block> Pipeline::compute_partial(BufferSource& source,
+                                        const YieldFunction& yield_cpu) const {
+  Driver driver(*this, &source, nullptr, yield_cpu);
   NEARCUT_RETURN_IF_ERROR(driver.feed_stage(stages.size() - 1, output_region));
   return copy_to_block(driver.get_filter(stages.size() - 1).get_partial());
 }

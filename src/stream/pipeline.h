@@ -54,10 +54,11 @@ struct Pipeline {
   /// Empty, or one element per stage, to which runs add.
   std::span<StageStatistics> statistics;
 
-  /// Calls `visitor` for each region that a run requests from its source, in order.
+  /// Calls `visitor` for each region that a run requests from its source, in order. Planning uses
+  /// stream/region_traversal.h instead.
   void visit_source_regions(const std::function<void(const Region&)>& visitor) const;
 
-  /// Visits the regions of all streams, each with the scratch memory of the filter that writes it.
+  /// Visits the distinct regions of all streams, each with the scratch memory of its filter.
   using MeasurementVisitor =
       std::function<void(std::size_t stream_index, const Region&, std::size_t scratch_bytes)>;
   void measure_regions(const MeasurementVisitor& visitor) const;
@@ -65,10 +66,15 @@ struct Pipeline {
   /// Returns the memory that the filters hold during a run.
   [[nodiscard]] std::size_t get_memory_bytes() const;
 
-  [[nodiscard]] Status run(BufferSource& source, BufferSink& sink) const;
+  /// Is called for each buffer that a stage writes. Its error ends the run. May be empty.
+  using YieldFunction = std::function<Status()>;
+
+  [[nodiscard]] Status run(BufferSource& source, BufferSink& sink,
+                           const YieldFunction& yield_cpu = {}) const;
 
   /// Runs without finalizing the last stage, a mergeable reducer, and returns its state.
-  [[nodiscard]] Result<Block> compute_partial(BufferSource& source) const;
+  [[nodiscard]] Result<Block> compute_partial(BufferSource& source,
+                                              const YieldFunction& yield_cpu = {}) const;
 
   /// Finalizes the last stage, a mergeable reducer, from the state `partial`.
   [[nodiscard]] Status finalize_partial(std::shared_ptr<const Block> partial,

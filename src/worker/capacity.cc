@@ -151,7 +151,7 @@ MemoryDemand make_demand(const Membership& membership, std::string_view pool_nam
 
 MemoryDemand make_work_demand(const WorkMemory& memory, std::size_t plan_bytes,
                               const Membership& membership) {
-  // Work holds its plan if the plan pool has no room for it.
+  // Work holds its plan and datasets if the plan pool has no room for them.
   const auto make_role_demand = [&](std::size_t work_bytes, NodeRole role) {
     return make_demand(membership, "work", &QueryPools::work_bytes, work_bytes + plan_bytes, role);
   };
@@ -206,12 +206,12 @@ Result<std::vector<MemoryDemand>> list_memory_demands(const PlannedJob& job,
   const std::size_t plan_bytes = estimate_plan_memory_bytes(plan);
   std::size_t metadata_bytes = 0;
   for (const auto& dataset : plan.datasets) {
-    metadata_bytes += 2 * estimate_metadata_memory_bytes(*dataset);
+    metadata_bytes += estimate_metadata_memory_bytes(*dataset);
   }
   std::vector demands{
-      make_work_demand(memory, plan_bytes, membership),
+      make_work_demand(memory, plan_bytes + metadata_bytes, membership),
       make_demand(membership, "combine", &QueryPools::combine_bytes, memory.combine_bytes),
-      make_demand(membership, "plan", &QueryPools::plan_bytes, plan_bytes + metadata_bytes),
+      make_demand(membership, "plan", &QueryPools::plan_bytes, plan_bytes + 2 * metadata_bytes),
       make_demand(membership, "planning", &QueryPools::planning_bytes,
                   std::max(plan_bytes, estimate_parsed_json_bytes(plan.query_text))),
       make_demand(membership, "request", &QueryPools::description_bytes,

@@ -115,7 +115,7 @@ TEST(CapacityTest, UnpinnedJobHoldsItsPlanOnlyWhileItIsInUse) {
     ++derivation_count;
     return std::make_shared<const PlannedJob>(plan_query(kMainJob, catalog).value(), nullptr);
   };
-  const UnpinnedJob job(derive_job(), derive_job);
+  const UnpinnedJob job(derive_job(), /*dataset_bytes=*/0, derive_job);
   EXPECT_FALSE(job.run_with_plan([] {}));
 
   auto planned_job = job.acquire_job().value();

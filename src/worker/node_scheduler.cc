@@ -183,16 +183,16 @@ void NodeScheduler::send_payload(const std::string& node_id, std::string message
 
 void NodeScheduler::prepare_job(std::shared_ptr<const JobIdentity> identity,
                                 const std::string& coordinator_node_id) {
-  const auto on_planned = [this, identity](const PlanService::RebuildResult& job) {
+  const auto on_planned = [this, job_id = identity->job_id](const PlanService::RebuildResult& job) {
     if (!job) {
-      log_warning("job_id={}: cannot derive the plan: {}", identity->job_id, job.error().message);
+      log_warning("job_id={}: cannot derive the plan: {}", job_id, job.error().message);
     }
     context_.loop.run_and_wait([&] {
       scheduler_.apply_input(
-          [&](Scheduler& scheduler) { scheduler.handle_job_prepared(identity->job_id, job); });
+          [&](Scheduler& scheduler) { scheduler.handle_job_prepared(job_id, job); });
     });
   };
-  plans_.rebuild_plan(identity->specification, coordinator_node_id, identity->is_small, on_planned);
+  plans_.rebuild_plan(identity, coordinator_node_id, on_planned);
 }
 
 void NodeScheduler::cancel_work(WorkId work_id) {

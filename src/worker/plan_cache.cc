@@ -14,11 +14,7 @@ constexpr std::size_t kMaxDatasetCount = 64;
 
 Result<Reservation> PlanCache::reserve_bytes(std::size_t byte_count) {
   evict_datasets(byte_count);
-  Result<Reservation> reservation = budget_.reserve_bytes(byte_count);
-  if (!reservation && byte_count <= budget_.get_limit_bytes()) {
-    reservation.error().code = ErrorCode::unavailable;
-  }
-  return reservation;
+  return budget_.reserve_bytes(byte_count);
 }
 
 std::optional<Reservation> PlanCache::try_reserve_plan(std::size_t byte_count, bool is_small) {

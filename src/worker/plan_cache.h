@@ -26,6 +26,9 @@ struct PreparedJob : PlannedJob {
   /// True if the plan pool was full. `reservation` is then empty, and a gateway must not start the
   /// job.
   bool is_temporary = false;
+  /// On a worker, the datasets of the plan that the plan pool covers, and the size of the others.
+  std::map<std::string, std::shared_ptr<const Dataset>> pinned_datasets;
+  std::size_t unpinned_dataset_bytes = 0;
 };
 
 /// Distinguishes the stored forms of one version. Empty if `dataset` has no extents.
@@ -41,8 +44,6 @@ class PlanCache {
   explicit PlanCache(std::size_t limit_bytes) : budget_("plan", limit_bytes) {}
 
   /// Evicts unused datasets if necessary. Never waits, since the caller may hold other datasets.
-  /// Returns ErrorCode::unavailable if a later try can succeed, and resource_exhausted
-  /// otherwise.
   [[nodiscard]] Result<Reservation> reserve_bytes(std::size_t byte_count);
 
   /// Never waits. Leaves room for datasets, for the last unpinned plan, and for small queries.

@@ -1,5 +1,7 @@
 #include "worker/plan_service.h"
 
+#include <future>
+
 #include "base/hash.h"
 #include "catalog/dataset_codec.h"
 #include "worker/capacity.h"
@@ -16,7 +18,7 @@ namespace {
 constexpr std::size_t kNodeBytesPerPlanningThread = 16 * kMebibyte;
 constexpr std::size_t kMinPlanningThreadCount = 4;
 constexpr std::size_t kMaxPlanningThreadCount = 64;
-constexpr std::size_t kRebuildingThreadCount = 4;
+constexpr std::size_t kRebuildingThreadCount = 5;
 constexpr std::size_t kServingThreadCount = 2;
 constexpr std::size_t kMaxInlineQueryBytes = 4 * kKibibyte;
 /// Whole texts for all nodes at once would fill the queue of a slow link, and delay the pings.
@@ -25,6 +27,33 @@ constexpr std::size_t kTextPartBytes = 32 * kKibibyte;
 /// ends early if the coordinator is silent or its connection is lost.
 constexpr std::chrono::hours kFetchTimeout{24};
 constexpr std::chrono::milliseconds kRequestMemoryTimeout{2000};
+constexpr std::chrono::milliseconds kInterruptionCheckInterval{20};
+/// The serialized and the parsed form of a fetched dataset exist together.
+constexpr std::size_t kDatasetCopyCount = 2;
+
+/// Returns a check that fails once `requester` has no owner.
+InterruptionCheck make_expiry_check(std::weak_ptr<const void> requester) {
+  return [requester = std::move(requester)]() -> Status {
+    if (requester.expired()) {
+      return make_error(ErrorCode::unavailable, "the query ended while it was being planned");
+    }
+    return {};
+  };
+}
+
+/// With this code, the coordinator has waited kRequestMemoryTimeout for other transfers.
+bool lacks_request_memory(const auto& fetch_result) {
+  return !fetch_result && fetch_result.error().code == ErrorCode::resource_exhausted;
+}
+
+/// Repeats `fetch` until the coordinator has the memory for its response.
+auto retry_fetch(const auto& fetch) {
+  while (true) {
+    if (auto result = fetch(); !lacks_request_memory(result)) {
+      return result;
+    }
+  }
+}
 
 query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
   query_wire::PlanSpecification specification;
@@ -69,31 +98,49 @@ PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver
   });
 }
 
-void PlanService::create_plan(User user, std::string query_text, PinnedVersions pinned_versions,
-                              std::function<void(PlanResult)> on_planned) {
-  planning_threads_.post([this, user = std::move(user), text = std::move(query_text),
-                          versions = std::move(pinned_versions),
-                          on_planned = std::move(on_planned)] {
-    on_planned(convert_exceptions([&] { return plan_from_catalog(user, text, versions); }));
-  });
+PlanService::PlanResult PlanService::create_plan(const User& user, std::string query_text,
+                                                 const PinnedVersions& pinned_versions,
+                                                 const InterruptionCheck& check_interruption) {
+  const auto caller_token = std::make_shared<char>();
+  auto promise = std::make_shared<std::promise<PlanResult>>();
+  std::future<PlanResult> future = promise->get_future();
+  const auto function_id = planning_threads_.post_function(
+      user.name, [this, user, text = std::move(query_text), pinned_versions,
+                  check_caller = make_expiry_check(caller_token), promise = std::move(promise)] {
+        promise->set_value(convert_exceptions(
+            [&] { return plan_from_catalog(user, text, pinned_versions, check_caller); }));
+      });
+  while (future.wait_for(kInterruptionCheckInterval) != std::future_status::ready) {
+    if (const Status status = check_interruption(); !status) {
+      planning_threads_.discard_function(function_id);
+      return tl::make_unexpected(status.error());
+    }
+  }
+  return future.get();
 }
 
-void PlanService::rebuild_plan(std::string specification, NodeId coordinator_node_id, bool is_small,
+void PlanService::rebuild_plan(const std::shared_ptr<const JobIdentity>& identity,
+                               NodeId coordinator_node_id,
                                std::function<void(RebuildResult)> on_planned) {
-  ThreadPool& threads = is_small ? small_rebuilding_threads_ : large_rebuilding_threads_;
-  threads.post([this, is_small, specification = std::move(specification),
-                node_id = std::move(coordinator_node_id), on_planned = std::move(on_planned)] {
-    const auto derive_job = std::bind_front(&PlanService::plan_from_specification, this,
-                                            specification, node_id, is_small);
-    const PlanResult job = convert_exceptions(derive_job);
+  UserThreadPool& threads =
+      identity->is_small ? small_rebuilding_threads_ : large_rebuilding_threads_;
+  auto derive_job = [this, remote_job = RemoteJob{*identity, std::move(coordinator_node_id)},
+                     check_job = make_expiry_check(identity), on_planned = std::move(on_planned)] {
+    const PlanResult job = convert_exceptions([&] {
+      return check_job().and_then([&] { return plan_from_specification(remote_job, check_job); });
+    });
     if (job && (*job)->is_temporary) {
-      // With the datasets kept, a derivation needs no room in the plan pool.
+      // A later derivation finds the pinned datasets in the cache.
       on_planned(std::make_shared<UnpinnedJob>(
-          *job, [derive_job, datasets = (*job)->get_plan().datasets] { return derive_job(); }));
+          *job, (*job)->unpinned_dataset_bytes,
+          [this, remote_job, datasets = (*job)->pinned_datasets] {
+            return plan_from_specification(remote_job, /*check_interruption=*/{});
+          }));
     } else {
       on_planned(job);
     }
-  });
+  };
+  threads.post_function(identity->user, std::move(derive_job));
 }
 
 bool PlanService::has_room_for_plan(std::size_t plan_bytes, bool is_small) {
@@ -108,15 +155,15 @@ bool PlanService::has_outdated_extents(const QueryPlan& plan) {
 }
 
 void PlanService::join_threads() {
-  planning_threads_.stop();
-  small_rebuilding_threads_.stop();
-  large_rebuilding_threads_.stop();
+  planning_threads_.join_threads();
+  small_rebuilding_threads_.join_threads();
+  large_rebuilding_threads_.join_threads();
   serving_threads_.stop();
 }
 
-PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
-                                                       const std::string& query_text,
-                                                       const PinnedVersions& pinned_versions) {
+PlanService::PlanResult PlanService::plan_from_catalog(
+    const User& user, const std::string& query_text, const PinnedVersions& pinned_versions,
+    const InterruptionCheck& check_interruption) {
   const auto resolve_dataset =
       [&](const std::string& name,
           std::optional<std::int64_t> version) -> Result<std::shared_ptr<const Dataset>> {
@@ -130,27 +177,29 @@ PlanService::PlanResult PlanService::plan_from_catalog(const User& user,
       planning_memory_.run_planner(query_text,
                                    {resolve_dataset, resolve_filter_,
                                     std::bind_front(&DataService::resolve_tag, &data_, user)},
-                                   pinned_versions));
+                                   pinned_versions, {user.name, check_interruption}));
   const Specification specification = make_specification(*plan);
   if (auto job = cache_.find_plan(specification.plan_key())) {
     return job;
   }
-  return make_job(plan, specification);
+  return make_job(plan, specification, /*datasets=*/{});
 }
 
 PlanService::PlanResult PlanService::plan_from_specification(
-    const std::string& serialized_specification, const NodeId& coordinator_node_id, bool is_small) {
+    const RemoteJob& remote_job, const InterruptionCheck& check_interruption) {
   Specification specification;
-  if (!specification.ParseFromString(serialized_specification)) {
+  if (!specification.ParseFromString(remote_job.identity.specification)) {
     return make_error(ErrorCode::data_loss, "node '{}' sent a malformed plan specification",
-                      coordinator_node_id);
+                      remote_job.coordinator_node_id);
   }
   if (auto job = cache_.find_plan(specification.plan_key())) {
     return job;
   }
+  NEARCUT_ASSIGN_OR_RETURN(JobDatasets datasets,
+                           pin_datasets(specification, remote_job.coordinator_node_id));
   NEARCUT_ASSIGN_OR_RETURN(const auto plan,
-                           derive_plan(specification, coordinator_node_id, is_small));
-  const std::shared_ptr<PreparedJob> job = make_job(plan, specification);
+                           derive_plan(specification, remote_job, datasets, check_interruption));
+  const std::shared_ptr<PreparedJob> job = make_job(plan, specification, std::move(datasets));
   if (job->is_temporary) {
     cache_.keep_last_unpinned_plan(job);
   }
@@ -158,29 +207,43 @@ PlanService::PlanResult PlanService::plan_from_specification(
 }
 
 Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
-    const Specification& specification, const NodeId& coordinator_node_id, bool is_small) {
+    const Specification& specification, const RemoteJob& remote_job, const JobDatasets& datasets,
+    const InterruptionCheck& check_interruption) {
+  const NodeId& coordinator_node_id = remote_job.coordinator_node_id;
   std::string query_text = specification.query_text();
   if (query_text.empty()) {
     NEARCUT_ASSIGN_OR_RETURN(query_text, fetch_query_text(specification, coordinator_node_id));
   }
-  // Planning holds memory, so it must not wait for the coordinator.
-  std::vector<std::shared_ptr<const Dataset>> datasets;
-  for (const auto& [name, reference] : specification.datasets()) {
-    NEARCUT_ASSIGN_OR_RETURN(datasets.emplace_back(),
-                             fetch_dataset(specification, coordinator_node_id, name));
-  }
-  const auto resolve_dataset = [&](const std::string& name, std::optional<std::int64_t>) {
-    return fetch_dataset(specification, coordinator_node_id, name);
+  bool is_coordinator_busy = false;
+  const auto resolve_dataset =
+      [&](const std::string& name,
+          std::optional<std::int64_t>) -> Result<std::shared_ptr<const Dataset>> {
+    if (const auto dataset = datasets.pinned_datasets.find(name);
+        dataset != datasets.pinned_datasets.end()) {
+      return dataset->second;
+    }
+    Result<Dataset> dataset = fetch_dataset(specification, coordinator_node_id, name);
+    is_coordinator_busy = lacks_request_memory(dataset);
+    return std::move(dataset).map(
+        [](Dataset value) { return std::make_shared<const Dataset>(std::move(value)); });
   };
   const PlanCatalog catalog{resolve_dataset, resolve_filter_};
   const PinnedVersions versions(specification.pinned_versions().begin(),
                                 specification.pinned_versions().end());
   // In its margin of the plan pool, a small query does not queue behind large ones for memory.
   const std::optional<Reservation> reservation =
-      is_small ? cache_.try_reserve_plan(2 * specification.memory_bytes(), is_small) : std::nullopt;
-  NEARCUT_ASSIGN_OR_RETURN(
-      auto plan, reservation ? plan_query(query_text, catalog, versions)
-                             : planning_memory_.run_planner(query_text, catalog, versions));
+      remote_job.identity.is_small && datasets.unpinned_bytes == 0
+          ? cache_.try_reserve_plan(2 * specification.memory_bytes(), /*is_small=*/true)
+          : std::nullopt;
+  const PlanningOptions options{remote_job.identity.user, check_interruption,
+                                kDatasetCopyCount * datasets.unpinned_bytes};
+  Result<std::shared_ptr<const QueryPlan>> outcome;
+  // The coordinator's memory may depend on this node's planning memory, which a retry releases.
+  do {
+    outcome = reservation ? plan_query(query_text, catalog, versions)
+                          : planning_memory_.run_planner(query_text, catalog, versions, options);
+  } while (std::exchange(is_coordinator_busy, false));
+  NEARCUT_ASSIGN_OR_RETURN(auto plan, std::move(outcome));
   if (plan->computation_id != specification.computation_id()) {
     // During a rolling upgrade, the tasks go to nodes of the coordinator's version.
     return make_error(ErrorCode::unavailable,
@@ -193,7 +256,8 @@ Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
 }
 
 std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPlan> plan,
-                                                   const Specification& specification) {
+                                                   const Specification& specification,
+                                                   JobDatasets datasets) {
   const auto locate_replicas =
       [this, dataset = plan->sources.front().scan.dataset](const SegmentPosition& position) {
         auto holders = data_.get_placement_map()->get_segment_holders(*dataset, position);
@@ -207,7 +271,10 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
     job->restrict_to_storage_nodes();
   }
   job->specification = specification.SerializeAsString();
-  if (auto reservation = cache_.try_pin_plan(job->get_plan())) {
+  job->pinned_datasets = std::move(datasets.pinned_datasets);
+  job->unpinned_dataset_bytes = datasets.unpinned_bytes;
+  if (auto reservation =
+          datasets.unpinned_bytes == 0 ? cache_.try_pin_plan(job->get_plan()) : std::nullopt) {
     job->reservation = *std::move(reservation);
     cache_.add_plan(specification.plan_key(), job);
   } else {
@@ -216,32 +283,41 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
   return job;
 }
 
-Result<std::shared_ptr<const Dataset>> PlanService::fetch_dataset(
-    const Specification& specification, const NodeId& coordinator_node_id,
-    const std::string& name) {
-  const auto entry = specification.datasets().find(name);
-  if (entry == specification.datasets().end()) {
+Result<PlanService::JobDatasets> PlanService::pin_datasets(const Specification& specification,
+                                                           const NodeId& coordinator_node_id) {
+  JobDatasets datasets;
+  for (const auto& [name, reference] : specification.datasets()) {
+    if (auto cached = cache_.find_dataset(reference.uuid(), reference.version(),
+                                          reference.last_generation())) {
+      datasets.pinned_datasets.emplace(name, std::move(cached));
+    } else if (auto reservation =
+                   cache_.reserve_bytes(kDatasetCopyCount * reference.memory_bytes())) {
+      NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, retry_fetch([&] {
+                                 return fetch_dataset(specification, coordinator_node_id, name);
+                               }));
+      reservation->shrink_to(reference.memory_bytes());
+      datasets.pinned_datasets.emplace(
+          name, cache_.add_dataset(std::move(dataset), *std::move(reservation)));
+    } else {
+      datasets.unpinned_bytes += reference.memory_bytes();
+    }
+  }
+  return datasets;
+}
+
+Result<Dataset> PlanService::fetch_dataset(const Specification& specification,
+                                           const NodeId& coordinator_node_id,
+                                           const std::string& name) {
+  if (!specification.datasets().contains(name)) {
     return make_error(ErrorCode::internal, "the plan of node '{}' has no dataset '{}'",
                       coordinator_node_id, name);
   }
-  const auto& reference = entry->second;
-  if (auto dataset =
-          cache_.find_dataset(reference.uuid(), reference.version(), reference.last_generation())) {
-    return dataset;
-  }
-  // The serialized and the parsed form exist together.
-  NEARCUT_ASSIGN_OR_RETURN(Reservation reservation,
-                           cache_.reserve_bytes(2 * reference.memory_bytes()));
   query_wire::PlanInputRequest request;
   request.set_plan_key(specification.plan_key());
   request.set_dataset_name(name);
-  NEARCUT_ASSIGN_OR_RETURN(
-      Dataset dataset,
-      fetch_plan_input(request, coordinator_node_id).and_then([](const IncomingMessage& response) {
-        return parse_dataset(as_string_view(response.payload.get_bytes()));
-      }));
-  reservation.shrink_to(reference.memory_bytes());
-  return cache_.add_dataset(std::move(dataset), std::move(reservation));
+  NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response,
+                           fetch_plan_input(request, coordinator_node_id));
+  return parse_dataset(as_string_view(response.payload.get_bytes()));
 }
 
 Result<std::string> PlanService::fetch_query_text(const Specification& specification,
@@ -251,8 +327,9 @@ Result<std::string> PlanService::fetch_query_text(const Specification& specifica
   std::string text;
   while (true) {
     request.set_text_offset(text.size());
-    NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response,
-                             fetch_plan_input(request, coordinator_node_id));
+    NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response, retry_fetch([&] {
+                               return fetch_plan_input(request, coordinator_node_id);
+                             }));
     NEARCUT_ASSIGN_OR_RETURN(const auto header,
                              parse_header<query_wire::PlanInputResponse>(response));
     text += as_string_view(response.payload.get_bytes());
@@ -264,14 +341,8 @@ Result<std::string> PlanService::fetch_query_text(const Specification& specifica
 
 Result<IncomingMessage> PlanService::fetch_plan_input(const query_wire::PlanInputRequest& request,
                                                       const NodeId& coordinator_node_id) {
-  while (true) {
-    Result<IncomingMessage> response = context_.rpc.call_and_wait(
-        coordinator_node_id, {kFetchPlanInput, request.SerializeAsString()}, kFetchTimeout);
-    // With this code, the coordinator has waited kRequestMemoryTimeout for other transfers.
-    if (response || response.error().code != ErrorCode::resource_exhausted) {
-      return response;
-    }
-  }
+  return context_.rpc.call_and_wait(coordinator_node_id,
+                                    {kFetchPlanInput, request.SerializeAsString()}, kFetchTimeout);
 }
 
 Result<RpcResponse> PlanService::serve_plan_input(const IncomingMessage& message) {

@@ -6,11 +6,12 @@
 #include <mutex>
 #include <string>
 
-#include "base/thread.h"
 #include "replica/data_service.h"
+#include "schedule/scheduler.h"
 #include "service/context.h"
 #include "worker/plan_cache.h"
 #include "worker/planning_memory.h"
+#include "worker/user_thread_pool.h"
 
 namespace nearcut {
 
@@ -23,8 +24,7 @@ class PlanSpecification;
 using FilterResolver = decltype(PlanCatalog::resolve_filter);
 
 /// Derives plans on its own threads: from the catalog on a gateway, and from the coordinator's copy
-/// of the metadata on the other nodes. `on_planned` is called once, unless the service stops first.
-/// Thread-safe.
+/// of the metadata on the other nodes. Thread-safe.
 class PlanService {
  public:
   using PlanResult = Result<std::shared_ptr<const PreparedJob>>;
@@ -32,14 +32,17 @@ class PlanService {
 
   PlanService(NodeContext& context, DataService& data, FilterResolver resolve_filter);
 
-  /// Checks that `user` may read every dataset that the query mentions.
-  /// The caller must reserve the memory of a temporary job, or drop it.
-  void create_plan(User user, std::string query_text, PinnedVersions pinned_versions,
-                   std::function<void(PlanResult)> on_planned);
+  /// Checks that `user` may read every dataset that the query mentions. The caller must reserve the
+  /// memory of a temporary job, or drop it. Blocks, and calls `check_interruption`, whose error
+  /// cancels the planning.
+  [[nodiscard]] PlanResult create_plan(const User& user, std::string query_text,
+                                       const PinnedVersions& pinned_versions,
+                                       const InterruptionCheck& check_interruption);
 
-  /// Derives the plan whose PreparedJob::specification is `specification`. If the plan pool is
-  /// full, the plan may be dropped when `on_planned` returns.
-  void rebuild_plan(std::string specification, NodeId coordinator_node_id, bool is_small,
+  /// Derives the plan whose PreparedJob::specification is that of `identity`, unless `identity`
+  /// loses its other owners first. Calls `on_planned` once, unless the service stops first. If the
+  /// plan pool is full, the plan may be dropped when `on_planned` returns.
+  void rebuild_plan(const std::shared_ptr<const JobIdentity>& identity, NodeId coordinator_node_id,
                     std::function<void(RebuildResult)> on_planned);
 
   /// Returns whether a new plan of `plan_bytes` would now fit in the plan pool.
@@ -64,21 +67,39 @@ class PlanService {
     Block bytes;
   };
 
+  /// A job of another node's coordinator.
+  struct RemoteJob {
+    JobIdentity identity;
+    NodeId coordinator_node_id;
+  };
+
+  /// The datasets that a worker has in its plan pool, and the size of those that found no room.
+  struct JobDatasets {
+    std::map<std::string, std::shared_ptr<const Dataset>> pinned_datasets;
+    std::size_t unpinned_bytes = 0;
+  };
+
   [[nodiscard]] PlanResult plan_from_catalog(const User& user, const std::string& query_text,
-                                             const PinnedVersions& pinned_versions);
-  [[nodiscard]] PlanResult plan_from_specification(const std::string& serialized_specification,
-                                                   const NodeId& coordinator_node_id,
-                                                   bool is_small);
+                                             const PinnedVersions& pinned_versions,
+                                             const InterruptionCheck& check_interruption);
+  [[nodiscard]] PlanResult plan_from_specification(const RemoteJob& remote_job,
+                                                   const InterruptionCheck& check_interruption);
   [[nodiscard]] Result<std::shared_ptr<const QueryPlan>> derive_plan(
-      const Specification& specification, const NodeId& coordinator_node_id, bool is_small);
+      const Specification& specification, const RemoteJob& remote_job, const JobDatasets& datasets,
+      const InterruptionCheck& check_interruption);
   /// Adds the job to the cache, or marks it as temporary.
   [[nodiscard]] std::shared_ptr<PreparedJob> make_job(std::shared_ptr<const QueryPlan> plan,
-                                                      const Specification& specification);
-  [[nodiscard]] Result<std::shared_ptr<const Dataset>> fetch_dataset(
-      const Specification& specification, const NodeId& coordinator_node_id,
-      const std::string& name);
+                                                      const Specification& specification,
+                                                      JobDatasets datasets);
+  [[nodiscard]] Result<JobDatasets> pin_datasets(const Specification& specification,
+                                                 const NodeId& coordinator_node_id);
+  /// Makes one attempt, like fetch_plan_input().
+  [[nodiscard]] Result<Dataset> fetch_dataset(const Specification& specification,
+                                              const NodeId& coordinator_node_id,
+                                              const std::string& name);
   [[nodiscard]] Result<std::string> fetch_query_text(const Specification& specification,
                                                      const NodeId& coordinator_node_id);
+  /// Returns ErrorCode::resource_exhausted if the coordinator lacks the memory now.
   [[nodiscard]] Result<IncomingMessage> fetch_plan_input(
       const query_wire::PlanInputRequest& request, const NodeId& coordinator_node_id);
   [[nodiscard]] Result<RpcResponse> serve_plan_input(const IncomingMessage& message);
@@ -95,10 +116,10 @@ class PlanService {
   std::mutex sent_datasets_mutex_;
   /// By plan key and dataset name. The responses that are being sent share one copy of a dataset.
   std::map<std::pair<std::string, std::string>, std::weak_ptr<const PlanInput>> sent_datasets_;
-  ThreadPool planning_threads_;
-  ThreadPool small_rebuilding_threads_;
+  UserThreadPool planning_threads_;
+  UserThreadPool small_rebuilding_threads_;
   /// Every large query sends its plan to all storage nodes, which must not delay small queries.
-  ThreadPool large_rebuilding_threads_;
+  UserThreadPool large_rebuilding_threads_;
   /// These never wait for another node, so nodes that fetch from each other cannot deadlock.
   ThreadPool serving_threads_;
 };

@@ -5,12 +5,12 @@
 
 namespace nearcut {
 
-UnpinnedJob::UnpinnedJob(const std::shared_ptr<const PlannedJob>& job,
+UnpinnedJob::UnpinnedJob(const std::shared_ptr<const PlannedJob>& job, std::size_t dataset_bytes,
                          std::function<JobResult()> derive_job)
     : derive_job_(std::move(derive_job)),
       profile_(job->get_chain_profile()),
       segment_count_(job->get_segment_count()),
-      plan_bytes_(estimate_plan_memory_bytes(job->get_plan())),
+      plan_bytes_(estimate_plan_memory_bytes(job->get_plan()) + dataset_bytes),
       job_(job) {
   // A derivation would block the other members of the scan.
   profile_.can_share_scans = false;

@@ -8,15 +8,17 @@
 
 namespace nearcut {
 
-/// A worker's description of a job whose plan found no room in the plan pool. The plan exists only
-/// while commands or running work use it. Waiting for room instead could deadlock jobs that hold
-/// plans on different nodes. Thread-safe.
+/// A worker's description of a job whose plan or datasets found no room in the plan pool. The plan
+/// exists only while commands or running work use it. Waiting for room instead could deadlock jobs
+/// that hold plans on different nodes. Thread-safe.
 class UnpinnedJob final : public JobDescription {
  public:
   using JobResult = Result<std::shared_ptr<const PlannedJob>>;
 
-  /// `derive_job` returns an equivalent of `job`.
-  UnpinnedJob(const std::shared_ptr<const PlannedJob>& job, std::function<JobResult()> derive_job);
+  /// `derive_job` returns an equivalent of `job`. `dataset_bytes` is the size of the datasets that
+  /// are dropped with the plan.
+  UnpinnedJob(const std::shared_ptr<const PlannedJob>& job, std::size_t dataset_bytes,
+              std::function<JobResult()> derive_job);
 
   /// Derives the plan again if it was dropped, which may block.
   [[nodiscard]] JobResult acquire_job() const;

@@ -7,6 +7,7 @@
 #include "filters/regrid/axis_weights.h"
 #include "grid/axis_factory.h"
 #include "grid/box.h"
+#include "stream/planning_monitor.h"
 
 namespace nearcut {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 /// Keeps the edge numbers exact in float64.
 constexpr double kMinResolution = 1e-6;
 constexpr double kDivisibilityTolerance = 1e-9;
+/// The coordinates, taps and weights for one cell of a target axis.
+constexpr std::size_t kPlanBytesPerTargetCell = 120;
+constexpr std::size_t kTargetCellsPerReservation = 1024;
 
 /// A uniform axis whose cell k spans [k, k + 1] * resolution.
 struct RegularCells {
@@ -70,6 +74,9 @@ Result<Axis> make_overlapping_cells(const Axis& source, const Box& box, const Re
       axis.values.push_back((lower + upper) / 2);
       axis.lower_bounds.push_back(lower);
       axis.upper_bounds.push_back(upper);
+      if (axis.values.size() % kTargetCellsPerReservation == 0) {
+        reserve_planning_table(kPlanBytesPerTargetCell * axis.values.size());
+      }
     }
   }
   if (axis.values.empty()) {

@@ -1,6 +1,7 @@
 #include "filters/select/point_sampler.h"
 
 #include <algorithm>
+#include <mutex>
 #include <tuple>
 
 #include "filters/common/output_buffer.h"
@@ -175,17 +176,10 @@ class PointSamplerPlan final : public FilterPlan {
       : FilterPlan(std::move(output_schema)), points_(std::move(points)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
-    std::vector<std::int32_t> storage(output_region.lon.size());
-    std::vector<Region> regions;
-    for (auto points = points_.sort_by_chunk(output_region.lon, storage); !points.empty();) {
-      std::optional<Region> bounds;
-      for (const std::int32_t point : points_.take_chunk(points)) {
-        const auto [step, row, x] = *points_.cells[point];
-        const IndexRange time = points_.is_track ? IndexRange{step, step + 1} : output_region.time;
-        bounds =
-            extend_bounds(bounds, {time, output_region.level_index, {row, row + 1}, {x, x + 1}});
-      }
-      regions.push_back(*bounds);
+    std::vector<Region> regions = get_chunk_regions(output_region.lon);
+    for (Region& region : regions) {
+      region.time = points_.is_track ? region.time : output_region.time;
+      region.level_index = output_region.level_index;
     }
     return regions;
   }
@@ -197,7 +191,31 @@ class PointSamplerPlan final : public FilterPlan {
   double get_nanoseconds_per_input_cell() const override { return 0.001; }
 
  private:
+  /// Returns the bounds of the points `point_range` in each chunk.
+  std::vector<Region> get_chunk_regions(IndexRange point_range) const {
+    if (const std::scoped_lock lock(cache_mutex_); point_range == cached_point_range_) {
+      return cached_regions_;
+    }
+    std::vector<std::int32_t> storage(point_range.size());
+    std::vector<Region> regions;
+    for (auto points = points_.sort_by_chunk(point_range, storage); !points.empty();) {
+      std::optional<Region> bounds;
+      for (const std::int32_t point : points_.take_chunk(points)) {
+        const auto [step, row, x] = *points_.cells[point];
+        bounds = extend_bounds(bounds, {{step, step + 1}, 0, {row, row + 1}, {x, x + 1}});
+      }
+      regions.push_back(*bounds);
+    }
+    const std::scoped_lock lock(cache_mutex_);
+    cached_point_range_ = point_range;
+    return cached_regions_ = std::move(regions);
+  }
+
   PointSet points_;
+  /// A later filter may request the same points for each of its time steps.
+  mutable std::mutex cache_mutex_;
+  mutable IndexRange cached_point_range_;
+  mutable std::vector<Region> cached_regions_;
 };
 
 /// Starts a task whenever the track has passed through enough chunks to be worth one.

@@ -1,0 +1,66 @@
+#include "plan/region_limit.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "storage/synthetic_dataset.h"
+#include "stream/planning_monitor.h"
+#include "stream/region_traversal.h"
+
+namespace nearcut {
+namespace {
+
+/// Plans `stride`, and then `repeat_count` times `rolling_mean` and `stride`.
+Result<std::shared_ptr<const QueryPlan>> plan_alternating_chain(int repeat_count, int window) {
+  static const auto dataset = std::make_shared<const Dataset>(
+      describe_synthetic_dataset(20000, 0.25, /*seed=*/1, BlockShape{1, 360, 720}).value());
+  const std::string stride = R"({"name": "stride", "time": 2})";
+  std::string filters = stride;
+  for (int index = 0; index < repeat_count; ++index) {
+    filters += fmt::format(R"(, {{"name": "rolling_mean", "window": {}}}, {})", window, stride);
+  }
+  return plan_query(
+      fmt::format(R"({{"dataset": "sst", "variables": ["sst"], "filters": [{}]}})", filters),
+      {[](const auto&...) { return dataset; }});
+}
+
+TEST(RegionLimitTest, MergedCountsEqualRequestsOfRunAlsoBeyondTableSize) {
+  const auto plan = plan_alternating_chain(/*repeat_count=*/2, /*window=*/9).value();
+  const Pipeline pipeline{plan->stages, {{0, 2500}, 0, {0, 1}, {0, 1}}};
+  std::map<std::array<std::int64_t, 2>, double> expected_counts;
+  std::map<std::array<std::int64_t, 2>, double> merged_counts;
+  int visit_count = 0;
+
+  pipeline.visit_source_regions(
+      [&](const Region& region) { ++expected_counts[{region.time.begin, region.time.end}]; });
+  visit_merged_source_regions(pipeline, [&](const Region& region, double request_count) {
+    merged_counts[{region.time.begin, region.time.end}] += request_count;
+    ++visit_count;
+  });
+
+  EXPECT_EQ(merged_counts, expected_counts);
+  EXPECT_EQ(merged_counts.size(), 10000u);
+  EXPECT_LT(visit_count, 11000);
+}
+
+TEST(RegionLimitTest, RefusesTaskWithTooManyRegions) {
+  const auto plan = plan_alternating_chain(/*repeat_count=*/4, /*window=*/100);
+
+  ASSERT_FALSE(plan.has_value());
+  EXPECT_NE(plan.error().message.find("separate regions"), std::string::npos);
+}
+
+TEST(RegionLimitTest, InterruptionEndsTraversal) {
+  const auto plan = plan_alternating_chain(/*repeat_count=*/1, /*window=*/9).value();
+  const auto cancel = []() -> Status { return make_error(ErrorCode::cancelled, "cancelled"); };
+
+  const Status status = run_monitored({cancel}, [&] { return check_task_region_count(*plan, {}); });
+
+  ASSERT_FALSE(status.has_value());
+  EXPECT_EQ(status.error().code, ErrorCode::cancelled);
+  EXPECT_TRUE(check_task_region_count(*plan, {}).has_value());
+}
+
+}  // namespace
+}  // namespace nearcut

@@ -1,0 +1,160 @@
+"""Planning a query must neither exceed the gateway's memory nor block other queries."""
+
+import contextlib
+import json
+import os
+import re
+import select
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from known_bugs.support import (
+    MEBIBYTE,
+    POINT_QUERY,
+    generate_dataset,
+    ingest_empty_dataset,
+    run_query,
+    start_request,
+    start_small_cluster,
+    try_request,
+)
+
+from harness.cluster import wait_until
+from harness.gateway import ResultStream, add_user, list_gateway_clients
+
+BUDGET_BYTES = 512 * MEBIBYTE
+STRIDE = {"name": "stride", "time": 2}
+ROLLING_MEAN = {"name": "rolling_mean", "window": 365, "min_count": 1}
+# Each task of this chain reads millions of regions, so its planning takes minutes.
+SLOW_FILTERS = [STRIDE, ROLLING_MEAN, STRIDE, {"name": "reduce_time", "statistics": ["p90"]}]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """Has the dataset `daily`: 30 years at 0.5 degrees, with the default segment shape."""
+    with start_small_cluster(storage_count=2, compute_count=1) as cluster:
+        generate_dataset(cluster, "sst", 31, 10)
+        ingest_empty_dataset(cluster, "daily", 10958)
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def alice(cluster):
+    return add_user(cluster, "alice")[0]
+
+
+@pytest.fixture(scope="module")
+def bob(cluster):
+    return add_user(cluster, "bob")[0]
+
+
+def make_points_filter(digit_count=2):
+    lat, lon = np.random.default_rng(1).uniform([-70, 0], [70, 359], (100_000, 2)).T
+    return {"name": "points", "lat": [*lat.round(digit_count)], "lon": [*lon.round(digit_count)]}
+
+
+def make_query(*filters):
+    return {"dataset": "daily", "filters": filters}
+
+
+def has_large_plan(cluster):
+    return max(cluster.read_query_gauge("plan_bytes")) > 4 * MEBIBYTE
+
+
+def test_small_query_does_not_wait_for_planning(cluster, alice, bob):
+    request = "POST", "/v1/explain", make_query(make_points_filter(), *SLOW_FILTERS)
+    with contextlib.ExitStack() as cleanup:
+        connections = [cleanup.enter_context(start_request(alice, *request)) for _ in range(4)]
+        wait_until(lambda: has_large_plan(cluster), "planning has started")
+
+        assert run_query(bob, POINT_QUERY, 30).is_complete
+        assert not select.select([connection.sock for connection in connections], [], [], 0)[0]
+
+    wait_until(lambda: not has_large_plan(cluster), "the abandoned planning has ended")
+
+
+def test_cancelled_planning_frees_gateway(cluster, alice):
+    body = {"query": make_query(make_points_filter(), *SLOW_FILTERS), "job_id": "chain"}
+    with start_request(alice, "POST", "/v1/query", body):
+        wait_until(lambda: has_large_plan(cluster), "planning has started")
+
+        alice.request_json("DELETE", "/v1/jobs/chain")
+
+        wait_until(lambda: not has_large_plan(cluster), "the cancelled planning has ended")
+
+
+def test_stride_after_many_points_is_planned(alice):
+    query = make_query(make_points_filter(), STRIDE)
+
+    assert try_request(alice, "POST", "/v1/explain", query) == 200
+
+
+@pytest.mark.xfail(
+    reason="S2: the memory bound of tasks with millions of regions takes minutes",
+    raises=AssertionError,
+    run=os.environ.get("NEARCUT_RUN_KNOWN_BUGS") == "1",
+)
+def test_chain_with_many_regions_is_explained_promptly(alice):
+    assert try_request(alice, "POST", "/v1/explain", make_query(*SLOW_FILTERS), 10) == 200
+
+
+def test_chain_that_multiplies_its_reads_is_refused(alice):
+    query = make_query(*[STRIDE, ROLLING_MEAN] * 4, STRIDE, make_points_filter())
+
+    outcome = run_query(alice, query, 30)
+
+    assert not outcome.is_accepted and "separate regions" in outcome.error
+
+
+def test_planning_stays_within_memory(cluster, alice):
+    try_request(alice, "POST", "/v1/explain", make_query(*SLOW_FILTERS), timeout_seconds=8)
+
+    cluster.assert_peak_memory_within(BUDGET_BYTES)
+
+
+def test_abandoned_requests_free_memory(cluster, alice):
+    """Sends 200 queries of 3.9 MB over 4 connections, each closed after 0.3 s."""
+    body = json.dumps(make_query(make_points_filter(15), *SLOW_FILTERS)).encode()
+    with ThreadPoolExecutor(4) as executor:
+        for _ in range(200):
+            executor.submit(try_request, alice, "POST", "/v1/explain", body, 0.3)
+
+    cluster.assert_peak_memory_within(BUDGET_BYTES)
+
+
+def test_regrid_is_refused_before_its_tables_exceed_the_pool():
+    regrid = {"name": "regrid", "resolution": 0.004}
+    query = {"dataset": "sst", "box": {"lat": [0, 1]}, "filters": [regrid]}
+    with start_small_cluster(2, 1, memory="64MiB") as cluster, ThreadPoolExecutor(4) as executor:
+        generate_dataset(cluster, "sst", 2, 1)
+        gateway = list_gateway_clients(cluster)[0]
+
+        for outcome in executor.map(lambda _: run_query(gateway, query, 30), range(8)):
+            required_bytes, limit_bytes = map(int, re.findall(r"_bytes=(\d+)", outcome.error))
+            assert limit_bytes < required_bytes < 1.2 * limit_bytes
+        cluster.assert_peak_memory_within(64 * MEBIBYTE)
+
+
+def test_large_plan_is_queued():
+    """The plan exceeds the request pool, and stalled clients fill the plan pool."""
+
+    def make_regrid_query(box, resolution, *later_filters):
+        regrid = {"name": "regrid", "resolution": resolution, "method": "bilinear"}
+        return {"dataset": "sst", "box": box, "filters": [regrid, *later_filters]}
+
+    box = {"lat": [0, 1], "time": ["2020-01-01", "2020-01-01"]}
+    query = make_regrid_query(box, 0.005, {"name": "reduce_space"})
+    with start_small_cluster(3, 1, memory="256MiB") as cluster, contextlib.ExitStack() as stalled:
+        generate_dataset(cluster, "sst", 8, 1)
+        gateway = list_gateway_clients(cluster)[0]
+        for lat in range(14):
+            stalled_query = make_regrid_query({"lat": [lat, lat + 2]}, 0.01)
+            stalled.callback(gateway.start_query(stalled_query).close)
+
+        with start_request(gateway, "POST", "/v1/query", query) as connection:
+            stream = ResultStream(connection.getresponse())
+            assert [stream.read_frame()[0] for _ in range(15)] == ["progress"] * 15
+            stalled.close()
+
+            assert stream.read_statistics()["result_bytes"] > 0
