@@ -142,7 +142,7 @@ void ExecutionRunner::handle_tick() {
     });
   }
   if (executions_.contains(memory_blocked_work_id_)) {
-    evict_stalled_execution();
+    evict_for_blocked_execution();
   }
 }
 
@@ -152,10 +152,8 @@ void ExecutionRunner::start_queued_executions() {
   queue_.get_scans().update_prefetches(/*is_enabled=*/slots_.has_cold_reads() &&
                                        slots_.has_concurrent_scans());
   while (WorkerExecution* execution = queue_.select_execution()) {
-    // A transfer is brief, so it may use the memory that is reserved for small queries.
-    const std::vector<WorkerExecution*> members = queue_.select_scan_members(
-        *execution,
-        pool_.get_available_bytes(execution->get_job().is_small() || execution->is_transfer()));
+    const std::vector<WorkerExecution*> members =
+        queue_.select_scan_members(*execution, get_available_bytes(*execution));
     if (members.empty()) {
       memory_blocked_work_id_ = execution->get_work_id();
       return;
@@ -243,10 +241,20 @@ void ExecutionRunner::run_execution(WorkerExecution& execution) {
   advance_execution(execution);
 }
 
-void ExecutionRunner::evict_stalled_execution() {
-  const WorkerJob& blocked_job = executions_.at(memory_blocked_work_id_).get_job();
-  WorkerExecution* youngest = select_stalled_execution(executions_, blocked_job, context_.options);
+std::size_t ExecutionRunner::get_available_bytes(const WorkerExecution& execution) const {
+  // A transfer is brief, so it may use the memory that is reserved for small queries.
+  return pool_.get_available_bytes(execution.get_job().is_small() || execution.is_transfer());
+}
+
+void ExecutionRunner::evict_for_blocked_execution() {
+  const WorkerExecution& blocked = executions_.at(memory_blocked_work_id_);
+  WorkerExecution* youngest =
+      select_stalled_execution(executions_, blocked.get_job(), context_.options);
   if (youngest == nullptr) {
+    if (WorkerExecution* victim =
+            preemption_.select_victim(blocked, get_available_bytes(blocked))) {
+      evict_execution(*victim);
+    }
     return;
   }
   if (youngest->get_owner() == Owner::coordinator &&
@@ -323,6 +331,7 @@ void ExecutionRunner::advance_execution(WorkerExecution& execution) {
   job.producer_count += int{current.is_producing} - int{previous.is_producing};
   job.backlog_bytes += current.backlog_bytes - previous.backlog_bytes;
   slots_.update_usage(execution, previous, current);
+  preemption_.update_usage(execution, previous, current);
   if (execution.is_ended()) {
     slots_.count_execution(execution, -1);
     executions_.erase(execution.get_work_id());

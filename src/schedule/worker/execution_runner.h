@@ -24,7 +24,8 @@ class ExecutionRunner {
         find_partial_(std::move(find_partial)),
         pool_(context.options.work_pool_bytes),
         slots_(context),
-        queue_(context, slots_) {}
+        preemption_(context),
+        queue_(context, slots_, preemption_) {}
 
   /// Adopts an orphan of the same task, or queues new work.
   void start_execution(const std::shared_ptr<WorkerJob>& job, const wire::StartExecution& command);
@@ -66,7 +67,8 @@ class ExecutionRunner {
   [[nodiscard]] bool adopt_orphan(WorkerJob& job, const wire::StartExecution& command);
   void run_execution(WorkerExecution& execution);
   void run_shared_scan(const std::vector<WorkerExecution*>& members);
-  void evict_stalled_execution();
+  [[nodiscard]] std::size_t get_available_bytes(const WorkerExecution& execution) const;
+  void evict_for_blocked_execution();
   void fail_unreachable_executions(
       const std::function<bool(const WorkerExecution&)>& is_unreachable);
   /// Removes the execution from its job's indices.
@@ -85,6 +87,7 @@ class ExecutionRunner {
   SiblingMerger merger_{context_};
   std::map<WorkId, WorkerExecution> executions_;
   SlotTable slots_;
+  MemoryPreemption preemption_;
   WorkQueue queue_;
   /// The execution that is next and lacks memory, or 0.
   WorkId memory_blocked_work_id_ = 0;

@@ -1,5 +1,7 @@
 #include "schedule/worker/slot_table.h"
 
+#include <set>
+
 namespace nearcut::schedule {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr Time kScanStallTimeout = std::chrono::seconds(5);
 /// Large work beyond what keeps the disks busy would only delay the other work, and could no longer
 /// gain members or move to another replica (journal/fault-cost.md).
 constexpr std::size_t kMaxWaitersPerDisk = 3;
+/// Work is overdue once it has held its slot for this long. A typical task takes 25 ms.
+constexpr Time kMaxSmallSlotTime = std::chrono::milliseconds(250);
+constexpr Time kMaxLargeSlotTime = std::chrono::seconds(1);
 
 /// Adds `change` to an entry, which exists only while it is not 0.
 template <typename Key>
@@ -31,6 +36,17 @@ void SlotTable::update_usage(const WorkerExecution& execution, const ExecutionUs
   WorkerJob& job = execution.get_job();
   const int slot_change = int{current.has_slot} - int{previous.has_slot};
   add_count(used_slots_[job.is_small()], execution.get_scan_id(), slot_change);
+  SlotShares& shares = shares_[job.is_small()];
+  add_count(shares.holder_counts_by_user, job.user_usage.get(), slot_change);
+  if (slot_change > 0) {
+    // The members of a shared scan run in turn.
+    const auto max_time = std::chrono::duration_cast<Time>(
+        (job.is_small() ? kMaxSmallSlotTime : kMaxLargeSlotTime) / execution.get_slot_charge());
+    shares.holders[execution.get_work_id()] = {job.user_usage.get(), execution.get_scan_id(),
+                                               context_.now + max_time};
+  } else if (slot_change < 0) {
+    shares.holders.erase(execution.get_work_id());
+  }
   if (execution.get_scan_key() && slot_change != 0) {
     add_count(scan_slots_, execution.get_scan_id(), slot_change);
     scan_progress_time_ = context_.now;
@@ -43,7 +59,22 @@ void SlotTable::update_usage(const WorkerExecution& execution, const ExecutionUs
   }
 }
 
+void SlotTable::SlotShares::count_overdue_slots(Time now) {
+  std::set<WorkId> scan_ids;
+  std::map<const ResourceUsage*, int> counts_by_user;
+  max_user_overdue_count = 0;
+  for (const auto& [work_id, holder] : holders) {
+    if (now >= holder.overdue_time && scan_ids.insert(holder.scan_id).second) {
+      max_user_overdue_count = std::max(max_user_overdue_count, ++counts_by_user[holder.user]);
+    }
+  }
+  overdue_count = scan_ids.size();
+}
+
 void SlotTable::handle_tick() {
+  for (SlotShares& shares : shares_) {
+    shares.count_overdue_slots(context_.now);
+  }
   is_cpu_saturated_ = context_.host.is_cpu_saturated();
   const std::size_t used_count = used_slots_[0].size() + used_slots_[1].size();
   if (used_count == 0) {
@@ -71,6 +102,15 @@ std::size_t SlotTable::get_large_slot_count() const {
 bool SlotTable::has_free_slot(bool is_small) const {
   return used_slots_[is_small].size() <
          (is_small ? context_.options.work_slot_count : get_large_slot_count());
+}
+
+bool SlotTable::has_extra_slot(const WorkerJob& job) const {
+  const SlotShares& shares = shares_[job.is_small()];
+  const auto entry = shares.holder_counts_by_user.find(job.user_usage.get());
+  const int holder_count = entry == shares.holder_counts_by_user.end() ? 0 : entry->second;
+  return holder_count < shares.max_user_overdue_count &&
+         used_slots_[job.is_small()].size() <
+             context_.options.work_slot_count + shares.overdue_count;
 }
 
 std::size_t SlotTable::get_scan_job_count() const {

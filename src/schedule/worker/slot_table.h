@@ -24,6 +24,10 @@ class SlotTable {
   [[nodiscard]] bool has_free_slot(bool is_small) const;
   /// A further scan would only wait for a CPU permit, and no task could join it meanwhile.
   [[nodiscard]] bool has_enough_scans() const;
+  /// Returns true if `job` may start work beyond these two limits, because overdue work of another
+  /// user holds more slots than the job's user has. The CPU and disk schedulers then divide the
+  /// node.
+  [[nodiscard]] bool has_extra_slot(const WorkerJob& job) const;
   /// Returns true if running work keeps the bottleneck busy while a scan waits for memory.
   [[nodiscard]] bool can_delay_scan() const;
   /// Returns true if several jobs have work that can share scans.
@@ -36,6 +40,23 @@ class SlotTable {
   [[nodiscard]] std::size_t get_running_count() const { return running_count_; }
 
  private:
+  struct SlotHolder {
+    const ResourceUsage* user = nullptr;
+    WorkId scan_id = 0;
+    Time overdue_time{};
+  };
+
+  /// The slots of small or of large queries, by their users.
+  struct SlotShares {
+    void count_overdue_slots(Time now);
+
+    std::map<WorkId, SlotHolder> holders;
+    std::map<const ResourceUsage*, int> holder_counts_by_user;
+    /// The values at the last tick, for all users and for the one with the most.
+    std::size_t overdue_count = 0;
+    int max_user_overdue_count = 0;
+  };
+
   const SchedulerContext& context_;
   /// The executions that have a scan key.
   std::map<const WorkerJob*, int> scan_counts_by_job_;
@@ -44,6 +65,8 @@ class SlotTable {
   std::array<std::map<WorkId, int>, 2> used_slots_;
   /// The same for the executions that have a scan key.
   std::map<WorkId, int> scan_slots_;
+  /// Indexed by JobIdentity::is_small.
+  std::array<SlotShares, 2> shares_;
   std::size_t running_count_ = 0;
   /// The state at the last tick.
   bool is_cpu_saturated_ = false;

@@ -152,15 +152,17 @@ bool WorkQueue::can_start_work(const WorkerJob& job) const {
   const WorkerExecution& execution = *job.queued_executions.front();
   const Work& work = execution.get_work();
   // A root reads no input, so it does not wait for work that a slow disk delays.
-  if (work.input != WorkInput::root_partial && !slots_.has_free_slot(job.is_small())) {
+  const bool lacks_slot =
+      work.input != WorkInput::root_partial && !slots_.has_free_slot(job.is_small());
+  const bool awaits_scan = execution.get_scan_key() && slots_.has_enough_scans();
+  if ((lacks_slot || awaits_scan) && !slots_.has_extra_slot(job)) {
     return false;
   }
   // Without waits for a disk, further producers would only fill the transport's queues.
   const bool lacks_permit = work.output == WorkOutput::cut_stream && !slots_.is_disk_bound() &&
                             job.producer_count >= context_.options.cpu_permit_count;
-  const bool awaits_scan = execution.get_scan_key() && slots_.has_enough_scans();
-  return !lacks_permit && !awaits_scan && !is_coordinator_unreachable(job) &&
-         !is_backlogged(execution);
+  return !lacks_permit && !preemption_.exceeds_user_limit(execution) &&
+         !is_coordinator_unreachable(job) && !is_backlogged(execution);
 }
 
 bool WorkQueue::is_coordinator_unreachable(const WorkerJob& job) const {

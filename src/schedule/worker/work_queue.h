@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "schedule/worker/memory_preemption.h"
 #include "schedule/worker/scan_queue.h"
 #include "schedule/worker/slot_table.h"
 
@@ -11,8 +12,9 @@ namespace nearcut::schedule {
 /// The executions that wait on a node, and the order in which they start.
 class WorkQueue {
  public:
-  WorkQueue(const SchedulerContext& context, const SlotTable& slots)
-      : context_(context), slots_(slots), scans_(context) {}
+  WorkQueue(const SchedulerContext& context, const SlotTable& slots,
+            const MemoryPreemption& preemption)
+      : context_(context), slots_(slots), preemption_(preemption), scans_(context) {}
 
   void add_execution(WorkerExecution& execution);
   void remove_execution(const WorkerExecution& execution);
@@ -53,6 +55,7 @@ class WorkQueue {
 
   const SchedulerContext& context_;
   const SlotTable& slots_;
+  const MemoryPreemption& preemption_;
   /// The jobs with queued work.
   std::vector<WorkerJob*> waiting_jobs_;
   /// Copies of partials, which need memory but no slot.

@@ -2,27 +2,27 @@
 
 import contextlib
 import http.client
+import os
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-
-from harness.gateway import add_user, list_gateway_clients
-from harness.registered_filters import register_filter
-
-from .support import (
+from known_bugs.support import (
     POINT_QUERY,
     assert_within_timeout,
     generate_dataset,
     ingest_empty_dataset,
     run_query,
     start_request,
+    start_small_cluster,
     write_hourly_file,
 )
 
-pytestmark = pytest.mark.opt_in
+from harness.cluster import wait_until
+from harness.gateway import add_user, list_gateway_clients
+from harness.registered_filters import register_filter
+
 # Copies its input after a loop of `iterations` per block. An iteration takes 1 to 3 ns.
 SLOW_FILTER_SOURCE = """
 #include <nearcut/filter.h>
@@ -66,7 +66,21 @@ def start_slow_client(gateway, query, bytes_per_second):
         stop_event.set()
 
 
-@pytest.mark.xfail(reason="S5: a slow filter takes all work slots", raises=AssertionError)
+@pytest.fixture
+def private_cluster():
+    with start_small_cluster() as cluster:
+        yield cluster
+
+
+def register_slow_filter(cluster, directory):
+    (source_path := directory / "slow_copy.c").write_text(SLOW_FILTER_SOURCE)
+    register_filter(cluster, source_path)
+
+
+def wait_until_work_is_queued(cluster):
+    wait_until(lambda: any(cluster.read_query_gauge("queued_work")), "a node has queued work")
+
+
 @pytest.mark.parametrize(
     ("slow_dataset", "iteration_count", "query_count", "other_query"),
     [("daily", 20_000_000, 1, MEAN_QUERY), ("sst", 100_000_000, 6, POINT_QUERY)],
@@ -78,20 +92,54 @@ def test_slow_filter_shares_processors(
     cluster = private_cluster
     generate_dataset(cluster, "sst", 200, 1, "16,90,180")
     ingest_empty_dataset(cluster, "daily", 4000)
-    (source_path := tmp_path / "slow_copy.c").write_text(SLOW_FILTER_SOURCE)
-    register_filter(cluster, source_path)
+    register_slow_filter(cluster, tmp_path)
     alice, bob = add_user(cluster, "alice")[0], add_user(cluster, "bob")[1]
     filters = [{"name": "slow_copy", "iterations": iteration_count}, {"name": "reduce_time"}]
     slow_query = {"dataset": slow_dataset, "variables": ["sst"], "filters": filters}
-    with ThreadPoolExecutor(query_count) as executor:
+    with contextlib.ExitStack() as cleanup:
         for _ in range(query_count):
-            executor.submit(run_query, alice, slow_query, 23)
+            cleanup.enter_context(start_request(alice, "POST", "/v1/query", slow_query))
+        wait_until_work_is_queued(cluster)
         time.sleep(1.5)
 
         assert run_query(bob, other_query, 20).is_complete
 
 
-@pytest.mark.xfail(reason="S13: a cancelled job keeps computing", raises=AssertionError)
+@pytest.mark.parametrize(
+    "memory",
+    [
+        "256MiB",
+        pytest.param(
+            "128MiB",
+            marks=pytest.mark.xfail(
+                reason="S5: a single task that fills the work pool is never preempted",
+                raises=AssertionError,
+                run=os.environ.get("NEARCUT_RUN_KNOWN_BUGS") == "1",
+            ),
+        ),
+    ],
+)
+def test_slow_filter_shares_work_memory(tmp_path, memory):
+    """The work pools hold fewer of the slow tasks than the nodes have slots."""
+    filters = [
+        {"name": "slow_copy", "iterations": 20_000_000},
+        {"name": "rolling_mean", "window": 60, "min_count": 1},
+        {"name": "reduce_time", "placement": "storage"},
+    ]
+    with start_small_cluster(2, 1, memory=memory) as cluster:
+        generate_dataset(cluster, "sst", 300, 1)
+        ingest_empty_dataset(cluster, "daily", 1000)
+        register_slow_filter(cluster, tmp_path)
+        alice, bob = add_user(cluster, "alice")[0], add_user(cluster, "bob")[0]
+        with start_request(alice, "POST", "/v1/query", {"dataset": "daily", "filters": filters}):
+            wait_until_work_is_queued(cluster)
+            time.sleep(1.5)
+            fast_filters = [{"name": "slow_copy"}, *filters[1:]]
+            query = {"dataset": "sst", "variables": ["sst"], "filters": fast_filters}
+
+            assert run_query(bob, query, 40).is_complete
+
+
 def test_cancelled_work_ends(private_cluster):
     cluster = private_cluster
     generate_dataset(cluster, "sst", 800, 2)
@@ -110,7 +158,6 @@ def test_cancelled_work_ends(private_cluster):
     )
 
 
-@pytest.mark.xfail(reason="S16: slow clients of cut chains stop others", raises=AssertionError)
 def test_slow_clients_slow_no_other_user(private_cluster):
     cluster = private_cluster
     generate_dataset(cluster, "fine", 40, 0.25)
@@ -130,23 +177,29 @@ def test_slow_clients_slow_no_other_user(private_cluster):
         assert run_query(bob[0], {"dataset": "sst"}, 20).is_complete
 
 
-@pytest.mark.xfail(reason="S17: full plan pools fail an admitted query", raises=AssertionError)
-def test_admitted_query_gets_metadata_memory(private_cluster, tmp_path):
-    """Each dataset has 44 years of hourly steps, which are 9 MB of metadata."""
-    cluster, path = private_cluster, write_hourly_file(tmp_path / "a.nc", np.arange(390_000))
-    for index in range(4):
-        cluster.run("ingest", f"hourly{index}", path)
-    alice = add_user(cluster, "alice")[0]
+def test_admitted_query_gets_metadata_memory(tmp_path):
+    """The plan pools of the storage nodes have room to fetch two of the three datasets."""
+    step_count = 70_000
+    metadata_bytes = 24 * step_count
+    path = write_hourly_file(tmp_path / "a.nc", np.arange(step_count))
     regrid = {"name": "regrid", "resolution": 0.01, "placement": "storage"}
-    with contextlib.ExitStack() as cleanup:
-        for index in range(1, 4):
-            query = {"dataset": f"hourly{index}", "box": {"time": ["1940", "1960"]}}
-            cleanup.enter_context(start_slow_client(alice, query | {"filters": [regrid]}, 10**6))
-            time.sleep(1.5)
-        time.sleep(3)
+    with start_small_cluster(2, 3, memory="128MiB") as cluster, contextlib.ExitStack() as cleanup:
+        for index in range(3):
+            cluster.run("ingest", f"hourly{index}", path, "--segment-shape", "1024,2,2")
+        alice, bob = add_user(cluster, "alice"), add_user(cluster, "bob")
+        for index in (1, 2):
+            query = {"dataset": f"hourly{index}", "box": {"time": ["1940"]}, "filters": [regrid]}
+            cleanup.enter_context(start_slow_client(alice[index], query, 10**6))
+
+            def has_dataset_on_storage_nodes(min_bytes=index * metadata_bytes):
+                return sorted(cluster.read_query_gauge("plan_bytes"))[-2] > min_bytes
+
+            wait_until(has_dataset_on_storage_nodes, "both storage nodes have the metadata")
         mean = {"name": "reduce_time", "placement": "storage"}
-        query = {"dataset": "hourly0", "box": {"time": ["1940", "1970"]}, "filters": [mean]}
+        query = {"dataset": "hourly0", "box": {"time": ["1940", "1941"]}, "filters": [mean]}
 
-        outcome = run_query(list_gateway_clients(cluster)[0], query, 70)
+        statistics = bob[0].start_query(query).read_statistics()
 
-    assert outcome.is_complete or not outcome.is_accepted, outcome
+        # If the storage nodes count as lost, the query fails or runs on the gateways.
+        assert statistics["task_counts_by_cut"][-1] > 0
+        cluster.assert_peak_memory_within(128 << 20)
