@@ -9,7 +9,8 @@ label, and after a power loss the node refused the restored catalog.
 **Cause.** Catalog labels were compared only at the start, and written by a background thread.
 
 **Fix.** Attaching a directory compares its catalog label with the node's, or writes one, before the disk is used. The
-start writes absent labels before any service runs. A directory whose labels were deleted still counts as a new disk.
+start writes absent labels before any service runs. A directory whose labels were deleted counts as a new disk, because
+nothing else identifies its owner. That loses no data: shards name their dataset, and unknown files are kept.
 
 **Cost.** One sync per attached disk.
 

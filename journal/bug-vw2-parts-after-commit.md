@@ -6,7 +6,9 @@
 - **Cause:** Since W12 that part opened a new attempt and recorded itself as finished.
 - **Fix:** A part without segments records nothing. The other parts compute which parts are empty and treat them as
   finished.
-- **Open:** A part with segments that is repeated after the commit has the same effects, because it equals the first
-  part of a new ingest. `dataset abort` releases the moves. The failed part of the next ingest is stored, and that
-  ingest commits with its last part.
+- **Open:** After a part with segments is repeated after the commit, a part of the next ingest can still exit with 1.
+  That part is stored, and the ingest commits with its last part. No fix is possible without undoing W12: the same
+  requests result from a second ingest of the same files that begins with that part and whose sources then change,
+  and there the part must fail, because no other will commit. Since [TR2](bug-tr2-moves-beside-ingests.md) the
+  repeated part blocks no moves.
 - **Test:** `tests/test_parts_after_commit.py`; the open case is marked as expected to fail.

@@ -5,6 +5,5 @@
   with 0 and waited for the others.
 - **Cause:** Nothing recorded which parts had finished. Moves dropped the former replicas 60 s after a part had ended.
 - **Fix:** etcd records the state of each part (`catalog/ingest_parts.h`). The last part commits, or fails and names
-  the parts to repeat. Moves keep their former replicas while an attempt has a finished part.
-- **Cost:** Moves, and so drains, finish only when that ingest is committed, aborted or has expired.
+  the parts to repeat. Moves carry the uploads of finished parts along ([TR2](bug-tr2-moves-beside-ingests.md)).
 - **Test:** `tests/test_ingest_attempts.py -k last_part`, `tests/test_retention.py -k finished_part`

@@ -8,9 +8,10 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import start_cluster, wait_until
-from harness.disk_faults import add_data_directory
+from harness.disk_faults import add_data_directory, create_disk_faults
 from harness.replicas import (
     count_replicas,
+    get_node_states,
     list_shards,
     wait_until_replicated,
     wait_until_stored_twice,
@@ -20,7 +21,9 @@ DISK_BYTES = 4 << 20
 
 
 @contextlib.contextmanager
-def start_cluster_with_small_disks(directory, storage_count, small_disk_count=None):
+def start_cluster_with_small_disks(
+    directory, storage_count, small_disk_count=None, **cluster_options
+):
     with contextlib.ExitStack() as cleanup:
         for index in range(small_disk_count or storage_count):
             disk = directory / "data" / f"storage-{index}"
@@ -31,7 +34,9 @@ def start_cluster_with_small_disks(directory, storage_count, small_disk_count=No
             cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=False)
         settings = {"garbage_collection_interval_seconds": 1, "repair_delay_seconds": 3}
         yield cleanup.enter_context(
-            start_cluster(storage_count, 1, settings=settings, kept_directory=directory)
+            start_cluster(
+                storage_count, 1, settings=settings, kept_directory=directory, **cluster_options
+            )
         )
 
 
@@ -83,6 +88,59 @@ def test_a_restarted_node_fills_no_bare_mount_point(tmp_path):
 
         assert "is not mounted" in log_path.read_text()
         assert not list_shards(node)
+
+
+def test_a_node_fills_no_disk_that_was_unmounted_while_it_was_stopped(tmp_path):
+    with start_cluster_with_small_disks(tmp_path, 3, small_disk_count=1) as cluster:
+        generate_dataset(cluster, "sst")
+        add_data_directory(cluster, cluster.get_nodes("storage")[0])
+        node = cluster.get_nodes("storage")[0]
+        cluster.kill_node(node)
+        subprocess.run(["umount", "--lazy", node["data_dir"]], check=True)
+
+        cluster.start()
+
+        def is_unmounted_disk_reported():
+            return "not mounted" in cluster.run("cluster", "status", "--json", check=False).stdout
+
+        wait_until_replicated(cluster)
+        assert not list_shards(node)
+        wait_until(is_unmounted_disk_reported, "the status names the disk")
+
+        cluster.kill_node(cluster.get_nodes("storage")[0])
+        Path(node["data_dir"], "not-mounted").unlink()
+        cluster.start()
+        wait_until(lambda: get_node_states(cluster)[node["id"]] == "complete", "the node is back")
+        generate_dataset(cluster, "new")
+        assert list_shards(node)
+
+
+@pytest.mark.parametrize("storage_count", [2, 3])
+def test_a_node_with_too_small_remaining_disks_collects_garbage(tmp_path, storage_count):
+    """With two nodes, it cannot give its groups away, and uses the space that a purge frees."""
+    with (
+        create_disk_faults() as faults,
+        start_cluster_with_small_disks(
+            tmp_path, storage_count, small_disk_count=1, environment=faults.environment
+        ) as cluster,
+    ):
+        large_directory = add_data_directory(cluster, cluster.get_nodes("storage")[0])
+        node = cluster.get_nodes("storage")[0]
+        cluster.run(
+            "generate", "sst", "--days", 96, "--resolution", 0.5, "--segment-shape", "1,360,720"
+        )
+        failed_state = "failed" if storage_count == 2 else "excluded"
+
+        def wait_for_state(expected):
+            wait_until(lambda: get_node_states(cluster)[node["id"]] == expected, expected)
+
+        with faults.inject_fault(large_directory, "eio"):
+            wait_for_state(failed_state)
+            cluster.run("dataset", "delete", "sst", "--purge")
+
+            wait_until(lambda: not list_shards(node), "the shards are collected")
+            if storage_count == 2:
+                wait_for_state("complete")
 
 
 def test_a_purge_frees_disks_that_a_repair_has_filled(tmp_path):

@@ -140,6 +140,27 @@ def test_late_commit_does_not_undo_a_command_without_changes(
     assert_dataset_equals(cluster, dataset_name, source)
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+def test_commit_without_a_token_undoes_no_later_command(cluster, dataset_name, tmp_path, is_late):
+    sources = [make_source([0], seed=seed) for seed in range(2)]
+    paths = [write_netcdf(source, tmp_path / f"{seed}.nc") for seed, source in enumerate(sources)]
+    cluster.run("ingest", dataset_name, paths[0])
+    arguments = ["ingest", dataset_name, paths[1], "--update"]
+    _, [commit] = run_through_proxy(cluster, "delayed_request", arguments, "/commits/")
+    del commit[-1]["Nearcut-Write-Token"]
+    if is_late:
+        cluster.run("ingest", dataset_name, paths[0], "--update")
+    gateway = list_gateway_clients(cluster)[0]
+
+    def has_commit_ended():
+        status = gateway.send_request(*commit).status
+        return status == 412 or cluster.run_json("dataset", "show", dataset_name)["version"] == 2
+
+    wait_until(has_commit_ended, "the commit is applied or refused")
+
+    assert_dataset_equals(cluster, dataset_name, sources[0 if is_late else 1])
+
+
 def test_running_ingest_commits_after_a_command_without_changes(cluster, dataset_name, tmp_path):
     sources = [make_source([day]) for day in range(2)]
     paths = [write_netcdf(source, tmp_path / f"{day}.nc") for day, source in enumerate(sources)]
@@ -257,3 +278,26 @@ def test_paused_node_delays_only_the_first_listing_of_a_continued_ingest(tmp_pat
 
         assert time.monotonic() - start_time < 60, "30 listings of 5 s each take 150 s"
         assert_dataset_equals(cluster, "sst", source)
+
+
+@pytest.mark.parametrize("event", ["deletion", "replacement"])
+def test_retried_removal_gets_original_response(cluster, dataset_name, tmp_path, event):
+    cluster.run("ingest", dataset_name, write_netcdf(make_source(range(4)), tmp_path / "a.nc"))
+    gateway = list_gateway_clients(cluster)[0]
+    path, headers = f"/v1/datasets/{dataset_name}/remove-steps", gateway.fetch_write_headers()
+
+    def send_removal():
+        while True:
+            response = gateway.send_request("POST", path, {"time": "2020-01-02"}, headers)
+            if response.status != 202:
+                return response.status, json.load(response)
+
+    original_response = send_removal()
+    assert original_response[0] == 200
+    if event == "deletion":
+        cluster.run("dataset", "delete", dataset_name)
+    else:
+        removed_step_path = write_netcdf(make_source([1]), tmp_path / "b.nc")
+        cluster.run("ingest", dataset_name, removed_step_path, "--replace")
+
+    assert send_removal() == original_response

@@ -6,6 +6,7 @@ import socket
 import subprocess
 from pathlib import Path
 
+import google_crc32c
 import numpy as np
 import psutil
 import pytest
@@ -243,3 +244,34 @@ def test_a_moved_shard_is_collected_after_a_verification_of_over_30_seconds(tmp_
                 wait_until(lambda: not list_shards(drained_node), "the shard is collected")
             finally:
                 process.terminate()
+
+
+def replace_frame_with_unknown_codec(path):
+    """Overwrites the frame of a shard with one chunk, and updates all checksums."""
+    contents = path.read_bytes()
+    header_bytes = int.from_bytes(contents[12:16], "little")
+
+    def compute_checksum(data):
+        return google_crc32c.value(data).to_bytes(4, "little")
+
+    assert compute_checksum(contents[header_bytes:-4]) == contents[-4:]
+    frame = b"\xff" * (len(contents) - header_bytes - 4)
+    header = contents[: header_bytes - 4].replace(contents[-4:], compute_checksum(frame))
+    path.write_bytes(header + compute_checksum(header) + frame + compute_checksum(frame))
+
+
+def test_a_scrub_reports_and_keeps_a_shard_of_an_unknown_codec():
+    with start_cluster(2, 1, settings={"scrub_interval_seconds": 1}) as cluster:
+        cluster.run("generate", "sst", "--days", 1, "--resolution", 2)
+        nodes = cluster.get_nodes("storage")
+        for node in nodes:
+            with cluster.pause_node(node):
+                replace_frame_with_unknown_codec(Path(node["data_dir"], min(list_shards(node))))
+        shards = read_shards(nodes[0])
+
+        def has_logged_codec(node):
+            return "unknown codec" in Path(node["log_path"]).read_text()
+
+        wait_until(lambda: all(map(has_logged_codec, nodes)), "the scrubs find the shard", 30)
+        wait_until(lambda: get_replication(cluster)["state"] == "degraded", "it is reported")
+        assert [read_shards(node) for node in nodes] == [shards, shards]

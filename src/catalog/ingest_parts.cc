@@ -68,16 +68,4 @@ Status add_part_record_deletion(EtcdClient& etcd, const IngestRecord& ingest, Tr
   return {};
 }
 
-Result<std::set<std::string>> list_generations_with_finished_parts(EtcdClient& etcd) {
-  NEARCUT_ASSIGN_OR_RETURN(const RangeResult range, etcd.get_prefix(kPartsPrefix));
-  std::set<std::string> generations;
-  for (const KeyValue& entry : range.entries) {
-    if (const PartRecord record = parse_part_record(entry);
-        record.states.find(kPartFinished) != std::string::npos) {
-      generations.insert(record.generation);
-    }
-  }
-  return generations;
-}
-
 }  // namespace nearcut

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <string>
 
 #include "catalog/data_catalog.h"
@@ -34,8 +33,5 @@ struct PartReport {
 /// Makes `commit`, which publishes the version of `ingest`, delete the record of its parts.
 [[nodiscard]] Status add_part_record_deletion(EtcdClient& etcd, const IngestRecord& ingest,
                                               Transaction& commit);
-
-/// Returns the generations of the attempts that have a finished part. Some may have ended.
-[[nodiscard]] Result<std::set<std::string>> list_generations_with_finished_parts(EtcdClient& etcd);
 
 }  // namespace nearcut

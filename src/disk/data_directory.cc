@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "disk/disk_usage.h"
+#include "disk/mount_point.h"
 #include "disk/page_cache.h"
 
 namespace nearcut {
@@ -19,14 +20,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kLabelFile = "label";
 /// DataDirectory::get_label() keeps this prefix, so that an upgrade does not change the disk's id.
 constexpr std::string_view kVersion1Prefix = "nearcut data directory version=1 ";
 /// Earlier releases, which delete the files that they do not understand, refuse this version.
 constexpr int kLabelVersion = 3;
 constexpr std::string_view kProbeFile = "probe";
-/// Marks a bare mount point for later processes. The mounted file system hides it.
-constexpr std::string_view kMountPointFile = "not-mounted";
 /// A new data directory may have a staging directory with the files of another program.
 constexpr std::string_view kStagedNamePrefix = "nearcut-";
 constexpr std::size_t kSectorBytes = 4096;
@@ -91,19 +89,6 @@ Result<std::string> read_or_create_label(const fs::path& path, const std::string
         node_id, path.string(), label);
   }
   return label;
-}
-
-/// Returns the devices of `directory` and of its ancestors, innermost first, where they exist.
-std::vector<dev_t> list_path_devices(const fs::path& directory) {
-  std::vector<dev_t> devices;
-  for (fs::path path = directory;; path = path.parent_path()) {
-    if (struct stat status = {}; ::stat(path.c_str(), &status) == 0) {
-      devices.push_back(status.st_dev);
-    }
-    if (!path.has_relative_path()) {
-      return devices;
-    }
-  }
 }
 
 CacheAccess detect_cache_access(const File& file) {

@@ -146,7 +146,7 @@ Status remove_steps(const StepRemovalRoute& route, HttpExchange& exchange) {
   if (removal && removal->generation) {
     return commit_removal(route, exchange, *removal->generation, token);
   }
-  if (!removal && removal.error().code != ErrorCode::failed_precondition) {
+  if (!removal && removal.error().code == ErrorCode::permission_denied) {
     return tl::make_unexpected(removal.error());
   }
   // An earlier request with this token may have committed the removal.

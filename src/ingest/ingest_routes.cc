@@ -92,14 +92,36 @@ Status commit_empty_ingest(const IngestRoutes& routes, HttpExchange& exchange) {
   return routes.committer.commit_empty_change(name, version, exchange.get_user());
 }
 
+/// A commit without a token is only known to follow the opening of its attempt, so it is applied
+/// only while that is the dataset's last write.
+Result<WriteToken> read_commit_token(EtcdClient& etcd, DataCatalog& catalog,
+                                     const HttpExchange& exchange) {
+  NEARCUT_ASSIGN_OR_RETURN(WriteToken token, read_write_token(exchange, etcd, "commit"));
+  if (token.revision != 0) {
+    return token;
+  }
+  const std::string& generation = exchange.get_path_parameter("generation");
+  NEARCUT_ASSIGN_OR_RETURN(const auto snapshot, catalog.read_snapshot());
+  if (const auto entry = snapshot->find_ingest(generation)) {
+    const std::string& name = entry->second.version().name();
+    NEARCUT_ASSIGN_OR_RETURN(const KeyValue log,
+                             read_write_log(etcd, get_write_log_key(ResourceKind::dataset, name)));
+    if (WriteLogRecord record; record.ParseFromString(log.value) && !record.receipts().empty() &&
+                               record.receipts().rbegin()->response() == generation) {
+      token.revision = log.mod_revision;
+    }
+  }
+  return token;
+}
+
 Status commit_ingest(const IngestRoutes& routes, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const WriteToken token,
-                           read_optional_write_token(exchange, routes.etcd, "commit"));
+                           read_commit_token(routes.etcd, routes.catalog, exchange));
   const CommitRequest request{
       exchange.get_path_parameter("generation"), exchange.get_path_parameter("commit_id"),
       exchange.find_query_parameter("dataset").value_or(""), exchange.get_user(), token};
   Result<CommitProgress> progress = routes.committer.advance_commit(request);
-  if (!progress && progress.error().code == ErrorCode::failed_precondition) {
+  if (!progress && progress.error().code == ErrorCode::failed_precondition && token.revision != 0) {
     NEARCUT_ASSIGN_OR_RETURN(const std::int64_t revision,
                              routes.committer.find_newer_write_revision(request));
     if (revision > 0) {

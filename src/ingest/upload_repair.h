@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <stop_token>
 
 #include "replica/blob_service.h"
@@ -10,10 +9,10 @@
 namespace nearcut {
 
 /// Copies the blobs and shards of open ingest attempts that belong on this node and that only other
-/// nodes have received. Calls `limit_rate` for each shard, and stops at its first error.
+/// nodes have received. A blob that cannot be read gives an error after the shards are copied.
 [[nodiscard]] Status copy_missed_uploads(const ShardCopier::Dependencies& node, BlobService& blobs,
                                          VersionResolver& resolver, WriteMeter& meter,
                                          const std::stop_token& stop_token,
-                                         const std::function<Status()>& limit_rate);
+                                         const UploadCopyOptions& options);
 
 }  // namespace nearcut

@@ -59,6 +59,7 @@ StorageService::StorageService(NodeContext& node, DataCatalog& catalog, BlobServ
                                                              const std::stop_token& stop_token) {
     // A successor that registers after the attempt was opened checks its files after the commit.
     return wait_for_registration(stop_token).and_then([&] {
+      maintainer_.wait_for_deletion();
       return complete_replicas(copying_, blobs_, resolver_, replicas, attempt, meter, stop_token);
     });
   });

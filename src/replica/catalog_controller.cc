@@ -5,7 +5,6 @@
 #include "catalog/backup.h"
 #include "catalog/dataset_changes.h"
 #include "catalog/dataset_versions.h"
-#include "catalog/ingest_parts.h"
 #include "catalog/record_removal.h"
 
 namespace nearcut {
@@ -19,6 +18,10 @@ constexpr std::chrono::seconds kMaxReadmissionDelay{10};
 constexpr std::chrono::seconds kMaxReexclusionDelay{30};
 /// An ingest attempt that was not renewed for this long has no running client.
 constexpr std::int64_t kActiveIngestSeconds = 60;
+/// Each renewal gives a client the current map. While none is overdue, every client has therefore
+/// stopped uploading under a map that was superseded kMapPropagationDelay ago.
+constexpr std::int64_t kOverdueRenewalSeconds = 22;
+constexpr std::chrono::seconds kMapPropagationDelay{30};
 
 /// A renewal or a new retirement changes the id, which restarts the timer.
 std::string get_timer_id(const IngestRecord& ingest) {
@@ -54,18 +57,23 @@ bool has_running_client(const IngestRecord& ingest) {
   return get_record_time() - ingest.renewal_time() < kActiveIngestSeconds;
 }
 
-/// Returns the oldest map under which a running client or a finished part may have uploaded
-/// uncommitted shards.
-std::int64_t find_oldest_upload_epoch(const DataSnapshot& snapshot,
-                                      const std::set<std::string>& generations_with_parts) {
+/// Returns the oldest map under which a running client may have uploaded uncommitted shards.
+std::int64_t find_oldest_upload_epoch(const DataSnapshot& snapshot) {
   std::int64_t epoch = snapshot.placement->epoch;
   for (const auto& [key, ingest] : snapshot.ingests) {
-    if (has_running_client(ingest) ||
-        generations_with_parts.contains(ingest.extent().generation())) {
+    if (has_running_client(ingest)) {
       epoch = std::min(epoch, ingest.placement_epoch());
     }
   }
   return epoch;
+}
+
+bool has_overdue_renewal(const DataSnapshot& snapshot) {
+  return std::ranges::any_of(snapshot.ingests, [&](const auto& entry) {
+    const IngestRecord& ingest = entry.second;
+    return ingest.placement_epoch() < snapshot.placement->epoch && has_running_client(ingest) &&
+           get_record_time() - ingest.renewal_time() >= kOverdueRenewalSeconds;
+  });
 }
 
 void finish_moves(PlacementMap& map, const ReplicaReports& reports, std::int64_t max_group_epoch) {
@@ -105,10 +113,12 @@ Status CatalogController::control_catalog() {
   if (controller == members->end() || controller->id != node_.config.id ||
       !node_.cache.is_synchronized() || node_.catalog.get_snapshot()->placement->groups.empty()) {
     contradiction_times_.clear();
+    observed_epoch_ = propagated_epoch_ = 0;
     return {};
   }
   // Expiry reads blobs, whose loss must not stop the repairs.
-  const Status placement_status = control_placement();
+  const Status placement_status =
+      control_placement().and_then([this] { return request_upload_checks(); });
   NEARCUT_RETURN_IF_ERROR(expire_records());
   return placement_status;
 }
@@ -161,19 +171,14 @@ Status CatalogController::control_placement() {
   const auto cached = node_.catalog.get_snapshot();
   const Transitions transitions = observe_liveness(*cached);
   ReplicaReports reports;
-  std::set<std::string> generations_with_parts;
   if (!transitions.returned_nodes.empty() ||
       std::ranges::any_of(cached->placement->groups, &PlacementGroup::is_moving)) {
     NEARCUT_ASSIGN_OR_RETURN(reports, read_replica_reports(node_.etcd, node_.membership));
-    if (!cached->ingests.empty()) {
-      NEARCUT_ASSIGN_OR_RETURN(generations_with_parts,
-                               list_generations_with_finished_parts(node_.etcd));
-    }
   }
   Status exclusion_status;
   const auto build = [&](const DataSnapshot& snapshot) {
     const auto edit = [&](PlacementMap& map) {
-      finish_moves(map, reports, find_oldest_upload_epoch(snapshot, generations_with_parts));
+      finish_moves(map, reports, get_max_finishable_epoch(snapshot));
       readmit_nodes(map, transitions.returned_nodes, reports);
       exclusion_status = exclude_nodes(map, transitions.lost_nodes);
       return Status{};
@@ -191,6 +196,45 @@ Status CatalogController::control_placement() {
     }
   }
   return exclusion_status;
+}
+
+std::int64_t CatalogController::get_max_finishable_epoch(const DataSnapshot& snapshot) const {
+  return std::max(find_oldest_upload_epoch(snapshot), propagated_epoch_);
+}
+
+Status CatalogController::request_upload_checks() {
+  const auto cached = node_.catalog.get_snapshot();
+  const PlacementMap& map = *cached->placement;
+  if (map.epoch < propagated_epoch_) {
+    // The catalog was restored.
+    propagated_epoch_ = 0;
+  }
+  if (std::exchange(observed_epoch_, map.epoch) != map.epoch || has_overdue_renewal(*cached)) {
+    propagation_time_ = Clock::now() + kMapPropagationDelay;
+  }
+  const auto awaits_client = [max_epoch = get_max_finishable_epoch(*cached)](const auto& group) {
+    return group.is_moving() && group.epoch > max_epoch;
+  };
+  if (Clock::now() < propagation_time_ || std::ranges::none_of(map.groups, awaits_client)) {
+    return {};
+  }
+  PlacementMap next_map = map;
+  ++next_map.epoch;
+  for (PlacementGroup& group : next_map.groups) {
+    group.epoch = awaits_client(group) ? next_map.epoch : group.epoch;
+  }
+  const auto build = [&](const DataSnapshot& snapshot) -> Result<Transaction> {
+    if (*snapshot.placement != map) {
+      return Transaction{};
+    }
+    return Transaction{.conditions = {snapshot.require_unchanged(get_placement_key())},
+                       .puts = {{get_placement_key(), serialize_placement_map(next_map)}}};
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const auto updated, node_.catalog.update_records(build));
+  if (*updated->placement == next_map) {
+    propagated_epoch_ = next_map.epoch;
+  }
+  return {};
 }
 
 bool CatalogController::is_excluded_by_commit(const DataSnapshot& snapshot, const NodeId& id,

@@ -55,6 +55,12 @@ class CatalogController {
   [[nodiscard]] bool is_restore_tag_obsolete(const DataSnapshot& snapshot,
                                              const VersionRecord& version);
   [[nodiscard]] Status control_placement();
+  /// A group with a later epoch keeps its former replicas, because they may have received uploads
+  /// since the check of its new ones.
+  [[nodiscard]] std::int64_t get_max_finishable_epoch(const DataSnapshot& snapshot) const;
+  /// Gives those groups a new epoch once all clients use the current map. Their replicas then copy
+  /// the remaining uploads before they report again.
+  [[nodiscard]] Status request_upload_checks();
   /// Returns the nodes whose liveness has contradicted the placement map for long enough.
   [[nodiscard]] Transitions observe_liveness(const DataSnapshot& snapshot);
   /// Returns whether node `id` was excluded again right after its readmission, and an ingest that
@@ -69,6 +75,11 @@ class CatalogController {
   std::map<NodeId, Readmission> readmissions_;
   /// Those of the versions that is_restore_tag_obsolete() has loaded.
   std::set<std::string> intact_generations_;
+  /// All clients use the map of `observed_epoch_` from `propagation_time_` on.
+  std::int64_t observed_epoch_ = 0;
+  Clock::time_point propagation_time_;
+  /// The last epoch that request_upload_checks() has assigned.
+  std::int64_t propagated_epoch_ = 0;
   Clock::time_point pruning_time_ = Clock::now();
   ExpiryTimers expiry_timers_{node_.etcd};
   PeriodicTask task_;

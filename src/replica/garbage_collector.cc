@@ -26,6 +26,30 @@ bool belongs_to_open_attempt(const DataSnapshot& snapshot, const std::string& ge
   });
 }
 
+/// Returns true if `current` has another map than `previous`, or a new attempt or version that
+/// names the blob.
+bool has_become_needed(const std::string& blob_id, const DataSnapshot& previous,
+                       const DataSnapshot& current) {
+  if (&current == &previous) {
+    return false;
+  }
+  const auto is_new_user = [&](const std::string& key, const VersionRecord& version) {
+    const auto revision = previous.key_revisions.find(key);
+    return (revision == previous.key_revisions.end() ||
+            revision->second != current.key_revisions.at(key)) &&
+           std::ranges::count(version.blob_ids(), blob_id) > 0;
+  };
+  const auto has_new_user = [&](const auto& records, const auto& get_version) {
+    return std::ranges::any_of(records, [&](const auto& entry) {
+      return is_new_user(entry.first, std::invoke(get_version, entry.second));
+    });
+  };
+  return current.placement->epoch != previous.placement->epoch ||
+         has_new_user(current.ingests, &IngestRecord::version) ||
+         has_new_user(current.datasets, &DatasetRecord::latest) ||
+         has_new_user(current.retired_versions, std::identity());
+}
+
 std::vector<bool> find_held_groups(const PlacementMap& map, const NodeId& node_id) {
   std::vector<bool> is_held;
   for (const PlacementGroup& group : map.groups) {
@@ -49,6 +73,7 @@ void log_deletion(std::string_view files, std::string_view reason) {
 }  // namespace
 
 Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
+  has_backlog_ = false;
   const std::uint64_t disk_epoch = node_.shards.get_disks().get_epoch();
   // A record precedes its files, so files are listed before the records are read.
   std::vector<std::string> paths;
@@ -77,6 +102,7 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
   const bool have_disks_changed = std::exchange(disk_epoch_, disk_epoch) != disk_epoch;
   if (std::exchange(held_groups_, held_groups) != held_groups || have_disks_changed) {
     collected_datasets_.clear();
+    collected_attempts_.clear();
   }
   std::erase_if(collected_datasets_,
                 [&](const auto& entry) { return !generations.contains(entry.first); });
@@ -88,7 +114,42 @@ Status GarbageCollector::collect_garbage(const std::stop_token& stop_token) {
       last_failure = std::move(status);
     }
   }
+  if (Status status = collect_uploads(pass, paths); !status) {
+    last_failure = std::move(status);
+  }
   report_unknown_paths(std::move(pass.unknown_paths));
+  has_backlog_ = pass.has_deleted_moved_shards && !last_failure;
+  return last_failure;
+}
+
+Status GarbageCollector::collect_uploads(Pass& pass, const std::vector<std::string>& paths) {
+  const std::set<std::string> previous_attempts = std::exchange(collected_attempts_, {});
+  Status last_failure;
+  for (const auto& entry : pass.snapshot->ingests) {
+    const IngestRecord& ingest = entry.second;
+    const std::string& generation = ingest.extent().generation();
+    const auto has_moved_away = [&](const PlacementGroup& group) {
+      return group.epoch > ingest.placement_epoch() && !group.has_holder(node_.node_id);
+    };
+    // Moves do not copy synthetic shards.
+    if (ingest.has_synthetic_seed() ||
+        std::ranges::none_of(pass.snapshot->placement->groups, has_moved_away) ||
+        std::ranges::count(paths, format_generation_path(ingest.version().uuid(), generation)) ==
+            0) {
+      continue;
+    }
+    const auto collect_shards = [&](const std::shared_ptr<const Dataset>& dataset) {
+      return collect_generation(pass, *dataset, generation, /*segment_times=*/nullptr);
+    };
+    Status status = previous_attempts.contains(generation)
+                        ? Status{}
+                        : node_.load_version(ingest.version()).and_then(collect_shards);
+    if (status) {
+      collected_attempts_.insert(generation);
+    } else {
+      last_failure = std::move(status);
+    }
+  }
   return last_failure;
 }
 
@@ -135,7 +196,7 @@ Status GarbageCollector::collect_named_generations(
     if (const auto times = current.segment_times.find(generation);
         times != current.segment_times.end()) {
       if (!previous_times.contains(generation) || previous_times.at(generation) != times->second) {
-        NEARCUT_RETURN_IF_ERROR(collect_generation(pass, *dataset, generation, times->second));
+        NEARCUT_RETURN_IF_ERROR(collect_generation(pass, *dataset, generation, &times->second));
       }
     } else if (std::ranges::count(versions, generation, &VersionRecord::generation) > 0) {
       log_deletion(format_generation_path(dataset->uuid, generation), "its commit compacted it");
@@ -149,12 +210,13 @@ Status GarbageCollector::collect_named_generations(
 
 Status GarbageCollector::collect_generation(Pass& pass, const Dataset& dataset,
                                             const std::string& generation,
-                                            const std::set<std::int64_t>& segment_times) {
+                                            const std::set<std::int64_t>* segment_times) {
   const PlacementMap& map = *pass.snapshot->placement;
   std::map<std::size_t, std::vector<ShardKey>> moved_shards;
   std::size_t pending_count = 0;
   std::uint64_t pending_bytes = 0;
   std::size_t superseded_count = 0;
+  std::size_t unconfirmed_count = 0;
   const auto delete_moved = [&]() -> Status {
     for (const auto& [group_index, keys] : std::exchange(moved_shards, {})) {
       if (pass.verification_time >= kMaxVerificationTime) {
@@ -162,9 +224,13 @@ Status GarbageCollector::collect_generation(Pass& pass, const Dataset& dataset,
                           "further moved shards wait for the next garbage collection");
       }
       const auto start_time = std::chrono::steady_clock::now();
-      const Status status = delete_moved_shards(pass, map.groups[group_index], keys);
+      const auto confirmed_keys = confirm_shards(pass, map.groups[group_index], keys);
+      const Status status = confirmed_keys.and_then(
+          std::bind_front(&GarbageCollector::delete_moved_shards, this, std::ref(pass),
+                          std::cref(map.groups[group_index])));
       pass.verification_time += std::chrono::steady_clock::now() - start_time;
       NEARCUT_RETURN_IF_ERROR(status);
+      unconfirmed_count += keys.size() - confirmed_keys->size();
     }
     pending_count = pending_bytes = 0;
     return {};
@@ -173,7 +239,7 @@ Status GarbageCollector::collect_generation(Pass& pass, const Dataset& dataset,
     if (pass.stop_token.stop_requested()) {
       return make_error(ErrorCode::cancelled, "garbage collection was stopped");
     }
-    if (!segment_times.contains(key.position.time)) {
+    if (segment_times != nullptr && !segment_times->contains(key.position.time)) {
       ++superseded_count;
       return node_.shards.delete_shard(key);
     }
@@ -193,7 +259,13 @@ Status GarbageCollector::collect_generation(Pass& pass, const Dataset& dataset,
     log_deletion(describe_shards(superseded_count, dataset.uuid, generation),
                  "every readable version has superseded them");
   }
-  return status ? delete_moved() : status;
+  NEARCUT_RETURN_IF_ERROR(status ? delete_moved() : status);
+  if (unconfirmed_count > 0) {
+    return make_error(ErrorCode::unavailable,
+                      "keeping {}, which have moved, because a replica lacks intact copies",
+                      describe_shards(unconfirmed_count, dataset.uuid, generation));
+  }
+  return {};
 }
 
 Result<IncomingMessage> GarbageCollector::request_confirmation(const Pass& pass,
@@ -213,29 +285,49 @@ Result<IncomingMessage> GarbageCollector::request_confirmation(const Pass& pass,
   return response.get();
 }
 
-Status GarbageCollector::delete_moved_shards(const Pass& pass, const PlacementGroup& group,
-                                             const std::vector<ShardKey>& keys) {
-  ShardRequest request;
-  request.set_is_size_only(true);
-  request.set_verifies_contents(true);
-  for (const ShardKey& key : keys) {
-    add_shard_key(request, key);
-  }
-  for (const NodeId& id : group.replicas) {
-    NEARCUT_ASSIGN_OR_RETURN(const auto message,
-                             request_confirmation(pass, id, request.SerializeAsString()));
-    NEARCUT_ASSIGN_OR_RETURN(const auto response, parse_header<ShardResponse>(message));
-    if (response.sizes_size() - std::ranges::count(response.sizes(), 0U) != std::ssize(keys)) {
-      return make_error(
-          ErrorCode::unavailable,
-          "keeping moved shards of dataset_uuid={}, because node '{}' lacks intact copies",
-          keys.front().dataset_uuid, id);
+Result<std::vector<ShardKey>> GarbageCollector::confirm_shards(const Pass& pass,
+                                                               const PlacementGroup& group,
+                                                               std::vector<ShardKey> keys) {
+  // The first round keeps one replica from reading, in every pass, the shards that the other lacks.
+  for (const bool verifies_contents : {false, true}) {
+    for (const NodeId& id : group.replicas) {
+      ShardRequest request;
+      request.set_is_size_only(true);
+      request.set_verifies_contents(verifies_contents);
+      for (const ShardKey& key : keys) {
+        add_shard_key(request, key);
+      }
+      NEARCUT_ASSIGN_OR_RETURN(const auto message,
+                               request_confirmation(pass, id, request.SerializeAsString()));
+      NEARCUT_ASSIGN_OR_RETURN(const auto response, parse_header<ShardResponse>(message));
+      keys.clear();
+      for (int index = 0; index < std::min(request.keys_size(), response.sizes_size()); ++index) {
+        if (response.sizes(index) > 0) {
+          keys.push_back(decode_shard_key(request.keys(index)));
+        }
+      }
+      if (keys.empty()) {
+        return keys;
+      }
     }
+  }
+  return keys;
+}
+
+Status GarbageCollector::delete_moved_shards(Pass& pass, const PlacementGroup& group,
+                                             const std::vector<ShardKey>& keys) {
+  if (keys.empty()) {
+    return {};
   }
   log_deletion(describe_shards(keys.size(), keys.front().dataset_uuid, keys.front().generation),
                describe_move(group));
   for (const ShardKey& key : keys) {
+    const std::lock_guard lock(deletion_mutex_);
+    if (node_.catalog.get_snapshot()->placement->epoch != pass.snapshot->placement->epoch) {
+      return make_error(ErrorCode::cancelled, "garbage collection was stopped");
+    }
     NEARCUT_RETURN_IF_ERROR(node_.shards.delete_shard(key));
+    pass.has_deleted_moved_shards = true;
   }
   return {};
 }
@@ -262,7 +354,12 @@ Status GarbageCollector::collect_blobs(Pass& pass, const std::vector<std::string
                std::ranges::all_of(snapshot.placement->groups[index].replicas, has_blob)) {
       reason = describe_move(snapshot.placement->groups[index]);
     }
-    if (reason && node_.blobs.delete_unused_blob(blob_id, start_time)) {
+    if (!reason) {
+      continue;
+    }
+    const std::lock_guard lock(deletion_mutex_);
+    if (!has_become_needed(blob_id, snapshot, *node_.catalog.get_snapshot()) &&
+        node_.blobs.delete_unused_blob(blob_id, start_time)) {
       log_deletion(path, *reason);
     }
   }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <set>
 #include <stop_token>
 #include <string>
@@ -44,6 +45,13 @@ class GarbageCollector {
   /// Needs etcd and the witnesses.
   [[nodiscard]] Status collect_garbage(const std::stop_token& stop_token);
 
+  /// Returns true if the last pass deleted moved shards, and may have left others.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
+
+  /// A commit calls this after it has read the records and before it counts the files of this node.
+  /// A pass with older records then deletes no file that the commit needs. Thread-safe.
+  void wait_for_deletion() { const std::lock_guard lock(deletion_mutex_); }
+
   /// Counts the generations and blobs that the catalog does not know. Thread-safe.
   [[nodiscard]] std::int64_t get_unknown_path_count() const { return unknown_path_count_; }
 
@@ -53,6 +61,7 @@ class GarbageCollector {
     std::stop_token stop_token;
     std::set<std::string> unknown_paths;
     std::chrono::nanoseconds verification_time{};
+    bool has_deleted_moved_shards = false;
   };
 
   /// What was true when a dataset's files were last collected. Unchanged parts are skipped.
@@ -71,10 +80,17 @@ class GarbageCollector {
                                                  const std::vector<const VersionRecord*>& versions,
                                                  const SegmentTimes& previous_times,
                                                  CollectedDataset& current);
+  /// Deletes the uploads of open attempts whose groups have moved away.
+  [[nodiscard]] Status collect_uploads(Pass& pass, const std::vector<std::string>& paths);
+  /// `segment_times` is null if no shard of the generation is superseded.
   [[nodiscard]] Status collect_generation(Pass& pass, const Dataset& dataset,
                                           const std::string& generation,
-                                          const std::set<std::int64_t>& segment_times);
-  [[nodiscard]] Status delete_moved_shards(const Pass& pass, const PlacementGroup& group,
+                                          const std::set<std::int64_t>* segment_times);
+  /// Returns those of `keys` of which both replicas have verified their copies.
+  [[nodiscard]] Result<std::vector<ShardKey>> confirm_shards(const Pass& pass,
+                                                             const PlacementGroup& group,
+                                                             std::vector<ShardKey> keys);
+  [[nodiscard]] Status delete_moved_shards(Pass& pass, const PlacementGroup& group,
                                            const std::vector<ShardKey>& keys);
   /// Waits for any time that the verification takes, unless the pass is stopped or a check of the
   /// replicas becomes due.
@@ -89,6 +105,9 @@ class GarbageCollector {
 
   const Dependencies node_;
   RemovalIndex removals_{node_.etcd};
+  /// Held from the comparison of a pass's records with the cached ones until the file is deleted.
+  std::mutex deletion_mutex_;
+  bool has_backlog_ = false;
   /// Those of the last pass.
   std::set<std::string> unknown_paths_;
   std::set<std::string> reported_paths_;
@@ -97,6 +116,8 @@ class GarbageCollector {
   std::vector<bool> held_groups_;
   std::uint64_t disk_epoch_ = 0;
   std::map<std::string, CollectedDataset> collected_datasets_;
+  /// The generations of the open attempts that have no moved upload left here.
+  std::set<std::string> collected_attempts_;
 };
 
 }  // namespace nearcut

@@ -49,7 +49,7 @@ Status ReplicaAuditor::audit_files(const std::stop_token& stop_token) {
     return {};
   };
   const Status upload_status =
-      node_.copy_uploads(stop_token, [&] { return limit_duty_cycle(stop_token); });
+      node_.copy_uploads(stop_token, {.limit_rate = [&] { return limit_duty_cycle(stop_token); }});
   NEARCUT_RETURN_IF_ERROR(visit_extents(load_version, *snapshot, audit_extent));
   return !upload_status && upload_status.error().code == ErrorCode::cancelled ? Status{}
                                                                               : upload_status;

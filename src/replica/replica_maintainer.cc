@@ -7,6 +7,7 @@
 #include "catalog/registration.h"
 #include "grid/time_segments.h"
 #include "replica/extent_visitor.h"
+#include "replica/mount_records.h"
 
 namespace nearcut {
 namespace {
@@ -18,6 +19,11 @@ constexpr std::chrono::seconds kReportVerificationInterval{60};
 /// A check that still fails at this retry delay, although every node is live, has met lost
 /// metadata.
 constexpr std::chrono::seconds kPersistentFailureDelay{4};
+/// An interrupted check repeats its search up to the first absent shard. A time slice lasts at
+/// least this many times as long as that search.
+constexpr int kMinWorkToSearchRatio = 4;
+/// With less than this fraction of the capacity available, moved shards go before new ones come.
+constexpr std::uint64_t kLowSpaceDivisor = 4;
 
 bool has_draining_holder(const PlacementMap& map, std::size_t group_index) {
   return std::ranges::any_of(map.groups[group_index].former_replicas,
@@ -99,6 +105,10 @@ Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
   if (!node_.cache.is_synchronized()) {
     return {};
   }
+  if (const std::uint64_t disk_epoch = disks_.get_epoch(); disk_epoch != mounted_disk_epoch_) {
+    NEARCUT_RETURN_IF_ERROR(verify_mounts(node_.etcd, node_.config.id, disks_));
+    mounted_disk_epoch_ = disk_epoch;
+  }
   const auto snapshot = catalog_.get_snapshot();
   if (snapshot->placement->groups.empty()) {
     caught_up_file_epoch_ = get_file_epoch();
@@ -112,32 +122,79 @@ Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
   if (is_repair_delayed()) {
     return {};
   }
-  if (!check_capacity()) {
-    return exclude_own_node(*snapshot->placement);
+  const PlacementMap& map = *snapshot->placement;
+  const bool has_capacity = check_capacity().has_value();
+  Status status = has_capacity ? Status{} : exclude_own_node(map);
+  if (!disks_.find_healthy_disk()) {
+    return status;
   }
-  Status status;
-  if (is_check_due(*snapshot)) {
-    const std::uint64_t file_epoch = get_file_epoch();
-    is_checking_ = true;
-    do {
-      status = check_groups(stop_token);
-    } while (!status && status.error().code == ErrorCode::cancelled &&
-             file_epoch == get_file_epoch() && !stop_token.stop_requested());
-    is_checking_ = false;
-    if (std::exchange(has_lost_shards_, false)) {
-      node_.on_file_loss();
+  const auto record_status = [&](const Status& result) { status = status ? result : status; };
+  // A node that cannot give its groups away keeps checking, because a purge may free space.
+  if ((has_capacity || !status) && is_check_due(*snapshot)) {
+    while (should_collect_first(map) && !stop_token.stop_requested()) {
+      is_returning_ = false;
+      status = collect_garbage(stop_token);
     }
+    record_status(run_check(stop_token));
+  } else {
+    is_checking_ = false;
   }
-  if (Status marker_status = full_marker_.update_marker(lacks_space_); status) {
-    status = std::move(marker_status);
+  if (has_capacity) {
+    record_status(full_marker_.update_marker(lacks_space_));
   }
   if (Clock::now() - collection_time_ >= node_.config.garbage_collection_interval) {
-    collection_time_ = Clock::now();
-    const Status collection_status = collector_.collect_garbage(stop_token);
-    failed_collection_count_ += collection_status ? 0 : 1;
-    NEARCUT_RETURN_IF_ERROR(collection_status);
+    NEARCUT_RETURN_IF_ERROR(collect_garbage(stop_token));
   }
   return status;
+}
+
+bool ReplicaMaintainer::should_collect_first(const PlacementMap& map) const {
+  const DiskUsage usage = disks_.get_usage();
+  return check_.file_epoch == get_file_epoch() && !map.list_node_groups(node_.config.id).empty() &&
+         (is_returning_ || (collector_.has_backlog() &&
+                            usage.available_bytes < usage.capacity_bytes / kLowSpaceDivisor));
+}
+
+Status ReplicaMaintainer::collect_garbage(const std::stop_token& stop_token) {
+  collection_time_ = Clock::now();
+  Status status = collector_.collect_garbage(stop_token);
+  failed_collection_count_ += status ? 0 : 1;
+  return status;
+}
+
+Status ReplicaMaintainer::run_check(const std::stop_token& stop_token) {
+  const std::uint64_t file_epoch = get_file_epoch();
+  is_checking_ = true;
+  time_slice_ = {};
+  Status status;
+  do {
+    status = check_groups(stop_token);
+  } while (!status && status.error().code == ErrorCode::cancelled && !time_slice_.is_expired &&
+           file_epoch == get_file_epoch() && !stop_token.stop_requested());
+  if (!status && status.error().code == ErrorCode::cancelled && time_slice_.is_expired) {
+    retry_delay_ = {};
+    retry_time_ = {};
+    check_task_.request_run();
+    return {};
+  }
+  is_checking_ = false;
+  if (std::exchange(has_lost_shards_, false)) {
+    node_.on_file_loss();
+  }
+  return status;
+}
+
+Status ReplicaMaintainer::check_time_slice(Clock::time_point start_time) {
+  if (!time_slice_.end_time) {
+    time_slice_.end_time =
+        start_time +
+        std::max<Clock::duration>(node_.config.garbage_collection_interval,
+                                  kMinWorkToSearchRatio * (start_time - time_slice_.start_time));
+  }
+  time_slice_.is_expired = Clock::now() >= *time_slice_.end_time;
+  return time_slice_.is_expired
+             ? make_error(ErrorCode::cancelled, "the replica check yields to garbage collection")
+             : Status{};
 }
 
 bool ReplicaMaintainer::is_repair_delayed() {
@@ -209,12 +266,16 @@ Status ReplicaMaintainer::check_groups(const std::stop_token& stop_token) {
       check.missing_counts[index] = 0;
     }
   }
-  const Status status = check.missing_counts.empty()
-                            ? Status{}
-                            : copy_missing_files(*snapshot, check.missing_counts, stop_token);
+  is_returning_ = map.list_node_groups(node_.config.id).empty();
+  const Status status =
+      check.missing_counts.empty()
+          ? Status{}
+          : copy_missing_files(*snapshot, check.missing_counts, stop_token).and_then([&] {
+              return copy_incoming_uploads(stop_token);
+            });
   if (status && is_new_file_epoch) {
     // The ReplicaAuditor repeats this, and the commit copies whatever is still absent.
-    std::ignore = node_.copy_uploads(stop_token, [] { return Status{}; });
+    std::ignore = node_.copy_uploads(stop_token, {});
   }
   record_check(std::move(check), status);
   return status;
@@ -225,6 +286,9 @@ void ReplicaMaintainer::record_check(ReplicaCheck check, const Status& status) {
       !status && status.error().code == ErrorCode::resource_exhausted && store_.is_low_on_space();
   if (status) {
     std::erase_if(check.missing_counts, [](const auto& entry) { return entry.second == 0; });
+    if (!check.map->list_node_groups(node_.config.id).empty()) {
+      overfull_disk_epoch_ = kNoEpoch;
+    }
   } else if (lacks_space_ && disks_.has_failed_disk()) {
     overfull_disk_epoch_ = disks_.get_epoch();
   }
@@ -257,6 +321,7 @@ Status ReplicaMaintainer::copy_missing_files(const DataSnapshot& snapshot,
       node_.copying, snapshot.placement, node_.meter, stop_token,
       [&](std::size_t group_index, const ShardKey&) { ++missing_counts.at(group_index); });
   copier.set_fallback_sources(list_live_storage_nodes(node_.membership));
+  copier.set_progress_handler(std::bind_front(&ReplicaMaintainer::check_time_slice, this));
   const auto copy_extent = [&](const Dataset& dataset, const TimeExtent& extent) -> Status {
     for (const auto& [group_index, missing_count] : missing_counts) {
       NEARCUT_RETURN_IF_ERROR(
@@ -294,9 +359,12 @@ Status ReplicaMaintainer::check_shards(const PlacementMap& map, std::size_t grou
       NEARCUT_RETURN_IF_ERROR(copier.add_shard(group_index, shard));
     } else if (needs_verification) {
       NEARCUT_RETURN_IF_ERROR(copier.check_running());
+      const auto start_time = Clock::now();
       if (!verify_local_shard(store_, shard, node_.meter.bytes, stop_token)) {
         NEARCUT_RETURN_IF_ERROR(node_.repairer.repair_and_wait(shard.key, stop_token));
       }
+      *verified_count = shard_count;
+      return check_time_slice(start_time);
     }
     if (needs_verification) {
       *verified_count = shard_count;
@@ -304,6 +372,16 @@ Status ReplicaMaintainer::check_shards(const PlacementMap& map, std::size_t grou
     return {};
   };
   return map.visit_group_shards(group_index, dataset, extent, check_shard);
+}
+
+Status ReplicaMaintainer::copy_incoming_uploads(const std::stop_token& stop_token) {
+  const Status status = node_.copy_uploads(
+      stop_token, {.is_incoming_only = true,
+                   .on_progress = std::bind_front(&ReplicaMaintainer::check_time_slice, this)});
+  // An unreadable blob delays no move, because the next client of the attempt sends it again.
+  const bool is_blob_unreadable = !status && (status.error().code == ErrorCode::unavailable ||
+                                              status.error().code == ErrorCode::data_loss);
+  return is_blob_unreadable ? Status{} : status;
 }
 
 void ReplicaMaintainer::copy_missing_blobs(const DataSnapshot& snapshot,

@@ -21,13 +21,12 @@ namespace nearcut {
 /// Makes a storage node's files match the catalog. After a start and after each change of the map
 /// or of the disks, it derives the files of the node's groups from the dataset versions, and copies
 /// those that no healthy disk has. If the disks cannot hold them, it gives the groups to other
-/// nodes. Between such checks it collects garbage. A second thread publishes the ReplicaReport, so
-/// that a long check never delays the report of a failure.
+/// nodes. Between such checks it collects garbage, for which it interrupts a long check. A second
+/// thread publishes the ReplicaReport, so that a check never delays the report of a failure.
 class ReplicaMaintainer {
  public:
   /// See copy_missed_uploads().
-  using UploadCopier =
-      std::function<Status(const std::stop_token&, const std::function<Status()>& limit_rate)>;
+  using UploadCopier = std::function<Status(const std::stop_token&, const UploadCopyOptions&)>;
 
   struct Dependencies {
     const NodeConfig& config;
@@ -60,6 +59,8 @@ class ReplicaMaintainer {
   [[nodiscard]] bool is_group_complete(const PlacementMap& map, std::size_t group_index);
   /// Requests a check if this node counts as a replica of the absent or corrupt blob.
   void report_bad_blob(const std::string& blob_id);
+  /// See GarbageCollector::wait_for_deletion().
+  void wait_for_deletion() { collector_.wait_for_deletion(); }
   [[nodiscard]] bool is_checking() const { return is_checking_; }
   /// Returns true if the last check had no disk space for its copies.
   [[nodiscard]] bool lacks_space() const { return lacks_space_; }
@@ -78,6 +79,13 @@ class ReplicaMaintainer {
   using MissingCounts = std::map<std::size_t, std::int64_t>;
   static constexpr std::uint64_t kNoEpoch = UINT64_MAX;
 
+  /// The part of a check between two collections.
+  struct TimeSlice {
+    Clock::time_point start_time = Clock::now();
+    std::optional<Clock::time_point> end_time;
+    bool is_expired = false;
+  };
+
   /// See ReplicaCheck::file_epoch.
   [[nodiscard]] std::uint64_t get_file_epoch() const;
   /// Returns an error if the healthy disks cannot hold the node's groups.
@@ -89,6 +97,14 @@ class ReplicaMaintainer {
   [[nodiscard]] Status exclude_own_node(const PlacementMap& map);
   [[nodiscard]] bool is_check_due(const DataSnapshot& snapshot);
   [[nodiscard]] bool is_full_check_needed(const DataSnapshot& snapshot) const;
+  /// Returns true if shards that have moved away may occupy the space that a check's copies need.
+  [[nodiscard]] bool should_collect_first(const PlacementMap& map) const;
+  [[nodiscard]] Status collect_garbage(const std::stop_token& stop_token);
+  /// Repeats check_groups() while a change of the map cancels it.
+  [[nodiscard]] Status run_check(const std::stop_token& stop_token);
+  /// Called after work that the next check will not repeat, and that began at `start_time`. Returns
+  /// ErrorCode::cancelled once the check has to yield to a collection.
+  [[nodiscard]] Status check_time_slice(Clock::time_point start_time);
   [[nodiscard]] Status check_groups(const std::stop_token& stop_token);
   void record_check(ReplicaCheck check, const Status& status);
   /// Copies the files of the groups in `missing_counts`.
@@ -100,6 +116,8 @@ class ReplicaMaintainer {
   [[nodiscard]] Status check_shards(const PlacementMap& map, std::size_t group_index,
                                     const Dataset& dataset, const TimeExtent& extent,
                                     ShardCopier& copier, const std::stop_token& stop_token);
+  /// A move ends on the reports, so they also cover the uploads that the former replicas have.
+  [[nodiscard]] Status copy_incoming_uploads(const std::stop_token& stop_token);
   void copy_missing_blobs(const DataSnapshot& snapshot, MissingCounts& missing_counts);
   [[nodiscard]] Status write_zarr_metadata(const DataSnapshot& snapshot);
   [[nodiscard]] Status publish_report();
@@ -130,6 +148,11 @@ class ReplicaMaintainer {
   GarbageCollector collector_;
   FullNodeMarker full_marker_{node_.config.id, catalog_, node_.membership, disks_};
   Clock::time_point collection_time_;
+  /// Set by a check that found no group assigned to this node, until a collection with groups.
+  bool is_returning_ = false;
+  TimeSlice time_slice_;
+  /// The DiskSet::get_epoch() at which verify_mounts() last succeeded.
+  std::uint64_t mounted_disk_epoch_ = kNoEpoch;
   /// The ingest attempts that were open during the last check of a new file epoch.
   std::vector<std::string> inherited_attempts_;
   std::shared_ptr<const std::vector<Member>> members_;

@@ -112,12 +112,14 @@ Status ShardCopier::copy_from_node(const NodeId& source, std::span<const QueuedS
         const Reservation reservation,
         node_.memory.reserve_bytes(2 * kShardPieceBytes, kIngestMemoryTimeout));
     NEARCUT_RETURN_IF_ERROR(check_running());
+    const auto start_time = std::chrono::steady_clock::now();
     const Result<Piece> piece = fetch_piece(
         source, shards.first(std::min(shards.size(), kMaxShardsPerRequest)), /*offset=*/0);
     if (!piece) {
       break;
     }
     ByteSpan bytes = piece->bytes.get_bytes();
+    bool has_progress = false;
     for (const std::uint64_t size : piece->response.sizes()) {
       const ByteSpan first_bytes = bytes.first(std::min(size, bytes.size()));
       NEARCUT_ASSIGN_OR_RETURN(const bool is_stored,
@@ -127,6 +129,10 @@ Status ShardCopier::copy_from_node(const NodeId& source, std::span<const QueuedS
       }
       bytes = bytes.subspan(first_bytes.size());
       shards = shards.subspan(1);
+      has_progress |= is_stored;
+    }
+    if (has_progress && on_progress_) {
+      NEARCUT_RETURN_IF_ERROR(on_progress_(start_time));
     }
   }
   queue_.insert(queue_.end(), shards.begin(), shards.end());

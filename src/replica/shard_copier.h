@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -36,6 +37,9 @@ class ShardCopier {
  public:
   /// Called for each shard that no holder could supply.
   using MissingShardHandler = std::function<void(std::size_t group_index, const ShardKey& key)>;
+  /// Called after each request that has supplied a shard, with the time at which it was sent. An
+  /// error ends the copying.
+  using ProgressHandler = std::function<Status(std::chrono::steady_clock::time_point start_time)>;
 
   struct Dependencies {
     NodeId node_id;
@@ -53,6 +57,8 @@ class ShardCopier {
   /// These nodes are asked last, while all holders that are not excluded answer. A node keeps a
   /// moved shard for some time, and a restored map may not name the nodes that have it.
   void set_fallback_sources(std::vector<NodeId> node_ids) { fallback_ids_ = std::move(node_ids); }
+
+  void set_progress_handler(ProgressHandler handler) { on_progress_ = std::move(handler); }
 
   /// Queues those shards of `extent` in one group that have no file here.
   [[nodiscard]] Status add_absent_shards(std::size_t group_index, const Dataset& dataset,
@@ -94,10 +100,20 @@ class ShardCopier {
   WriteMeter& meter_;
   const std::stop_token stop_token_;
   const MissingShardHandler on_missing_shard_;
+  ProgressHandler on_progress_;
   std::vector<QueuedShard> queue_;
   ShardBatch batch_;
   std::set<NodeId> unreachable_nodes_;
   std::vector<NodeId> fallback_ids_;
+};
+
+/// See copy_missed_uploads(). Both functions may be empty.
+struct UploadCopyOptions {
+  /// Selects only the groups that are moving to this node.
+  bool is_incoming_only = false;
+  /// Called for each shard. An error ends the copying.
+  std::function<Status()> limit_rate;
+  ShardCopier::ProgressHandler on_progress;
 };
 
 }  // namespace nearcut

@@ -1,8 +1,36 @@
 #include "replica/shard_verification.h"
 
+#include <algorithm>
+
 #include "base/thread.h"
+#include "storage/codec/chunk_codec.h"
 
 namespace nearcut {
+namespace {
+
+/// Decodes the largest compressed frame. If its checksum is valid, a failure means that another
+/// codec wrote it, and gives ErrorCode::failed_precondition like an unknown format version.
+Status check_frame_format(const ShardFile& file) {
+  const ShardMetadata& metadata = file.get_metadata();
+  const std::size_t chunk_bytes = metadata.descriptor.get_chunk_bytes();
+  const ChunkEntry& chunk = *std::ranges::max_element(metadata.chunks, {}, [&](const auto& entry) {
+    return entry.stored_bytes < chunk_bytes ? entry.stored_bytes : 0;
+  });
+  const Block stored = allocate_padded_block(chunk.stored_bytes);
+  NEARCUT_RETURN_IF_ERROR(file.get_input().read_at(chunk.offset, stored.get_bytes()));
+  NEARCUT_ASSIGN_OR_RETURN(const ByteSpan frame, verify_chunk(chunk, stored.get_bytes()));
+  const Block values = allocate_padded_block(chunk_bytes);
+  const auto result =
+      decode_chunk(frame, get_element_bytes(metadata.descriptor.type), values.get_bytes());
+  if (!result) {
+    return make_error(ErrorCode::failed_precondition,
+                      "the chunk at offset={} has an unknown codec: {}", chunk.offset,
+                      result.error().message);
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<ShardDescriptor> verify_stored_file(const ShardFile& file, ReadMeter& meter,
                                            const std::stop_token& stop_token) {
@@ -20,7 +48,9 @@ Result<ShardDescriptor> verify_local_file(SegmentStore& store, const ShardKey& k
                                           ReadMeter& meter, const std::stop_token& stop_token) {
   const DiskClientScope disk_client({IoClass::background});
   NEARCUT_ASSIGN_OR_RETURN(const auto file, store.open_shard(key));
-  return verify_stored_file(*file, meter, stop_token);
+  NEARCUT_ASSIGN_OR_RETURN(ShardDescriptor shard, verify_stored_file(*file, meter, stop_token));
+  NEARCUT_RETURN_IF_ERROR(check_frame_format(*file));
+  return shard;
 }
 
 Status verify_local_shard(SegmentStore& store, const ShardDescriptor& shard, ReadMeter& meter,

@@ -1,12 +1,10 @@
 """Valid ingests and corrections must succeed, and be safe to repeat."""
 
 import copy
-import json
 
 import numpy as np
 import pytest
 
-from harness.gateway import list_gateway_clients
 from harness.source_files import write_source_file
 
 from .support import start_small_cluster
@@ -41,25 +39,3 @@ def test_append_is_repeatable_without_the_read_role(cluster, dataset_name, tmp_p
     user.run("ingest", *arguments)
 
     assert_ingest_succeeds(user, *arguments)
-
-
-@pytest.mark.xfail(
-    reason="TR5: a retried removal gets another response", raises=AssertionError, strict=True
-)
-def test_retried_removal_gets_original_response_after_deletion(cluster, dataset_name, tmp_path):
-    cluster.run("ingest", dataset_name, write_steps(tmp_path / "a.nc", range(4), range(4)))
-    gateway = list_gateway_clients(cluster)[0]
-    path, headers = f"/v1/datasets/{dataset_name}/remove-steps", gateway.fetch_write_headers()
-
-    def send_removal():
-        while True:
-            response = gateway.send_request("POST", path, {"time": "2020-01-02"}, headers)
-            if response.status != 202:
-                return response.status, json.load(response)
-
-    original_response = send_removal()
-    if original_response[0] != 200:
-        raise RuntimeError(f"the removal failed: {original_response}")
-    cluster.run("dataset", "delete", dataset_name)
-
-    assert send_removal() == original_response

@@ -1,7 +1,9 @@
 #include "client/ingest/shard_uploader.h"
 
 #include <algorithm>
+#include <cstring>
 #include <future>
+#include <utility>
 
 #include "catalog/upload_format.h"
 #include "client/ingest/ingest_session.h"
@@ -26,9 +28,16 @@ constexpr std::chrono::seconds kFailedNodeRetryDelay{30};
 Status ShardUploader::update_placement(const IngestState& state) {
   NEARCUT_ASSIGN_OR_RETURN(PlacementMap map, parse_placement_map(state.placement_map()));
   const std::lock_guard lock(mutex_);
+  const bool has_new_epoch = map.epoch != map_.epoch;
   map_ = std::move(map);
   for (const IngestState::Node& node : state.storage_nodes()) {
     node_urls_[node.id()] = node.url();
+  }
+  if (has_new_epoch) {
+    buffered_bytes_ = 0;
+    for (auto batches = std::exchange(batches_, {}); !batches.empty();) {
+      buffer_shards(batches.extract(batches.begin()).mapped());
+    }
   }
   return {};
 }
@@ -37,27 +46,50 @@ Status ShardUploader::upload_shard(const SegmentPosition& position, const ShardI
   NEARCUT_ASSIGN_OR_RETURN(const auto metadata, read_shard_metadata(shard));
   const UploadHeader header{static_cast<std::uint64_t>(get_segment_id(dataset_, position)),
                             metadata.descriptor.key.variable_index, shard.size};
-  std::unique_lock lock(mutex_);
-  Replicas replicas = map_.groups[map_.get_group_index(dataset_, position)].replicas;
-  lock.unlock();
   if (shard.size > kMaxBatchedShardBytes) {
     const std::string path = fmt::format("/{}/{}", header.segment_id, header.variable_index);
-    return send_to_replicas(replicas, {.method = "PUT",
-                                       .url = path,
-                                       .streamed_body_bytes = shard.size,
-                                       .read_streamed_body = shard.read_at});
+    std::unique_lock lock(mutex_);
+    for (Replicas replicas; replicas != get_replicas(position); lock.lock()) {
+      replicas = get_replicas(position);
+      lock.unlock();
+      NEARCUT_RETURN_IF_ERROR(send_to_replicas(replicas, {.method = "PUT",
+                                                          .url = path,
+                                                          .streamed_body_bytes = shard.size,
+                                                          .read_streamed_body = shard.read_at}));
+    }
+    return {};
   }
-  std::string bytes(shard.size, '\0');
-  NEARCUT_RETURN_IF_ERROR(shard.read_at(0, std::as_writable_bytes(std::span(bytes))));
-  std::ranges::sort(replicas);
-  lock.lock();
-  std::string& batch = batches_[replicas];
-  batch += as_string_view(std::as_bytes(std::span(&header, 1)));
-  batch += bytes;
-  buffered_bytes_ += sizeof(header) + shard.size;
-  const bool is_full = batch.size() >= kFullBatchBytes || buffered_bytes_ > kMaxBufferedBytes;
+  std::string bytes(sizeof(header) + shard.size, '\0');
+  std::memcpy(bytes.data(), &header, sizeof(header));
+  NEARCUT_RETURN_IF_ERROR(
+      shard.read_at(0, std::as_writable_bytes(std::span(bytes)).subspan(sizeof(header))));
+  std::unique_lock lock(mutex_);
+  const bool is_full = buffer_shards(bytes) || buffered_bytes_ > kMaxBufferedBytes;
   lock.unlock();
   return is_full ? send_batches(kMaxBufferedBytes) : Status{};
+}
+
+ShardUploader::Replicas ShardUploader::get_replicas(const SegmentPosition& position) const {
+  Replicas replicas = map_.groups[map_.get_group_index(dataset_, position)].replicas;
+  std::ranges::sort(replicas);
+  return replicas;
+}
+
+bool ShardUploader::buffer_shards(std::string_view body, const Replicas& skipped_replicas) {
+  bool has_full_batch = false;
+  while (!body.empty()) {
+    UploadHeader header;
+    std::memcpy(&header, body.data(), sizeof(header));
+    const std::string_view entry = body.substr(0, sizeof(header) + header.shard_bytes);
+    body.remove_prefix(entry.size());
+    const Replicas replicas =
+        get_replicas(get_segment_position(dataset_, static_cast<std::int64_t>(header.segment_id)));
+    if (replicas != skipped_replicas) {
+      has_full_batch |= batches_[replicas].append(entry).size() >= kFullBatchBytes;
+      buffered_bytes_ += entry.size();
+    }
+  }
+  return has_full_batch;
 }
 
 Status ShardUploader::flush_batches() {
@@ -85,6 +117,8 @@ Status ShardUploader::send_batches(std::size_t max_buffered_bytes) {
     lock.unlock();
     NEARCUT_RETURN_IF_ERROR(
         send_to_replicas(batch.key(), {.method = "POST", .body = as_byte_span(batch.mapped())}));
+    lock.lock();
+    buffer_shards(batch.mapped(), /*skipped_replicas=*/batch.key());
   }
 }
 

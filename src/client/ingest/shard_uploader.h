@@ -17,7 +17,8 @@ namespace nearcut {
 /// Sends the shards of one ingest attempt to their replicas. Thread-safe.
 ///
 /// A request succeeds once one replica has stored it and the other has stored it or is unreachable.
-/// The commit completes the replicas.
+/// The commit completes the replicas. A shard whose replicas change before its request ends is sent
+/// to the new ones, because a move does not wait for uploads under an outdated map.
 class ShardUploader {
  public:
   /// Both arguments must outlive the uploader. The last extent of `dataset` is the attempt's.
@@ -36,6 +37,11 @@ class ShardUploader {
   using Clock = std::chrono::steady_clock;
   using Replicas = std::array<std::string, kReplicaCount>;
 
+  /// Returns the sorted ids. This method and the next require `mutex_`.
+  [[nodiscard]] Replicas get_replicas(const SegmentPosition& position) const;
+  /// Appends each shard of `body`, which has the format of a batch, to the batch of its replicas,
+  /// unless they are `skipped_replicas`. Returns whether one of those batches is full.
+  bool buffer_shards(std::string_view body, const Replicas& skipped_replicas = {});
   /// Sends the largest batches until at most `max_buffered_bytes` remain, and none is full.
   [[nodiscard]] Status send_batches(std::size_t max_buffered_bytes);
   [[nodiscard]] Status send_to_replicas(const Replicas& replicas, const HttpRequest& request);

@@ -8,12 +8,11 @@ import time
 import numpy as np
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import start_cluster, wait_until
 from harness.replicas import get_node_states, get_replication, list_shards, wait_until_replicated
 from harness.source_files import write_source_file
 
-from .support import MEBIBYTE, assert_within_timeout, start_small_cluster
-
+MEBIBYTE = 1 << 20
 FREQUENT_COLLECTION = {"garbage_collection_interval_seconds": 1}
 
 
@@ -42,7 +41,7 @@ def fail_ingest_and_add_nodes(directory, stored_day_count, day_count):
     """Yields the cluster and the failed command. All data fill its 6 disks to about 65%."""
     with (
         mount_small_disks(directory / "cluster", 6) as root,
-        start_small_cluster(settings=FREQUENT_COLLECTION, kept_directory=root) as cluster,
+        start_cluster(settings=FREQUENT_COLLECTION, kept_directory=root) as cluster,
     ):
         options = "--segment-shape", "1,80,200"
         if stored_day_count:
@@ -63,8 +62,6 @@ def assert_repetition_succeeds(cluster, arguments, timeout_seconds):
         time.sleep(5)
 
 
-@pytest.mark.opt_in
-@pytest.mark.xfail(reason="TR1: an open ingest's shards keep disks full", raises=AssertionError)
 def test_first_ingest_continues_after_nodes_were_added(tmp_path):
     with fail_ingest_and_add_nodes(tmp_path, 0, 52) as (cluster, arguments):
 
@@ -80,22 +77,16 @@ def test_first_ingest_continues_after_nodes_were_added(tmp_path):
         assert_repetition_succeeds(cluster, arguments, 20)
 
 
-@pytest.mark.opt_in
-@pytest.mark.xfail(reason="TR2: a repeated ingest stops all moves", raises=AssertionError)
 def test_repeating_an_ingest_does_not_prevent_moves(tmp_path):
     with fail_ingest_and_add_nodes(tmp_path, 34, 18) as (cluster, arguments):
         assert_repetition_succeeds(cluster, arguments, 90)
 
 
-@pytest.mark.opt_in
-@pytest.mark.xfail(reason="TR3: a returning node fills its disk", raises=AssertionError)
 def test_append_after_return_of_a_node(tmp_path):
     """The disks are about 70% full, and 82% during the outage."""
     with (
         mount_small_disks(tmp_path / "cluster", 7) as root,
-        start_small_cluster(
-            7, settings={"repair_delay_seconds": 3}, kept_directory=root
-        ) as cluster,
+        start_cluster(7, settings={"repair_delay_seconds": 3}, kept_directory=root) as cluster,
     ):
 
         def has_excluded_node():
@@ -119,11 +110,10 @@ def test_append_after_return_of_a_node(tmp_path):
         assert result.returncode == 0, f"{result.stderr}{used_percent=}"
 
 
-@pytest.mark.xfail(reason="TR4: no collection runs during a repair", raises=AssertionError)
 def test_purge_frees_space_during_a_drain(tmp_path):
     """The drain copies about 10 MB to each node, which takes 100 s and stands for terabytes."""
     settings = FREQUENT_COLLECTION | {"repair_bytes_per_second": 100_000}
-    with start_small_cluster(settings=settings) as cluster:
+    with start_cluster(settings=settings) as cluster:
         path = write_days(tmp_path / "a.nc", range(180), 200)
         cluster.run("ingest", "obsolete", path, "--segment-shape", "1,200,200")
         nodes = cluster.get_nodes("storage")
@@ -132,4 +122,4 @@ def test_purge_frees_space_during_a_drain(tmp_path):
 
         cluster.run("dataset", "delete", "obsolete", "--purge")
 
-        assert_within_timeout(lambda: not any(map(list_shards, nodes)), "no shard remains", 25)
+        wait_until(lambda: not any(map(list_shards, nodes)), "no shard remains", 25)
