@@ -22,4 +22,7 @@ only if this member is also corrupt. Watch events are not compared. They come fr
 corruption changes the outcome of a transaction while the member runs. A record that nobody reads is compared only when
 the member restarts.
 
+Gateways also compare the revisions of all members for `cluster status`, because nodes stop reading from one that
+differs.
+
 **Test.** `faults/test_etcd_corruption.py`, `faults/test_etcd_founding.py -k corrupt`

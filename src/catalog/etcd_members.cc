@@ -15,6 +15,7 @@ namespace nearcut {
 namespace {
 
 constexpr std::chrono::milliseconds kProbeTimeout{1000};
+constexpr std::chrono::milliseconds kComparisonTimeout{350};
 /// etcd refuses a change of its members until they have been connected for 5 s.
 constexpr std::chrono::seconds kChangeTimeout{30};
 constexpr std::chrono::minutes kDefragmentationTimeout{5};
@@ -105,6 +106,32 @@ Json describe_member(EtcdClient& etcd, const EtcdOptions& options, const std::st
   return description;
 }
 
+/// Also compares the last write of all members with a leader, which ordinary reads may never reach.
+std::set<std::string> detect_corrupt_members(EtcdClient& etcd, const Json& descriptions) {
+  std::vector<std::string> endpoints;
+  for (const Json& description : descriptions) {
+    if (description.value("has_leader", false)) {
+      endpoints.push_back(description.at("http_url"));
+    }
+  }
+  if (endpoints.empty()) {
+    return {};
+  }
+  const auto call_member = [&](std::size_t index, std::string_view method, const Json& request) {
+    return etcd.call_member(endpoints[index], method, request, kComparisonTimeout);
+  };
+  const Json request = {{"key", encode_base64(kCatalogHeadKey)}};
+  ReadComparison comparison(request, endpoints.size(), call_member);
+  // Each comparison includes the next member.
+  for (std::size_t index = 0; index < endpoints.size(); index += 2) {
+    if (Result<Json> response = call_member(index, "kv/range", request)) {
+      std::size_t member_index = index;
+      std::ignore = comparison.confirm_response(member_index, *std::move(response));
+    }
+  }
+  return list_corrupt_member_ids(etcd);
+}
+
 }  // namespace
 
 Result<Address> parse_url_address(std::string_view url) {
@@ -175,10 +202,7 @@ Json describe_etcd_members(EtcdClient& etcd, const EtcdOptions& options) {
       }
     }
   }
-  const bool has_leader =
-      std::any_of(descriptions.begin(), descriptions.end(),
-                  [](const Json& description) { return description.value("has_leader", false); });
-  const auto corrupt_ids = has_leader ? list_corrupt_member_ids(etcd) : std::set<std::string>();
+  const std::set<std::string> corrupt_ids = detect_corrupt_members(etcd, descriptions);
   std::uint64_t last_term = 0;
   for (Json& description : descriptions) {
     const auto member = std::ranges::find(members, description.at("http_url").get<std::string>(),
@@ -187,6 +211,7 @@ Json describe_etcd_members(EtcdClient& etcd, const EtcdOptions& options) {
       description["id"] = member->name;
       if (corrupt_ids.contains(member->id) && description.at("state") == "ready") {
         description.update({{"state", "failed"},
+                            {"is_corrupt", true},
                             {"reason",
                              "its database differs from those of the other members; restart it "
                              "while they run, which replaces the database"}});

@@ -1,5 +1,6 @@
 #include "catalog/read_comparison.h"
 
+#include <array>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -91,18 +92,25 @@ Status ReadComparison::compare_members(std::size_t first_index, std::size_t seco
                     second_index);
 }
 
-/// Timeouts and concurrent writes can also fail a comparison. Different responses for one revision
-/// prove a corruption.
+/// Timeouts and concurrent writes can also fail a comparison. A corruption is proven by a revision
+/// that is out of order with those of both other members, or by different keys at one revision.
 void ReadComparison::report_corrupt_member(std::size_t suspect_index, std::size_t first_index,
                                            std::size_t second_index) {
+  const std::array indices{first_index, second_index};
+  const std::array earlier{call_member_(first_index, kRangeMethod, request_).map(get_revision),
+                           call_member_(second_index, kRangeMethod, request_).map(get_revision)};
   const Result<Json> suspect = call_member_(suspect_index, kRangeMethod, request_);
-  if (!suspect) {
-    return;
-  }
-  const Json request = pin_revision(request_, *suspect);
-  const Result<Json> first = call_member_(first_index, kRangeMethod, request);
-  const Result<Json> second = call_member_(second_index, kRangeMethod, request);
-  if (first && second && has_same_keys(*first, *second) && !has_same_keys(*first, *suspect)) {
+  const auto contradicts_member = [&](std::size_t index) {
+    const auto later = call_member_(indices[index], kRangeMethod, request_).map(get_revision);
+    const std::int64_t revision = get_revision(*suspect);
+    if (revision < earlier[index].value_or(revision) || revision > later.value_or(revision)) {
+      return true;
+    }
+    const Result<Json> pinned =
+        call_member_(indices[index], kRangeMethod, pin_revision(request_, *suspect));
+    return pinned && !has_same_keys(*pinned, *suspect);
+  };
+  if (suspect && contradicts_member(0) && contradicts_member(1)) {
     const std::string member_id = get_header_field(*suspect, "member_id");
     log_error("the database of the etcd member {} is corrupt; see `nearcut cluster status`",
               member_id);

@@ -122,6 +122,10 @@ Json list_catalog_problems(const Json& nodes) {
     if (node.contains("alarms")) {
       problems.insert(node.at("reason").get<std::string>());
     }
+    if (node.value("is_corrupt", false)) {
+      problems.insert(fmt::format("the etcd member '{}' is corrupt: {}", node.value("id", ""),
+                                  node.value("reason", "")));
+    }
     if (const auto problem = find_certificate_problem(node)) {
       problems.insert(*problem);
     }

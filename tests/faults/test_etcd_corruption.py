@@ -72,3 +72,18 @@ def test_two_differing_members_give_no_answer(cluster, tmp_path):
     cluster.kill_node(cluster.get_nodes("metadata")[1])
 
     assert run_catalog_command(cluster, "backup", tmp_path / "backup", check=False).returncode != 0
+
+
+def test_member_that_has_skipped_a_transaction_needs_an_operator(cluster):
+    member = cluster.get_nodes("metadata")[1]
+    value = call_etcd_member(member, "kv/range", key=USER_KEY)["kvs"][0]["value"]
+    condition = {"key": USER_KEY, "target": "VALUE", "value": value}
+    call_etcd_member(
+        member, "kv/txn", compare=[condition], success=[{"request_put": {"key": b"x"}}]
+    )
+
+    def is_reported():
+        result = cluster.run("cluster", "status", check=False)
+        return result.returncode == 1 and "'metadata-0' is corrupt" in result.stdout + result.stderr
+
+    wait_until(is_reported, "the status names the member", 30)

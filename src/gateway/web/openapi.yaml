@@ -1065,6 +1065,7 @@ components:
         disks: *disks
         is_leader: *flag
         has_leader: *flag
+        is_corrupt: *flag
         alarms: *texts
         database_bytes: *count
     Replication:
