@@ -1,6 +1,7 @@
 """Exact zeros, extreme magnitudes and infinities give the results of NumPy."""
 
 import numpy as np
+import pytest
 from constant_fields import ingest_fields, make_derive, run_chain
 
 
@@ -29,3 +30,12 @@ def test_variance_with_infinity_is_missing_at_any_position(cluster):
     dataset = ingest_fields(cluster, {"x": (values, {})}, time=range(3), lon=range(3))
     result = run_chain(cluster, dataset, {"name": "reduce_time", "statistics": ["var"]})
     assert result["x_var"].isnull().all()
+
+
+@pytest.mark.xfail(
+    reason="int64 has no value to spare for missing cells", raises=AssertionError, strict=True
+)
+def test_derived_int64_may_equal_the_fill_value(cluster):
+    dataset = ingest_fields(cluster, {"bits": (np.uint8(1), {})})
+    result = run_chain(cluster, dataset, make_derive("x", "(bits << 63) + 2"))
+    assert result["x"].notnull().all()
