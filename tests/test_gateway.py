@@ -181,3 +181,11 @@ def test_failure_lists_every_unreadable_segment_with_coordinates():
         assert error["is_segment_list_complete"]
         assert "(ids 6, 14, 22, 30, 38); segment 6: time 2020-01-01" in error["message"]
         assert "lat 0.5 to 89.5" in error["message"]
+
+
+@pytest.mark.parametrize(
+    "target", ["query?Format=csv", "query?format=csv&version=7", "explain?%ff"]
+)
+def test_unknown_url_parameter_is_refused(gateway, target):
+    response = gateway.send_request("POST", f"/v1/{target}", MAIN_JOB)
+    assert response.status == 400 and b"unknown URL parameter" in response.read()

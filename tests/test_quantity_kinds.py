@@ -189,3 +189,10 @@ def test_trend_is_converted_with_year_of_calendar(
     for units, expected in {"degC day-1": 1, "mK yr-1": 1000 * year_days}.items():
         result = run_chain(cluster, dataset_name, trend, TO_CELSIUS | {"units": units})
         np.testing.assert_allclose(result["x_trend"], expected, rtol=1e-11)
+
+
+def test_listed_variable_is_not_omitted(cluster, dataset):
+    reduction = {"name": "reduce_time", "statistics": ["min", "max", "mean"]}
+    spread = make_derive("spread", "sst_max - sst_min")
+    with pytest.raises(InvalidQueryError, match="'sst_mean', which only filters can read"):
+        run_chain(cluster, dataset, reduction, spread, variables=["spread", "sst_mean"])

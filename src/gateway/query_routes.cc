@@ -1,5 +1,6 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "formats/result/stream_encoder.h"
 #include "gateway/file_response.h"
@@ -7,6 +8,7 @@
 #include "gateway/request_planner.h"
 #include "gateway/routes.h"
 #include "gateway/stored_sizes.h"
+#include "net/http.h"
 #include "plan/query.h"
 #include "worker/node_scheduler.h"
 
@@ -63,7 +65,20 @@ class StreamSink final : public ResultSink {
   ResultStreamEncoder encoder_{std::bind_front(&StreamSink::write_bytes, this)};
 };
 
+Status check_url_parameters(std::string_view query_string) {
+  for (const auto part : std::views::split(query_string, '&')) {
+    const std::string_view parameter(part.begin(), part.end());
+    const std::string name = decode_url_component(parameter.substr(0, parameter.find('=')));
+    if (!parameter.empty() && name != "format") {
+      return make_error(ErrorCode::invalid_argument,
+                        "unknown URL parameter {:?}; valid parameters: format", name.substr(0, 80));
+    }
+  }
+  return {};
+}
+
 Result<QueryRequest> read_query_request(HttpExchange& exchange) {
+  NEARCUT_RETURN_IF_ERROR(check_url_parameters(exchange.get_query_string()));
   return exchange.read_json(kMaxRequestBytes).and_then(convert_query_request);
 }
 

@@ -381,6 +381,16 @@ class Planner {
                           "unknown variable '{}' in dataset '{}'; valid variables: {}", name,
                           query.dataset_name, join_names(valid_names));
       }
+      if (std::ranges::none_of(plan_.stages, [&](const Stage& stage) {
+            const Schema& schema = stage.plan->get_output_schema();
+            const Result<std::size_t> index = find_variable(schema, name);
+            return index && schema.variables[*index].is_output;
+          })) {
+        return make_error(ErrorCode::invalid_argument,
+                          "'variables' has '{}', which only filters can read; name the variable "
+                          "that it is computed from, or 'derive' a copy of it",
+                          name);
+      }
     }
     return {};
   }
