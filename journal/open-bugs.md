@@ -27,3 +27,4 @@ These come from reading or from a single run, and have no test.
 - Part `python`: Some track errors name no line.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
 - `test_user_with_small_and_large_queries_gets_one_share_of_storage_link` failed once on an overloaded machine (K20).
+  The cause is unknown; one rerun at a load average of 57 gave a ratio of 1.26, within its limits.

@@ -114,11 +114,17 @@ def test_planning_stays_within_memory(cluster, alice):
 
 
 def test_abandoned_requests_free_memory(cluster, alice):
-    """Sends 200 queries of 3.9 MB over 4 connections, each closed after 0.3 s."""
-    body = json.dumps(make_query(make_points_filter(15), *SLOW_FILTERS)).encode()
-    with ThreadPoolExecutor(4) as executor:
-        for _ in range(200):
-            executor.submit(try_request, alice, "POST", "/v1/explain", body, 0.3)
+    """Sends 200 queries of 3.9 MB over 8 connections, each closed at its first heartbeat."""
+    body = json.dumps(make_query({"name": "mask", "keep": f"sst >{' ' * 3_900_000}0"})).encode()
+    slow_query = make_query(make_points_filter(15), *SLOW_FILTERS)
+
+    def abandon_query(_):
+        with start_request(alice, "POST", "/v1/query", body, 90) as connection:
+            connection.getresponse().close()
+
+    with start_request(alice, "POST", "/v1/explain", slow_query), ThreadPoolExecutor(8) as executor:
+        wait_until(lambda: has_large_plan(cluster), "planning has started")
+        list(executor.map(abandon_query, range(200)))
 
     cluster.assert_peak_memory_within(BUDGET_BYTES)
 

@@ -115,10 +115,6 @@ class QueryRun {
         job_,
         planner_->create_plan(request_.cursor ? request_.cursor->pinned_versions : PinnedVersions{},
                               maintain_connection_));
-    if (!job_) {
-      failure_.retry_after_seconds = 1;
-      return make_plan_pool_error(gateway_.context.self.id);
-    }
     report_.dataset_name = get_dataset().name;
     report_.selected_bytes = job_->get_plan().selected_bytes;
     NEARCUT_RETURN_IF_ERROR(
