@@ -1,5 +1,6 @@
 """A failed node repeats its running tasks, so a long series must not be a single task."""
 
+import numpy as np
 import pytest
 
 OPEN_BUG = pytest.mark.xfail(
@@ -12,7 +13,7 @@ OPEN_BUG = pytest.mark.xfail(
     [
         ["reduce_space"],
         pytest.param(["anomaly", "reduce_space"], marks=OPEN_BUG),
-        pytest.param(["reduce_space", "anomaly"], marks=OPEN_BUG),
+        ["reduce_space", "anomaly"],
     ],
     ids="-".join,
 )
@@ -26,3 +27,23 @@ def test_regional_series_has_several_tasks(cluster, client, dataset_name, names)
     ).explain()
 
     assert plan["task_count"] > 1
+
+
+@pytest.mark.parametrize("segment_shape", ["8,18,36", "16,6,36"])
+def test_series_of_several_tasks_has_the_values_of_each_step(cluster, dataset_name, segment_shape):
+    options = ["--days", 730, "--resolution", 10, "--segment-shape", segment_shape]
+    cluster.run("generate", dataset_name, *options)
+    statistics = ["mean", "std", "min", "max"]
+    reduction = {"name": "reduce_space", "statistics": statistics}
+    query = {"dataset": dataset_name, "variables": ["sst"], "dtype": "float64"}
+    months = (np.datetime64("2020-01-01") + np.arange(730)).astype("M8[M]").astype(int) % 12
+
+    series = cluster.query(query | {"filters": [reduction]})
+    anomalies = cluster.query(query | {"filters": [reduction, {"name": "anomaly"}]})
+
+    for statistic in statistics:
+        values = series[f"sst_{statistic}"].values
+        climatology = np.array([np.nanmean(values[months == month]) for month in range(12)])
+        np.testing.assert_allclose(
+            anomalies[f"sst_{statistic}_anomaly"], values - climatology[months], rtol=0, atol=1e-9
+        )

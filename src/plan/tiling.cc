@@ -408,6 +408,34 @@ Candidate choose_time_windows(QueryPlan& plan, std::optional<std::size_t> merge_
   return std::move(divided.get_cost(kMinSavingFactor) < whole.get_cost(1) ? divided : whole);
 }
 
+/// A later filter that needs a whole series, such as `anomaly`, gives a reducer of single time
+/// steps tasks as long as the query, which a failure would repeat. Divides them at runs, unless
+/// their partials, each of which covers the whole series, are large.
+void divide_long_series(QueryPlan& plan) {
+  constexpr std::int64_t kMaxWindowCount = 16;
+  if (!plan.merge_stage_index) {
+    return;
+  }
+  const Stage& stage = plan.stages[*plan.merge_stage_index];
+  if (stage.plan->get_merge_axes().time) {
+    return;
+  }
+  const Edges run_edges = cut_at_boundaries(stage.input_schema->time_boundaries, Boundary::run);
+  const std::int64_t segment_id = find_largest_tile(plan.result_tiling);
+  const Pipeline pipeline = get_segment_pipeline(plan, plan.result_tiling.get_tile(segment_id));
+  if (pipeline.output_region.time.size() <= 2 * get_largest_extent(run_edges) ||
+      static_cast<double>(plan.get_partial_bytes(segment_id)) > kTargetPeriodPartialBytes) {
+    return;
+  }
+  const std::int64_t run_count = std::ssize(run_edges) - 1;
+  for (std::int64_t index = 0; index < run_count;
+       index += divide_rounding_up(run_count, kMaxWindowCount)) {
+    plan.task_tiling.time_edges.push_back(run_edges[index]);
+  }
+  plan.task_tiling.time_edges.push_back(run_edges.back());
+  plan.max_work_memory_bytes = static_cast<std::size_t>(measure_largest_work(plan).memory_bytes);
+}
+
 /// Lowers plan.chunk_bytes if filters such as `points` or `polygon` read only part of the box.
 void discount_unread_chunks(QueryPlan& plan) {
   const Grid& grid = plan.result_schema.grid;
@@ -454,6 +482,7 @@ void choose_tiling(QueryPlan& plan) {
   plan.result_tiling = std::move(best->result_tiling);
   plan.task_tiling = std::move(best->task_tiling);
   plan.max_work_memory_bytes = static_cast<std::size_t>(best->size.memory_bytes);
+  divide_long_series(plan);
 }
 
 }  // namespace nearcut

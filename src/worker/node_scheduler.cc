@@ -6,7 +6,6 @@
 #include "stream/block_statistics.h"
 #include "worker/capacity.h"
 #include "worker/message_types.h"
-#include "worker/query.pb.h"
 
 namespace nearcut {
 namespace {
@@ -92,10 +91,7 @@ void NodeScheduler::stop_job(CoordinatorId coordinator_id, StopMode mode) {
 }
 
 void NodeScheduler::broadcast_discard(const std::string& user_name, const std::string& job_id) {
-  query_wire::JobSelector selector;
-  selector.set_user_name(user_name);
-  selector.set_job_id(job_id);
-  context_.loop.post([this, header = selector.SerializeAsString()] {
+  context_.loop.post([this, header = encode_job_selector(user_name, job_id)] {
     const auto members = context_.membership.get_members();
     for (const Member& member : *members) {
       context_.transport.send(member.id, {kDiscardJob, header});
@@ -104,12 +100,8 @@ void NodeScheduler::broadcast_discard(const std::string& user_name, const std::s
 }
 
 void NodeScheduler::handle_discard(const IncomingMessage& message) {
-  const auto selector = parse_header<query_wire::JobSelector>(message);
-  const auto is_selected = [&](const JobIdentity& job) {
-    return selector && job.user == selector->user_name() &&
-           job.job_id.substr(0, job.job_id.rfind('.')) == selector->job_id();
-  };
-  scheduler_.apply_input([&](Scheduler& scheduler) { scheduler.discard_jobs(is_selected); });
+  scheduler_.apply_input(
+      [&](Scheduler& scheduler) { scheduler.discard_jobs(decode_job_selector(message)); });
 }
 
 SchedulerMetrics NodeScheduler::get_metrics() const {
