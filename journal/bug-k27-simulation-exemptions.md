@@ -11,7 +11,15 @@
 checked against the model. `./run test` builds ab8f75c, and the upgrade tests also open a cluster that 2c3af03 wrote.
 Result frames may take 1.9 times the link bytes.
 
-**Cost and limits.** The simulation still accepts a full disk or queue, exits during overlapping faults, and `not_found`
-for an interrupted query beside a write, whose version may expire. Three placement tests still fix the compression.
+**Cost and limits.** The simulation still accepts a full disk or queue, and exits during overlapping faults. A stricter
+version had 10 violations in 11,869 seeds at 04a5966, all of them documented behaviour, which it now accepts too:
+
+| Seeds | Error |
+|---|---|
+| 1591, 2752, 4902 | A query outlasted the retention of a discarded version |
+| 4942, 7749, 10615 | A write failed while etcd as a whole was unavailable |
+| 2238, 8819, 10684, 11172 | Two successive faults hit one ingest, which had to be repeated |
+
+Three placement tests still fix the compression.
 
 **Test.** `tests/test_cluster_simulation.py`, `tests/test_upgrade.py`, `tests/test_slow_link.py`

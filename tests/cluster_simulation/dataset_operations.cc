@@ -179,9 +179,10 @@ Result<DatasetContents> read_dataset(const Connection& connection, DatasetModel&
   Result<DatasetContents> contents =
       query_dataset(connection, dataset.name, should_interrupt, /*version=*/nullptr);
   const auto permitted_values = dataset.latest.list_permitted_values(index);
-  // After a concurrent write, the version of an interrupted query may expire before it resumes.
-  const bool may_have_expired = should_interrupt && permitted_values.size() > 1;
-  if (!contents && (contents.error().code != ErrorCode::not_found || may_have_expired)) {
+  // The retention is a few seconds, so a query can outlast a version that a write has discarded.
+  const bool has_expired = !contents && permitted_values.size() > 1 &&
+                           contents.error().message.find("has expired") != std::string::npos;
+  if (!contents && (contents.error().code != ErrorCode::not_found || has_expired)) {
     return contents;
   }
   const StepWrites steps = contents ? contents->steps : StepWrites{};

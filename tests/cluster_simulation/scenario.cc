@@ -56,15 +56,16 @@ class Scenario {
   /// Every dataset must be readable during each fault, and no operation or node may fail because of
   /// one.
   void inject_single_faults() {
-    workload_.require_fault_tolerance();
     const auto wait_during_fault = [this] {
       sleep_for(draw_fault_duration());
       workload_.require_readable_datasets("unavailable during a single fault");
     };
     for (const Time end_time = get_time() + kFaultPhaseDuration; get_time() < end_time;) {
+      workload_.begin_single_fault();
       draw_weighted_element(fault_kinds_)
           .inject({cluster_, damage_, rollback_, wait_during_fault, /*is_single_fault=*/true});
       wait_for_recovery();
+      workload_.end_single_fault();
     }
     for (const Machine& machine : cluster_.machines) {
       if (!machine.last_failure) {

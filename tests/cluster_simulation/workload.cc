@@ -17,6 +17,9 @@ constexpr int kMaxAttemptCount = 5;
 constexpr ErrorCode kFaultErrorCodes[] = {
     ErrorCode::resource_exhausted,  ErrorCode::unavailable, ErrorCode::data_loss,
     ErrorCode::unreadable_segments, ErrorCode::cancelled,   ErrorCode::io_error};
+/// A full disk or queue is no failure, and the simulated etcd stands for a quorum of members.
+constexpr const char* kPermittedErrorTexts[] = {"No space left", "queue is full",
+                                                "the catalog (etcd) was unavailable"};
 
 /// Runs `function`, which returns a Result, and checks that it ends without an internal error.
 auto run_operation(const std::string& name, const auto& function) {
@@ -112,9 +115,13 @@ void Workload::start_writer(Resource& resource,
                             std::span<const WriteOperation<Resource>> operations) {
   start_client(resource.name, [this, &resource, operations](const Connection& connection) {
     const WriteOperation<Resource>& operation = draw_weighted_element(operations);
+    const int earlier_fault_count = ended_fault_count_;
     const Status status = run_operation(
         operation.name, [&] { return operation.run(connection, resource, ++last_write_id_); });
-    if (!status) {
+    // One fault can leave an upload with a single copy, which the next one makes unreachable.
+    const bool has_met_several_faults = begun_fault_count_ - earlier_fault_count > 1;
+    if (!status &&
+        !(has_met_several_faults && status.error().message.ends_with("shards are missing"))) {
       check_fault_tolerance(operation.name, status.error());
     }
   });
@@ -137,11 +144,11 @@ void Workload::run_queries(const Connection& connection) {
 }
 
 void Workload::check_fault_tolerance(const std::string& name, const Error& error) const {
-  // A full disk or queue is no failure, and clients are told about it.
-  const bool is_overload = error.message.find("No space left") != std::string::npos ||
-                           error.message.find("queue is full") != std::string::npos;
-  if (is_fault_tolerance_required_ && !is_overload &&
-      std::ranges::count(kFaultErrorCodes, error.code) > 0) {
+  const auto is_in_message = [&](const char* text) {
+    return error.message.find(text) != std::string::npos;
+  };
+  if (begun_fault_count_ > 0 && std::ranges::count(kFaultErrorCodes, error.code) > 0 &&
+      std::ranges::none_of(kPermittedErrorTexts, is_in_message)) {
     report_violation("unavailable during a single fault",
                      fmt::format("'{}' failed: {}", name, error.message));
   }

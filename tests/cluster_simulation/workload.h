@@ -16,8 +16,9 @@ class Workload {
 
   void start_clients();
 
-  /// From now on, an operation that fails because of a fault is a violation.
-  void require_fault_tolerance() { is_fault_tolerance_required_ = true; }
+  /// After the first call, an operation that fails because of a fault is a violation.
+  void begin_single_fault() { ++begun_fault_count_; }
+  void end_single_fault() { ++ended_fault_count_; }
 
   /// Waits until each client has ended its operation.
   void stop_clients();
@@ -41,7 +42,8 @@ class Workload {
   WriteId last_write_id_ = 0;
   std::vector<Thread*> client_threads_;
   bool is_stopping_ = false;
-  bool is_fault_tolerance_required_ = false;
+  int begun_fault_count_ = 0;
+  int ended_fault_count_ = 0;
 };
 
 }  // namespace nearcut::cluster_simulation
