@@ -176,3 +176,14 @@ def test_first_query_with_registered_filter_shares_the_library(tmp_path):
         # One copy per requesting node would be 36 MB on each of the library's two holders.
         median_bytes = int(np.median(list(cluster.get_peak_memory().values())))
         cluster.assert_peak_memory_within(median_bytes + 30 * MEBIBYTE)
+
+
+def test_consecutive_appends_do_not_fill_catalog(tmp_path):
+    """Each version's record holds 25 KB of names, so about 55 records would fill it."""
+    variables = {f"v{index:0250}": (np.float32([1]), {}) for index in range(100)}
+    with start_small_cluster(2, 1, memory="64MiB") as cluster:
+        for day in range(62):
+            path = write_source_file(tmp_path / f"{day}.nc", variables, [0], [0], [day])
+            cluster.run("ingest", "feed", path, *(["--append"] if day else []))
+
+        assert cluster.run_json("dataset", "show", "feed", "--version", 2)["version"] == 2

@@ -81,3 +81,20 @@ def test_response_waits_for_the_share_of_its_user(
             assert count_jobs(carol) == request_count
         response = waiting.getresponse()
         assert response.status == 200 and len(response.read()) > 100_000
+
+
+def test_waiting_downloads_leave_connections_to_other_users():
+    """The gateway accepts 320 connections. The paused storage nodes make the queries slow."""
+    with start_small_cluster(2, 1, memory="160MiB") as cluster, contextlib.ExitStack() as cleanup:
+        generate_dataset(cluster, "sst", 64, 2)
+        alice, bob = add_user(cluster, "alice")[0], add_user(cluster, "bob")[0]
+        cluster.query(QUERY)
+        for node in cluster.get_nodes("storage"):
+            cleanup.enter_context(cluster.pause_node(node))
+        for _ in range(330):
+            connection = cleanup.enter_context(start_request(alice, "POST", CSV_PATH, QUERY))
+            time.sleep(0.02)  # Stays below the request rate limit.
+
+        assert bob.send_request("GET", "/v1/jobs").status == 200
+        response = connection.getresponse()
+        assert response.status == 429 and "Retry-After" in response.headers

@@ -31,17 +31,21 @@ class ResponseFileBudget {
   [[nodiscard]] Result<DiskReservation> try_reserve_bytes(std::size_t byte_count, const User& user);
 
   /// Releases the memory of `exchange`, and waits until the bytes are free or its client has left.
-  /// The caller must hold no other DiskReservation.
+  /// The caller must hold no other DiskReservation. Returns ErrorCode::resource_exhausted if many
+  /// requests of its user are waiting already, because each holds a connection.
   [[nodiscard]] Result<DiskReservation> wait_for_bytes(std::size_t byte_count,
                                                        HttpExchange& exchange);
 
  private:
   [[nodiscard]] MemoryBudget& get_user_budget(const User& user);
+  [[nodiscard]] Result<Reservation> reserve_queue_entry(HttpExchange& exchange);
 
   const std::string pool_name_;
   MemoryBudget total_budget_;
   std::mutex mutex_;
   std::map<std::string, MemoryBudget> budgets_by_user_;
+  /// These count requests instead of bytes.
+  std::map<std::string, MemoryBudget> queues_by_user_;
 };
 
 }  // namespace nearcut

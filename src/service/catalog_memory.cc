@@ -46,6 +46,13 @@ void reserve_catalog_memory(CatalogCache& catalog, std::size_t shared_bytes) {
   catalog.subscribe(std::string(kCatalogPrefix), update_limit);
 }
 
+bool CatalogCapacity::is_half_full() const {
+  const std::size_t bytes = estimate_catalog_bytes(cache.list_entries(kCatalogPrefix));
+  return std::ranges::any_of(*membership.get_members(), [&](const Member& member) {
+    return 2 * bytes > member.memory_bytes / kMemoryDivisor;
+  });
+}
+
 Status CatalogCapacity::check_transaction(const Transaction& transaction) const {
   std::size_t added_bytes = 0;
   std::size_t replaced_bytes = 0;

@@ -26,6 +26,8 @@ struct CatalogCapacity {
   /// Returns ErrorCode::resource_exhausted if `transaction` enlarges the catalog beyond the limit.
   [[nodiscard]] Status check_transaction(const Transaction& transaction) const;
 
+  [[nodiscard]] bool is_half_full() const;
+
   const CatalogCache& cache;
   const Membership& membership;
 };

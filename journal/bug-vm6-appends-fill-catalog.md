@@ -1,0 +1,15 @@
+# VM6: consecutive appends filled the catalog
+
+**Found by.** Independent tester (model), part `memory and value fixes`.
+
+**Symptom.** On default nodes, append 115 of one day to a dataset of 745,000 steps failed with "the catalog is full".
+
+**Cause.** Each append keeps the previous record, with all its blob ids, for a day. They counted against the limit of
+[U14](bug-u14-catalog-size.md).
+
+**Fix.** Once the catalog is half full, the records of extended versions expire early. The versions stay readable.
+
+**Cost and limits.** Their commit times become unknown sooner, and a backup that lacks those appends becomes unreadable
+sooner (O2).
+
+**Test.** `tests/test_catalog_and_metadata_memory.py -k consecutive_appends`
