@@ -210,3 +210,25 @@ def test_queries_survive_partial_partition_during_drain(tmp_path):
         errors = [process.stderr.read() for process in processes if process.wait(120) != 0]
 
     assert errors == []
+
+
+def test_finished_work_survives_repeated_restarts():
+    """Tasks take seconds, so restarts of one node at a time start a readability check."""
+    with start_cluster(arguments=THREAD_ARGUMENTS) as cluster:
+        options = ["--days=384", "--resolution=0.5", "--segment-shape=8,360,720"]
+        cluster.run("generate", "sst", *options)
+        cluster.stop()
+        setting = "disk_read_bytes_per_second=110000"
+        cluster.run("cluster", "up", "--dir", cluster.directory, "--set", setting)
+        gateways = list_gateway_clients(cluster)
+        with spawn_histogram(cluster, gateways, "sst"):
+            job_before = wait_for_fraction(gateways[0], "sst", 0.2)
+            for index in range(20):
+                cluster.kill_node(cluster.get_nodes("storage")[index % 2])
+                cluster.start()
+                time.sleep(1.7)
+            # The check ends within 25 s. The next coordinator then restores the partials.
+            time.sleep(36)
+            job_after = wait_for_fraction(gateways[0], "sst", 0)
+
+    assert job_after["completed_fraction"] >= job_before["completed_fraction"]

@@ -113,6 +113,9 @@ class Connection:
             raise error
         if cause in (Cause.STALLED, Cause.UNAVAILABLE):
             record_gateway_failure(self.config.endpoints[gateway_index])
+        # Queries of unreadable segments would otherwise keep each other queued, and thus retrying.
+        if getattr(error, "details", {}).get("unreadable_segments"):
+            try_progress.advancing_seconds = 0
         delay_seconds = policy.record_failure(
             cause, try_progress, time.monotonic() - try_progress.start_time
         )

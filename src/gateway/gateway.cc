@@ -329,12 +329,9 @@ class QueryRun {
     failure_ = describe_unreadable_segments(
         job_->get_plan().sources, outcome.unreadable_segment_ids, outcome.status.error().message);
     failure_.is_segment_list_complete &= outcome.unchecked_task_count == 0;
-    if (Status status = placement_check_->confirm_failure(
-            job_->get_plan().sources, outcome.unreadable_segment_ids, failure_.error);
-        !status) {
-      failure_ = {};
-      return status;
-    }
+    // An `unavailable` error keeps the list, which tells the client that its try was no progress.
+    NEARCUT_RETURN_IF_ERROR(placement_check_->confirm_failure(
+        job_->get_plan().sources, outcome.unreadable_segment_ids, failure_.error));
     return tl::make_unexpected(failure_.error);
   }
 

@@ -134,6 +134,10 @@ class QueryTry final : private ResultConsumer {
   tl::unexpected<Error> classify_server_failure(const QueryFailure& failure) {
     const bool must_wait = was_accepted_before_ && failure.retry_after_seconds;
     outcome_.cause = must_wait ? Cause::refused : Cause::unavailable;
+    // Queries of unreadable segments would otherwise keep each other queued, and thus retrying.
+    if (!failure.unreadable_segments.empty()) {
+      outcome_.advancing_duration = {};
+    }
     is_retryable_ = must_wait || failure.error.code == ErrorCode::unavailable;
     return tl::unexpected<Error>(failure.error);
   }

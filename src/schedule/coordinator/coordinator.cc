@@ -213,8 +213,10 @@ void Coordinator::handle_event(Session& session, const wire::Event& event) {
       segments_.handle_held_partial(event.held_partial());
       break;
     case wire::Event::kSavedPartial:
-      segments_.handle_retained_partial(
-          {decode_subtree(event.saved_partial()), &session, /*is_saved=*/true});
+      if (!readability_check_) {
+        segments_.handle_retained_partial(
+            {decode_subtree(event.saved_partial()), &session, /*is_saved=*/true});
+      }
       break;
     case wire::Event::kOrphan:
       segments_.handle_retained_partial({decode_subtree(event.orphan()), &session});
@@ -288,6 +290,11 @@ void Coordinator::fail_execution(const Execution& execution, const Session* fail
     readability_check_->fail_probe(execution, failed_node);
   } else if (!segments_.fail_execution(execution, failed_node)) {
     phase_ = Phase::checking_readability;
+    // The check may find all input readable, and the next coordinator then needs the partials.
+    close_sessions(StopMode::keep_partials);
+    for (const auto& [node_id, session] : job_.sessions.get_sessions()) {
+      segments_.handle_node_lost(session);
+    }
     readability_check_.emplace(job_, segments_.close_segments(), segments_.get_next_segment_id(),
                                cause);
   }
