@@ -60,7 +60,10 @@ StorageService::StorageService(NodeContext& node, DataCatalog& catalog, BlobServ
     // A successor that registers after the attempt was opened checks its files after the commit.
     return wait_for_registration(stop_token).and_then([&] {
       maintainer_.wait_for_deletion();
-      return complete_replicas(copying_, blobs_, resolver_, replicas, attempt, meter, stop_token);
+      return complete_replicas(copying_, blobs_, resolver_, replicas, attempt, meter, stop_token)
+          .and_then([this](auto result) {
+            return maintainer_.verify_mounts().map([&] { return result; });
+          });
     });
   });
   blobs.set_bad_blob_handler(std::bind_front(&ReplicaMaintainer::report_bad_blob, &maintainer_));

@@ -30,30 +30,41 @@ Status mark_bare_mount_point(Disk& disk) {
 
 }  // namespace
 
-Status verify_mounts(EtcdClient& etcd, const std::string& node_id, const DiskSet& disks) {
-  for (Disk* disk : disks.list_healthy_disks()) {
+Status MountVerifier::verify_mounts() {
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t epoch = disks_.get_epoch();
+  if (verified_epoch_ == epoch) {
+    return {};
+  }
+  Status status;
+  bool are_records_current = true;
+  for (Disk* disk : disks_.list_healthy_disks()) {
     const std::string key =
-        fmt::format("{}{}/{}", kMountPrefix, node_id, disk->get_path().string());
+        fmt::format("{}{}/{}", kMountPrefix, node_id_, disk->get_path().string());
     const std::string label = disk->get_directory().get_label();
     NEARCUT_ASSIGN_OR_RETURN(const std::int64_t count, count_file_systems(*disk));
-    NEARCUT_ASSIGN_OR_RETURN(const auto entry, etcd.get_key(key));
+    NEARCUT_ASSIGN_OR_RETURN(const auto entry, etcd_.get_key(key));
     const std::string recorded = entry ? entry->value : "";
     std::int64_t recorded_count = 0;
     std::istringstream(recorded) >> recorded_count;
-    const bool is_bare = count < recorded_count && !recorded.ends_with(label);
-    if (is_bare) {
+    if (count < recorded_count && !recorded.ends_with(label) && !bare_labels_.contains(label)) {
       NEARCUT_RETURN_IF_ERROR(mark_bare_mount_point(*disk));
+      bare_labels_.insert(label);
     }
-    // Also for a bare mount point, so that deleting the marker permits its use.
+    // Also for a bare mount point, so that deleting the marker permits its use. A full etcd must
+    // not prevent repairs, so the next call repeats a failed write.
     if (const std::string value = fmt::format("{} {}", count, label); value != recorded) {
-      NEARCUT_RETURN_IF_ERROR(etcd.put_key(key, value));
+      are_records_current = are_records_current && etcd_.put_key(key, value).has_value();
     }
-    if (is_bare) {
-      return make_error(ErrorCode::not_found, "the file system of '{}' is not mounted",
-                        disk->get_path().string());
+    if (bare_labels_.contains(label)) {
+      status = make_error(ErrorCode::unavailable, "the file system of '{}' is not mounted",
+                          disk->get_path().string());
     }
   }
-  return {};
+  if (status && are_records_current) {
+    verified_epoch_ = epoch;
+  }
+  return status;
 }
 
 }  // namespace nearcut

@@ -7,7 +7,6 @@
 #include "catalog/registration.h"
 #include "grid/time_segments.h"
 #include "replica/extent_visitor.h"
-#include "replica/mount_records.h"
 
 namespace nearcut {
 namespace {
@@ -105,10 +104,7 @@ Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
   if (!node_.cache.is_synchronized()) {
     return {};
   }
-  if (const std::uint64_t disk_epoch = disks_.get_epoch(); disk_epoch != mounted_disk_epoch_) {
-    NEARCUT_RETURN_IF_ERROR(verify_mounts(node_.etcd, node_.config.id, disks_));
-    mounted_disk_epoch_ = disk_epoch;
-  }
+  NEARCUT_RETURN_IF_ERROR(verify_mounts());
   const auto snapshot = catalog_.get_snapshot();
   if (snapshot->placement->groups.empty()) {
     caught_up_file_epoch_ = get_file_epoch();

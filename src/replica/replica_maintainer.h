@@ -14,6 +14,7 @@
 #include "replica/blob_service.h"
 #include "replica/full_node_marker.h"
 #include "replica/garbage_collector.h"
+#include "replica/mount_records.h"
 #include "replica/shard_repairer.h"
 
 namespace nearcut {
@@ -61,6 +62,9 @@ class ReplicaMaintainer {
   void report_bad_blob(const std::string& blob_id);
   /// See GarbageCollector::wait_for_deletion().
   void wait_for_deletion() { collector_.wait_for_deletion(); }
+
+  /// A commit must not count copies in a bare mount point. Thread-safe.
+  [[nodiscard]] Status verify_mounts() { return mounts_.verify_mounts(); }
   [[nodiscard]] bool is_checking() const { return is_checking_; }
   /// Returns true if the last check had no disk space for its copies.
   [[nodiscard]] bool lacks_space() const { return lacks_space_; }
@@ -126,6 +130,7 @@ class ReplicaMaintainer {
   DataCatalog& catalog_ = node_.copying.catalog;
   SegmentStore& store_ = node_.copying.store;
   const DiskSet& disks_ = store_.get_disks();
+  MountVerifier mounts_{node_.etcd, node_.config.id, disks_};
   std::atomic<bool> is_checking_ = false;
   std::atomic<bool> lacks_space_ = false;
   std::atomic<std::int64_t> missing_file_count_ = 0;
@@ -151,8 +156,6 @@ class ReplicaMaintainer {
   /// Set by a check that found no group assigned to this node, until a collection with groups.
   bool is_returning_ = false;
   TimeSlice time_slice_;
-  /// The DiskSet::get_epoch() at which verify_mounts() last succeeded.
-  std::uint64_t mounted_disk_epoch_ = kNoEpoch;
   /// The ingest attempts that were open during the last check of a new file epoch.
   std::vector<std::string> inherited_attempts_;
   std::shared_ptr<const std::vector<Member>> members_;
