@@ -9,6 +9,9 @@ namespace {
 /// Bounds a session's first report. If a node closes more of a job's segments while their frames
 /// are in transit, each is little work.
 constexpr std::size_t kMaxClosedRootsPerJob = 256;
+/// Exceeds the buffers of a connection, and keeps a job's memory from growing with its length. The
+/// latest root may be larger.
+constexpr std::size_t kMaxClosedRootBytesPerJob = 8 * kMebibyte;
 
 }  // namespace
 
@@ -68,7 +71,9 @@ void CheckpointStore::save_closed_root(const WorkerJob& job, const Subtree& root
   entries.closed_roots.push_back({root, slot_bytes, std::move(partial)});
   entries.closed_root_bytes += slot_bytes;
   used_bytes_ += slot_bytes;
-  if (entries.closed_roots.size() > kMaxClosedRootsPerJob) {
+  while (
+      entries.closed_roots.size() > kMaxClosedRootsPerJob ||
+      (entries.closed_roots.size() > 1 && entries.closed_root_bytes > kMaxClosedRootBytesPerJob)) {
     drop_oldest_closed_root(entries);
   }
   std::ignore = evict_closed_roots(/*byte_count=*/0);

@@ -342,6 +342,8 @@ void Worker::complete_job(const JobPointer& job) {
     close_segment(*job, job->segments.begin()->first);
   }
   discard_open_work(*job);
+  // A new request may reuse the id of a complete job.
+  job->is_resumed = false;
   if (!checkpoints_.has_partials(*job)) {
     erase_job(job);
   } else if (job->running_count == 0) {
@@ -405,7 +407,7 @@ void Worker::run_command(const JobPointer& job, const wire::Command& command) {
       combiner_.open_segment(job, command.open_segment());
       break;
     case wire::Command::kCloseSegmentId:
-      combiner_.close_segment(*job, command.close_segment_id());
+      close_segment(*job, command.close_segment_id());
       break;
     case wire::Command::kDiscardPartial:
       runner_.discard_orphans(*job, decode_subtree(command.discard_partial()));
