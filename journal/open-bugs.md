@@ -10,6 +10,13 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 |---|---|---|---|---|---|---|
 | W18 | independent tester (model), part `writes` | A user without the role `read` repeats `--append` | A permission error; no data changes | `client/ingest/overlap_check.cc` compares through a user query | Compare on the server under the role `ingest`, without revealing values | `test_writes.py::test_append_is_repeatable_without_the_read_role` |
 
+## Delays of other users
+
+| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
+|---|---|---|---|---|---|---|
+| VJ3 | independent tester (model), part `query fixes` | One user's eight queries with large plans and slow memory checks | Another user's query with a large plan waits | From reading: `gateway/gateway.cc` checks memory while it holds the plan, and the plan pool has no share per user | Limit a user's concurrent checks, and let further requests wait without a plan | `test_many_regions.py::test_memory_checks_delay_no_other_user` |
+| VJ4 | independent tester (model), part `query fixes` | Several admitted queries whose tasks have about 10 million regions; depends on timing | Other users' point queries take 3 to 20 s | From reading: `schedule/job_description.cc` traverses all regions on the scheduler's loop | Cache the results per task | `test_many_regions.py::test_admitted_chains_do_not_block_the_scheduler` |
+
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
