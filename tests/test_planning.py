@@ -58,12 +58,18 @@ def make_query(*filters):
     return {"dataset": "daily", "filters": filters}
 
 
+def make_slow_query():
+    """Its plan has about 6 MB, and it is not refused before its planning ends."""
+    regrid = {"name": "regrid", "resolution": 0.008, "method": "bilinear"}
+    return make_query(*SLOW_FILTERS, regrid) | {"box": {"lon": [0, 359], "lat": [0, 20]}}
+
+
 def has_large_plan(cluster):
     return max(cluster.read_query_gauge("plan_bytes")) > 4 * MEBIBYTE
 
 
 def test_small_query_does_not_wait_for_planning(cluster, alice, bob):
-    request = "POST", "/v1/explain", make_query(make_points_filter(), *SLOW_FILTERS)
+    request = "POST", "/v1/explain", make_slow_query()
     with contextlib.ExitStack() as cleanup:
         connections = [cleanup.enter_context(start_request(alice, *request)) for _ in range(4)]
         wait_until(lambda: has_large_plan(cluster), "planning has started")
@@ -71,17 +77,17 @@ def test_small_query_does_not_wait_for_planning(cluster, alice, bob):
         assert run_query(bob, POINT_QUERY, 30).is_complete
         assert not select.select([connection.sock for connection in connections], [], [], 0)[0]
 
-    wait_until(lambda: not has_large_plan(cluster), "the abandoned planning has ended")
+    wait_until(lambda: not has_large_plan(cluster), "the abandoned planning has ended", 15)
 
 
 def test_cancelled_planning_frees_gateway(cluster, alice):
-    body = {"query": make_query(make_points_filter(), *SLOW_FILTERS), "job_id": "chain"}
+    body = {"query": make_slow_query(), "job_id": "chain"}
     with start_request(alice, "POST", "/v1/query", body):
         wait_until(lambda: has_large_plan(cluster), "planning has started")
 
         alice.request_json("DELETE", "/v1/jobs/chain")
 
-        wait_until(lambda: not has_large_plan(cluster), "the cancelled planning has ended")
+        wait_until(lambda: not has_large_plan(cluster), "the cancelled planning has ended", 15)
 
 
 def test_stride_after_many_points_is_planned(alice):
