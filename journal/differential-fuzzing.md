@@ -22,5 +22,4 @@ manual: longitudes wrap at a seam, a crop keeps the target's convention (A30), a
 keeps the first step of the box (A15). They now skip two cases instead of modelling them: areas of cells beyond the box
 (A6), and counts that are combined after a polygon. `tests/test_spatial_chains.py` covers both.
 
-A derived int64 that equals -9223372036854775806 reads as missing, since no wider type exists. This stays open:
-`test_arithmetic_limits.py::test_derived_int64_may_equal_the_fill_value` is expected to fail.
+A derived int64 that equalled its fill value read as missing ([L11](bug-l11-derived-fill-value.md)).

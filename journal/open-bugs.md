@@ -17,6 +17,12 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | VJ3 | independent tester (model), part `query fixes` | One user's eight queries with large plans and slow memory checks | Another user's query with a large plan waits | From reading: `gateway/gateway.cc` checks memory while it holds the plan, and the plan pool has no share per user | Limit a user's concurrent checks, and let further requests wait without a plan | `test_many_regions.py::test_memory_checks_delay_no_other_user` |
 | VJ4 | independent tester (model), part `query fixes` | Several admitted queries whose tasks have about 10 million regions; depends on timing | Other users' point queries take 3 to 20 s | From reading: `schedule/job_description.cc` traverses all regions on the scheduler's loop | Cache the results per task | `test_many_regions.py::test_admitted_chains_do_not_block_the_scheduler` |
 
+## Values
+
+| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
+|---|---|---|---|---|---|---|
+| [TA15](bug-ta15-computed-thresholds.md) | independent tester (model), part `chains` | A packed value is compared with a threshold that is no constant, or passes through `floor` | Cells exactly at the threshold are dropped, as with float64 in NumPy | `filters/expression/compiler.cc` adjusts only constants | An instruction that rounds a packed operand to its decimal value before such operations | `tests/test_rounding.py::test_packed_value_equals_computed_threshold` |
+
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.

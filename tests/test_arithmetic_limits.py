@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 from constant_fields import ingest_fields, make_derive, run_chain
 
+from nearcut import InvalidQueryError
+
 
 def test_conversion_precedes_later_regrid(cluster):
     axis = np.arange(160) / 4 + 0.125
@@ -32,10 +34,13 @@ def test_variance_with_infinity_is_missing_at_any_position(cluster):
     assert result["x_var"].isnull().all()
 
 
-@pytest.mark.xfail(
-    reason="int64 has no value to spare for missing cells", raises=AssertionError, strict=True
-)
-def test_derived_int64_may_equal_the_fill_value(cluster):
-    dataset = ingest_fields(cluster, {"bits": (np.uint8(1), {})})
-    result = run_chain(cluster, dataset, make_derive("x", "(bits << 63) + 2"))
-    assert result["x"].notnull().all()
+def test_derived_int64_that_equals_the_fill_value_is_refused(cluster):
+    dataset = ingest_fields(cluster, {"bits": (np.uint8([0, 1]), {})})
+    derivation = make_derive("x", "(bits << 63) + 2")
+    with pytest.raises(InvalidQueryError, match="fill value of int64"):
+        run_chain(cluster, dataset, derivation)
+
+    masked = run_chain(cluster, dataset, {"name": "mask", "keep": "bits == 0"}, derivation)
+    np.testing.assert_array_equal(masked["x"][0, 0], [2, np.nan])
+    signs = run_chain(cluster, dataset, derivation | {"output": False}, make_derive("y", "x < 0"))
+    np.testing.assert_array_equal(signs["y"][0, 0], [0, 1])

@@ -123,10 +123,23 @@ def test_alternate_days_control(cluster):
 
 
 @pytest.mark.parametrize(
-    "units", ["seconds since start of day", "hours since 00:00 UTC", "days since 1 January"]
+    "units",
+    [
+        "seconds since start of day",
+        "hours since 00:00 UTC",
+        "days since 1 January",
+        "hours since 0600 local time",
+    ],
 )
 def test_units_without_a_date_are_not_decoded(cluster, units):
     dataset = ingest_fields(cluster, {"overpass": (60.0, {"units": units})})
     result = run_chain(cluster, dataset)
     assert result["time"].dtype.kind == "M" and result["overpass"].units == units
     np.testing.assert_array_equal(result["overpass"], 60)
+
+
+@pytest.mark.parametrize("date", ["1981/01/01 00:00:00", "1 Jan 1981", "1981.01.01"])
+def test_units_with_a_non_iso_date_are_decoded(cluster, date):
+    dataset = ingest_fields(cluster, {"overpass": (60.0, {"units": f"seconds since {date}"})})
+    result = run_chain(cluster, dataset)["overpass"]
+    assert result.dtype.kind == "M" and (result == np.datetime64("1981-01-01T00:01")).all()

@@ -162,6 +162,95 @@ def test_derivation_of_clear_kind_is_converted(
     np.testing.assert_allclose(result[name], expected)
 
 
+@pytest.mark.parametrize(
+    ("expressions", "source_units"),
+    [
+        (["(tmax + tmin) / 2"], "degF"),
+        (["celsius * 1.8 + 32"], "degF"),
+        (["((tmax + tmin) / 2 - 32) * 5 / 9"], "degC"),
+        (["kelvin * 1.8 - 459.67"], "degF"),
+        (["kelvin - 273.15", "x * 1.8 + 32"], "degF"),
+        (["max(kelvin, 271.35)", "x - 273.15"], "degC"),
+    ],
+)
+def test_derived_temperature_without_units_is_converted(cluster, expressions, source_units):
+    variables = {
+        "tmax": (86.0, {"units": "degF"}),
+        "tmin": (50.0, {"units": "degF"}),
+        "celsius": (20.0, {"units": "degC"}),
+        "kelvin": (293.15, KELVIN),
+    }
+    filters = [make_derive("x", expression) for expression in expressions]
+    filters.append(TO_CELSIUS | {"from": source_units, "units": "K"})
+    result = run_chain(cluster, ingest_fields(cluster, variables), *filters, variables=["x"])
+    np.testing.assert_allclose(result["x"], 293.15)
+
+
+@pytest.mark.parametrize(
+    "expression", ["max(tmax - 65, 0)", "max(tmax - 50, 0) * 5 / 9", "2 * tmax", "tmax / 2"]
+)
+def test_unclear_derivation_without_units_needs_parameter(cluster, expression):
+    dataset = ingest_fields(cluster, {"tmax": (86.0, {"units": "degF"})})
+    filters = [make_derive("x", expression), TO_CELSIUS | {"from": "degF"}]
+    with pytest.raises(InvalidQueryError, match="set 'difference'"):
+        run_chain(cluster, dataset, *filters, variables=["x"])
+
+
+def test_conversion_includes_integer_operand(cluster):
+    metres = {"units": "m"}
+    dataset = ingest_fields(cluster, {"ssh": (0.5, metres), "depth": (np.int16(20), metres)})
+    filters = [TO_CELSIUS | {"units": "cm"}, make_derive("total", "depth + ssh")]
+    result = run_chain(cluster, dataset, *filters, variables=["total"])
+    np.testing.assert_allclose(result["total"], 2050)
+
+
+def test_conversion_of_operands_omits_counts(cluster):
+    dataset = ingest_fields(cluster, {"ice": (0.5, {"units": "1"})}, time=(0, 1))
+    filters = [
+        {"name": "reduce_time", "statistics": ["mean", "count"]},
+        TO_CELSIUS | {"units": "%"},
+        make_derive("total", "ice_mean * ice_count"),
+    ]
+    result = run_chain(cluster, dataset, *filters, variables=["total"])
+    np.testing.assert_allclose(result["total"], 100)
+
+
+@pytest.mark.parametrize(
+    ("attributes", "other_attributes", "parameters", "expected"),
+    [
+        ({}, {"units": "m s-1"}, {"from": "K"}, -272.15),
+        ({}, {}, {"from": "K"}, -272.15),
+        ({"units": "kg m-2 s-1"}, {}, {"from": "mm s-1", "units": "mm day-1"}, 86400),
+        ({"units": "1"}, {"units": "1e-3"}, {"units": "%"}, 100),
+        ({"units": "1"}, {"units": "degree"}, {"units": "%"}, 100),
+    ],
+)
+def test_conversion_of_unrelated_operands_needs_variables(
+    cluster, attributes, other_attributes, parameters, expected
+):
+    dataset = ingest_fields(cluster, {"x": (1.0, attributes), "other": (35.0, other_attributes)})
+    conversion = TO_CELSIUS | parameters
+    derivation = make_derive("y", "where(other == 35, x, 0)")
+    with pytest.raises(InvalidQueryError, match="or both; list the variables"):
+        run_chain(cluster, dataset, conversion, derivation, variables=["y"])
+    conversion["variables"] = ["x"]
+    result = run_chain(cluster, dataset, conversion, derivation, variables=["y"])
+    np.testing.assert_allclose(result["y"], expected)
+
+
+@pytest.mark.parametrize("model_name", ["sst", "tos"])
+def test_source_units_do_not_apply_to_one_side_of_comparison(cluster, model_name):
+    observed, model = (ingest_fields(cluster, {name: (300.0, {})}) for name in ("sst", model_name))
+    conversion = TO_CELSIUS | {"from": "K"}
+    derivation = make_derive("bias", f"sst - {model}:{model_name}")
+    for outputs in (["bias"], ["sst", "bias"]):
+        with pytest.raises(InvalidQueryError, match="would convert 'sst' but not"):
+            run_chain(cluster, observed, conversion, derivation, variables=outputs)
+    conversion["variables"] = ["sst", f"{model}:{model_name}"]
+    result = run_chain(cluster, observed, conversion, derivation, variables=["bias"])
+    np.testing.assert_array_equal(result["bias"], 0)
+
+
 def test_copy_of_sum_is_not_converted_with_offset(cluster, dataset):
     sums = {"name": "reduce_time", "statistics": ["sum"]}
     with pytest.raises(InvalidQueryError, match="set 'difference'"):

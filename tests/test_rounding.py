@@ -169,3 +169,11 @@ def test_generated_edge_near_zero_includes_packed_value(cluster, first):
         for name in ("single", "double"):
             assert result[f"{name}_histogram"].values.tolist() == [1] * 199 + [2], name
         np.testing.assert_array_equal(result["unpacked_histogram"], unpacked_counts)
+
+
+@pytest.mark.xfail(
+    reason="TA15: only constant thresholds are adjusted", raises=AssertionError, strict=True
+)
+@pytest.mark.parametrize("keep", ["ice >= where(sst > 0, 1, 0.5)", "floor(ice) == 1"])
+def test_packed_value_equals_computed_threshold(cluster, packed_dataset, keep):
+    assert count_kept_cells(cluster, packed_dataset, keep) == 1

@@ -228,6 +228,13 @@ def test_derive_of_processed_count_fills_no_outside_cell(cluster, ice_dataset, s
     assert run_chain(cluster, ice_dataset, TRIANGLE, count, stage, cloud)["cloud"].count() == 210
 
 
+def test_derive_of_stored_count_keeps_border_cells(cluster):
+    dataset = ingest_fields(cluster, {"obs_count": (3.0, {})}, lat=range(20), lon=range(20))
+    regrid = {"name": "regrid", "resolution": 0.25, "method": "nearest"}
+    result = run_chain(cluster, dataset, TRIANGLE, regrid, make_derive("twice", "2 * obs_count"))
+    np.testing.assert_array_equal(result["twice"], 2 * result["obs_count"])
+
+
 def test_crop_omits_gap_of_regional_dataset(cluster, regional_dataset, target_dataset):
     regrid = {"name": "regrid", "grid": target_dataset, "crop": True}
     assert_convention_is_irrelevant(cluster, regional_dataset, regrid, "x")

@@ -11,12 +11,27 @@ from nearcut.description import ResultVariable
 from nearcut.errors import JsonObject
 from nearcut.stream import ResultStream
 
-# xarray fails on units with "since" and no date, such as "seconds since start of day".
-UNDATED_UNITS_PATTERN = re.compile(r"since(?! +[-+]?\d+(?:[-T]| \d| *$))")
+NON_ISO_EPOCH_PATTERN = re.compile(r"since(?! +[-+]?\d+(?:[-T]| \d| *$))")
 
 # xarray imports Dask on first use, which fails if several threads do so at once. Here the import
 # lock of this module serializes them.
 xr.Dataset({"value": ("index", np.zeros(1))}).load()
+
+
+def has_undated_units(variable: xr.Variable) -> bool:
+    """xarray fails on units with "since" and no date, such as "seconds since start of day"."""
+    units = str(variable.attrs.get("units"))
+    if not NON_ISO_EPOCH_PATTERN.search(units):
+        return False
+    # pandas would complete a date that has no year.
+    if not re.search(r"\d{4}", units):
+        return True
+    attributes = {"units": units, "calendar": variable.attrs.get("calendar", "standard")}
+    try:
+        xr.decode_cf(xr.Dataset({"value": ("index", [0], attributes)}))
+    except ValueError:
+        return True
+    return False
 
 
 def make_encoded_variable(variable: ResultVariable, data: Any) -> xr.Variable:
@@ -38,7 +53,7 @@ def decode_dataset(
     undated_units = {
         name: variable.attrs.pop("units")
         for name, variable in variables.items()
-        if UNDATED_UNITS_PATTERN.search(str(variable.attrs.get("units")))
+        if has_undated_units(variable)
     }
     dataset = xr.decode_cf(xr.Dataset(variables, attrs=attributes), **decode_options)
     for name, units in undated_units.items():

@@ -100,13 +100,74 @@ bool is_counterpart(const StreamVariable& compared, const StreamVariable& variab
 enum class ConversionBasis : std::uint8_t { none, parameters, metadata };
 
 /// Returns the default of `variables` for a stream whose outputs are all derived later.
-Result<std::vector<std::size_t>> select_operands(Schema schema, const std::string& target_units,
+Result<std::vector<std::size_t>> select_operands(const Schema& schema,
+                                                 const std::string& target_units,
                                                  bool has_source_units) {
-  for (StreamVariable& variable : schema.variables) {
-    variable.is_output = !is_of_second_dataset(variable) &&
-                         (has_source_units || is_convertible(variable, target_units));
+  std::vector<std::size_t> indices;
+  std::vector<std::size_t> count_indices;
+  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
+    const StreamVariable& variable = schema.variables[index];
+    if (!is_of_second_dataset(variable) && !is_categorical_variable(variable) &&
+        (has_source_units || is_convertible(variable, target_units))) {
+      const bool is_count =
+          is_integer_variable(variable) && get_text_attribute(variable, "units") == "1";
+      (is_count ? count_indices : indices).push_back(index);
+    }
   }
-  return select_variables(schema, {});
+  if (indices.empty()) {
+    indices = std::move(count_indices);
+  }
+  // `from` describes one quantity, and UDUNITS converts between unrelated dimensionless ones, such
+  // as fractions, salinities and angles.
+  if (!has_source_units && !find_unit_conversion(target_units, "1")) {
+    return indices;
+  }
+  const StreamVariable* previous = nullptr;
+  for (const std::size_t index : indices) {
+    const StreamVariable& variable = schema.variables[index];
+    const std::string units = get_comparable_units(variable.attributes);
+    if (!has_source_units && are_units_equal(units, target_units)) {
+      continue;
+    }
+    if (previous != nullptr &&
+        (units.empty() || !are_units_equal(units, get_comparable_units(previous->attributes)))) {
+      return make_error(ErrorCode::invalid_argument,
+                        "filter 'convert_units' may apply to '{}', '{}' or both; list the "
+                        "variables to convert in 'variables'",
+                        previous->name, variable.name);
+    }
+    previous = &variable;
+  }
+  return indices;
+}
+
+Status make_partial_conversion_error(const StreamVariable& converted,
+                                     const StreamVariable& unconverted) {
+  return make_error(ErrorCode::invalid_argument,
+                    "filter 'convert_units' would convert '{}' but not '{}'; list the variables to "
+                    "convert in 'variables'",
+                    converted.name, unconverted.name);
+}
+
+/// Refuses to omit a second dataset's variable that is the counterpart of a converted variable, or
+/// has the same (possibly absent) units.
+Status check_compared_variables(const Schema& schema, std::span<const ConversionBasis> bases) {
+  for (std::size_t index = 0; index < bases.size(); ++index) {
+    const StreamVariable& compared = schema.variables[index];
+    if (bases[index] != ConversionBasis::none || !is_of_second_dataset(compared) ||
+        is_categorical_variable(compared)) {
+      continue;
+    }
+    for (std::size_t other = 0; other < bases.size(); ++other) {
+      const StreamVariable& variable = schema.variables[other];
+      if (bases[other] != ConversionBasis::none &&
+          (is_counterpart(compared, variable) || get_comparable_units(compared.attributes) ==
+                                                     get_comparable_units(variable.attributes))) {
+        return make_partial_conversion_error(variable, compared);
+      }
+    }
+  }
+  return {};
 }
 
 /// Adds the convertible variables of second datasets to `bases`, together with their counterparts,
@@ -145,14 +206,11 @@ Status add_compared_variables(const Schema& schema, const std::string& target_un
       continue;
     }
     if (unconverted_variable != nullptr) {
-      return make_error(ErrorCode::invalid_argument,
-                        "filter 'convert_units' would convert '{}' but not '{}'; list the "
-                        "variables to convert in 'variables'",
-                        variables[index].name, unconverted_variable->name);
+      return make_partial_conversion_error(variables[index], *unconverted_variable);
     }
     bases[index] = ConversionBasis::metadata;
   }
-  return {};
+  return check_compared_variables(schema, bases);
 }
 
 /// The year of a trend is that of `calendar`, whereas UDUNITS has the tropical year.

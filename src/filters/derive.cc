@@ -21,6 +21,8 @@ struct Derivation {
   ExpressionProgram program;
   /// The index of the replaced variable, or the number of input variables.
   std::size_t variable_index = 0;
+  /// Set for an int64 output. No wider type can hold its fill value, so a valid cell may equal it.
+  std::optional<std::int64_t> fill_value;
 
   bool operator==(const Derivation&) const = default;
 };
@@ -30,6 +32,7 @@ class DeriveFilter final : public Filter {
   DeriveFilter(const Schema& output_schema, const Derivation& derivation)
       : evaluator_(derivation.program),
         variable_index_(derivation.variable_index),
+        fill_value_(derivation.fill_value),
         column_type_(output_schema.variables[variable_index_].column_type),
         columns_(output_schema.variables.size()) {}
 
@@ -47,6 +50,7 @@ class DeriveFilter final : public Filter {
 
   Status process(std::size_t, const Buffer& input, BufferSink& output) override {
     evaluator_.evaluate_values(input, result_);
+    NEARCUT_RETURN_IF_ERROR(check_fill_value_collision(input.get_padded_cell_count()));
     std::ranges::copy(input.columns, columns_.begin());
     columns_[variable_index_] = {
         .type = column_type_, .values = result_.values, .validity = result_.validity};
@@ -54,8 +58,25 @@ class DeriveFilter final : public Filter {
   }
 
  private:
+  Status check_fill_value_collision(std::int64_t cell_count) const {
+    if (!fill_value_) {
+      return {};
+    }
+    const auto* values = static_cast<const std::int64_t*>(result_.values);
+    for (std::int64_t index = 0; index < cell_count; ++index) {
+      if (values[index] == *fill_value_ && get_bit(result_.validity, index)) {
+        return make_error(ErrorCode::invalid_argument,
+                          "filter 'derive': a cell has the value {}, which is the fill value of "
+                          "int64; multiply 'expression' by 1.0 for a floating-point result",
+                          values[index]);
+      }
+    }
+    return {};
+  }
+
   ExpressionEvaluator evaluator_;
   std::size_t variable_index_;
+  std::optional<std::int64_t> fill_value_;
   DataType column_type_;
   MutableColumn result_;
   std::vector<Column> columns_;
@@ -154,10 +175,13 @@ Result<std::unique_ptr<FilterPlan>> create_derive_plan(const FilterArguments& ar
       std::ranges::find(schema.variables, variable.name, &StreamVariable::name) -
       schema.variables.begin();
   schema.variables.resize(std::max(schema.variables.size(), index + 1));
+  const auto fill_value = variable.is_output && variable.output_type == DataType::int64
+                              ? variable.fill_value
+                              : std::nullopt;
   schema.variables[index] = std::move(variable);
   const ExpressionType numeric_type = std::max(program.result_type, ExpressionType::integer);
-  return std::make_unique<DerivePlan>(std::move(schema),
-                                      Derivation{build_conversion(program, numeric_type), index});
+  return std::make_unique<DerivePlan>(
+      std::move(schema), Derivation{build_conversion(program, numeric_type), index, fill_value});
 }
 
 std::vector<std::string> list_derive_variables(JsonObjectReader& parameters) {

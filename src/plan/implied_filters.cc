@@ -81,10 +81,21 @@ bool may_derive_from_count(const StreamVariable& variable) {
   return (variable.name + "_").find("_count_") != std::string::npos;
 }
 
-bool can_fill_missing_cells(const ExpressionProgram& program, const Schema& schema) {
+bool computes_count(const FilterRequest& filter) {
+  JsonObjectReader parameters = filter.parameters;
+  if (filter.definition.name != "reduce_time") {
+    return filter.definition.name == "correlation";
+  }
+  const auto statistics = parameters.get_optional<std::vector<std::string>>("statistics");
+  return statistics && std::ranges::count(*statistics, "count") != 0;
+}
+
+/// Unless `has_computed_count`, a name such as obs_count is that of an ordinary variable.
+bool can_fill_missing_cells(const ExpressionProgram& program, const Schema& schema,
+                            bool has_computed_count) {
   const std::vector<std::size_t> indices = program.list_variable_indices();
   const auto is_count_operand = [&](std::size_t index) {
-    return may_derive_from_count(schema.variables[index]);
+    return has_computed_count && may_derive_from_count(schema.variables[index]);
   };
   const auto has_opcode = [&](Opcode opcode) {
     return std::ranges::count(program.instructions, opcode, &Instruction::opcode) != 0;
@@ -120,7 +131,8 @@ bool fills_overlapping_cells(std::span<const FilterRequest> filters) {
 /// filter would combine it with the counts of other cells.
 Result<std::vector<std::string>> list_filled_variables(std::span<const FilterRequest> filters,
                                                        const Schema& input_schema,
-                                                       const Schema& output_schema) {
+                                                       const Schema& output_schema,
+                                                       bool has_computed_count) {
   const FilterRequest& filter = filters.front();
   std::vector<std::string> names;
   if (filter.definition.name == "derive") {
@@ -128,7 +140,7 @@ Result<std::vector<std::string>> list_filled_variables(std::span<const FilterReq
     NEARCUT_ASSIGN_OR_RETURN(
         const ExpressionProgram program,
         compile_expression(parameters.get_required<std::string>("expression"), input_schema));
-    if (can_fill_missing_cells(program, input_schema)) {
+    if (can_fill_missing_cells(program, input_schema, has_computed_count)) {
       names.push_back(parameters.get_required<std::string>("variable"));
     }
     return names;
@@ -175,9 +187,11 @@ Status insert_polygon_masks(std::vector<FilterRequest>& filters, std::size_t ind
       !check_horizontal_axes(output_schema.grid, "")) {
     return {};
   }
-  NEARCUT_ASSIGN_OR_RETURN(
-      const std::vector<std::string> names,
-      list_filled_variables(std::span(filters).subspan(index), input_schema, output_schema));
+  const bool has_computed_count =
+      std::ranges::any_of(std::span(filters).first(index), computes_count);
+  NEARCUT_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                           list_filled_variables(std::span(filters).subspan(index), input_schema,
+                                                 output_schema, has_computed_count));
   if (names.empty()) {
     return {};
   }

@@ -77,24 +77,54 @@ std::optional<double> find_variable_shift(const StreamVariable& variable) {
   return is_known ? std::optional(1.0) : std::nullopt;
 }
 
-/// Returns the conversion from `result_units`, by default degC, to the units of the first
-/// temperature operand.
-UnitConversion find_scale_change(const Schema& schema,
-                                 std::span<const std::optional<double>> shifts,
-                                 const std::string& result_units) {
-  for (std::size_t index = 0; index < shifts.size(); ++index) {
+struct ScaleChange {
+  double scale = 1;
+  /// The constants that a formula for this change may subtract.
+  std::vector<double> zero_points;
+};
+
+ScaleChange find_scale_change(const std::string& result_units, const std::string& operand_units) {
+  const UnitConversion conversion =
+      find_unit_conversion(result_units, operand_units).value_or(UnitConversion());
+  if (conversion.scale == 1) {
+    return {1, {conversion.offset}};
+  }
+  // A formula for degF subtracts before or after scaling, and may pass through degC or K.
+  constexpr double kFreezingPointKelvins = 273.15;
+  const double freezing_point =
+      find_unit_conversion("degC", operand_units).value_or(UnitConversion()).offset;
+  return {conversion.scale,
+          {conversion.offset, conversion.offset / conversion.scale, freezing_point,
+           kFreezingPointKelvins}};
+}
+
+/// Returns the possible conversions from `result_units` to the units of the first temperature
+/// operand. Absent units may be those of any temperature scale.
+std::vector<ScaleChange> list_scale_changes(const Schema& schema,
+                                            std::span<const std::optional<double>> shifts,
+                                            const std::string& result_units) {
+  std::string operand_units;
+  for (std::size_t index = 0; index < shifts.size() && operand_units.empty(); ++index) {
     if (shifts[index] == 1.0 && has_temperature_units(schema.variables[index])) {
-      return find_unit_conversion(result_units.empty() ? "degC" : result_units,
-                                  get_text_attribute(schema.variables[index], "units"))
-          .value_or(UnitConversion());
+      operand_units = get_text_attribute(schema.variables[index], "units");
     }
   }
-  return {};
+  const auto list_possible_units = [](const std::string& units) {
+    return units.empty() ? std::vector<std::string>{"K", "degC", "degF"} : std::vector{units};
+  };
+  std::vector<ScaleChange> changes;
+  for (const std::string& source : list_possible_units(result_units)) {
+    for (const std::string& target : list_possible_units(operand_units)) {
+      changes.push_back(find_scale_change(source, target));
+    }
+  }
+  return changes;
 }
 
 /// Returns whether the operation subtracts from a temperature a constant that may be one, as in
-/// degree days. A small constant is a correction, and `zero_point` changes the scale.
-bool subtracts_threshold(Opcode opcode, const Term& left, const Term& right, double zero_point) {
+/// degree days. A small constant is a correction, and `zero_points` change the scale.
+bool subtracts_threshold(Opcode opcode, const Term& left, const Term& right,
+                         std::span<const double> zero_points) {
   constexpr double kMinThreshold = 4;
   constexpr double kZeroPointTolerance = 0.2;
   if ((opcode != Opcode::subtract && opcode != Opcode::add) || left.shift + right.shift == 0) {
@@ -102,21 +132,24 @@ bool subtracts_threshold(Opcode opcode, const Term& left, const Term& right, dou
   }
   const double constant = (left.is_constant ? left : right).constant;
   const double threshold = opcode == Opcode::add ? -constant : constant;
-  return threshold >= kMinThreshold && std::abs(threshold - zero_point) > kZeroPointTolerance;
+  return threshold >= kMinThreshold && std::ranges::all_of(zero_points, [&](double zero_point) {
+           return std::abs(threshold - zero_point) > kZeroPointTolerance;
+         });
 }
 
 /// `shifts` has the result of find_variable_shift() for each variable of `program`. Unless
-/// `zero_point` is NaN, the subtraction of a threshold has the shift NaN.
+/// `zero_points` is empty, the subtraction of a threshold has the shift NaN.
 double compute_shift(const ExpressionProgram& program,
                      std::span<const std::optional<double>> shifts, double default_shift,
-                     double zero_point = kNan) {
+                     std::span<const double> zero_points = {}) {
   std::vector<Term> stack;
   for (const Instruction& instruction : program.instructions) {
     const std::size_t first = stack.size() - get_operand_count(instruction.opcode);
     Term term;
     if (first < stack.size()) {
       term = combine_terms(instruction.opcode, std::span(stack).subspan(first));
-      if (subtracts_threshold(instruction.opcode, stack[first], stack.back(), zero_point)) {
+      if (!zero_points.empty() &&
+          subtracts_threshold(instruction.opcode, stack[first], stack.back(), zero_points)) {
         term.shift = kNan;
       }
     } else if (instruction.opcode == Opcode::load_constant) {
@@ -164,16 +197,17 @@ std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& progra
   if (!has_temperature) {
     return std::nullopt;
   }
-  const UnitConversion scale_change = find_scale_change(schema, shifts, result_units);
-  // A conversion to or from degF may subtract any of several constants.
-  const double zero_point = scale_change.scale == 1 ? scale_change.offset : kNan;
-  const bool is_temperature = std::ranges::any_of(std::array{1.0, 0.0}, [&](double default_shift) {
-    // Covers rounded weights and the slope of a calibration.
-    constexpr double kShiftTolerance = 0.1;
-    const double shift = compute_shift(program, shifts, default_shift, zero_point);
-    return std::abs(shift * scale_change.scale - 1) < kShiftTolerance;
-  });
-  return is_temperature ? ScaleKind::on_scale : ScaleKind::ambiguous;
+  for (const ScaleChange& change : list_scale_changes(schema, shifts, result_units)) {
+    // Covers rounded weights and the slope of a calibration, but distinguishes 1/2 from 5/9.
+    const double shift_tolerance = change.scale == 1 ? 0.1 : 0.09;
+    for (const double default_shift : {1.0, 0.0}) {
+      const double shift = compute_shift(program, shifts, default_shift, change.zero_points);
+      if (std::abs(shift * change.scale - 1) < shift_tolerance) {
+        return ScaleKind::on_scale;
+      }
+    }
+  }
+  return ScaleKind::ambiguous;
 }
 
 }  // namespace nearcut

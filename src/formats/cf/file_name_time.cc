@@ -84,9 +84,9 @@ std::optional<FileNameTime> match_pattern(std::string_view name, std::size_t& of
   return is_inside_number() ? std::nullopt : convert_fields(std::move(fields));
 }
 
-/// Returns the seconds of the time of day with which `suffix`, the text after a date, starts, or 0.
+/// Returns the seconds of the time of day with which `suffix`, the text after a date, starts.
 /// A number with units, such as 12km or 12.5km, is not a time.
-double parse_time_of_day(const std::string& suffix) {
+std::optional<double> parse_time_of_day(const std::string& suffix) {
   static const std::regex pattern(
       R"(^(?:[-_. ]?([Tt])|[-_. ]|-S)(\d\d)(?:([-_.:h]?)([0-5]\d)(?:(?:\3|m)([0-5]\d))?)?(?!\d))");
   static const std::regex units_pattern(R"(^(?:\.\d+(?:k?m|deg)|(?!z|utc|gmt)[a-z]))",
@@ -95,13 +95,13 @@ double parse_time_of_day(const std::string& suffix) {
   if (!std::regex_search(suffix, match, pattern) ||
       (!match[1].matched && !match[5].matched &&
        std::regex_search(match.suffix().str(), units_pattern))) {
-    return 0;
+    return std::nullopt;
   }
   const auto get_field = [&](int index) {
     return match[index].matched ? std::stoi(match[index]) : 0;
   };
   const int seconds = get_field(2) * 3600 + get_field(4) * 60 + get_field(5);
-  return seconds <= kSecondsPerDay ? seconds : 0;
+  return seconds <= kSecondsPerDay ? std::optional<double>(seconds) : std::nullopt;
 }
 
 Status check_pattern(std::string_view pattern) {
@@ -136,7 +136,8 @@ void add_distinct_time(const FileNameTime& time, std::vector<FileNameTime>& time
 }  // namespace
 
 std::vector<FileNameTime> detect_file_name_times(std::string_view file_name) {
-  // The start and the end of a period within one day are one date.
+  // The start and the end of a period within one day are one date. A repetition of the date without
+  // a time of day, such as a creation date, does not mean 00:00.
   std::map<double, double> earliest_time_by_day;
   for (std::size_t offset = 0; offset < file_name.size(); ++offset) {
     for (const std::string_view pattern : kCommonPatterns) {
@@ -144,19 +145,21 @@ std::vector<FileNameTime> detect_file_name_times(std::string_view file_name) {
       std::optional<FileNameTime> time = match_pattern(file_name, end_offset, pattern);
       if (time && time->start >= to_time_value(Calendar::standard, {1800}) &&
           time->start < to_time_value(Calendar::standard, {2200})) {
-        const double day_number = std::floor(time->start / kSecondsPerDay);
-        if (pattern.find('H') == std::string_view::npos) {
-          time->start += parse_time_of_day(std::string(file_name.substr(end_offset)));
-        }
-        double& earliest_time = earliest_time_by_day.emplace(day_number, time->start).first->second;
-        earliest_time = std::min(earliest_time, time->start);
+        const double day_start = std::floor(time->start / kSecondsPerDay) * kSecondsPerDay;
+        const std::optional<double> time_of_day =
+            pattern.find('H') != std::string_view::npos
+                ? std::optional(time->start - day_start)
+                : parse_time_of_day(std::string(file_name.substr(end_offset)));
+        double& earliest_time =
+            earliest_time_by_day.emplace(day_start, time_of_day.value_or(0)).first->second;
+        earliest_time = std::min(earliest_time, time_of_day.value_or(earliest_time));
         break;
       }
     }
   }
   std::vector<FileNameTime> times;
-  for (const auto& [day_number, start] : earliest_time_by_day) {
-    add_distinct_time({.start = start}, times);
+  for (const auto& [day_start, time_of_day] : earliest_time_by_day) {
+    add_distinct_time({.start = day_start + time_of_day}, times);
   }
   return times;
 }
