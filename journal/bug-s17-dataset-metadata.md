@@ -12,6 +12,7 @@ work memory while tasks use it, and is dropped in between. Waiting for the plan 
 datasets on different nodes, and would let a slow client delay other users.
 
 **Cost and limits.** While the pool is full, a worker may fetch the dataset again for a task. Admission adds the metadata
-to a task's memory.
+to a task's memory, less 1/32 of that memory, which stays unreserved. Adding all of it refused a global regrid on nodes of
+64 MiB (`test_query_shapes.py`).
 
 **Test.** `tests/test_fairness.py::test_admitted_query_gets_metadata_memory`.

@@ -150,10 +150,11 @@ MemoryDemand make_demand(const Membership& membership, std::string_view pool_nam
 }
 
 MemoryDemand make_work_demand(const WorkMemory& memory, std::size_t plan_bytes,
-                              const Membership& membership) {
+                              std::size_t metadata_bytes, const Membership& membership) {
   // Work holds its plan and datasets if the plan pool has no room for them.
   const auto make_role_demand = [&](std::size_t work_bytes, NodeRole role) {
-    return make_demand(membership, "work", &QueryPools::work_bytes, work_bytes + plan_bytes, role);
+    return make_demand(membership, "work", &QueryPools::work_bytes,
+                       add_metadata_bytes(work_bytes + plan_bytes, metadata_bytes), role);
   };
   return std::ranges::max(make_role_demand(memory.storage_bytes, NodeRole::storage),
                           make_role_demand(memory.compute_bytes, NodeRole::compute), {},
@@ -209,7 +210,7 @@ Result<std::vector<MemoryDemand>> list_memory_demands(const PlannedJob& job,
     metadata_bytes += estimate_metadata_memory_bytes(*dataset);
   }
   std::vector demands{
-      make_work_demand(memory, plan_bytes + metadata_bytes, membership),
+      make_work_demand(memory, plan_bytes, metadata_bytes, membership),
       make_demand(membership, "combine", &QueryPools::combine_bytes, memory.combine_bytes),
       make_demand(membership, "plan", &QueryPools::plan_bytes, plan_bytes + 2 * metadata_bytes),
       make_demand(membership, "planning", &QueryPools::planning_bytes,
@@ -307,6 +308,11 @@ std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {
         get_variable_bytes(variable.attributes) + 2 * sizeof(Packing) * variable.packings.size();
   }
   return byte_count;
+}
+
+std::size_t add_metadata_bytes(std::size_t work_bytes, std::size_t metadata_bytes) {
+  constexpr std::size_t kAllowanceDivisor = 32;
+  return work_bytes + metadata_bytes - std::min(metadata_bytes, work_bytes / kAllowanceDivisor);
 }
 
 QueryCost estimate_query_cost(const QueryPlan& plan) {

@@ -57,6 +57,9 @@ struct MemoryDemand {
 /// Covers the plan's ResultDescription and its serialized form.
 [[nodiscard]] std::size_t estimate_description_memory_bytes(const QueryPlan& plan);
 [[nodiscard]] std::size_t estimate_metadata_memory_bytes(const Dataset& dataset);
+/// Returns the work memory of a task that also holds `metadata_bytes`. Metadata that are small
+/// beside `work_bytes` are left to the node's unreserved memory.
+[[nodiscard]] std::size_t add_metadata_bytes(std::size_t work_bytes, std::size_t metadata_bytes);
 /// Covers building a JSON or OPeNDAP description of `dataset`.
 [[nodiscard]] std::size_t estimate_document_memory_bytes(const Dataset& dataset,
                                                          bool has_coordinates);

@@ -10,7 +10,8 @@ UnpinnedJob::UnpinnedJob(const std::shared_ptr<const PlannedJob>& job, std::size
     : derive_job_(std::move(derive_job)),
       profile_(job->get_chain_profile()),
       segment_count_(job->get_segment_count()),
-      plan_bytes_(estimate_plan_memory_bytes(job->get_plan()) + dataset_bytes),
+      plan_bytes_(estimate_plan_memory_bytes(job->get_plan())),
+      dataset_bytes_(dataset_bytes),
       job_(job) {
   // A derivation would block the other members of the scan.
   profile_.can_share_scans = false;

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "schedule/job_description.h"
+#include "worker/capacity.h"
 
 namespace nearcut {
 
@@ -36,7 +37,8 @@ class UnpinnedJob final : public JobDescription {
   ScanKey get_scan_key(TaskId task) const override { return find_job()->get_scan_key(task); }
   /// Includes the plan, which running work keeps alive.
   std::size_t get_work_memory_bytes(const Work& work) const override {
-    return find_job()->get_work_memory_bytes(work) + plan_bytes_;
+    return add_metadata_bytes(find_job()->get_work_memory_bytes(work) + plan_bytes_,
+                              dataset_bytes_);
   }
   std::size_t get_partial_memory_bytes(std::int64_t segment_id) const override {
     return find_job()->get_partial_memory_bytes(segment_id);
@@ -53,6 +55,7 @@ class UnpinnedJob final : public JobDescription {
   ChainProfile profile_;
   const std::int64_t segment_count_;
   const std::size_t plan_bytes_;
+  const std::size_t dataset_bytes_;
 
   mutable std::mutex mutex_;
   mutable std::weak_ptr<const PlannedJob> job_;
