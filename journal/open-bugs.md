@@ -26,8 +26,8 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, S2, S5, U1, U6, VW2, H8 and H13 have an expected failure beside their other
-tests. O1 and O2 have none yet.
+C8, C14, O2 (in the file of U5), S2, S5, U1, U6, VW2, H8 and H13 have an expected failure beside their other tests.
+The remainders of O1, O6, U16, TU4 and TO2 have none. The original case of TO3 was not confirmed as fixed. K23 was not tried.
 
 ## Leads
 
@@ -37,6 +37,17 @@ These come from reading or from a single run, and have no test.
 - A catalog beyond the block cache's size and full pools together may exceed a node's budget (U14). A purge loads
   metadata without a reservation (S4).
 - Part `retention`: the tiling is not part of the computation id.
+- Part `overload`: on 240 nodes of one machine, etcd was unavailable for 230 s, perhaps from the load. A user with a limit
+  of 2 ran 5 queries, probably because a quota response took over 300 ms. Concurrent scans with a registered reducer nearly
+  stopped on nodes of 192 MiB.
+- Part `upgrade`: `--append --skip-existing` duplicates the step of a one-step dataset whose time I19 reads differently.
+  `cluster restart` by the new binary stops a gateway of a running old cluster, which cannot come back.
+- Part `memory and value fixes`: `dataset show` and `remove-steps` are refused for 745,000 steps on default nodes. A repeated
+  first ingest makes OPeNDAP require cookies.
+- Part `storage fixes`: `should_collect_first` has no time limit.
+- Part `query fixes`: X4's retry can send a compute-only task to a storage node whose pool admission did not check.
+- Reviews of the tests that left `tests/known_bugs/`: two cases of I15 and that of S3 observe for a shorter time than before,
+  and those of S4 accept 503 for all requests but one.
 - Part `python`: Some track errors name no line.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
 - `test_user_with_small_and_large_queries_gets_one_share_of_storage_link` failed once on an overloaded machine (K20).
