@@ -18,8 +18,9 @@ Rejected: by etcd's source, its periodic comparison raises an alarm that stops a
 
 **Cost and limits.** Each read takes two requests, and three beside a write of its keys. Queries do not read etcd. A
 node that reaches only one member uses that member's answer, so that a partial partition stops no writes; that is wrong
-only if this member is also corrupt. Watch events are not compared. They come from the log, and differ only if the
-corruption changes the outcome of a transaction while the member runs. A record that nobody reads is compared only when
+only if this member is also corrupt. Watch events are not compared. They can be wrong if the corruption changes the
+outcome of a transaction, or if a watch starts at an earlier revision or falls behind: etcd reads those events from its
+database. A record that nobody reads is compared only when
 the member restarts.
 
 Gateways also compare the revisions of all members for `cluster status`, because nodes stop reading from one that

@@ -1,6 +1,7 @@
 #include "catalog/etcd_client.h"
 
 #include <charconv>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
@@ -24,6 +25,55 @@ constexpr int kMaxRunningTryCount = 8;
 /// Longer than the interval of the members' progress notifications.
 constexpr milliseconds kWatchStallTimeout{5000};
 constexpr int kMaxPageKeyCount = 2048;
+constexpr std::string_view kNoSlotMessage = "earlier requests to etcd are still waiting";
+
+/// Counts the consecutive timeouts from each source host to each member, so that comparisons of
+/// reads do not occupy all request slots while they wait for an unreachable member.
+class TimeoutHistory {
+ public:
+  void record_try(const std::string& source_host, const std::string& endpoint, bool has_timed_out) {
+    const std::scoped_lock lock(mutex_);
+    if (!has_timed_out) {
+      routes_.erase({source_host, endpoint});
+      return;
+    }
+    Route& route = routes_[{source_host, endpoint}];
+    route.timeout_count = std::min(route.timeout_count + 1, kUnreachableTimeoutCount);
+    route.next_probe_time = Clock::now() + kProbeInterval;
+  }
+
+  /// Admits one comparison per kProbeInterval with an unreachable member, and all with others.
+  bool admit_comparison(const std::string& source_host, const std::string& endpoint) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = routes_.find({source_host, endpoint});
+    if (entry == routes_.end() || entry->second.timeout_count < kUnreachableTimeoutCount) {
+      return true;
+    }
+    if (Clock::now() < entry->second.next_probe_time) {
+      return false;
+    }
+    entry->second.next_probe_time = Clock::now() + kProbeInterval;
+    return true;
+  }
+
+ private:
+  static constexpr int kUnreachableTimeoutCount = 3;
+  static constexpr milliseconds kProbeInterval{2000};
+
+  struct Route {
+    int timeout_count = 0;
+    Clock::time_point next_probe_time;
+  };
+
+  std::mutex mutex_;
+  std::map<std::pair<std::string, std::string>, Route> routes_;
+};
+
+/// All clients of a process share the history.
+TimeoutHistory& get_timeout_history() {
+  static TimeoutHistory history;
+  return history;
+}
 
 /// The gateway omits zeros and writes 64-bit integers as strings.
 std::int64_t get_integer(const Json& object, const char* key) {
@@ -276,11 +326,15 @@ Result<Json> EtcdClient::call_method(std::string_view method, const Json& reques
   const Clock::time_point deadline = Clock::now() + total_timeout;
   milliseconds try_timeout = method == "kv/range" ? kReadTryTimeout : kWriteTryTimeout;
   milliseconds comparison_timeout{};
-  ReadComparison comparison(request, options_.endpoints.size(),
-                            [&](std::size_t index, std::string_view name, const Json& body) {
-                              return call_member(options_.endpoints[index], name, body,
-                                                 comparison_timeout);
-                            });
+  const auto call_compared_member = [&](std::size_t index, std::string_view name,
+                                        const Json& body) -> Result<Json> {
+    const std::string& endpoint = options_.endpoints[index];
+    if (!get_timeout_history().admit_comparison(options_.source_host, endpoint)) {
+      return make_error(ErrorCode::unavailable, "the etcd member {} is unreachable", endpoint);
+    }
+    return call_member(endpoint, name, body, comparison_timeout);
+  };
+  ReadComparison comparison(request, options_.endpoints.size(), call_compared_member);
   for (std::size_t try_count = 1;; ++try_count) {
     const Clock::time_point start_time = Clock::now();
     const std::size_t index = endpoint_index_;
@@ -303,7 +357,9 @@ Result<Json> EtcdClient::call_method(std::string_view method, const Json& reques
     if (response || response.error().code != ErrorCode::unavailable) {
       return response;
     }
-    skip_endpoint(index);
+    if (response.error().message != kNoSlotMessage) {
+      skip_endpoint(index);
+    }
     if (Clock::now() >= deadline) {
       return make_error(ErrorCode::unavailable, "the catalog (etcd) was unavailable for {} ms: {}",
                         total_timeout.count(), response.error().message);
@@ -320,7 +376,13 @@ Result<Json> EtcdClient::call_member(const std::string& endpoint, std::string_vi
   const std::string body = format_json(request);
   HttpRequest http_request = make_request(endpoint, method, body, timeout);
   http_request.is_cancelled = [this] { return is_stopped_.load(); };
+  const Clock::time_point start_time = Clock::now();
   const Result<HttpResponse> response = send_within_limit(http_request);
+  if (response || response.error().message != kNoSlotMessage) {
+    // A refused connection delays no read.
+    get_timeout_history().record_try(options_.source_host, endpoint,
+                                     !response && Clock::now() - start_time >= timeout / 2);
+  }
   if (!response) {
     return make_error(ErrorCode::unavailable, "{}", response.error().message);
   }
@@ -331,8 +393,7 @@ Result<HttpResponse> EtcdClient::send_within_limit(const HttpRequest& request) {
   std::unique_lock lock(mutex_);
   if (!try_finished_.wait_for(lock, request.stall_timeout,
                               [this] { return running_try_count_ < kMaxRunningTryCount; })) {
-    return make_error(ErrorCode::unavailable, "{} earlier requests are still waiting",
-                      running_try_count_);
+    return make_error(ErrorCode::unavailable, "{}", kNoSlotMessage);
   }
   ++running_try_count_;
   lock.unlock();

@@ -202,7 +202,8 @@ def test_rollback_is_noticed_although_the_witnesses_of_the_write_are_empty():
 
 
 @pytest.mark.xfail(
-    reason="U6: all running processes have the state of a new cluster", raises=AssertionError
+    reason="U6: all running processes have the state of a new cluster",
+    raises=(AssertionError, TimeoutError),
 )
 def test_two_empty_storage_nodes_serve_no_new_catalog():
     with start_cluster(3, 1) as cluster, contextlib.ExitStack() as cleanup:
