@@ -11,7 +11,7 @@ import sys
 import pytest
 import xarray as xr
 
-from harness.cluster import NEARCUT_BINARY
+from harness.cluster import NEARCUT_BINARY, wait_until
 from harness.stream_proxy import start_stream_proxy
 
 
@@ -97,6 +97,8 @@ def test_commit_removes_the_store_of_an_interrupted_commit(cluster, tiled_datase
         view.spawn("query", *arguments) as process,
     ):
         proxy.fault_injected.wait()
+        # The client clears its directory when it reads the first frame.
+        wait_until(lambda: list(tmp_path.glob("*-partial/staged*")), "the client writes the result")
         for name in ("replaced", "exchanged"):
             shutil.copytree(output_path, tmp_path / "result.zarr.nearcut-partial" / name)
         # This ends the held response, so the query reconnects and commits.
