@@ -9,7 +9,8 @@
 
 **Fix.** During single faults, each failed operation and each failed exit of a node is a violation. `not_found` is
 checked against the model. `./run test` builds ab8f75c, and the upgrade tests also open a cluster that 2c3af03 wrote.
-Result frames may take 1.9 times the link bytes.
+A limit of 1.9 times the link bytes for result frames was exceeded once on an overloaded machine, and was withdrawn
+without finding the cause. That part of K28 is open.
 
 **Cost and limits.** The simulation still accepts a full disk or queue, and exits during overlapping faults. A stricter
 version had 10 violations in 11,869 seeds at 04a5966, all of them documented behaviour, which it now accepts too:

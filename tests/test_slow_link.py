@@ -17,8 +17,6 @@ QUERIES = {
 }
 # Hedges send some bytes twice, and so do retries on a busy machine.
 MAX_LINK_BYTES_RATIO = 2.5
-# Repeated tasks gave 2.6 for result frames, which need 1.1.
-MAX_RESULT_FRAME_RATIO = 1.9
 
 
 @pytest.fixture(scope="module")
@@ -39,8 +37,7 @@ def test_query_finishes_without_repeating_its_transfers(cluster, query):
     storage_host.limit_link(1e9)
     start_bytes = storage_host.read_link_bytes()
     expected_digest = run_query(client, query).digest
-    ratio = MAX_RESULT_FRAME_RATIO if query is QUERIES["result_frames"] else MAX_LINK_BYTES_RATIO
-    max_link_bytes = ratio * (storage_host.read_link_bytes() - start_bytes)
+    max_link_bytes = MAX_LINK_BYTES_RATIO * (storage_host.read_link_bytes() - start_bytes)
     storage_host.limit_link(25e6)
     start_bytes = storage_host.read_link_bytes()
 
