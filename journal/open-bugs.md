@@ -70,3 +70,6 @@ These come from reading or from a single run, and have no test.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
 - `test_user_with_small_and_large_queries_gets_one_share_of_storage_link` failed once on an overloaded machine (K20).
   The cause is unknown; one rerun at a load average of 57 gave a ratio of 1.26, within its limits.
+- `test_user_queries_the_latest_version_after_all_nodes_restart_without_etcd` failed once at 68aa6cd (K20): the gateway did
+  not serve within 120 s. It then passed 266 times in a row, and the cause is unknown. One untested idea is a witness whose
+  saved catalog lacks a member.
