@@ -9,9 +9,13 @@ def pytest_collection_modifyitems(items):
     if os.environ.get("NEARCUT_RUN_KNOWN_BUGS") == "1":
         return
     for item in items:
-        if item.get_closest_marker("opt_in"):
-            reason = item.get_closest_marker("xfail").kwargs["reason"]
+        if not item.get_closest_marker("opt_in"):
+            continue
+        if expected_failure := item.get_closest_marker("xfail"):
+            reason = expected_failure.kwargs["reason"]
             item.add_marker(pytest.mark.xfail(run=False, reason=reason), append=False)
+        else:
+            item.add_marker(pytest.mark.skip(reason="the control of a test that is not run"))
 
 
 @pytest.fixture
