@@ -10,7 +10,6 @@
 from becoming empty. Refusing the deletion was rejected, because the token would stay valid.
 
 **Cost and limits.** One transaction per dataset. They follow the deletion, so that an outdated request changes nothing.
-Repeating the command finishes an interrupted deletion, or one of an earlier release, although it reports an unknown
-user.
+Repeating the command finishes an interrupted deletion, or one of an earlier release.
 
 **Test.** `test_dataset_rights.py -k deleted_user`

@@ -31,12 +31,7 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
 |---|---|---|---|---|---|---|
 | VC3 | independent tester (model), part `catalog fixes` | A restore, moves without a client write, and a second restore of that backup on a host without a node's data directory | Nodes adopt the old placement, and moved segments are unreadable | `catalog/catalog_summary.cc` ignores all moves of a later epoch | Ignore them only if the file has client writes that the node's copy lacks | `test_second_restore.py` |
-| VC4 | independent tester (model), part `catalog fixes` | `user delete`, then `user add` of that name | The new user adds versions to the former user's filters, and lists that user's jobs | `node/user_service.cc` removes only rights to datasets | Give the filters to root; hide jobs that precede the user's creation | `test_deleted_user.py -k new_user` |
 | VC5 | independent tester (model), part `catalog fixes` | A gateway of 2c3af03 starts after the others' upgrade | Writes that select it fail with "malformed or unknown" | It answers `data_loss` for the new format key | Let the client try the next gateway | `test_old_gateway.py` |
-| VC7 | independent tester (model), part `catalog fixes` | `user delete` of an unknown name that a restriction lists | The command fails, but removes the name | `node/user_service.cc` completes interrupted deletions | Report the removal | `test_deleted_user.py -k failed_deletion` |
-
-A lead from reading, without a test: an ingest that outlives its deleted user makes that name the owner of a new dataset
-(`catalog/data_transactions.cc`).
 
 ## Partly fixed
 

@@ -92,6 +92,26 @@ def test_reusing_a_name_gives_no_right_to_its_deleted_versions(cluster, dataset_
     assert list_versions(cluster, dataset_name) == []
 
 
+def test_owner_of_the_latest_version_has_no_right_to_a_deleted_one(cluster, dataset_name, run_as):
+    generate = ["generate", dataset_name, *GENERATE_OPTIONS]
+    run_as("data-owner", *generate)
+    run_as("data-owner", "dataset", "delete", dataset_name)
+    # Only an administrator may reuse the name while version 1 can be restored.
+    cluster.run("user", "update", "data-colleague", "--roles", "admin")
+    process = run_as("data-colleague", *generate)
+    cluster.run("user", "update", "data-colleague", "--roles", "ingest")
+    assert process.returncode == 0, process.stderr
+    purge = ["dataset", "delete", dataset_name, "--purge"]
+    restore = ["dataset", "restore", dataset_name, "--version", 1]
+
+    for command in (purge, restore):
+        assert "belongs to user 'data-owner'" in run_as("data-colleague", *command).stderr
+        assert "belongs to user 'data-colleague'" in run_as("data-owner", *command).stderr
+
+    assert run_as("data-colleague", "dataset", "delete", dataset_name).returncode == 0
+    assert run_as("data-owner", *restore).returncode == 0
+
+
 @pytest.mark.parametrize(
     ("name", "value"), [("units", "1e-3"), ("standard_name", "air_temperature")]
 )

@@ -117,4 +117,13 @@ Result<UserRecord> parse_user_record(const KeyValue& entry) {
   return record;
 }
 
+std::string get_user_id_key(std::string_view name) {
+  return fmt::format("catalog/user-ids/v1/{}", name);
+}
+
+std::string get_user_id(const CatalogCache& catalog, std::string_view name) {
+  const CatalogCache::Entry entry = catalog.find_entry(get_user_id_key(name));
+  return entry ? entry->value : "";
+}
+
 }  // namespace nearcut

@@ -40,4 +40,10 @@ struct UserRecord {
 [[nodiscard]] std::string serialize_user_record(const UserRecord& record);
 [[nodiscard]] Result<UserRecord> parse_user_record(const KeyValue& entry);
 
+/// Returns the key of a random id that distinguishes the successive users named `name`. The key
+/// remains without a user record until a deletion has removed the user's rights.
+[[nodiscard]] std::string get_user_id_key(std::string_view name);
+/// Returns "" for root, for an unknown user, and for one that an earlier release added.
+[[nodiscard]] std::string get_user_id(const CatalogCache& catalog, std::string_view name);
+
 }  // namespace nearcut

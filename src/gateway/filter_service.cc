@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
+#include "catalog/user_rights.h"
 #include "service/catalog_lease.h"
 #include "service/catalog_memory.h"
 #include "service/write_requests.h"
@@ -11,8 +12,6 @@
 namespace nearcut {
 namespace {
 
-/// Includes the format version of the records.
-constexpr std::string_view kFiltersPrefix = "catalog/filters/v1/";
 constexpr std::chrono::milliseconds kMaxIdleTime{1000};
 
 std::string get_filter_prefix(std::string_view name) {
@@ -40,7 +39,7 @@ std::map<std::string, CatalogCache::Entry> list_latest_entries(const CatalogCach
 /// Keeps one user from replacing the code that the queries of others run.
 Status check_owner(const CatalogCache::Entry& first_version, const User& user) {
   NEARCUT_ASSIGN_OR_RETURN(const Json record, parse_record(first_version));
-  const std::string owner = record.at("user");
+  const std::string owner = get_filter_owner(record);
   if (owner != user.name && !user.has_role(Role::admin)) {
     return make_error(ErrorCode::permission_denied,
                       "filter '{}' belongs to user '{}'; choose another name",

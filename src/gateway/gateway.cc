@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "catalog/users.h"
 #include "formats/result/compressed_buffer.h"
 #include "formats/result/output_attributes.h"
 #include "gateway/query_reports.h"
@@ -66,6 +67,7 @@ class QueryRun {
         sink_(sink),
         report_{
             .user_name = user_.name,
+            .user_id = get_user_id(gateway.context.catalog, user_.name),
             .job_id = request_.job_id.empty() ? generate_random_hex(kJobIdBytes) : request_.job_id,
             .submit_time = std::chrono::system_clock::now(),
             .query_text =

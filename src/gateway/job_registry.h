@@ -36,6 +36,8 @@ inline constexpr std::array kFinalJobStates = {JobState::completed, JobState::fa
 /// One connection of a job to one gateway. The user and the job id identify the job.
 struct JobReport {
   std::string user_name;
+  /// From get_user_id(). Hides the job from a later user of the same name.
+  std::string user_id;
   std::string job_id;
   JobState state = JobState::planning;
   std::chrono::system_clock::time_point submit_time;

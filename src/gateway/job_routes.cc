@@ -2,6 +2,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "catalog/users.h"
 #include "gateway/routes.h"
 #include "service/path_parameters.h"
 #include "worker/capacity.h"
@@ -25,6 +26,7 @@ JobRecord make_job_record(const JobReport& report, const NodeId& gateway_id, boo
       static_cast<double>(duration_cast<std::chrono::seconds>(since_epoch).count());
   JobRecord record;
   record.set_user_name(report.user_name);
+  record.set_user_id(report.user_id);
   record.set_job_id(report.job_id);
   record.set_is_active(report.is_active());
   record.set_submit_time(duration_cast<std::chrono::microseconds>(since_epoch).count());
@@ -89,6 +91,11 @@ ClusterJobs collect_jobs(Gateway& gateway, const User& user, const std::string& 
     } else {
       jobs.unreachable_gateway_ids.push_back(gateway_ids[index]);
     }
+  }
+  if (!user.has_role(Role::admin)) {
+    const std::string user_id = get_user_id(gateway.context.catalog, user.name);
+    std::erase_if(jobs.records,
+                  [&](const JobRecord& record) { return record.user_id() != user_id; });
   }
   std::ranges::sort(jobs.records, std::greater(), [](const JobRecord& record) {
     return std::pair(record.is_active(), record.submit_time());

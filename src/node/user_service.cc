@@ -2,8 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/hash.h"
 #include "base/log.h"
-#include "catalog/data_catalog.h"
+#include "catalog/user_rights.h"
 #include "catalog/users.h"
 #include "service/catalog_lease.h"
 #include "service/catalog_memory.h"
@@ -13,6 +14,7 @@ namespace nearcut {
 namespace {
 
 constexpr int kMaxRemovalTryCount = 32;
+constexpr std::size_t kUserIdBytes = 6;
 
 /// Receives a user's current entry, or null. Returns the next record, or none for a deletion.
 using UserChange = std::function<Result<std::optional<UserRecord>>(const CatalogCache::Entry&)>;
@@ -26,24 +28,6 @@ Result<std::string> get_user_name(const HttpExchange& exchange) {
                       name);
   }
   return name;
-}
-
-/// Returns whether `record` named the user. Root takes over, because an empty list admits everyone.
-bool remove_dataset_rights(const std::string& name, DatasetRecord& record) {
-  auto& allowed_users = *record.mutable_allowed_users();
-  const auto removed = std::remove(allowed_users.begin(), allowed_users.end(), name);
-  bool has_changed = removed != allowed_users.end();
-  allowed_users.erase(removed, allowed_users.end());
-  if (has_changed && allowed_users.empty()) {
-    record.add_allowed_users(std::string(kRootUserName));
-  }
-  for (DatasetRecord::Ownership& ownership : *record.mutable_owners()) {
-    if (ownership.user() == name) {
-      ownership.set_user(std::string(kRootUserName));
-      has_changed = true;
-    }
-  }
-  return has_changed;
 }
 
 class UserService final : public Service {
@@ -90,8 +74,11 @@ class UserService final : public Service {
         write.response = format_json(describe_user(*record));
       } else {
         write.transaction.deleted_keys.push_back(key);
+        write.transaction.puts.push_back({get_user_id_key(name), ""});
       }
-      if (!entry) {
+      if (record && !entry) {
+        write.transaction.puts.push_back(
+            {get_user_id_key(name), generate_random_hex(kUserIdBytes)});
         const CatalogCapacity capacity{context_.catalog, context_.membership};
         NEARCUT_RETURN_IF_ERROR(capacity.check_transaction(write.transaction));
       }
@@ -120,6 +107,10 @@ class UserService final : public Service {
       if (is_new && entry && entry->value != serialize_user_record(record)) {
         return make_error(ErrorCode::already_exists, "the user '{}' already exists", name);
       }
+      if (!entry) {
+        // A deletion may have been interrupted, or have overlapped a write of the deleted user.
+        NEARCUT_RETURN_IF_ERROR(remove_rights(name));
+      }
       return record;
     };
     return write_user(exchange, name, (is_new ? "add " : "update ") + format_json(changes),
@@ -128,40 +119,47 @@ class UserService final : public Service {
 
   Status delete_user(HttpExchange& exchange) {
     NEARCUT_ASSIGN_OR_RETURN(const std::string name, get_user_name(exchange));
-    const Status status =
-        write_user(exchange, name, "delete", [&](const CatalogCache::Entry& entry) {
-          return entry ? UserChange::result_type(std::nullopt) : make_unknown_user_error(name);
-        });
-    // An interrupted deletion, or that of an earlier release, has left the rights.
-    if (status || status.error().code == ErrorCode::not_found) {
-      NEARCUT_RETURN_IF_ERROR(remove_rights(name));
-    }
-    return status;
+    const auto plan_deletion = [&](const CatalogCache::Entry& entry) -> UserChange::result_type {
+      // An interrupted deletion, or that of an earlier release, leaves rights without a user.
+      if (!entry && !context_.catalog.find_entry(get_user_id_key(name)) &&
+          plan_rights_removal(context_.catalog, name, /*should_remove_access=*/true).empty()) {
+        return make_unknown_user_error(name);
+      }
+      return std::nullopt;
+    };
+    NEARCUT_RETURN_IF_ERROR(write_user(exchange, name, "delete", plan_deletion));
+    NEARCUT_RETURN_IF_ERROR(remove_rights(name));
+    return context_.catalog_lease.publish_writes();
   }
 
-  /// Keeps a later user named `name` from inheriting the datasets of the deleted one.
+  /// Keeps a later user named `name` from inheriting the rights of a deleted one. A restriction may
+  /// name a future user, so restrictions change only while a deletion is unfinished.
   Status remove_rights(const std::string& name) {
     const std::string user_key = get_user_key(name);
+    const std::string id_key = get_user_id_key(name);
     for (int try_index = 0; try_index < kMaxRemovalTryCount; ++try_index) {
-      bool has_rights = false;
-      for (const CatalogCache::Entry& entry : context_.catalog.list_entries(get_dataset_key(""))) {
-        if (DatasetRecord record; !context_.catalog.find_entry(user_key) &&
-                                  record.ParseFromString(entry->value) &&
-                                  remove_dataset_rights(name, record)) {
-          has_rights = true;
-          NEARCUT_RETURN_IF_ERROR(context_.etcd.commit_transaction(
-              {.conditions = {{user_key, 0}, {entry->key, entry->mod_revision}},
-               .puts = {{entry->key, record.SerializeAsString()}}}));
-        }
+      const CatalogCache::Entry id_entry = context_.catalog.find_entry(id_key);
+      const std::vector<KeyValue> changes =
+          plan_rights_removal(context_.catalog, name, /*should_remove_access=*/id_entry != nullptr);
+      if (context_.catalog.find_entry(user_key) || (changes.empty() && !id_entry)) {
+        return {};
       }
-      if (!has_rights) {
-        return try_index == 0 ? Status{} : context_.catalog_lease.publish_writes();
+      const Transaction::Condition no_user{user_key, 0};
+      const Transaction::Condition same_id{id_key, id_entry ? id_entry->mod_revision : 0};
+      for (const KeyValue& change : changes) {
+        NEARCUT_RETURN_IF_ERROR(context_.etcd.commit_transaction(
+            {.conditions = {no_user, same_id, {change.key, change.mod_revision}},
+             .puts = {{change.key, change.value}}}));
+      }
+      if (changes.empty()) {
+        NEARCUT_RETURN_IF_ERROR(context_.etcd.commit_transaction(
+            {.conditions = {no_user, same_id}, .deleted_keys = {id_key}}));
       }
       NEARCUT_RETURN_IF_ERROR(context_.catalog.refresh());
     }
     return make_error(
         ErrorCode::unavailable,
-        "a dataset of user '{}' changed during each of {} transactions; repeat the command", name,
+        "a record of user '{}' changed during each of {} transactions; repeat the command", name,
         kMaxRemovalTryCount);
   }
 
