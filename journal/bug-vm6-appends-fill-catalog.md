@@ -7,9 +7,9 @@
 **Cause.** Each append keeps the previous record, with all its blob ids, for a day. They counted against the limit of
 [U14](bug-u14-catalog-size.md).
 
-**Fix.** Once the catalog is half full, the records of extended versions expire early. The versions stay readable.
+**Fix.** Once the catalog is half full, the records of extended versions are shortened to their last pages. The
+versions stay readable. The first fix expired those records, which caused [VL4](bug-vl4-early-expiry.md).
 
-**Cost and limits.** Their commit times become unknown sooner, and a backup that lacks those appends becomes unreadable
-sooner (O2).
+**Cost and limits.** Their commit times become unknown sooner.
 
 **Test.** `tests/test_catalog_and_metadata_memory.py -k consecutive_appends`

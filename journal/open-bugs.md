@@ -24,13 +24,11 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | [TA15](bug-ta15-computed-thresholds.md) | independent tester (model), part `chains` | A packed value is compared with a threshold that is no constant, or passes through `floor` | Cells exactly at the threshold are dropped, as with float64 in NumPy | `filters/expression/compiler.cc` adjusts only constants | An instruction that rounds a packed operand to its decimal value before such operations | `tests/test_rounding.py::test_packed_value_equals_computed_threshold` |
 | VL1, VL3 | independent tester (model), part `late fixes` | `convert_units` to `%` without `variables`, before a `derive` with an averaged count or an integer fraction | The count is multiplied by 100, or the fraction is not | `filters/convert_units.cc` takes exactly the integers with the units `1` for counts | Refuse dimensionless conversions of several operands, unless the others are computed counts | `test_converted_operands.py` |
 | VL2 | The same | One operand is in `%` already, and the other is an angle | Only the angle is converted | The check for equal units skips converted operands | Check them too | The same |
-| VL4 | The same | An append while the catalog is over half full | A backup from before it is unreadable, and a running HTTP stream fails | The fix of VM6 expires all extended records at once | Expire them only near the limit, oldest first | `test_early_expiry.py` |
 
 ## Catalog
 
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
 |---|---|---|---|---|---|---|
-| VC3 | independent tester (model), part `catalog fixes` | A restore, moves without a client write, and a second restore of that backup on a host without a node's data directory | Nodes adopt the old placement, and moved segments are unreadable | `catalog/catalog_summary.cc` ignores all moves of a later epoch | Ignore them only if the file has client writes that the node's copy lacks | `test_second_restore.py` |
 | VC5 | independent tester (model), part `catalog fixes` | A gateway of 2c3af03 starts after the others' upgrade | Writes that select it fail with "malformed or unknown" | It answers `data_loss` for the new format key | Let the client try the next gateway | `test_old_gateway.py` |
 
 ## Partly fixed

@@ -13,6 +13,7 @@
 #include "catalog/record_removal.h"
 #include "catalog/restore_writer.h"
 #include "catalog/snapshot.h"
+#include "catalog/suffix_records.h"
 
 namespace nearcut {
 namespace {
@@ -56,7 +57,7 @@ void tag_retired_versions(std::vector<KeyValue>& entries, bool is_discarding) {
     }
   }
   for (auto& [entry, version] : retired_versions) {
-    if (version.tags().empty() &&
+    if (version.tags().empty() && !is_suffix_record(version) &&
         (is_discarding || !prefix_versions.contains({version.name(), version.version()}))) {
       version.add_tags(format_restore_tag(version.version()));
       entry->value = version.SerializeAsString();

@@ -101,11 +101,8 @@ bool has_same_placement(const CatalogSnapshot& summary, const CatalogSnapshot& o
 bool lacks_client_writes(const CatalogSnapshot& summary, const CatalogSnapshot& other) {
   const CatalogLabel label = make_catalog_label(summary);
   const CatalogLabel other_label = make_catalog_label(other);
-  // Moves that follow a restore must not prevent its repetition with a more complete file.
-  const bool may_lack_moves =
-      !has_same_placement(summary, other) && !is_later_epoch(other_label.epoch, label.epoch);
   if (label.identity != other_label.identity ||
-      (has_same_client_records(summary, other) && !may_lack_moves)) {
+      (has_same_client_records(summary, other) && has_same_placement(summary, other))) {
     return false;
   }
   if (is_later_epoch(label.epoch, other_label.epoch)) {
@@ -115,8 +112,13 @@ bool lacks_client_writes(const CatalogSnapshot& summary, const CatalogSnapshot& 
   }
   if (label.epoch != other_label.epoch) {
     const auto origins = list_origins(other, label.epoch);
-    return origins.empty() || !has_same_client_records(origins.front(), other) ||
-           lacks_client_writes(summary, origins.front());
+    if (origins.empty()) {
+      return true;
+    }
+    const CatalogSnapshot& origin = origins.front();
+    // Moves that follow a restore must not prevent its repetition with a more complete file.
+    return !has_same_client_records(origin, other) || lacks_client_writes(summary, origin) ||
+           (!has_same_placement(origin, other) && !lacks_client_writes(origin, summary));
   }
   const Publication last = PublicationChain::find_in_entries(summary.entries).get_last();
   const PublicationChain other_chain = PublicationChain::find_in_entries(other.entries);

@@ -24,9 +24,9 @@ inline constexpr std::string_view kRestoreTagPrefix = "catalog-restore-";
 [[nodiscard]] KeyValue make_origin_entry(std::string_view epoch, CatalogSnapshot source,
                                          bool discards_newer_writes);
 
-/// Returns whether `other` has a later change of a dataset, tag, filter or user than `summary`,
-/// which no operator has discarded. Both are summaries. Returns false for different catalogs, and
-/// for the two branches of a rollback, which rank_branch() orders.
+/// Returns whether `other` has a later change of a dataset, tag, filter, user or the placement than
+/// `summary`, which no operator has discarded. Both are summaries. Returns false for different
+/// catalogs, and for the two branches of a rollback, which rank_branch() orders.
 [[nodiscard]] bool lacks_client_writes(const CatalogSnapshot& summary,
                                        const CatalogSnapshot& other);
 

@@ -6,6 +6,7 @@
 #include "catalog/backup.h"
 #include "catalog/data_transactions.h"
 #include "catalog/dataset_versions.h"
+#include "catalog/suffix_records.h"
 #include "grid/tag_name.h"
 
 namespace nearcut {
@@ -99,7 +100,8 @@ std::vector<const VersionRecord*> list_readable_versions(const DataSnapshot& sna
                                                          std::string_view name) {
   std::vector<const VersionRecord*> versions = snapshot.list_versions();
   std::erase_if(versions, [&](const VersionRecord* version) {
-    return version->name() != name || is_version_purged(snapshot, *version);
+    return version->name() != name || is_suffix_record(*version) ||
+           is_version_purged(snapshot, *version);
   });
   std::ranges::sort(versions, {}, &VersionRecord::version);
   return versions;
@@ -227,7 +229,8 @@ Result<Transaction> build_transfer_transaction(const DataSnapshot& snapshot, std
 }
 
 bool is_version_purged(const DataSnapshot& snapshot, const VersionRecord& version) {
-  return version.version() <= snapshot.get_dataset(version.name()).purged_version();
+  // A suffix record has a negated number.
+  return std::abs(version.version()) <= snapshot.get_dataset(version.name()).purged_version();
 }
 
 bool is_ingest_ended(const DataSnapshot& snapshot, const IngestRecord& ingest) {

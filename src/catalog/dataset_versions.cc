@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "catalog/dataset_changes.h"
+#include "catalog/suffix_records.h"
 
 namespace nearcut {
 namespace {
@@ -128,6 +129,9 @@ VersionRecord select_longest_lived_record(const DataSnapshot& snapshot,
 }
 
 bool is_version_retained(const DataSnapshot& snapshot, const VersionRecord& retired) {
+  if (is_suffix_record(retired)) {
+    return false;
+  }
   return !retired.tags().empty() ||
          std::ranges::any_of(snapshot.list_versions(), [&](const VersionRecord* other) {
            return (std::ranges::count(other->retained_versions(), retired.version()) > 0 ||

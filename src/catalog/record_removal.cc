@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "catalog/dataset_versions.h"
+#include "catalog/suffix_records.h"
 #include "grid/dataset.h"
 
 namespace nearcut {
@@ -66,7 +67,8 @@ std::pair<std::string, const VersionRecord*> find_remaining_version(const DataSn
 
 /// Returns the blobs of `version` and the generation that its attempt wrote.
 std::set<std::string> list_record_paths(const VersionRecord& version) {
-  std::set<std::string> paths{format_generation_path(version.uuid(), version.generation())};
+  std::set<std::string> paths{
+      format_generation_path(version.uuid(), get_attempt_generation(version))};
   for (const std::string& blob_id : version.blob_ids()) {
     paths.insert(format_blob_path(blob_id));
   }

@@ -6,6 +6,7 @@
 #include "catalog/dataset_changes.h"
 #include "catalog/dataset_versions.h"
 #include "catalog/record_removal.h"
+#include "catalog/suffix_records.h"
 #include "service/catalog_memory.h"
 
 namespace nearcut {
@@ -133,13 +134,11 @@ Status CatalogController::expire_records() {
   const auto is_aborted = [&](const IngestRecord& ingest) {
     return expiry_timers_.is_expired(get_timer_id(ingest)) || is_ingest_ended(*snapshot, ingest);
   };
-  const bool needs_catalog_space = CatalogCapacity{node_.cache, node_.membership}.is_half_full();
   const auto is_expired = [&](const VersionRecord& version) {
     const VersionRetention retention{config.version_retention, config.discarded_retention};
     // An extended version stays readable without its record.
-    const bool is_due = version.is_extended()
-                            ? needs_catalog_space || now > retention.get_expiry_time(version)
-                            : expiry_timers_.is_expired(get_timer_id(version));
+    const bool is_due = version.is_extended() ? now > retention.get_expiry_time(version)
+                                              : expiry_timers_.is_expired(get_timer_id(version));
     return (is_due && (!is_version_retained(*snapshot, version) ||
                        is_restore_tag_obsolete(*snapshot, version))) ||
            is_version_purged(*snapshot, version);
@@ -148,7 +147,12 @@ Status CatalogController::expire_records() {
     pruning_time_ = Clock::now();
     NEARCUT_RETURN_IF_ERROR(prune_removal_records(node_.etcd, now));
   }
-  return remove_records(node_.catalog, {is_aborted, is_expired}, node_.load_version);
+  Status status = remove_records(node_.catalog, {is_aborted, is_expired}, node_.load_version);
+  if (CatalogCapacity{node_.cache, node_.membership}.is_half_full() &&
+      !build_suffix_transaction(*node_.catalog.get_snapshot()).puts.empty()) {
+    NEARCUT_RETURN_IF_ERROR(node_.catalog.update_records(build_suffix_transaction));
+  }
+  return status;
 }
 
 bool CatalogController::is_restore_tag_obsolete(const DataSnapshot& snapshot,

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "catalog/backup.h"
+#include "catalog/suffix_records.h"
 #include "replica/data_messages.h"
 
 namespace nearcut {
@@ -188,7 +189,9 @@ Status GarbageCollector::collect_named_generations(
     Pass& pass, const std::vector<const VersionRecord*>& versions,
     const SegmentTimes& previous_times, CollectedDataset& current) {
   std::shared_ptr<const Dataset> dataset;
+  std::set<std::string_view> attempt_generations;
   for (const VersionRecord* version : versions) {
+    attempt_generations.insert(get_attempt_generation(*version));
     NEARCUT_ASSIGN_OR_RETURN(dataset, node_.load_version(*version));
     add_segment_times(*dataset, current.segment_times);
   }
@@ -198,7 +201,7 @@ Status GarbageCollector::collect_named_generations(
       if (!previous_times.contains(generation) || previous_times.at(generation) != times->second) {
         NEARCUT_RETURN_IF_ERROR(collect_generation(pass, *dataset, generation, &times->second));
       }
-    } else if (std::ranges::count(versions, generation, &VersionRecord::generation) > 0) {
+    } else if (attempt_generations.contains(generation)) {
       log_deletion(format_generation_path(dataset->uuid, generation), "its commit compacted it");
       NEARCUT_RETURN_IF_ERROR(node_.shards.delete_generation(dataset->uuid, generation));
     } else {

@@ -208,11 +208,17 @@ def test_restore_keeps_a_write_from_before_the_first_publication(tmp_path):
         assert read_key(cluster, key) == value
 
 
-def test_restore_undoes_no_move(tmp_path):
+@pytest.mark.parametrize("has_earlier_restore", [False, True])
+def test_restore_undoes_no_move(tmp_path, has_earlier_restore):
     key = b"catalog/data/v1/placement/map"
     with start_cluster(3, 1, settings={"garbage_collection_interval_seconds": 1}) as cluster:
         cluster.run("generate", "sst", "--days", 4, "--resolution", 5, "--segment-shape", "1,18,18")
         run_catalog_command(cluster, "backup", tmp_path / "backup")
+        if has_earlier_restore:
+            empty_etcd(cluster)
+            run_catalog_command(cluster, "restore", tmp_path / "backup")
+            cluster.start()
+            run_catalog_command(cluster, "resume-gc")
         drained_node, node, _ = cluster.get_nodes("storage")
         cluster.run("cluster", "drain", drained_node["id"], "--wait")
         wait_until(lambda: not list_shards(drained_node), "the moved shards are deleted")
