@@ -9,5 +9,7 @@
 **Fix.** Only the owner appends packed or floating-point values to an integer variable.
 
 **Cost and limits.** The owner's append still changes the type of the new version; earlier versions keep theirs.
+That is the documented widening, and equals a first ingest of the same files. `flag()` is refused on that version, but
+no value changes, and a comparison such as `q == 2` works. Refusing the append would stop the feed of a changed product.
 
 **Test.** `test_dataset_rights.py -k integer_variable`

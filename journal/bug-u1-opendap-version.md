@@ -14,6 +14,8 @@ that state is lost in a restart, and cannot tell two open handles of one user ap
 
 **Cost and limits.** An open client fails once its version has expired. After a correction, a single `curl` of `.dods`
 needs the URL of a version too, because nothing shows from which version its indices come.
+A repeated ingest without `--append` has that effect too: it replaces the dataset without comparing values, and may add
+earlier steps. A repeated `--append` does not.
 
 One case remains, and no server can fix it. xarray opens the URL again, with a new cookie jar, in another process or
 after an eviction from its file cache, and applies its old indices. We recorded through a TCP proxy what an unpickled

@@ -8,7 +8,7 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
 |---|---|---|---|---|---|---|
-| W18 | independent tester (model), part `writes` | A user without the role `read` repeats `--append` | A permission error; no data changes | `client/ingest/overlap_check.cc` compares through a user query | Compare on the server under the role `ingest`, without revealing values | `test_writes.py::test_append_is_repeatable_without_the_read_role` |
+| [US3](bug-us3-long-time-axis.md) | independent tester (model), part `memory and value fixes` | OPeNDAP or the xarray backend on 745,000 steps with bounds, on a gateway of 512 MiB | A refusal that asks for more memory | `gateway/dataset_description.cc` and `gateway/opendap/opendap_service.cc` copy the whole time axis into the pool `request` | Stream the coordinates | `tests/test_long_time_axis.py -k coordinates` |
 
 ## Delays of other users
 
@@ -25,17 +25,11 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | VL1, VL3 | independent tester (model), part `late fixes` | `convert_units` to `%` without `variables`, before a `derive` with an averaged count or an integer fraction | The count is multiplied by 100, or the fraction is not | `filters/convert_units.cc` takes exactly the integers with the units `1` for counts | Refuse dimensionless conversions of several operands, unless the others are computed counts | `test_converted_operands.py` |
 | VL2 | The same | One operand is in `%` already, and the other is an angle | Only the angle is converted | The check for equal units skips converted operands | Check them too | The same |
 
-## Catalog
-
-| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
-|---|---|---|---|---|---|---|
-| VC5 | independent tester (model), part `catalog fixes` | A gateway of 2c3af03 starts after the others' upgrade | Writes that select it fail with "malformed or unknown" | It answers `data_loss` for the new format key | Let the client try the next gateway | `test_old_gateway.py` |
-
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
 C8, C14, O2 (in the file of U5), S2, S5, U1, U6, VW2, H8 and H13 have an expected failure beside their other tests.
-The remainders of O1, O6, U16, TU4 and TO2 have none. The original case of TO3 was not confirmed as fixed. K23 was not tried.
+The remainders of O1, O6, U16 and TO2 have none. The original case of TO3 was not confirmed as fixed. K23 was not tried.
 
 ## Leads
 
@@ -48,10 +42,6 @@ These come from reading or from a single run, and have no test.
 - Part `overload`: on 240 nodes of one machine, etcd was unavailable for 230 s, perhaps from the load. A user with a limit
   of 2 ran 5 queries, probably because a quota response took over 300 ms. Concurrent scans with a registered reducer nearly
   stopped on nodes of 192 MiB.
-- Part `upgrade`: `--append --skip-existing` duplicates the step of a one-step dataset whose time I19 reads differently.
-  `cluster restart` by the new binary stops a gateway of a running old cluster, which cannot come back.
-- Part `memory and value fixes`: `dataset show` and `remove-steps` are refused for 745,000 steps on default nodes. A repeated
-  first ingest makes OPeNDAP require cookies.
 - Part `storage fixes`: `should_collect_first` has no time limit.
 - Part `query fixes`: X4's retry can send a compute-only task to a storage node whose pool admission did not check.
 - Reviews of the tests that left `tests/known_bugs/`: two cases of I15 and that of S3 observe for a shorter time than before,

@@ -72,6 +72,11 @@ def test_only_the_owner_appends_floats_to_an_integer_variable(own_cluster, tmp_p
     assert "integer variable 'q'" in run_as_other(*append).stderr
     assert run_as_owner(*append).returncode == 0
 
+    for version, condition, expected_count in [(2, "flag(q, 'b')", 2), (3, "q == 2", 3)]:
+        filters = [{"name": "mask", "keep": condition}]
+        result = own_cluster.query({"dataset": "flags", "version": version, "filters": filters})
+        assert (result.q == 2).sum() == expected_count and not (result.q == 1).any()
+
 
 def test_rotation_into_a_directory_keeps_the_token(own_cluster, tmp_path):
     run_as_user = add_user(own_cluster, "erin")

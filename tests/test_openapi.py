@@ -22,6 +22,7 @@ INGEST_OPERATIONS = (
     "commitIngest",
     "reportIngestPart",
     "commitEmptyIngest",
+    "compareSteps",
     "uploadShard",
     "uploadShards",
     "abortIngests",

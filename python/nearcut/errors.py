@@ -96,6 +96,9 @@ def parse_server_error(body: bytes) -> NearcutError:
     """Converts the body of an HTTP error response, or the payload of an error frame."""
     try:
         details = json.loads(body)["error"]
+        # A gateway that has missed an upgrade reports the catalog's format key as damaged.
+        if details["code"] == "data_loss" and "'catalog/data/v1/format/" in details["message"]:
+            return UnavailableError(f"the gateway runs an earlier release: {details['message']}")
         return ERROR_TYPES.get(details["code"], NearcutError)(details["message"], details)
     except (ValueError, LookupError, TypeError):
         return UnavailableError(f"the response is not from a nearcut gateway: {body[:200]!r}")

@@ -96,7 +96,8 @@ Status run_restart(const Arguments& arguments) {
   }
   if (const auto command = arguments.find_text("--command")) {
     return restart_nodes_in_turn(Connection::open_from_environment,
-                                 std::bind_front(run_restart_command, *command), timeout);
+                                 std::bind_front(run_restart_command, *command), timeout,
+                                 /*uses_own_binary=*/false);
   }
   const auto open_connection = [&]() -> Result<Connection> {
     NEARCUT_ASSIGN_OR_RETURN(ClientConfig config,
@@ -106,7 +107,7 @@ Status run_restart(const Arguments& arguments) {
   const auto restart_node = [&](const std::string& node_id, const std::string& /*host*/) {
     return restart_local_node(arguments.get_text("--dir"), node_id);
   };
-  return restart_nodes_in_turn(open_connection, restart_node, timeout);
+  return restart_nodes_in_turn(open_connection, restart_node, timeout, /*uses_own_binary=*/true);
 }
 
 Parameter make_directory_option() {

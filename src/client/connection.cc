@@ -43,6 +43,18 @@ Status check_url(const std::string& url) {
                     url);
 }
 
+/// Like check_response(), but a gateway that has missed an upgrade is ErrorCode::unavailable. It
+/// reports the key of get_catalog_format_key() as a damaged record.
+Status check_gateway_response(const HttpResponse& response) {
+  Status status = check_response(response);
+  if (!status && status.error().code == ErrorCode::data_loss &&
+      status.error().message.find("catalog record 'catalog/data/v1/format/") != std::string::npos) {
+    return make_error(ErrorCode::unavailable, "the gateway runs an earlier release: {}",
+                      status.error().message);
+  }
+  return status;
+}
+
 struct TryOutcome {
   Result<HttpResponse> response;
   bool has_delivered_body = false;
@@ -127,7 +139,7 @@ Result<HttpResponse> Connection::send_to_gateway(HttpRequest request) const {
     TryOutcome outcome =
         try_gateway(*this, endpoints_, index % gateway_count, request,
                     /*may_abandon=*/position < gateway_count && position + 1 < indices.size());
-    const Status status = outcome.response.and_then(check_response);
+    const Status status = outcome.response.and_then(check_gateway_response);
     if (!outcome.is_abandoned && (status || status.error().code != ErrorCode::unavailable)) {
       return std::move(outcome.response);
     }

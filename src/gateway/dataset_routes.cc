@@ -61,7 +61,8 @@ Status show_dataset(const DatasetSources& data, HttpExchange& exchange) {
                            read_flag_parameter(exchange, "coordinates"));
   NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
   const auto estimate_bytes = [&](const Dataset& dataset) {
-    return estimate_document_memory_bytes(dataset, has_coordinates);
+    return has_coordinates ? estimate_document_memory_bytes(dataset, has_coordinates)
+                           : estimate_summary_memory_bytes(dataset);
   };
   NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
                            load_reserved_version(data.resolver, version, exchange, estimate_bytes));
@@ -73,7 +74,8 @@ Status send_binary_metadata(const DatasetSources& data, HttpExchange& exchange) 
   NEARCUT_ASSIGN_OR_RETURN(const bool is_suffix, read_flag_parameter(exchange, "suffix"));
   NEARCUT_ASSIGN_OR_RETURN(const VersionRecord version, find_requested_version(data, exchange));
   const auto estimate_bytes = [](const Dataset& dataset) {
-    return 3 * estimate_metadata_memory_bytes(dataset);
+    // The blobs and their concatenation.
+    return 2 * estimate_metadata_memory_bytes(dataset);
   };
   NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
                            load_reserved_version(data.resolver, version, exchange, estimate_bytes,

@@ -13,6 +13,9 @@ void add_query_routes(Gateway& gateway);
 /// Adds the routes below /v1/jobs, and the requests with which they reach the other gateways.
 void add_job_routes(Gateway& gateway);
 
+/// Adds POST /v1/datasets/NAME/compare-steps.
+void add_step_comparison_route(Gateway& gateway);
+
 /// Sets Retry-After if `failure` is temporary.
 void set_retry_header(HttpExchange& exchange, const QueryFailure& failure);
 

@@ -17,8 +17,8 @@ namespace nearcut {
 namespace {
 
 constexpr std::size_t kMaxBodyBytes = 4 * kKibibyte;
-/// The request, the changed dataset and its blobs.
-constexpr std::size_t kMetadataCopyCount = 3;
+/// The changed dataset and its blobs. The request has only the last steps.
+constexpr std::size_t kMetadataCopyCount = 2;
 constexpr int kAcceptedStatus = 202;
 
 Result<DateBounds> read_time_bounds(HttpExchange& exchange) {

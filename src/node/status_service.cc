@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "disk/disk_set.h"
 #include "net/certificate_expiry.h"
+#include "net/handshake.h"
 #include "node/catalog_refusal.h"
 #include "node/connectivity_check.h"
 #include "node/etcd_monitor.h"
@@ -167,6 +168,7 @@ class StatusService final : public Service {
       status["registration_revision"] = member->revision;
     }
     status["version"] = NEARCUT_VERSION;
+    status["protocol_version"] = kProtocolVersion;
     status["certificate_expiry_time"] = certificate_expiry_time_;
     status["catalog_revision"] = context_.catalog.get_revision();
     status["is_catalog_synchronized"] = context_.catalog.is_synchronized();

@@ -59,6 +59,7 @@ struct AttributeCosts {
 constexpr AttributeCosts kStoredCosts{160, 1, sizeof(double)};
 /// A copy, a JSON value, and text while it grows.
 constexpr AttributeCosts kDocumentCosts{400, 6, 80};
+constexpr std::size_t kDescribedAxisCopyCount = 3;
 
 std::size_t get_attribute_bytes(const Attributes& attributes, const AttributeCosts& costs) {
   std::size_t byte_count = 0;
@@ -113,7 +114,7 @@ std::size_t get_input_table_bytes(const Grid& input, Grid output) {
 
 /// Covers a description of the grid and variables of `source`, a Schema or a Dataset.
 std::size_t get_description_bytes(const auto& source) {
-  std::size_t byte_count = 3 * get_axis_bytes(source.grid);
+  std::size_t byte_count = kDescribedAxisCopyCount * get_axis_bytes(source.grid);
   for (const Axis* axis : list_axes(source.grid)) {
     byte_count += get_attribute_bytes(axis->attributes, kDocumentCosts);
   }
@@ -295,6 +296,11 @@ std::size_t estimate_document_memory_bytes(const Dataset& dataset, bool has_coor
       has_coordinates ? get_axis_bytes(dataset.grid) / sizeof(double) : 0;
   return get_description_bytes(dataset) + get_attribute_bytes(dataset.attributes, kDocumentCosts) +
          kKibibyte * dataset.extents.size() + kDocumentCosts.number_bytes * value_count;
+}
+
+std::size_t estimate_summary_memory_bytes(const Dataset& dataset) {
+  return estimate_document_memory_bytes(dataset, /*has_coordinates=*/false) -
+         kDescribedAxisCopyCount * get_axis_bytes(dataset.grid);
 }
 
 std::size_t estimate_metadata_memory_bytes(const Dataset& dataset) {

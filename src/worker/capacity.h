@@ -63,6 +63,8 @@ struct MemoryDemand {
 /// Covers building a JSON or OPeNDAP description of `dataset`.
 [[nodiscard]] std::size_t estimate_document_memory_bytes(const Dataset& dataset,
                                                          bool has_coordinates);
+/// Covers a JSON description that has only the first and last value of each axis.
+[[nodiscard]] std::size_t estimate_summary_memory_bytes(const Dataset& dataset);
 
 [[nodiscard]] QueryCost estimate_query_cost(const QueryPlan& plan);
 [[nodiscard]] bool is_small_query(const QueryPlan& plan);

@@ -5,6 +5,7 @@
 
 #include "catalog/etcd_members.h"
 #include "client/retry.h"
+#include "net/handshake.h"
 
 namespace nearcut {
 namespace {
@@ -43,12 +44,30 @@ Result<Json> wait_for_ready_nodes(const ConnectionOpener& open_connection,
   return std::move(cluster.at("nodes"));
 }
 
+Status check_protocol_versions(const Json& nodes) {
+  for (const Json& node : nodes) {
+    // An etcd member has no incarnation, and an earlier release states no protocol version.
+    if (node.contains("incarnation") && node.value("protocol_version", 0U) != kProtocolVersion) {
+      return make_error(ErrorCode::failed_precondition,
+                        "no node was restarted, because node '{}' runs a release without "
+                        "protocol_version={}; to change the release, run `nearcut cluster down` "
+                        "and `nearcut cluster up`",
+                        node.at("id").get<std::string>(), kProtocolVersion);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status restart_nodes_in_turn(const ConnectionOpener& open_connection,
-                             const NodeRestarter& restart_node, std::chrono::seconds timeout) {
+                             const NodeRestarter& restart_node, std::chrono::seconds timeout,
+                             bool uses_own_binary) {
   NEARCUT_ASSIGN_OR_RETURN(const Json nodes,
                            wait_for_ready_nodes(open_connection, Json::object(), timeout));
+  if (uses_own_binary) {
+    NEARCUT_RETURN_IF_ERROR(check_protocol_versions(nodes));
+  }
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const std::string id = nodes[index].at("id");
     const std::string url = nodes[index].at("http_url");

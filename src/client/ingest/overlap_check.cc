@@ -1,15 +1,11 @@
 #include "client/ingest/overlap_check.h"
 
-#include <atomic>
-#include <bit>
-#include <cmath>
-#include <cstring>
 #include <nlohmann/json.hpp>
 
-#include "base/mix_bits.h"
 #include "client/ingest/chunk_workers.h"
 #include "client/query/query_stream.h"
-#include "formats/cf/int64_validity.h"
+#include "client/retry.h"
+#include "formats/series/step_digests.h"
 #include "grid/date_text.h"
 #include "grid/step_copying.h"
 #include "plan/query.h"
@@ -17,92 +13,8 @@
 namespace nearcut {
 namespace {
 
-/// Describes how the values of a source or of a query result are compared.
-struct ValueDecoding {
-  Packing packing;
-  /// The fill value of a query result, which `packing` might round.
-  std::optional<std::int64_t> fill_value;
-  /// True if queries return the variable as integers.
-  bool is_integer = false;
-};
-
-/// Returns the part of `element` that its conversion to double loses.
-template <typename T>
-std::int64_t get_rounding_error(T element) {
-  if constexpr (std::is_same_v<T, std::int64_t>) {
-    return static_cast<std::int64_t>(static_cast<ExactNumber>(element) -
-                                     static_cast<double>(element));
-  }
-  return 0;
-}
-
-template <typename T>
-bool is_missing_element(T element, const ValueDecoding& decoding) {
-  if constexpr (std::is_same_v<T, std::int64_t>) {
-    return element == decoding.fill_value || is_missing_int64(decoding.packing, element);
-  } else if constexpr (std::is_integral_v<T>) {
-    return std::int64_t{element} == decoding.fill_value ||
-           decoding.packing.is_missing_value(element);
-  } else {
-    return decoding.packing.is_missing_value(element);
-  }
-}
-
-std::uint64_t hash_cell(std::uint64_t cell_index, double value, std::int64_t rounding_error) {
-  // Adding 0 turns -0 into +0.
-  return mix_bits(mix_bits(mix_bits(1, cell_index), std::bit_cast<std::uint64_t>(value + 0.0)),
-                  rounding_error);
-}
-
-/// For each variable and step, the sum of the hashes of the valid cells, which does not depend on
-/// the shapes or the order of the regions in which they arrive. Thread-safe.
-class StepDigests {
- public:
-  StepDigests(const Dataset& dataset, IndexRange time)
-      : grid_(dataset.grid), time_(time), digests_(dataset.variables.size() * time.size()) {}
-
-  std::atomic<std::uint64_t>& get_digest(std::size_t variable_index, std::int64_t time_index) {
-    return digests_[variable_index * time_.size() + time_index - time_.begin];
-  }
-
-  void add_cells(std::size_t variable_index, DataType type, const ValueDecoding& decoding,
-                 const Region& region, ByteSpan values) {
-    const std::size_t row_bytes = region.lon.size() * get_element_bytes(type);
-    for (std::int64_t time_index = region.time.begin; time_index < region.time.end; ++time_index) {
-      std::uint64_t sum = 0;
-      for (std::int64_t row = region.lat.begin; row < region.lat.end; ++row) {
-        const std::int64_t first_cell_index =
-            (region.level_index * grid_.lat->size() + row) * grid_.lon->size() + region.lon.begin;
-        sum += visit_data_type(type, [&]<typename T>(T) {
-          return hash_row<T>(values.first(row_bytes), decoding, first_cell_index);
-        });
-        values = values.subspan(row_bytes);
-      }
-      get_digest(variable_index, time_index) += sum;
-    }
-  }
-
- private:
-  template <typename T>
-  static std::uint64_t hash_row(ByteSpan row, const ValueDecoding& decoding,
-                                std::int64_t cell_index) {
-    const Packing& packing = decoding.packing;
-    std::uint64_t sum = 0;
-    for (std::size_t offset = 0; offset < row.size(); offset += sizeof(T), ++cell_index) {
-      T element;
-      std::memcpy(&element, &row[offset], sizeof(T));
-      if (!is_missing_element(element, decoding)) {
-        sum += hash_cell(cell_index, static_cast<double>(element) * packing.scale + packing.offset,
-                         decoding.is_integer ? get_rounding_error(element) : 0);
-      }
-    }
-    return sum;
-  }
-
-  const Grid& grid_;
-  const IndexRange time_;
-  std::vector<std::atomic<std::uint64_t>> digests_;
-};
+/// Bounds the work that the failure of a gateway discards.
+constexpr std::int64_t kMaxValueCountPerRequest = std::int64_t{1} << 30;
 
 /// Adds the results of make_subset_query() to StepDigests, for consecutive lists of variables.
 class DigestConsumer final : public ResultConsumer {
@@ -158,17 +70,96 @@ class DigestConsumer final : public ResultConsumer {
   std::vector<ResultVariable> variables_;
 };
 
-QueryRequest make_subset_query(const Dataset& dataset, std::span<const DatasetVariable> variables,
-                               IndexRange time) {
+Json make_step_selection(const Dataset& dataset, std::span<const DatasetVariable> variables,
+                         IndexRange time) {
   const Grid& grid = dataset.grid;
-  Json query = {{"dataset", dataset.name}, {"version", dataset.version}, {"dtype", "float64"}};
-  query["box"]["time"] =
+  Json selection = {{"version", dataset.version}};
+  selection["time"] =
       Json::array({format_time_bound(grid.calendar, get_time_value(dataset, time.begin)),
                    format_time_bound(grid.calendar, get_time_value(dataset, time.end - 1))});
   for (const DatasetVariable& variable : variables) {
-    query["variables"].push_back(variable.name);
+    selection["variables"].push_back(variable.name);
   }
-  return {.query_text = format_json(query), .job_id = generate_job_id()};
+  return selection;
+}
+
+QueryRequest make_subset_query(const Dataset& dataset, std::span<const DatasetVariable> variables,
+                               IndexRange time) {
+  return {.query_text =
+              format_digest_query(dataset.name, make_step_selection(dataset, variables, time)),
+          .job_id = generate_job_id()};
+}
+
+/// Returns the stored variables from `first_index` on that one query can select.
+std::span<const DatasetVariable> select_variable_batch(const SourceSeries& series,
+                                                       std::size_t first_index) {
+  return std::span(series.dataset.variables)
+      .subspan(first_index,
+               std::min(kMaxVariableCount, series.stored_variable_count - first_index));
+}
+
+Status query_stored_values(const Connection& connection, const SourceSeries& series,
+                           IndexRange time, DigestConsumer& consumer) {
+  for (std::size_t index = 0; index < series.stored_variable_count; index += kMaxVariableCount) {
+    const auto variables = select_variable_batch(series, index);
+    consumer.expect_variables(variables);
+    QueryRequest request = make_subset_query(series.dataset, variables, time);
+    NEARCUT_RETURN_IF_ERROR(stream_query(connection, request, consumer, [] { return false; }));
+  }
+  return {};
+}
+
+/// Returns, for each digest in `body`, whether the stored step has it.
+Result<std::vector<bool>> request_comparison(const Connection& connection,
+                                             const std::string& dataset_name, const Json& body) {
+  const std::string text = format_json(body);
+  const HttpRequest request{
+      .method = "POST",
+      .url = fmt::format("/v1/datasets/{}/compare-steps", encode_url_component(dataset_name)),
+      .body = as_byte_span(text)};
+  return retry_during_failover([&]() -> Result<std::vector<bool>> {
+    NEARCUT_ASSIGN_OR_RETURN(const HttpResponse response,
+                             send_during_failover(connection, request));
+    NEARCUT_ASSIGN_OR_RETURN(const Json document, parse_json_response(response));
+    if (document.contains("is_equal")) {
+      return document["is_equal"].get<std::vector<bool>>();
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const QueryFailure failure, parse_failure(response.body));
+    return tl::make_unexpected(failure.error);
+  });
+}
+
+/// Lets a gateway compare `source_digests`. Sets each of `stored_digests` to that of the source if
+/// the steps are equal, and otherwise to its complement.
+Status compare_on_gateway(const Connection& connection, const SourceSeries& series, IndexRange time,
+                          StepDigests& source_digests, StepDigests& stored_digests) {
+  const Grid& grid = series.dataset.grid;
+  const std::int64_t max_digest_count = std::min(
+      kMaxComparedDigestCount,
+      kMaxValueCountPerRequest / (grid.level->size() * grid.lat->size() * grid.lon->size()));
+  for (std::size_t first_index = 0; first_index < series.stored_variable_count;
+       first_index += kMaxVariableCount) {
+    const auto variables = select_variable_batch(series, first_index);
+    const auto step_count = std::max<std::int64_t>(max_digest_count / std::ssize(variables), 1);
+    for (std::int64_t begin = time.begin; begin < time.end; begin += step_count) {
+      const IndexRange steps{begin, std::min(begin + step_count, time.end)};
+      const auto get_digest = [&](StepDigests& digests, std::int64_t index) -> auto& {
+        return digests.get_digest(first_index + index / steps.size(), begin + index % steps.size());
+      };
+      const std::int64_t digest_count = std::ssize(variables) * steps.size();
+      Json body = make_step_selection(series.dataset, variables, steps);
+      for (std::int64_t index = 0; index < digest_count; ++index) {
+        body["digests"].push_back(static_cast<std::int64_t>(get_digest(source_digests, index)));
+      }
+      NEARCUT_ASSIGN_OR_RETURN(const std::vector<bool> is_equal,
+                               request_comparison(connection, series.dataset.name, body));
+      for (std::int64_t index = 0; index < digest_count; ++index) {
+        const std::uint64_t digest = get_digest(source_digests, index);
+        get_digest(stored_digests, index) = is_equal.at(index) ? digest : ~digest;
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -178,18 +169,15 @@ Result<std::vector<StepDifference>> compare_overlapping_steps(const Connection& 
                                                               IndexRange time,
                                                               const IngestResourcePlan& plan) {
   const Dataset& dataset = series.dataset;
-  StepDigests stored_digests(dataset, time);
+  const Grid& grid = dataset.grid;
+  StepDigests stored_digests(dataset.variables.size(), time, grid.lat->size(), grid.lon->size());
   DigestConsumer consumer(series, time, stored_digests);
-  for (std::size_t index = 0; index < series.stored_variable_count; index += kMaxVariableCount) {
-    const auto variables =
-        std::span(dataset.variables)
-            .subspan(index, std::min(kMaxVariableCount, series.stored_variable_count - index));
-    consumer.expect_variables(variables);
-    QueryRequest request = make_subset_query(dataset, variables, time);
-    NEARCUT_RETURN_IF_ERROR(stream_query(connection, request, consumer, [] { return false; }));
+  const Status query_status = query_stored_values(connection, series, time, consumer);
+  if (!query_status && query_status.error().code != ErrorCode::permission_denied) {
+    return tl::make_unexpected(query_status.error());
   }
 
-  StepDigests source_digests(dataset, time);
+  StepDigests source_digests(dataset.variables.size(), time, grid.lat->size(), grid.lon->size());
   ChunkWorkers workers(
       series, plan,
       [&](const ChunkTask& task, const SegmentPosition&, const Region& region, ByteSpan values) {
@@ -197,12 +185,17 @@ Result<std::vector<StepDifference>> compare_overlapping_steps(const Connection& 
             task.variable_index, dataset.variables[task.variable_index].stored_type,
             {.packing = task.source_variable ? task.source_variable->metadata.packings.front()
                                              : make_absent_packing(),
-             .is_integer = consumer.is_integer_variable(task.variable_index)},
+             .is_integer = query_status ? consumer.is_integer_variable(task.variable_index)
+                                        : dataset.variables[task.variable_index].is_flag},
             region, values);
         return Status();
       });
   NEARCUT_RETURN_IF_ERROR(
       workers.process_chunks({time, [](const SegmentPosition&) { return true; }}));
+  if (!query_status) {
+    NEARCUT_RETURN_IF_ERROR(
+        compare_on_gateway(connection, series, time, source_digests, stored_digests));
+  }
 
   std::vector<StepDifference> differences;
   for (std::int64_t time_index = time.begin; time_index < time.end; ++time_index) {

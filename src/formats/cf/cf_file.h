@@ -71,6 +71,8 @@ struct CfAxis {
   Axis axis;
   /// For each element of `axis`, its index in the file.
   std::vector<std::int64_t> source_indices;
+  /// Only for a time coordinate: the values of `axis` before their rounding errors were removed.
+  std::vector<double> literal_times;
 };
 
 struct CfVariable {

@@ -30,13 +30,26 @@ constexpr std::pair<InstantAttributes, InstantAttributes> kCoverageAttributes[] 
 /// The units of CDO's absolute time axis, on which 20200131.5 is noon of 2020-01-31.
 constexpr std::string_view kAbsoluteTimeUnits = "day as %Y%m%d.%f";
 
-Result<double> decode_absolute_time(Calendar calendar, double coordinate) {
+struct DecodedTime {
+  double value = 0;
+  /// Includes the rounding error of the coordinate.
+  double literal_value = 0;
+};
+
+DecodedTime decode_relative_time(const TimeUnits& units, double coordinate,
+                                 double relative_precision) {
+  return {decode_time_coordinate(units, coordinate, relative_precision),
+          units.epoch + coordinate * units.seconds_per_unit};
+}
+
+Result<DecodedTime> decode_absolute_time(Calendar calendar, double coordinate) {
   const double date = std::floor(coordinate);
   NEARCUT_ASSIGN_OR_RETURN(const TimePeriod day,
                            parse_time_period(calendar, fmt::format("{:08.0f}", date)));
   // The date leaves the fraction 8 decimals.
   const double fraction = std::round((coordinate - date) * 1e8) / 1e8;
-  return std::round(decode_time_coordinate({day.inclusive_min, kSecondsPerDay}, fraction, 0));
+  const DecodedTime time = decode_relative_time({day.inclusive_min, kSecondsPerDay}, fraction, 0);
+  return DecodedTime{std::round(time.value), time.literal_value};
 }
 
 /// CF defines a calendar by its name, or by `month_lengths` and `leap_year`.
@@ -66,9 +79,9 @@ Result<Calendar> read_calendar(const SourceArray& coordinate) {
 }
 
 /// Converts `values`, which a variable of type `stored_type` states in `units_text`, to time
-/// values.
-Status decode_times(Calendar calendar, std::string_view units_text, DataType stored_type,
-                    std::vector<double>& values) {
+/// values. Returns their literal values.
+Result<std::vector<double>> decode_times(Calendar calendar, std::string_view units_text,
+                                         DataType stored_type, std::vector<double>& values) {
   std::optional<TimeUnits> units;
   if (units_text != kAbsoluteTimeUnits) {
     NEARCUT_ASSIGN_OR_RETURN(units, parse_time_units(calendar, units_text));
@@ -77,17 +90,19 @@ Status decode_times(Calendar calendar, std::string_view units_text, DataType sto
   const double relative_precision = stored_type == DataType::float32
                                         ? std::numeric_limits<float>::epsilon() / 2
                                         : std::numeric_limits<double>::epsilon() * 2;
+  std::vector<double> literal_values;
   for (double& value : values) {
-    NEARCUT_ASSIGN_OR_RETURN(const double time_value,
-                             units ? decode_time_coordinate(*units, value, relative_precision)
+    NEARCUT_ASSIGN_OR_RETURN(const DecodedTime time,
+                             units ? decode_relative_time(*units, value, relative_precision)
                                    : decode_absolute_time(calendar, value));
-    if (!(std::abs(time_value) <= kMaxTimeValue)) {
+    if (!(std::abs(time.value) <= kMaxTimeValue)) {
       return make_error(ErrorCode::invalid_argument, "the time coordinate is out of range: {} {}",
                         value, units_text);
     }
-    value = time_value;
+    value = time.value;
+    literal_values.push_back(time.literal_value);
   }
-  return {};
+  return literal_values;
 }
 
 /// Some products stamp a step shortly after its period, so a step may be one duration away.
@@ -161,8 +176,9 @@ Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceA
         coordinate.name));
   }
   Axis& axis = result.axis;
-  NEARCUT_RETURN_IF_ERROR(decode_times(calendar, get_attribute_text(attributes, "units"),
-                                       axis.stored_type, axis.values));
+  NEARCUT_ASSIGN_OR_RETURN(result.literal_times,
+                           decode_times(calendar, get_attribute_text(attributes, "units"),
+                                        axis.stored_type, axis.values));
   if (const SourceArray* bounds = find_referenced_array(source, coordinate, "bounds");
       bounds != nullptr && !axis.lower_bounds.empty()) {
     NEARCUT_RETURN_IF_ERROR(decode_time_bounds(calendar, coordinate, *bounds, axis, warnings));

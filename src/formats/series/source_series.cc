@@ -97,7 +97,7 @@ class SeriesBuilder {
       }
     }
     for (const CfVariable& variable : file->variables) {
-      NEARCUT_RETURN_IF_ERROR(add_steps(file->axes.time.axis, variable));
+      NEARCUT_RETURN_IF_ERROR(add_steps(file->axes.time, variable));
     }
     return {};
   }
@@ -145,6 +145,8 @@ class SeriesBuilder {
     /// One element per variable.
     std::vector<std::int32_t> file_indices;
     bool is_stored = false;
+    /// See CfAxis.
+    std::optional<double> literal_time;
 
     [[nodiscard]] std::int32_t get_file_index() const { return std::ranges::max(file_indices); }
   };
@@ -252,7 +254,8 @@ class SeriesBuilder {
     return exists ? entry->second : steps_[time_value];
   }
 
-  Status add_steps(const Axis& time, const CfVariable& variable) {
+  Status add_steps(const CfAxis& source_time, const CfVariable& variable) {
+    const Axis& time = source_time.axis;
     const auto file_index = static_cast<std::int32_t>(series_.files.size() - 1);
     const std::size_t variable_index = find_variable_index(variable.metadata.name);
     auto& packings = packings_[variable_index];
@@ -279,6 +282,9 @@ class SeriesBuilder {
       if (!time.lower_bounds.empty()) {
         step.bounds = {time.lower_bounds[index], time.upper_bounds[index]};
       }
+      if (!source_time.literal_times.empty()) {
+        step.literal_time = source_time.literal_times[index];
+      }
     }
     return {};
   }
@@ -286,7 +292,11 @@ class SeriesBuilder {
   /// Gives each step that `stored_time` has its time and bounds, and adds the other stored steps.
   Status add_stored_steps(const Axis& stored_time) {
     for (auto& [time_value, step] : std::exchange(steps_, {})) {
-      const std::optional<std::int64_t> index = find_equal_step(stored_time.values, time_value);
+      std::optional<std::int64_t> index = find_equal_step(stored_time.values, time_value);
+      if (!index && step.literal_time) {
+        // Earlier releases stored some times with their rounding errors.
+        index = find_equal_step(stored_time.values, *step.literal_time);
+      }
       const auto [entry, is_new] =
           steps_.emplace(index ? stored_time.values[*index] : time_value, step);
       if (!is_new) {

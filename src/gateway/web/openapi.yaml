@@ -440,6 +440,32 @@ paths:
       x-role: ingest
       parameters: [*dataset, {name: version, in: path, required: true, schema: *count}]
       responses: *empty_responses
+  /v1/datasets/{dataset}/compare-steps:
+    post:
+      operationId: compareSteps
+      tags: [Ingest]
+      summary: Compare digests of whole time steps with the stored values, for a user who may not read them
+      x-role: ingest
+      parameters: [*dataset]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version, variables, time, digests]
+              properties:
+                version: *count
+                variables: {type: array, items: *text}
+                time: {description: The first and the last date, type: array, items: *text}
+                digests: {description: Those of all steps for each variable, type: array, maxItems: 2048, items: {type: integer}}
+      responses:
+        "200":
+          description: Spaces while the comparison runs, then `is_equal` for each digest, or `error`
+          content:
+            application/json:
+              schema: {type: object, properties: {is_equal: {type: array, items: *flag}, error: {type: object}}}
+        default: *error
   /v1/filters:
     get:
       operationId: listFilters
@@ -967,6 +993,7 @@ components:
         name: *text
         version: {type: integer}
         user: *text
+        owner: {description: Only in version 1 after the deletion of its `user`, type: string}
         manifest:
           type: object
           properties:
@@ -1034,6 +1061,7 @@ components:
         catalog_revision: *count
         is_catalog_synchronized: *flag
         has_catalog_conflict: *flag
+        protocol_version: {description: Nodes with different values refuse each other, type: integer}
         certificate_expiry_time: {description: Unix time in seconds, type: integer}
         memory_bytes: *count
         resident_bytes: *count
