@@ -24,7 +24,7 @@ namespace {
 
 /// Increase this when a change to a filter, the tiling or the result frames can alter a result's
 /// bytes: cursors and nodes of different kernel versions then refuse each other.
-constexpr int kKernelVersion = 7;
+constexpr int kKernelVersion = 8;
 constexpr std::int64_t kMaxCopyCount = 10000;
 
 Schema project_schema(const Schema& schema, const std::vector<std::size_t>& columns) {
@@ -113,6 +113,19 @@ void push_down_constraints(std::span<const FilterRequest> filters, QueryPlan& pl
   }
 }
 
+/// Cursors, tasks and partials name tiles by their indices. The tilings follow from memory
+/// estimates, which two builds of one kernel version may compute differently.
+std::string compute_computation_id(std::string_view input_hash, const QueryPlan& plan) {
+  std::string identity =
+      fmt::format("{} {} ", input_hash, plan.merge_stage_index.value_or(plan.stages.size()));
+  for (const Tiling* tiling : {&plan.result_tiling, &plan.task_tiling}) {
+    for (const auto* edges : {&tiling->time_edges, &tiling->lat_edges, &tiling->lon_edges}) {
+      identity += compute_sha256(std::as_bytes(std::span(*edges)));
+    }
+  }
+  return compute_sha256(as_byte_span(identity)).substr(0, 32);
+}
+
 class Planner {
  public:
   Planner(const PlanCatalog& catalog, PinnedVersions requested_versions)
@@ -127,12 +140,13 @@ class Planner {
     NEARCUT_RETURN_IF_ERROR(plan_result(query));
     order_placements(plan_.stages);
     push_down_constraints(filters_, plan_);
-    plan_.computation_id = compute_identity(document);
+    const std::string input_hash = compute_identity(document);
     filters_.clear();
     document = nullptr;
     NEARCUT_RETURN_IF_ERROR(check_memory(/*has_all_stages=*/true));
     NEARCUT_RETURN_IF_ERROR(check_cell_region_count(plan_));
     choose_tiling(plan_);
+    plan_.computation_id = compute_computation_id(input_hash, plan_);
     return std::make_shared<const QueryPlan>(std::move(plan_));
   }
 
@@ -440,7 +454,7 @@ class Planner {
     for (const FilterRequest& filter : filters_) {
       identity += filter.definition.code_hash;
     }
-    return compute_sha256(as_byte_span(identity)).substr(0, 32);
+    return compute_sha256(as_byte_span(identity));
   }
 
   const PlanCatalog& catalog_;

@@ -236,6 +236,21 @@ TEST(PlannerTest, ComputationIdIgnoresPlacementButNotParameters) {
   EXPECT_NE(get_id(kRegrid), get_id(R"({"name": "regrid", "resolution": 4})"));
 }
 
+TEST(PlannerTest, ComputationIdDependsOnBothTilings) {
+  const auto create_plan = [](BlockShape segment_shape) {
+    return plan_query(make_query({kReduce}), make_catalog(20, 2, segment_shape)).value();
+  };
+  const auto plan = create_plan({2, 31, 67});
+  const auto other_segments_plan = create_plan({2, 33, 67});
+  const auto other_tasks_plan = create_plan({3, 31, 67});
+
+  ASSERT_NE(plan->result_tiling.lat_edges, other_segments_plan->result_tiling.lat_edges);
+  ASSERT_EQ(plan->result_tiling.lat_edges, other_tasks_plan->result_tiling.lat_edges);
+  ASSERT_NE(plan->task_tiling.time_edges, other_tasks_plan->task_tiling.time_edges);
+  EXPECT_NE(plan->computation_id, other_segments_plan->computation_id);
+  EXPECT_NE(plan->computation_id, other_tasks_plan->computation_id);
+}
+
 TEST(PlannerTest, ErrorsNameTheCauseAndTheValidChoices) {
   const std::vector<std::array<std::string_view, 3>> cases = {
       {R"("variabels": ["sst"])", "variabels", "variables"},
