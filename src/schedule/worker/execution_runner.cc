@@ -11,6 +11,16 @@ using Phase = WorkerExecution::Phase;
 /// Further partials would be those of short tasks, which the next checkpoint soon covers.
 constexpr std::size_t kRetainedPartialsPerSlot = 4;
 
+/// Returns true for work that admission has not compared with this node's pool: a probe, or a
+/// task's retry on a kind of node that its placement excludes. Another node may have room for it.
+bool is_unchecked_work(const wire::StartExecution& command, const ChainProfile& profile) {
+  const bool is_cut_excluded =
+      command.cut_index() < profile.min_cut_index || command.cut_index() > profile.max_cut_index;
+  return command.action() == wire::StartExecution::PROBE_INPUT ||
+         (command.action() == wire::StartExecution::RUN_WORK &&
+          static_cast<WorkInput>(command.input()) == WorkInput::segments && is_cut_excluded);
+}
+
 }  // namespace
 
 void ExecutionRunner::start_execution(const std::shared_ptr<WorkerJob>& job,
@@ -22,12 +32,17 @@ void ExecutionRunner::start_execution(const std::shared_ptr<WorkerJob>& job,
   WorkerExecution& execution =
       executions_.try_emplace(work_id, context_, merger_, job, work_id, command).first->second;
   if (execution.get_required_bytes() > pool_.get_limit_bytes()) {
-    job->report_job_failure(
-        {ErrorCode::resource_exhausted,
-         fmt::format("a task of result segment {} needs required_bytes={}, but node '{}' has "
-                     "work_pool_bytes={}",
-                     command.subtree().segment_id(), execution.get_required_bytes(),
-                     context_.options.node_id, pool_.get_limit_bytes())});
+    const std::string message = fmt::format(
+        "a task of result segment {} needs required_bytes={}, but node '{}' has "
+        "work_pool_bytes={}",
+        command.subtree().segment_id(), execution.get_required_bytes(), context_.options.node_id,
+        pool_.get_limit_bytes());
+    if (is_unchecked_work(command, job->get_profile())) {
+      encode_error({ErrorCode::unavailable, message},
+                   *job->report_execution_failure(command.execution_id()).mutable_error());
+    } else {
+      job->report_job_failure({ErrorCode::resource_exhausted, message});
+    }
     executions_.erase(work_id);
     return;
   }
