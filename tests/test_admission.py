@@ -1,7 +1,9 @@
 """Slots, queues, per-user limits, cancellation and memory. A stalled client holds its slot."""
 
+import contextlib
 import json
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -49,6 +51,11 @@ def cluster(one_slot_cluster):
 @pytest.fixture
 def gateways(cluster):
     return list_gateway_clients(cluster)
+
+
+@pytest.fixture(scope="module")
+def single_query_user(one_slot_cluster):
+    return add_user(one_slot_cluster, "single", "--max-running-queries=1")
 
 
 def test_queries_run_then_queue_then_are_refused(gateways):
@@ -203,6 +210,24 @@ def test_users_see_and_cancel_only_their_own_jobs(cluster):
 
     assert get_job_state(owner[1], "private") == "running"
     assert stream.read_statistics()["job_id"] == "private"
+
+
+@pytest.mark.parametrize("paused_index", [0, 1])
+def test_late_quota_response_keeps_user_limit(cluster, single_query_user, paused_index):
+    """One of the two gateways keeps the user's counts."""
+    running = single_query_user[paused_index].start_query(LARGE_QUERY)
+    running.skip_to_frame("buffer")
+    gateway, job_id = single_query_user[1 - paused_index], f"queued-{paused_index}"
+    queued = gateway.start_query(LARGE_QUERY, job_id)
+    with contextlib.closing(running), contextlib.closing(queued):
+        assert queued.read_queue_position() == 1
+
+        with cluster.pause_node(cluster.get_nodes("compute")[paused_index]):
+            time.sleep(0.8)
+
+        assert get_job_state(gateway, job_id) == "queued"
+        running.close()
+        assert queued.skip_to_frame("buffer")
 
 
 def test_query_is_admitted_while_other_gateway_is_paused(cluster):

@@ -13,6 +13,8 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kTickInterval{200};
 /// A query waits for at most two requests, and must be decided within a second.
 constexpr std::chrono::milliseconds kQuotaTimeout{300};
+/// A connected gateway counts as unreachable once its responses have been late for this long.
+constexpr std::chrono::seconds kMaxQuotaNodeStall{2};
 
 void encode_counts(QueryCounts counts, query_wire::QueryCounts& message) {
   message.set_running(counts.running);
@@ -196,6 +198,22 @@ void AdmissionService::grant_locally(const QuotaRequest& request) {
                           quota_table_.grant_quota(context_.self.id, request, now), now);
 }
 
+void AdmissionService::grant_after_timeout(const NodeId& node_id, QuotaRequest request) {
+  const Clock::time_point now = Clock::now();
+  QuotaTimeouts& timeouts = timeouts_by_node_[node_id];
+  if (now - std::exchange(timeouts.last_time, now) > kQuotaLifetime) {
+    timeouts.first_time = now;
+  }
+  // A start cannot be undone, so only the queries of a possibly failed gateway start at once.
+  if (now - timeouts.first_time < kMaxQuotaNodeStall) {
+    request.requested.running =
+        std::min(request.requested.running,
+                 request.current.running +
+                     std::ranges::count_if(request.startable_queries, &WaitingQuery::is_reconnect));
+  }
+  grant_locally(request);
+}
+
 void AdmissionService::send_quota_request(const NodeId& node_id, const QuotaRequest& request) {
   query_wire::QuotaRequest message;
   message.set_user_name(request.user_name);
@@ -208,14 +226,18 @@ void AdmissionService::send_quota_request(const NodeId& node_id, const QuotaRequ
     encoded_query.set_is_reconnect(query.is_reconnect);
     encoded_query.set_wait_nanoseconds(query.wait_time.count());
   }
-  const auto on_response = [this, request](const Result<IncomingMessage>& response) {
+  const auto on_response = [this, node_id, request, deadline = Clock::now() + kQuotaTimeout](
+                               const Result<IncomingMessage>& response) {
     const auto grant = response.and_then(parse_header<query_wire::QuotaGrant>);
     const std::scoped_lock lock(mutex_);
     if (grant) {
+      timeouts_by_node_.erase(node_id);
       controller_.apply_grant(request.user_name,
                               {decode_counts(grant->quota()), grant->remote_running_count(),
                                QueryCost(grant->max_remote_cost_seconds())},
                               Clock::now());
+    } else if (Clock::now() >= deadline) {
+      grant_after_timeout(node_id, request);
     } else {
       grant_locally(request);
     }

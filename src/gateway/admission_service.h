@@ -54,6 +54,12 @@ class AdmissionService {
     bool should_move = false;
   };
 
+  /// The consecutive quota requests that one gateway has not answered in time.
+  struct QuotaTimeouts {
+    std::chrono::steady_clock::time_point first_time;
+    std::chrono::steady_clock::time_point last_time;
+  };
+
   [[nodiscard]] QueryCounts get_user_limits(const User& user) const;
   [[nodiscard]] NodeId find_quota_node(const QuotaRequest& request) const;
   [[nodiscard]] Result<RpcResponse> serve_quota_request(const IncomingMessage& message);
@@ -65,6 +71,7 @@ class AdmissionService {
   // These require the mutex.
   void advance_controller();
   void grant_locally(const QuotaRequest& request);
+  void grant_after_timeout(const NodeId& node_id, QuotaRequest request);
   void send_quota_request(const NodeId& node_id, const QuotaRequest& request);
 
   NodeContext& context_;
@@ -72,6 +79,7 @@ class AdmissionService {
   mutable std::mutex mutex_;
   AdmissionController controller_;
   QuotaTable quota_table_;
+  std::map<NodeId, QuotaTimeouts> timeouts_by_node_;
   std::map<AdmissionController::QueryId, Observer> observers_;
   std::size_t polled_index_;
   Timer timer_;
