@@ -18,6 +18,6 @@ remove the product itself, but changes tilings and thus result bytes.
 **Cost and limits.** That limit is a new refusal. The exact memory bound of a chain that reads its input thousands of
 times still takes long: over 12 s on an overloaded machine for `stride`, a yearly `rolling_mean` and a percentile of 30
 years, and over 2 minutes with a second `stride`. That exceeds the second in which a gateway should decide, but holds only
-the query's own plan and can be cancelled.
+its user's share of the plan pool ([VJ3](bug-vj3-slow-memory-checks.md)) and can be cancelled.
 
 **Test.** `tests/test_planning.py`, where the slow decision is an expected failure, and `user_thread_pool_test.cc`.

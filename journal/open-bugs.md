@@ -10,13 +10,6 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 |---|---|---|---|---|---|---|
 | [US3](bug-us3-long-time-axis.md) | independent tester (model), part `memory and value fixes` | OPeNDAP or the xarray backend on 745,000 steps with bounds, on a gateway of 512 MiB | A refusal that asks for more memory | `gateway/dataset_description.cc` and `gateway/opendap/opendap_service.cc` copy the whole time axis into the pool `request` | Stream the coordinates | `tests/test_long_time_axis.py -k coordinates` |
 
-## Delays of other users
-
-| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
-|---|---|---|---|---|---|---|
-| VJ3 | independent tester (model), part `query fixes` | One user's eight queries with large plans and slow memory checks | Another user's query with a large plan waits | From reading: `gateway/gateway.cc` checks memory while it holds the plan, and the plan pool has no share per user | Limit a user's concurrent checks, and let further requests wait without a plan | `test_many_regions.py::test_memory_checks_delay_no_other_user` |
-| VJ4 | independent tester (model), part `query fixes` | Several admitted queries whose tasks have about 10 million regions; depends on timing | Other users' point queries take 3 to 20 s | From reading: `schedule/job_description.cc` traverses all regions on the scheduler's loop | Cache the results per task | `test_many_regions.py::test_admitted_chains_do_not_block_the_scheduler` |
-
 ## Values
 
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
@@ -38,12 +31,9 @@ These come from reading or from a single run, and have no test.
 - A combiner's second copy uses unreserved memory (K22).
 - A catalog beyond the block cache's size and full pools together may exceed a node's budget (U14). A purge loads
   metadata without a reservation (S4).
-- Part `retention`: the tiling is not part of the computation id.
-- Part `overload`: on 240 nodes of one machine, etcd was unavailable for 230 s, perhaps from the load. A user with a limit
-  of 2 ran 5 queries, probably because a quota response took over 300 ms. Concurrent scans with a registered reducer nearly
-  stopped on nodes of 192 MiB.
+- Part `overload`: on 240 nodes of one machine, etcd was unavailable for 230 s, perhaps from the load.
+  Concurrent scans with a registered reducer nearly stopped on nodes of 192 MiB.
 - Part `storage fixes`: `should_collect_first` has no time limit.
-- Part `query fixes`: X4's retry can send a compute-only task to a storage node whose pool admission did not check.
 - Reviews of the tests that left `tests/known_bugs/`: two cases of I15 and that of S3 observe for a shorter time than before,
   and those of S4 accept 503 for all requests but one.
 - Part `late fixes`: if `sst` is an output too, `convert_units` leaves an integer operand of `sst - air` unconverted. Degree days

@@ -1,10 +1,12 @@
 """Planning a query must neither exceed the gateway's memory nor block other queries."""
 
 import contextlib
+import functools
 import json
 import os
 import re
 import select
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -35,6 +37,7 @@ def cluster():
     """Has the dataset `daily`: 30 years at 0.5 degrees, with the default segment shape."""
     with start_small_cluster(storage_count=2, compute_count=1) as cluster:
         generate_dataset(cluster, "sst", 31, 10)
+        generate_dataset(cluster, "fine", 8, 1)
         ingest_empty_dataset(cluster, "daily", 10958)
         yield cluster
 
@@ -88,6 +91,85 @@ def test_cancelled_planning_frees_gateway(cluster, alice):
         alice.request_json("DELETE", "/v1/jobs/chain")
 
         wait_until(lambda: not has_large_plan(cluster), "the cancelled planning has ended", 15)
+
+
+def test_memory_checks_delay_no_other_user(cluster, alice, bob):
+    """Together, the 8 different plans of `alice` exceed the plan pool."""
+    regrid = {"name": "regrid", "resolution": 0.005, "method": "bilinear"}
+    point = {"name": "point", "lat": 0.5, "lon": 9}
+    query = {"dataset": "fine", "box": {"lat": [0, 1]}, "filters": [regrid, point]}
+
+    def count_planned_jobs():
+        jobs = alice.request_json("GET", "/v1/jobs")["jobs"]
+        return sum(job["state"] == "planning" and job["selected_bytes"] > 0 for job in jobs)
+
+    with contextlib.ExitStack() as cleanup:
+        for index in range(8):
+            slow_query = make_slow_query() | {"box": {"lon": [index, 359], "lat": [index, 20]}}
+            cleanup.enter_context(start_request(alice, "POST", "/v1/query", slow_query))
+        wait_until(lambda: count_planned_jobs() == 8, "all memory checks have started")
+
+        assert run_query(bob, query, 20).is_complete
+        assert count_planned_jobs() == 8
+
+    wait_until(lambda: not has_large_plan(cluster), "the abandoned planning has ended", 15)
+
+
+def test_waiting_memory_checks_continue(cluster, alice):
+    """Each plan has over half of its user's share, so one check waits for the other."""
+    regrid = {"name": "regrid", "resolution": 0.006, "method": "bilinear"}
+
+    def has_one_plan():
+        return 6 * MEBIBYTE < max(cluster.read_query_gauge("plan_bytes")) < 12 * MEBIBYTE
+
+    def is_planned(job_id):
+        return alice.request_json("GET", f"/v1/jobs/{job_id}").get("selected_bytes")
+
+    with contextlib.ExitStack() as cleanup:
+        for index, job_id in enumerate(["first", "second"]):
+            query = make_query(*SLOW_FILTERS, regrid) | {
+                "box": {"lon": [index, 359], "lat": [0, 20]}
+            }
+            body = {"query": query, "job_id": job_id}
+            cleanup.enter_context(start_request(alice, "POST", "/v1/query", body))
+            wait_until(functools.partial(is_planned, job_id), "the memory check has started")
+            time.sleep(1.5)  # A check counts as slow after 1 s.
+        wait_until(has_one_plan, "the second check has freed its plan", 30)
+
+        alice.request_json("DELETE", "/v1/jobs/first")
+
+        time.sleep(1)
+        wait_until(has_one_plan, "the second check has a plan again")
+        assert alice.request_json("GET", "/v1/jobs/second")["state"] == "planning"
+
+    wait_until(lambda: not has_large_plan(cluster), "the abandoned planning has ended", 15)
+
+
+def test_admitted_chains_do_not_block_the_scheduler(alice, bob):
+    """A task has about 10 million regions, which is admitted."""
+    point = {"name": "point", "lat": 1, "lon": 1}
+    filters = [STRIDE, ROLLING_MEAN | {"window": 1800}, STRIDE, {"name": "anomaly"}, point]
+    outcomes = []
+
+    def run_point_query_and_count_jobs():
+        outcomes.append(run_query(bob, POINT_QUERY, 30))
+        return sum(
+            job["state"] == "running" for job in alice.request_json("GET", "/v1/jobs")["jobs"]
+        )
+
+    with contextlib.ExitStack() as cleanup:
+        for index in range(6):
+            request = {"query": make_query(*filters), "job_id": f"chain-{index}"}
+            cleanup.enter_context(start_request(alice, "POST", "/v1/query", request))
+            cleanup.callback(alice.request_json, "DELETE", f"/v1/jobs/{request['job_id']}")
+        wait_until(lambda: run_point_query_and_count_jobs() == 6, "all chains run")
+        end_time = time.monotonic() + 12
+        while time.monotonic() < end_time:
+            run_point_query_and_count_jobs()
+            time.sleep(0.1)
+
+    assert all(outcome.is_complete for outcome in outcomes)
+    assert max(outcome.elapsed_seconds for outcome in outcomes) < 3
 
 
 def test_stride_after_many_points_is_planned(alice):

@@ -114,14 +114,10 @@ class QueryRun {
     NEARCUT_ASSIGN_OR_RETURN(planner_, RequestPlanner::create(gateway_.plans, exchange_,
                                                               std::move(request_.query_text)));
     NEARCUT_ASSIGN_OR_RETURN(
-        job_,
-        planner_->create_plan(request_.cursor ? request_.cursor->pinned_versions : PinnedVersions{},
-                              maintain_connection_));
-    report_.dataset_name = get_dataset().name;
-    report_.selected_bytes = job_->get_plan().selected_bytes;
-    NEARCUT_RETURN_IF_ERROR(
-        list_memory_demands(*job_, gateway_.context.membership, maintain_connection_)
-            .and_then(check_memory_demands));
+        CheckedJob checked, gateway_.memory_checker.create_checked_job(
+                                exchange_, [this] { return create_plan(); }, maintain_connection_));
+    job_ = std::move(checked.job);
+    NEARCUT_RETURN_IF_ERROR(check_memory_demands(checked.demands));
     NEARCUT_RETURN_IF_ERROR(sink_.accept_plan(
         job_->get_plan(), [channel = channel_] { return channel->check_interruption(); }));
     NEARCUT_RETURN_IF_ERROR(wait_for_admission());
@@ -131,6 +127,16 @@ class QueryRun {
     }
     start_coordinator();
     return deliver_result();
+  }
+
+  PlanService::PlanResult create_plan() {
+    NEARCUT_ASSIGN_OR_RETURN(
+        auto job,
+        planner_->create_plan(request_.cursor ? request_.cursor->pinned_versions : PinnedVersions{},
+                              maintain_connection_));
+    report_.dataset_name = job->get_plan().sources.front().scan.dataset->name;
+    report_.selected_bytes = job->get_plan().selected_bytes;
+    return job;
   }
 
   StopMode select_stop_mode() const {
@@ -444,6 +450,7 @@ Gateway::Gateway(NodeContext& context, PlanService& plans, NodeScheduler& schedu
     : context(context),
       plans(plans),
       scheduler(scheduler),
+      memory_checker(context),
       small_admission(context, /*is_small=*/true),
       large_admission(context, /*is_small=*/false),
       client_links(context),

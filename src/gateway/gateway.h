@@ -9,6 +9,7 @@
 #include "gateway/admission_service.h"
 #include "gateway/client_link_service.h"
 #include "gateway/job_registry.h"
+#include "gateway/memory_checker.h"
 
 namespace nearcut {
 
@@ -47,6 +48,7 @@ struct Gateway {
   NodeContext& context;
   PlanService& plans;
   NodeScheduler& scheduler;
+  MemoryChecker memory_checker;
   AdmissionService small_admission;
   AdmissionService large_admission;
   ClientLinkService client_links;

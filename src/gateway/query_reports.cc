@@ -70,10 +70,13 @@ ClusterCapacity estimate_cluster_capacity(const PlannedJob& job, std::int64_t ta
   const auto draw_index = [&](std::int64_t count) {
     return std::uniform_int_distribution<std::int64_t>(0, count - 1)(random);
   };
+  std::set<TaskId> tasks;
   for (std::int64_t index = 0; index < kMaxSampleCount; ++index) {
     const std::int64_t segment_id = draw_index(job.get_segment_count());
-    const TaskLocation location =
-        job.locate_task({segment_id, draw_index(job.get_task_count(segment_id))});
+    tasks.insert({segment_id, draw_index(job.get_task_count(segment_id))});
+  }
+  for (const TaskId task : tasks) {
+    const TaskLocation location = job.locate_task(task);
     holder_ids.insert(location.replica_node_ids.begin(), location.replica_node_ids.end());
   }
   std::int64_t storage_thread_count = 0;

@@ -101,19 +101,22 @@ Status serve_explanation(Gateway& gateway, HttpExchange& exchange) {
       auto planner, RequestPlanner::create(gateway.plans, exchange, std::move(request.query_text)));
   request = {};
   const InterruptionCheck check_client = [&] { return check_client_connection(exchange); };
-  NEARCUT_ASSIGN_OR_RETURN(const auto job, planner.try_create_plan({}, check_client));
-  if (!job) {
+  const auto create_plan = [&]() -> PlanService::PlanResult {
+    if (auto job = planner.try_create_plan({}, check_client); !job || *job) {
+      return job;
+    }
     return make_plan_pool_error(gateway.context.self.id);
-  }
-  NEARCUT_ASSIGN_OR_RETURN(const std::vector<MemoryDemand> demands,
-                           list_memory_demands(*job, gateway.context.membership, check_client));
+  };
+  NEARCUT_ASSIGN_OR_RETURN(const CheckedJob checked, gateway.memory_checker.create_checked_job(
+                                                         exchange, create_plan, check_client));
   const PlanMeasurements measurements{
       gateway.scheduler.get_metrics().link,
       gateway.client_links.find_measured_rate(exchange.get_user().name),
-      fetch_stored_ratios(gateway.context.rpc, *job)};
+      fetch_stored_ratios(gateway.context.rpc, *checked.job)};
   std::string explanation;
   NEARCUT_RETURN_IF_ERROR(run_monitored({check_client}, [&] {
-    explanation = format_explanation(*job, gateway.context.membership, measurements, demands);
+    explanation =
+        format_explanation(*checked.job, gateway.context.membership, measurements, checked.demands);
     return Status();
   }));
   return exchange.send_response(kJsonContentType, explanation);

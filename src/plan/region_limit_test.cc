@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <random>
 
 #include "storage/synthetic_dataset.h"
 #include "stream/planning_monitor.h"
@@ -10,6 +11,13 @@
 
 namespace nearcut {
 namespace {
+
+using RequestCounts = std::map<std::array<std::int64_t, 6>, double>;
+
+void add_requests(RequestCounts& counts, const Region& region, double request_count) {
+  counts[{region.time.begin, region.time.end, region.lat.begin, region.lat.end, region.lon.begin,
+          region.lon.end}] += request_count;
+}
 
 /// Plans `stride`, and then `repeat_count` times `rolling_mean` and `stride`.
 Result<std::shared_ptr<const QueryPlan>> plan_alternating_chain(int repeat_count, int window) {
@@ -42,6 +50,41 @@ TEST(RegionLimitTest, MergedCountsEqualRequestsOfRunAlsoBeyondTableSize) {
   EXPECT_EQ(merged_counts, expected_counts);
   EXPECT_EQ(merged_counts.size(), 10000u);
   EXPECT_LT(visit_count, 11000);
+}
+
+TEST(RegionLimitTest, MergedCountsEqualRequestsOfRunForRandomChains) {
+  constexpr std::array kFilters = {
+      R"({"name": "stride", "time": 2})", R"({"name": "stride", "time": 3, "lon": 2})",
+      R"({"name": "rolling_mean", "window": 4})", R"({"name": "rolling_mean", "window": 13})"};
+  constexpr std::array kLastFilters = {
+      R"({"name": "stride", "time": 2})", R"({"name": "anomaly"})",
+      R"({"name": "points", "lat": [-50, 1, 60], "lon": [10, 200, 300]})"};
+  std::mt19937 random;
+  for (int trial = 0; trial < 300; ++trial) {
+    Dataset dataset =
+        describe_synthetic_dataset(900, 10, /*seed=*/1, BlockShape{30, 6, 12}).value();
+    dataset.layout.chunk_shape.time = std::array{1, 3, 5, 30}[random() % 4];
+    std::string filters = kFilters.front();
+    for (int index = 0; index < 3; ++index) {
+      filters += fmt::format(", {}", kFilters[random() % kFilters.size()]);
+    }
+    filters += fmt::format(", {}", kLastFilters[random() % kLastFilters.size()]);
+    const auto plan = plan_query(
+        fmt::format(R"({{"dataset": "sst", "variables": ["sst"], "filters": [{}]}})", filters),
+        {[&](const auto&...) { return std::make_shared<const Dataset>(dataset); }});
+    ASSERT_TRUE(plan.has_value()) << plan.error().message;
+    const Grid& grid = (*plan)->result_schema.grid;
+    const IndexRange time{trial % 3, grid.time->size() - trial % 4};
+    const Pipeline pipeline{(*plan)->stages, {time, 0, {0, 1}, {0, grid.lon->size()}}};
+    RequestCounts expected_counts;
+    RequestCounts merged_counts;
+
+    pipeline.visit_source_regions(
+        [&](const Region& region) { add_requests(expected_counts, region, 1); });
+    visit_merged_source_regions(pipeline, std::bind_front(add_requests, std::ref(merged_counts)));
+
+    ASSERT_EQ(merged_counts, expected_counts) << filters;
+  }
 }
 
 TEST(RegionLimitTest, RefusesTaskWithTooManyRegions) {

@@ -5,6 +5,7 @@
 
 #include "base/mix_bits.h"
 #include "stream/planning_monitor.h"
+#include "stream/stepwise_plan.h"
 
 namespace nearcut {
 namespace {
@@ -57,6 +58,21 @@ class RegionTable {
   std::vector<Entry> entries_;
 };
 
+/// The sum of the requests for regions that differ only in time.
+struct StepRequests {
+  static constexpr std::size_t kMaxChangeCount = 1024;
+
+  /// Its `time` is unused.
+  Region region;
+  /// Time indices, each with the change of the request count there. Unsorted.
+  std::vector<std::pair<std::int64_t, double>> count_changes;
+};
+
+Region replace_time(Region region, IndexRange time) {
+  region.time = time;
+  return region;
+}
+
 class MergingTraversal {
  public:
   MergingTraversal(const Pipeline& pipeline, const MergedRegionVisitor& visitor)
@@ -65,12 +81,19 @@ class MergingTraversal {
   void visit_all_regions() {
     bool should_continue = visit_region(pipeline_.stages.size(), pipeline_.output_region,
                                         /*request_count=*/1, /*has_siblings=*/false);
-    for (std::size_t stream_index = tables_.size(); should_continue && stream_index-- > 0;) {
-      should_continue = flush_table(stream_index);
+    for (std::size_t stream_index = streams_.size(); should_continue && stream_index-- > 0;) {
+      should_continue = flush_table(stream_index) && flush_steps(stream_index);
     }
   }
 
  private:
+  struct DeferredRequests {
+    /// Regions that have not been visited.
+    std::optional<RegionTable> table;
+    /// Parts of visited regions, whose inputs have not been requested.
+    StepRequests steps;
+  };
+
   /// `has_siblings` is true if the stream has other regions, whose inputs may be the same.
   bool visit_region(std::size_t stream_index, const Region& region, double request_count,
                     bool has_siblings) {
@@ -81,6 +104,16 @@ class MergingTraversal {
       return true;
     }
     poll_planning_interruption();
+    // Overlapping windows would otherwise list the input region of each step once per window.
+    if (const IndexRange steps =
+            has_siblings ? find_aligned_steps(stream_index, region.time) : IndexRange{};
+        steps.size() > 1) {
+      return defer_inputs(stream_index, replace_time(region, {region.time.begin, steps.begin}),
+                          request_count) &&
+             defer_steps(stream_index, replace_time(region, steps), request_count) &&
+             defer_inputs(stream_index, replace_time(region, {steps.end, region.time.end}),
+                          request_count);
+    }
     const std::vector<Region> inputs = get_stage_input_regions(pipeline_, stream_index - 1, region);
     const bool is_divided = inputs.size() > 1;
     return std::ranges::all_of(inputs, [&](const Region& input) {
@@ -93,9 +126,52 @@ class MergingTraversal {
     });
   }
 
+  [[nodiscard]] IndexRange find_aligned_steps(std::size_t stream_index, IndexRange time) const {
+    const auto* plan =
+        dynamic_cast<const StepwisePlan*>(pipeline_.stages[stream_index - 1].plan.get());
+    return plan != nullptr ? plan->find_aligned_steps(time) : IndexRange{};
+  }
+
+  bool defer_steps(std::size_t stream_index, const Region& region, double request_count) {
+    streams_.resize(pipeline_.stages.size());
+    StepRequests& steps = streams_[stream_index].steps;
+    const bool can_add = steps.count_changes.size() < StepRequests::kMaxChangeCount &&
+                         replace_time(steps.region, region.time) == region;
+    if (!can_add && !flush_steps(stream_index)) {
+      return false;
+    }
+    steps.region = region;
+    steps.count_changes.emplace_back(region.time.begin, request_count);
+    steps.count_changes.emplace_back(region.time.end, -request_count);
+    return true;
+  }
+
+  bool flush_steps(std::size_t stream_index) {
+    auto [region, count_changes] = std::exchange(streams_[stream_index].steps, {});
+    std::ranges::sort(count_changes);
+    double request_count = 0;
+    for (const auto& [time_index, count_change] : count_changes) {
+      region.time = {region.time.end, time_index};
+      if (request_count > 0 && !defer_inputs(stream_index, region, request_count)) {
+        return false;
+      }
+      request_count += count_change;
+    }
+    return true;
+  }
+
+  bool defer_inputs(std::size_t stream_index, const Region& region, double request_count) {
+    return region.empty() ||
+           std::ranges::all_of(get_stage_input_regions(pipeline_, stream_index - 1, region),
+                               [&](const Region& input) {
+                                 return input.empty() ||
+                                        defer_region(stream_index - 1, input, request_count);
+                               });
+  }
+
   bool defer_region(std::size_t stream_index, const Region& region, double request_count) {
-    tables_.resize(pipeline_.stages.size());
-    std::optional<RegionTable>& table = tables_[stream_index];
+    streams_.resize(pipeline_.stages.size());
+    std::optional<RegionTable>& table = streams_[stream_index].table;
     if (!table) {
       reserve_planning_table(++table_count_ * RegionTable::kMemoryBytes);
       table.emplace();
@@ -106,7 +182,8 @@ class MergingTraversal {
 
   /// Visits the deferred regions of a stream, which adds only to the tables of earlier streams.
   bool flush_table(std::size_t stream_index) {
-    const std::optional<RegionTable> table = std::exchange(tables_[stream_index], std::nullopt);
+    const std::optional<RegionTable> table =
+        std::exchange(streams_[stream_index].table, std::nullopt);
     if (!table) {
       return true;
     }
@@ -122,7 +199,7 @@ class MergingTraversal {
   const Pipeline& pipeline_;
   const MergedRegionVisitor& visitor_;
   /// By stream index. Empty until a region is deferred.
-  std::vector<std::optional<RegionTable>> tables_;
+  std::vector<DeferredRequests> streams_;
   std::size_t table_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "filters/common/output_buffer.h"
+#include "stream/stepwise_plan.h"
 
 namespace nearcut {
 namespace {
@@ -106,10 +107,10 @@ class GatherFilter final : public Filter {
   std::int64_t next_row_ = 0;
 };
 
-class GatherPlan final : public FilterPlan {
+class GatherPlan final : public StepwisePlan {
  public:
   GatherPlan(Schema output_schema, GatherIndices indices)
-      : FilterPlan(std::move(output_schema)), indices_(std::move(indices)) {}
+      : StepwisePlan(std::move(output_schema)), indices_(std::move(indices)) {}
 
   std::vector<Region> get_input_regions(const Region& output_region) const override {
     Region region =
@@ -123,9 +124,7 @@ class GatherPlan final : public FilterPlan {
     std::vector<Region> regions;
     for (std::int64_t index = output_region.time.begin; index < output_region.time.end; ++index) {
       const std::int64_t step = indices_.time[index];
-      // Dividing the input where it has no boundary would repeat the work that produces it.
-      if (regions.empty() || (step != regions.back().time.end &&
-                              get_output_schema().time_boundaries[index] != Boundary::none)) {
+      if (regions.empty() || starts_input_region(index)) {
         regions.emplace_back(region).time.begin = step;
       }
       regions.back().time.end = step + 1;
@@ -141,7 +140,28 @@ class GatherPlan final : public FilterPlan {
     return indices_.horizontal ? 0.2 : 0.001;
   }
 
+  IndexRange find_aligned_steps(IndexRange time) const override {
+    if (indices_.time.empty()) {
+      return {};
+    }
+    while (!time.empty() && !starts_input_region(time.begin)) {
+      ++time.begin;
+    }
+    while (!time.empty() && !starts_input_region(time.end)) {
+      --time.end;
+    }
+    return time;
+  }
+
  private:
+  /// Also returns true for the end of the time axis.
+  bool starts_input_region(std::int64_t index) const {
+    // Dividing the input where it has no boundary would repeat the work that produces it.
+    return index == 0 || index == std::ssize(indices_.time) ||
+           (indices_.time[index] != indices_.time[index - 1] + 1 &&
+            get_output_schema().time_boundaries[index] != Boundary::none);
+  }
+
   GatherIndices indices_;
 };
 
