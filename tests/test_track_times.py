@@ -45,6 +45,30 @@ def test_track_row_is_right_or_refused(cluster, hourly_dataset, tmp_path, text, 
     assert query_track(cluster, hourly_dataset, tmp_path, text) in (None, expected)
 
 
+@pytest.mark.parametrize(
+    "row",
+    [
+        "2020-03-02T06,120,0",
+        "2020-03-02T06,0,-999",
+        "2020-04-31T06,0,0",
+        "2020-13-02T06,0,0",
+        pytest.param(
+            "2020-02-30T06,0,0",
+            marks=pytest.mark.xfail(
+                reason="TP9: only the gateway knows the calendar",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_value_out_of_range_names_its_line(cluster, hourly_dataset, tmp_path, row):
+    track_path = tmp_path / "track.csv"
+    track_path.write_text(f"time,lat,lon\n2020-03-02T06,0,0\n\n{row}\n")
+    arguments = ["--dataset", hourly_dataset, "--track", track_path, "-o", tmp_path / "result.nc"]
+    assert "': line 4: " in cluster.run("query", *arguments, check=False).stderr
+
+
 def test_track_row_control(cluster, hourly_dataset, tmp_path):
     text = "date,time,lat,lon\n2020-03-02,0020,0,0\n2020-03-02,1200,0,0\n"
     assert query_track(cluster, hourly_dataset, tmp_path, text) == [0, 12]

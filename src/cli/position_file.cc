@@ -9,6 +9,7 @@
 
 #include "base/lines.h"
 #include "cli/argument_text.h"
+#include "filters/select/position_arrays.h"
 #include "grid/date_text.h"
 
 namespace nearcut {
@@ -301,6 +302,8 @@ class PositionParser {
       }
       positions_[key].push_back(*degrees);
     }
+    NEARCUT_RETURN_IF_ERROR(check_position(positions_["lat"].back().get<double>(),
+                                           positions_["lon"].back().get<double>()));
     if (has_time_) {
       NEARCUT_ASSIGN_OR_RETURN(const std::string text, read_time_text(fields));
       if (const double number = parse_number<double>(text).value_or(0);
@@ -316,6 +319,12 @@ class PositionParser {
         return make_error(
             ErrorCode::invalid_argument,
             "date '{}' is ambiguous: write a year of four digits first, as in YYYY-MM-DD", text);
+      }
+      // These two calendars have the dates of all others. The dataset's is not known here.
+      if (!parse_time_period(Calendar::all_leap, text) &&
+          !parse_time_period(Calendar::day_360, text)) {
+        return make_error(ErrorCode::invalid_argument, "date '{}' does not exist in any calendar",
+                          text);
       }
       static const std::regex clock_time(R"(^\d\d?:\d\d)");
       record_ignored_time(fields, clock_time);

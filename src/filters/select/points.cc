@@ -18,12 +18,7 @@ namespace {
 constexpr std::size_t kMaxPointCount = 100000;
 
 Result<std::optional<PointCell>> find_nearest_cell(const Grid& grid, double lat, double lon) {
-  if (!(std::abs(lat) <= 90 && std::abs(lon) <= 720)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the position lat={}, lon={} is invalid: expected lat from -90 to 90 and lon "
-                      "from -720 to 720",
-                      lat, lon);
-  }
+  NEARCUT_RETURN_IF_ERROR(check_position(lat, lon));
   const double shift = kFullCircle * std::round((grid.lon->values.front() - lon) / kFullCircle);
   const auto rows = SourceAxis(*grid.lat, grid.lat->overlap_tolerance, /*is_repeated=*/false)
                         .compute_nearest_taps(lat);

@@ -66,6 +66,16 @@ double convert_datetime64(std::int64_t microseconds, Calendar calendar,
 
 }  // namespace
 
+Status check_position(double lat, double lon) {
+  if (!(std::abs(lat) <= 90 && std::abs(lon) <= 720)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the position lat={}, lon={} is invalid: expected lat from -90 to 90 and lon "
+                      "from -720 to 720",
+                      lat, lon);
+  }
+  return {};
+}
+
 std::vector<double> read_coordinate_array(JsonObjectReader& parameters, std::string_view key) {
   if (auto values = read_packed_array<double>(parameters, key, "float64")) {
     return *std::move(values);

@@ -12,6 +12,9 @@
 
 namespace nearcut {
 
+/// Returns ErrorCode::invalid_argument unless `lat` and `lon` are in the range of degrees.
+[[nodiscard]] Status check_position(double lat, double lon);
+
 /// The packed type is "float64".
 [[nodiscard]] std::vector<double> read_coordinate_array(JsonObjectReader& parameters,
                                                         std::string_view key);
