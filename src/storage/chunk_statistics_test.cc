@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/simd_test_support.h"
 #include "storage/test_support.h"
 
 namespace nearcut::storage_test {
@@ -37,6 +38,31 @@ TEST(ChunkStatisticsTest, DistinguishesTheSignsOfZero) {
   const std::vector<double> values = {0.0, -0.0};
   EXPECT_FALSE(
       compute_chunk_statistics(DataType::float64, std::as_bytes(std::span(values))).is_constant);
+}
+
+TEST(ChunkStatisticsTest, DoNotDependOnTheInstructionSet) {
+  std::mt19937_64 random(2);
+  for (int iteration = 0; iteration < 9000 && !HasFailure(); ++iteration) {
+    SCOPED_TRACE(iteration);
+    const auto type = static_cast<DataType>(iteration % 9);
+    visit_data_type(type, [&]<typename T>(T) {
+      using Limits = std::numeric_limits<T>;
+      const std::array<T, 6> special_values{
+          T{},           static_cast<T>(-T{}), Limits::quiet_NaN(), Limits::lowest(),
+          Limits::max(), Limits::infinity()};
+      const std::uint64_t special_count = 1 + random() % special_values.size();
+      const std::uint64_t special_period = 1 << random() % 6;
+      std::vector<T> values(draw_integer(random, 1, 300));
+      for (T& value : values) {
+        const std::uint64_t bits = random();
+        std::memcpy(&value, &bits, sizeof(T));
+        value = random() % special_period == 0 ? special_values[bits % special_count] : value;
+      }
+      const ByteSpan bytes = std::as_bytes(std::span(values));
+      const ChunkStatistics expected = compute_chunk_statistics(type, bytes);
+      for_each_simd_target([&] { EXPECT_TRUE(compute_chunk_statistics(type, bytes) == expected); });
+    });
+  }
 }
 
 TEST(ChunkStatisticsTest, NeverExcludesAChunkWithASatisfyingValue) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/simd_test_support.h"
 #include "storage/test_support.h"
 
 namespace nearcut::storage_test {
@@ -21,6 +22,23 @@ struct SyntheticCells {
                           compute_crc32c(std::as_bytes(std::span(quality_level))));
   }
 };
+
+TEST(SyntheticDatasetTest, ValuesDoNotDependOnTheInstructionSet) {
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 60; ++iteration) {
+    SCOPED_TRACE(iteration);
+    const SyntheticField field{random(), std::array{90, 720, 1800}[iteration % 3]};
+    const std::int64_t time = draw_integer(random, 0, 10000);
+    const std::int64_t row = draw_integer(random, 0, field.lat_count - 7);
+    const Region region{{time, time + 2},
+                        0,
+                        {row, row + 7},
+                        {row, draw_integer(random, row + 1, 2 * field.lat_count)}};
+    const std::uint32_t expected = SyntheticCells(field, region).compute_checksum();
+    for_each_simd_target(
+        [&] { EXPECT_EQ(SyntheticCells(field, region).compute_checksum(), expected); });
+  }
+}
 
 TEST(SyntheticDatasetTest, ValuesDoNotDependOnTheRegion) {
   for (const std::int64_t lat_count : {90, 720, 1800}) {

@@ -190,6 +190,46 @@ TEST(ChunkCodecTest, SelectsAnySetOfLevelsInAnyWindow) {
   }
 }
 
+TEST(ChunkCodecTest, EveryInstructionSetCopiesAndSelectsTheSameCellsOfAnyLayout) {
+  std::mt19937_64 random(5);
+  for (int iteration = 0; iteration < 2000 && !HasFailure(); ++iteration) {
+    SCOPED_TRACE(iteration);
+    // Bit planes need a multiple of 8 cells.
+    const Region region{{0, 1}, 0, {0, 8}, {0, draw_integer(random, 1, 700)}};
+    const Region window{
+        {0, 1}, 0, draw_subrange(random, 8), draw_subrange(random, region.lon.size())};
+    const auto layout = static_cast<ValueLayout>(iteration % 4);
+    const std::size_t element_bytes = layout == ValueLayout::bit_planes ? 1 : 1 << random() % 4;
+    const std::size_t byte_count = region.get_cell_count() * element_bytes;
+    std::vector<std::byte> bytes = make_padded_buffer(byte_count);
+    std::ranges::generate(bytes, [&] { return static_cast<std::byte>(random()); });
+    const ChunkValues values{
+        layout,
+        element_bytes,
+        {bytes.data(), layout == ValueLayout::constant ? element_bytes : byte_count}};
+    const DatasetVariable variable{
+        .stored_type = random() % 2 == 0 ? DataType::int8 : DataType::uint8,
+        .packings = {{.missing_values = {random() % 128 * 1.0}}}};
+    const ValueConstraint constraint{0, random() % 200 - 130.0, random() % 260 * 1.0};
+    const std::int64_t first_bit = draw_integer(random, 0, 130);
+    const auto read_window = [&] {
+      constexpr std::int64_t kRowWordCount = 32;
+      std::vector<std::byte> cells(byte_count);
+      std::vector<std::uint64_t> bitmap(region.lat.size() * kRowWordCount);
+      if (layout != ValueLayout::bit_planes) {
+        copy_cells(values, region, window, cells.data(), region.lon.size());
+      }
+      if (element_bytes == 1) {
+        CellSelector(variable, constraint)
+            .select_cells(values, region, window, {bitmap.data(), kRowWordCount, first_bit});
+      }
+      return std::pair(cells, bitmap);
+    };
+    const auto expected = read_window();
+    for_each_simd_target([&] { EXPECT_TRUE(read_window() == expected); });
+  }
+}
+
 TEST(ChunkCodecTest, ReadsTheFramesOfFormat1) {
   std::mt19937_64 random(3);
   for (int iteration = 0; iteration < 400; ++iteration) {
