@@ -196,6 +196,23 @@ def test_unclear_derivation_without_units_needs_parameter(cluster, expression):
         run_chain(cluster, dataset, *filters, variables=["x"])
 
 
+@pytest.mark.parametrize("dtype", [np.float32, np.int16])
+def test_degree_days_of_operand_without_units_need_parameter(cluster, dtype):
+    dataset = ingest_fields(cluster, {"t": (dtype(86), {})})
+
+    def convert_derivation(expression, source_units, **parameters):
+        conversion = TO_CELSIUS | {"from": source_units, "units": "K"} | parameters
+        filters = [make_derive("x", expression), conversion]
+        return run_chain(cluster, dataset, *filters, variables=["x"])["x"]
+
+    for expression in ("max(t - 50, 0)", "max(122 - t, 0)"):
+        with pytest.raises(InvalidQueryError, match="set 'difference'"):
+            convert_derivation(expression, "degF")
+        np.testing.assert_allclose(convert_derivation(expression, "degF", difference=True), 20)
+    np.testing.assert_allclose(convert_derivation("(t - 32) / 1.8", "degC"), 303.15)
+    np.testing.assert_allclose(convert_derivation("t / 10", "degC"), 281.75)
+
+
 def test_conversion_includes_integer_operand(cluster):
     metres = {"units": "m"}
     dataset = ingest_fields(cluster, {"ssh": (0.5, metres), "depth": (np.int16(20), metres)})

@@ -166,6 +166,23 @@ double compute_shift(const ExpressionProgram& program,
   return stack.back().shift;
 }
 
+/// Returns whether `program` subtracts a threshold if its operands without units are temperatures.
+bool may_compute_degree_days(const ExpressionProgram& program, const Schema& schema,
+                             const std::string& result_units) {
+  std::vector<std::optional<double>> shifts(schema.variables.size());
+  for (const std::size_t index : program.list_variable_indices()) {
+    const StreamVariable& variable = schema.variables[index];
+    if (get_text_attribute(variable, "units").empty() && !is_categorical_variable(variable)) {
+      shifts[index] = 1;
+    }
+  }
+  return !std::isnan(compute_shift(program, shifts, 0)) &&
+         std::ranges::all_of(
+             list_scale_changes(schema, shifts, result_units), [&](const ScaleChange& change) {
+               return std::isnan(compute_shift(program, shifts, 0, change.zero_points));
+             });
+}
+
 }  // namespace
 
 std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& program,
@@ -195,7 +212,9 @@ std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& progra
     return allows_shift(1) ? ScaleKind::ambiguous : ScaleKind::difference;
   }
   if (!has_temperature) {
-    return std::nullopt;
+    return may_compute_degree_days(program, schema, result_units)
+               ? std::optional(ScaleKind::ambiguous)
+               : std::nullopt;
   }
   for (const ScaleChange& change : list_scale_changes(schema, shifts, result_units)) {
     // Covers rounded weights and the slope of a calibration, but distinguishes 1/2 from 5/9.
