@@ -171,9 +171,52 @@ def test_generated_edge_near_zero_includes_packed_value(cluster, first):
         np.testing.assert_array_equal(result["unpacked_histogram"], unpacked_counts)
 
 
-@pytest.mark.xfail(
-    reason="TA15: only constant thresholds are adjusted", raises=AssertionError, strict=True
-)
 @pytest.mark.parametrize("keep", ["ice >= where(sst > 0, 1, 0.5)", "floor(ice) == 1"])
 def test_packed_value_equals_computed_threshold(cluster, packed_dataset, keep):
     assert count_kept_cells(cluster, packed_dataset, keep) == 1
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("floor(ice * 100)", PERCENTS),
+        ("ceil(ice64 * 100)", PERCENTS),
+        ("ceil(-ice * 10)", -(PERCENTS // 10)),
+        ("floor((sst - 273.15) * 10)", 200.0 + PERCENTS // 10),
+        ("round(ice * 10)", np.round(PERCENTS / 10)),
+        ("ice // 0.1", PERCENTS // 10),
+        ("ice64 // 0.1", PERCENTS // 10),
+        ("rain // -0.1", PERCENTS // -10),
+        ("ice % 0.05 == 0", PERCENTS % 5 == 0),
+        ("not rain", PERCENTS == 0),
+        ("where(rain, 1, 0)", PERCENTS != 0),
+        ("(rain or 7) == 7", PERCENTS == 0),
+        # These thresholds are no packed values.
+        ("ice >= where(sst > 0, 0.1500001, 0)", PERCENTS > 15),
+        ("ice <= where(sst > 0, 0.1499999, 0)", PERCENTS < 15),
+        ("floor(ice * 100 - 1e-5)", PERCENTS - 1),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_packed_value_equals_discontinuity(cluster, packed_dataset, expression, expected):
+    result = run_chain(cluster, packed_dataset, make_derive("x", expression), variables=["x"])
+    np.testing.assert_array_equal(result["x"][0, 0], expected)
+
+
+@pytest.mark.parametrize(
+    ("threshold", "percents"),
+    [
+        ("ice64", PERCENTS),
+        ("rain", PERCENTS),
+        ("sst - 293.15", PERCENTS),
+        ("ice + 0 * rain", PERCENTS),
+        ("1 - rain", 100 - PERCENTS),
+        ("where(rain < 0.5, 0.15, 0.7)", np.where(PERCENTS < 50, 15, 70)),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_packed_value_equals_variable_threshold(cluster, packed_dataset, threshold, percents):
+    expression = f"(ice > {threshold}) + 2 * ({threshold} == ice) + 4 * ({threshold} > ice)"
+    result = run_chain(cluster, packed_dataset, make_derive("x", expression), variables=["x"])
+    expected = np.select([percents < PERCENTS, percents == PERCENTS], [1, 2], 4)
+    np.testing.assert_array_equal(result["x"][0, 0], expected)

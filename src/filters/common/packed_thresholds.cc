@@ -18,9 +18,8 @@ double get_float32_rounding_error(double attribute) {
   return is_float32 ? std::ldexp(1.0, std::ilogb(attribute) - Limits::digits) : 0;
 }
 
-/// Returns whether `number` is a multiple of the smallest power of ten above `width`, which is
-/// positive. An interval of that width then holds no other number with as few digits.
-bool is_shortest_decimal(double number, double width, double tolerance) {
+/// Returns the smallest power of ten above `width`, which is positive.
+double find_decimal_unit(double width) {
   double unit = 1;
   while (unit <= width) {
     unit *= 10;
@@ -28,8 +27,15 @@ bool is_shortest_decimal(double number, double width, double tolerance) {
   while (unit / 10 > width) {
     unit /= 10;
   }
-  return std::abs(std::remainder(number, unit)) <= tolerance;
+  return unit;
 }
+
+/// Returns whether an interval of `width` around `number` holds no other number with as few digits.
+bool is_shortest_decimal(double number, double width, double tolerance) {
+  return std::abs(std::remainder(number, find_decimal_unit(width))) <= tolerance;
+}
+
+bool is_packed(const Packing& packing) { return packing.scale != 1 || packing.offset != 0; }
 
 }  // namespace
 
@@ -47,7 +53,7 @@ ValueRange find_equal_values(std::span<const PackedOrigin> origins, double thres
                            std::abs(stored) * get_float32_rounding_error(packing.scale);
       // A larger error does not identify one stored value. The test also excludes NaN.
       const bool identifies_value = error > 0 && error < std::abs(packing.scale) / 2;
-      if ((packing.scale != 1 || packing.offset != 0) && identifies_value &&
+      if (is_packed(packing) && identifies_value &&
           std::abs(decoded - decoded_threshold) <= error &&
           is_shortest_decimal(decoded_threshold, 2 * error, tolerance)) {
         const double value = decoded * origin.scale + origin.offset;
@@ -58,6 +64,30 @@ ValueRange find_equal_values(std::span<const PackedOrigin> origins, double thres
     }
   }
   return range;
+}
+
+PackingErrorBound get_packing_error_bound(std::span<const PackedOrigin> origins) {
+  PackingErrorBound bound;
+  for (const PackedOrigin& origin : origins) {
+    for (const Packing& packing : origin.variable->packings) {
+      if (!is_packed(packing)) {
+        continue;
+      }
+      // The tolerance counts for the match, for the margin, and for the rounding of this bound.
+      const double relative = 4 * kArithmeticTolerance +
+                              get_float32_rounding_error(packing.scale) / std::abs(packing.scale);
+      const double offset_sum = std::abs(origin.offset) + std::abs(packing.offset * origin.scale);
+      const double absolute = std::abs(origin.scale) * get_float32_rounding_error(packing.offset) +
+                              (relative + 4 * kArithmeticTolerance) * offset_sum;
+      bound = {std::max(bound.absolute, absolute), std::max(bound.relative, relative)};
+    }
+  }
+  return bound;
+}
+
+double round_to_shortest_decimal(double number, double width) {
+  const double unit = find_decimal_unit(width);
+  return std::rint(number / unit) * unit;
 }
 
 std::vector<PackedOrigin> transform_origins(std::vector<PackedOrigin> origins, double scale,

@@ -230,7 +230,7 @@ std::size_t match_operand(std::span<const Instruction> instructions) {
 bool is_chain_operation(const Instruction& instruction) {
   constexpr Opcode kOpcodes[] = {Opcode::negate,   Opcode::absolute, Opcode::square, Opcode::add,
                                  Opcode::subtract, Opcode::multiply, Opcode::divide};
-  return instruction.type == ExpressionType::real &&
+  return instruction.type == ExpressionType::real && !instruction.has_packed_operands() &&
          (is_comparison(instruction.opcode) ||
           std::ranges::count(kOpcodes, instruction.opcode) != 0);
 }

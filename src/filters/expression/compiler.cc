@@ -10,6 +10,7 @@
 #include "filters/expression/packed_origins.h"
 #include "filters/expression/parser.h"
 #include "filters/expression/program_builder.h"
+#include "filters/expression/threshold_rounder.h"
 
 namespace nearcut {
 namespace {
@@ -188,6 +189,37 @@ std::optional<ValueRange> find_threshold_values(std::span<const ExpressionProgra
   return range.inclusive_min < range.inclusive_max ? std::optional(range) : std::nullopt;
 }
 
+/// Like build_operation(), but packed values that equal a threshold of `opcode` count as it.
+ExpressionProgram build_packed_operation(Opcode opcode, ExpressionType type,
+                                         std::vector<ExpressionProgram> operands,
+                                         const Schema& schema) {
+  if (type != real) {
+    return build_operation(opcode, type, std::move(operands));
+  }
+  if (is_comparison(opcode) && std::ranges::any_of(operands, find_constant)) {
+    const auto equal_values = find_threshold_values(operands, schema);
+    return equal_values ? build_threshold_test(opcode, std::move(operands), *equal_values)
+                        : build_operation(opcode, type, std::move(operands));
+  }
+  std::array<std::vector<PackedOrigin>, 2> origins;
+  for (std::size_t index = 0; index < count_rounded_operands(opcode); ++index) {
+    origins[index] = infer_packed_origins(operands[index], schema);
+    if (get_packing_error_bound(origins[index]).relative == 0) {
+      origins[index].clear();
+    }
+  }
+  ExpressionProgram program = build_operation(opcode, type, std::move(operands));
+  program.instructions.back().operand_origins = std::move(origins);
+  return program;
+}
+
+ExpressionProgram build_nonzero_test(ExpressionProgram operand, const Schema& schema) {
+  return operand.result_type == real
+             ? build_packed_operation(Opcode::not_equal, real,
+                                      {std::move(operand), build_integer_constant(0)}, schema)
+             : build_conversion(std::move(operand), boolean);
+}
+
 Result<ExpressionProgram> compile_operation(const SyntaxNode& node, const Schema& schema,
                                             std::vector<ExpressionProgram> operands) {
   if (is_symbol(node, "+") && operands.size() == 1) {
@@ -207,12 +239,10 @@ Result<ExpressionProgram> compile_operation(const SyntaxNode& node, const Schema
   if (type != boolean && (is_symbol(node, "and") || is_symbol(node, "or"))) {
     signature.opcode = is_symbol(node, "and") ? Opcode::numeric_and : Opcode::numeric_or;
   }
-  if (is_comparison(signature.opcode) && type == real) {
-    if (const auto equal_values = find_threshold_values(operands, schema)) {
-      return build_threshold_test(signature.opcode, std::move(operands), *equal_values);
-    }
+  if (signature.opcode == Opcode::select) {
+    operands[0] = build_nonzero_test(std::move(operands[0]), schema);
   }
-  return build_operation(signature.opcode, type, std::move(operands));
+  return build_packed_operation(signature.opcode, type, std::move(operands), schema);
 }
 
 Result<ExpressionProgram> compile_node(const SyntaxNode& node, const Schema& schema,
@@ -234,7 +264,7 @@ Result<ExpressionProgram> compile_node(const SyntaxNode& node, const Schema& sch
     program = compile_operation(node, schema, std::move(operands));
   }
   if (program && is_condition) {
-    return build_conversion(*std::move(program), boolean);
+    return build_nonzero_test(*std::move(program), schema);
   }
   return program;
 }

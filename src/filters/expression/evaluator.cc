@@ -53,7 +53,8 @@ ExpressionEvaluator::ExpressionEvaluator(const ExpressionProgram& program)
     : program_(program),
       chains_(find_chains(program.instructions)),
       has_numeric_slots_(has_numeric_slots(program.instructions, chains_)),
-      validity_(program, has_numeric_slots_) {
+      validity_(program, has_numeric_slots_),
+      threshold_rounder_(program) {
   for (const Instruction& instruction : program.instructions) {
     stored_ranges_.push_back({.range = instruction.range});
   }
@@ -116,6 +117,9 @@ void ExpressionEvaluator::run_instruction(std::size_t index, const Buffer& input
                                           std::size_t word_count) {
   const Instruction& instruction = program_.instructions[index];
   const OperandSlots slots{&stack_[depth * kSlotSize], kSlotSize, word_count};
+  if (instruction.has_packed_operands()) {
+    threshold_rounder_.round_operands(index, slots);
+  }
   if (get_operand_count(instruction.opcode) != 0) {
     return validity_.is_needed() ? validity_.apply_instruction(depth, instruction, slots)
                                  : apply_operation(instruction.opcode, instruction.type, slots);

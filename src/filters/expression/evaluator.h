@@ -6,6 +6,7 @@
 
 #include "filters/expression/arithmetic_chain.h"
 #include "filters/expression/program.h"
+#include "filters/expression/threshold_rounder.h"
 #include "filters/expression/validity_stack.h"
 
 namespace nearcut {
@@ -52,6 +53,7 @@ class ExpressionEvaluator {
   std::vector<std::optional<ArithmeticChain>> chains_;
   bool has_numeric_slots_;
   ValidityStack validity_;
+  ThresholdRounder threshold_rounder_;
   std::vector<StoredRange> stored_ranges_;
   std::span<std::uint64_t> stack_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -7,6 +8,7 @@
 
 #include "filters/common/columns.h"
 #include "filters/expression/operations.h"
+#include "stream/schema.h"
 
 namespace nearcut {
 
@@ -23,6 +25,12 @@ struct Instruction {
   std::int64_t bit_mask = 0;
   /// For test_range, in decoded units.
   ValueRange range;
+  /// For an operation that is discontinuous at a threshold, the origins of its packed operands.
+  std::array<std::vector<PackedOrigin>, 2> operand_origins;
+
+  [[nodiscard]] bool has_packed_operands() const {
+    return !operand_origins[0].empty() || !operand_origins[1].empty();
+  }
 };
 
 /// A type-checked expression in postfix order.
