@@ -12,7 +12,7 @@ counterpart in a second dataset. A conversion is refused if it selects nothing, 
 comparison.
 
 **Cost and limits.** Such results change (kernel version 7). Of several operands with an offset, each needs a
-temperature's standard name, or `variables` (VQ1). Beside an output, other variables are still converted only on
-request, as documented: converting them would silently move thresholds such as `depth > 200`.
+temperature's standard name, or `variables` (VQ1). Beside an output, another convertible operand needs `variables`
+([VL1](bug-vl1-guessed-operands.md)).
 
 **Test.** `test_quantity_kinds.py -k "no_bias or operands"`

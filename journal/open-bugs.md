@@ -10,18 +10,10 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 |---|---|---|---|---|---|---|
 | [US3](bug-us3-long-time-axis.md) | independent tester (model), part `memory and value fixes` | OPeNDAP or the xarray backend on 745,000 steps with bounds, on a gateway of 512 MiB | A refusal that asks for more memory | `gateway/dataset_description.cc` and `gateway/opendap/opendap_service.cc` copy the whole time axis into the pool `request` | Stream the coordinates | `tests/test_long_time_axis.py -k coordinates` |
 
-## Values
-
-| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
-|---|---|---|---|---|---|---|
-| [TA15](bug-ta15-computed-thresholds.md) | independent tester (model), part `chains` | A packed value is compared with a threshold that is no constant, or passes through `floor` | Cells exactly at the threshold are dropped, as with float64 in NumPy | `filters/expression/compiler.cc` adjusts only constants | An instruction that rounds a packed operand to its decimal value before such operations | `tests/test_rounding.py::test_packed_value_equals_computed_threshold` |
-| VL1, VL3 | independent tester (model), part `late fixes` | `convert_units` to `%` without `variables`, before a `derive` with an averaged count or an integer fraction | The count is multiplied by 100, or the fraction is not | `filters/convert_units.cc` takes exactly the integers with the units `1` for counts | Refuse dimensionless conversions of several operands, unless the others are computed counts | `test_converted_operands.py` |
-| VL2 | The same | One operand is in `%` already, and the other is an angle | Only the angle is converted | The check for equal units skips converted operands | Check them too | The same |
-
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O2 (in the file of U5), S2, S5, U1, U6, VW2, H8 and H13 have an expected failure beside their other tests.
+C8, C14, O2 (in the file of U5), S2, S5, U1, U6, VW2, TP9, H8 and H13 have an expected failure beside their other tests.
 The remainders of O1, O6, U16 and TO2 have none. The original case of TO3 was not confirmed as fixed. K23 was not tried.
 
 ## Leads
@@ -36,10 +28,8 @@ These come from reading or from a single run, and have no test.
 - Part `storage fixes`: `should_collect_first` has no time limit.
 - Reviews of the tests that left `tests/known_bugs/`: two cases of I15 and that of S3 observe for a shorter time than before,
   and those of S4 accept 503 for all requests but one.
-- Part `late fixes`: if `sst` is an output too, `convert_units` leaves an integer operand of `sst - air` unconverted. Degree days
-  of a temperature without units get the offset. `(t + 40) * 1.8 - 40` needs `difference`.
+- Part `late fixes`: `(t + 40) * 1.8 - 40` needs `difference`.
   `test_small_query_does_not_wait_for_planning` allows 30 s instead of 3 s, and TO2's test relies on fixed sleeps.
-- Part `python`: Some track errors name no line.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
 - `test_user_with_small_and_large_queries_gets_one_share_of_storage_link` failed once on an overloaded machine (K20).
   The cause is unknown; one rerun at a load average of 57 gave a ratio of 1.26, within its limits.

@@ -7,6 +7,7 @@
 #include "filters/common/packed_thresholds.h"
 #include "filters/common/quantity.h"
 #include "filters/common/variables.h"
+#include "filters/conversion_scope.h"
 #include "filters/registry.h"
 #include "filters/time/time_axis.h"
 #include "grid/units.h"
@@ -79,140 +80,6 @@ class ConvertUnitsPlan final : public CellwisePlan<ConvertUnitsPlan> {
   std::vector<VariableConversion> conversions_;
 };
 
-bool is_of_second_dataset(const StreamVariable& variable) {
-  return variable.name.find(':') != std::string::npos;
-}
-
-bool is_convertible(const StreamVariable& variable, const std::string& target_units) {
-  const std::string units = get_comparable_units(variable.attributes);
-  return !units.empty() && !is_categorical_variable(variable) &&
-         find_unit_conversion(units, target_units);
-}
-
-/// Returns whether `compared`, of a second dataset, is the same quantity as `variable`.
-bool is_counterpart(const StreamVariable& compared, const StreamVariable& variable) {
-  const std::string standard_name = get_text_attribute(compared, "standard_name");
-  return compared.name.ends_with(":" + variable.name) ||
-         (!standard_name.empty() && standard_name == get_text_attribute(variable, "standard_name"));
-}
-
-/// What decides whether a variable gets the offset of a conversion, if it is converted.
-enum class ConversionBasis : std::uint8_t { none, parameters, metadata };
-
-/// Returns the default of `variables` for a stream whose outputs are all derived later.
-Result<std::vector<std::size_t>> select_operands(const Schema& schema,
-                                                 const std::string& target_units,
-                                                 bool has_source_units) {
-  std::vector<std::size_t> indices;
-  std::vector<std::size_t> count_indices;
-  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
-    const StreamVariable& variable = schema.variables[index];
-    if (!is_of_second_dataset(variable) && !is_categorical_variable(variable) &&
-        (has_source_units || is_convertible(variable, target_units))) {
-      const bool is_count =
-          is_integer_variable(variable) && get_text_attribute(variable, "units") == "1";
-      (is_count ? count_indices : indices).push_back(index);
-    }
-  }
-  if (indices.empty()) {
-    indices = std::move(count_indices);
-  }
-  // `from` describes one quantity, and UDUNITS converts between unrelated dimensionless ones, such
-  // as fractions, salinities and angles.
-  if (!has_source_units && !find_unit_conversion(target_units, "1")) {
-    return indices;
-  }
-  const StreamVariable* previous = nullptr;
-  for (const std::size_t index : indices) {
-    const StreamVariable& variable = schema.variables[index];
-    const std::string units = get_comparable_units(variable.attributes);
-    if (!has_source_units && are_units_equal(units, target_units)) {
-      continue;
-    }
-    if (previous != nullptr &&
-        (units.empty() || !are_units_equal(units, get_comparable_units(previous->attributes)))) {
-      return make_error(ErrorCode::invalid_argument,
-                        "filter 'convert_units' may apply to '{}', '{}' or both; list the "
-                        "variables to convert in 'variables'",
-                        previous->name, variable.name);
-    }
-    previous = &variable;
-  }
-  return indices;
-}
-
-Status make_partial_conversion_error(const StreamVariable& converted,
-                                     const StreamVariable& unconverted) {
-  return make_error(ErrorCode::invalid_argument,
-                    "filter 'convert_units' would convert '{}' but not '{}'; list the variables to "
-                    "convert in 'variables'",
-                    converted.name, unconverted.name);
-}
-
-/// Refuses to omit a second dataset's variable that is the counterpart of a converted variable, or
-/// has the same (possibly absent) units.
-Status check_compared_variables(const Schema& schema, std::span<const ConversionBasis> bases) {
-  for (std::size_t index = 0; index < bases.size(); ++index) {
-    const StreamVariable& compared = schema.variables[index];
-    if (bases[index] != ConversionBasis::none || !is_of_second_dataset(compared) ||
-        is_categorical_variable(compared)) {
-      continue;
-    }
-    for (std::size_t other = 0; other < bases.size(); ++other) {
-      const StreamVariable& variable = schema.variables[other];
-      if (bases[other] != ConversionBasis::none &&
-          (is_counterpart(compared, variable) || get_comparable_units(compared.attributes) ==
-                                                     get_comparable_units(variable.attributes))) {
-        return make_partial_conversion_error(variable, compared);
-      }
-    }
-  }
-  return {};
-}
-
-/// Adds the convertible variables of second datasets to `bases`, together with their counterparts,
-/// so that both operands of a comparison have the same units.
-Status add_compared_variables(const Schema& schema, const std::string& target_units,
-                              std::vector<ConversionBasis>& bases) {
-  const std::vector<StreamVariable>& variables = schema.variables;
-  std::vector<bool> can_convert(variables.size());
-  for (std::size_t index = 0; index < variables.size(); ++index) {
-    can_convert[index] = is_convertible(variables[index], target_units);
-  }
-  for (std::size_t index = 0; index < variables.size(); ++index) {
-    if (bases[index] != ConversionBasis::none || !is_of_second_dataset(variables[index]) ||
-        !can_convert[index]) {
-      continue;
-    }
-    const StreamVariable* unconverted_variable = nullptr;
-    for (std::size_t other = 0; other < variables.size(); ++other) {
-      const StreamVariable& variable = variables[other];
-      if (is_of_second_dataset(variable)) {
-        continue;
-      }
-      if (is_counterpart(variables[index], variable)) {
-        if (bases[other] == ConversionBasis::none && can_convert[other]) {
-          bases[other] = ConversionBasis::metadata;
-        }
-        if (bases[index] != ConversionBasis::parameters) {
-          bases[index] = bases[other];
-        }
-      } else if (bases[other] == ConversionBasis::none && can_convert[other] &&
-                 infer_scale_kind(variable) != ScaleKind::difference) {
-        unconverted_variable = &variable;
-      }
-    }
-    if (bases[index] != ConversionBasis::none) {
-      continue;
-    }
-    if (unconverted_variable != nullptr) {
-      return make_partial_conversion_error(variables[index], *unconverted_variable);
-    }
-    bases[index] = ConversionBasis::metadata;
-  }
-  return check_compared_variables(schema, bases);
-}
-
 /// The year of a trend is that of `calendar`, whereas UDUNITS has the tropical year.
 std::string expand_trend_units(const StreamVariable& variable, const std::string& units,
                                const std::string& target_units, Calendar calendar) {
@@ -244,52 +111,24 @@ Result<UnitConversion> find_stated_conversion(const StreamVariable& variable,
 }
 
 Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArguments& arguments) {
-  JsonObjectReader& reader = arguments.parameters;
-  const auto target_units = reader.get_required<std::string>("units");
-  const auto source_units = reader.get_optional<std::string>("from");
-  const auto is_difference = reader.get_optional<bool>("difference");
-  const std::vector<std::string> names = read_variable_names(reader);
-  NEARCUT_RETURN_IF_ERROR(reader.check_members());
+  const ConversionRequest request = read_conversion_request(arguments.parameters);
+  NEARCUT_RETURN_IF_ERROR(arguments.parameters.check_members());
+  const std::string& target_units = request.target_units;
+  const std::optional<bool> is_difference = request.is_difference;
 
   Schema schema = arguments.input_schema;
-  NEARCUT_ASSIGN_OR_RETURN(auto variable_indices, select_variables(schema, names));
-  ConversionBasis selected_basis = ConversionBasis::parameters;
-  if (variable_indices.empty()) {
-    NEARCUT_ASSIGN_OR_RETURN(variable_indices,
-                             select_operands(schema, target_units, source_units.has_value()));
-    // Of several quantities, one may be a correction of another.
-    const auto is_other_quantity = [&](const StreamVariable& variable) {
-      const StreamVariable& first = schema.variables[variable_indices.front()];
-      return &variable != &first && !is_counterpart(variable, first) &&
-             is_convertible(variable, target_units);
-    };
-    if (!variable_indices.empty() && !is_difference &&
-        std::ranges::any_of(schema.variables, is_other_quantity)) {
-      selected_basis = ConversionBasis::metadata;
-    }
-  }
-  std::vector<ConversionBasis> bases(schema.variables.size());
-  for (const std::size_t index : variable_indices) {
-    bases[index] = selected_basis;
-  }
-  if (names.empty()) {
-    NEARCUT_RETURN_IF_ERROR(add_compared_variables(schema, target_units, bases));
-  }
+  NEARCUT_ASSIGN_OR_RETURN(const auto scope, select_converted_variables(request, schema));
   std::vector<VariableConversion> conversions;
-  for (std::size_t index = 0; index < schema.variables.size(); ++index) {
-    if (bases[index] == ConversionBasis::none) {
-      continue;
-    }
+  for (const auto [index, uses_source_units, may_be_correction] : scope) {
     StreamVariable& variable = schema.variables[index];
     std::string units = get_comparable_units(variable.attributes);
-    if (std::ranges::count(variable_indices, index) != 0) {
-      units = source_units.value_or(units);
+    if (uses_source_units) {
+      units = request.source_units.value_or(units);
     }
     units = expand_trend_units(variable, units, target_units, schema.grid.calendar);
-    const bool uses_parameters = bases[index] == ConversionBasis::parameters;
     const Result<UnitConversion> conversion =
-        uses_parameters ? find_variable_conversion(variable, units, target_units, is_difference)
-                        : find_stated_conversion(variable, units, target_units);
+        may_be_correction ? find_stated_conversion(variable, units, target_units)
+                          : find_variable_conversion(variable, units, target_units, is_difference);
     if (!conversion) {
       return make_error(conversion.error().code,
                         "filter 'convert_units' cannot convert variable '{}': {}", variable.name,
@@ -300,7 +139,7 @@ Result<std::unique_ptr<FilterPlan>> create_convert_units_plan(const FilterArgume
     variable.packed_origins =
         transform_origins(variable.packed_origins, conversion->scale, conversion->offset);
     variable.attributes["units"] = target_units;
-    if (is_difference && uses_parameters) {
+    if (is_difference && !may_be_correction) {
       set_scale_kind(variable, *is_difference ? ScaleKind::difference : ScaleKind::on_scale);
     }
   }

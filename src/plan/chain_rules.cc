@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "filters/common/quantity.h"
 #include "filters/common/variables.h"
+#include "filters/conversion_scope.h"
 #include "filters/space/reduce_space.h"
 #include "filters/statistics/statistic.h"
 #include "plan/sources.h"
@@ -177,6 +178,33 @@ std::vector<std::size_t> find_needed_variables(const std::vector<std::string>& v
   }
   // The error for an unknown name lists what the candidates have become.
   return indices.empty() && !is_derived ? candidates : indices;
+}
+
+Status check_converted_operands(std::span<const FilterRequest> filters,
+                                const Schema& input_schema) {
+  if (!has_name(filters.front(), {"convert_units"})) {
+    return {};
+  }
+  const std::vector<std::string> names = get_variable_names(input_schema);
+  std::vector<bool> is_referenced(names.size());
+  std::vector<std::size_t> operand_indices;
+  for (std::size_t index = 1; index < filters.size(); ++index) {
+    // These filters accept operands in different units.
+    if (has_name(filters[index], {"difference", "correlation"})) {
+      continue;
+    }
+    for (const std::string& reference : filters[index].referenced_names) {
+      for (const std::size_t column :
+           find_needed_variables(names, filters.first(index), reference)) {
+        if (!is_referenced[column] && !has_name(filters[index], {"convert_units"})) {
+          operand_indices.push_back(column);
+        }
+        is_referenced[column] = true;
+      }
+    }
+  }
+  JsonObjectReader parameters = filters.front().parameters;
+  return check_omitted_operands(read_conversion_request(parameters), input_schema, operand_indices);
 }
 
 Result<MergeAxes> find_integrated_axes(std::span<const FilterRequest> filters, std::size_t index) {

@@ -42,6 +42,11 @@ struct FilterRequest {
     const std::vector<std::string>& variable_names, std::span<const FilterRequest> filters,
     const std::string& reference);
 
+/// Returns ErrorCode::invalid_argument if the first of `filters` is a `convert_units` whose default
+/// `variables` may or may not be meant to include an operand of a later filter.
+[[nodiscard]] Status check_converted_operands(std::span<const FilterRequest> filters,
+                                              const Schema& input_schema);
+
 /// If `filters[index]` is a regrid whose coverage columns a later area or integral needs, returns
 /// the axes of that integral. Returns ErrorCode::invalid_argument if masked cells would count
 /// towards one.

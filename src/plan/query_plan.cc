@@ -336,6 +336,8 @@ class Planner {
         return tl::make_unexpected(has_all_variables ? filter_plan.error()
                                                      : add_dataset_variables(filter_plan.error()));
       }
+      NEARCUT_RETURN_IF_ERROR(
+          check_converted_operands(std::span(filters_).subspan(index), *stage.input_schema));
       stage.plan = *std::move(filter_plan);
       schema = &stage.plan->get_output_schema();
       if (stage.name == "crop_time") {

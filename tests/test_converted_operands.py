@@ -1,0 +1,142 @@
+"""The default `variables` of `convert_units` give the correct result, or the query is refused."""
+
+import numpy as np
+import pytest
+from constant_fields import ingest_fields, make_derive, run_chain
+
+from nearcut import InvalidQueryError
+
+TO_PERCENT = {"name": "convert_units", "units": "%"}
+TO_CELSIUS = {"name": "convert_units", "units": "degC"}
+FRACTION = {"units": "1"}
+KELVIN = {"units": "K"}
+
+
+def assert_correct_or_refused(cluster, variables, filters, expected):
+    """`filters` derive `x`. A refusal must name the parameter that resolves the ambiguity."""
+    dataset = ingest_fields(cluster, variables, time=(0, 1))
+    try:
+        result = run_chain(cluster, dataset, *filters, variables=["x"])
+    except InvalidQueryError as error:
+        if "'variables'" not in str(error) and "'difference'" not in str(error):
+            raise
+    else:
+        np.testing.assert_allclose(result["x"], expected)
+
+
+@pytest.mark.parametrize("has_regrid", [False, True])
+def test_computed_count_is_not_converted(cluster, has_regrid):
+    filters = [
+        {"name": "reduce_time", "statistics": ["mean", "count"]},
+        *([{"name": "regrid", "resolution": 1}] if has_regrid else []),
+        TO_PERCENT,
+        make_derive("x", "ice_mean * ice_count"),
+    ]
+    assert_correct_or_refused(cluster, {"ice": (0.5, FRACTION)}, filters, 100)
+
+
+@pytest.mark.parametrize("units", ["1", "count"])
+def test_stored_count_is_not_converted(cluster, units):
+    variables = {"ice": (0.5, FRACTION), "obs_count": (np.int16(3), {"units": units})}
+    filters = [TO_PERCENT, make_derive("x", "ice * obs_count")]
+    assert_correct_or_refused(cluster, variables, filters, 150)
+
+
+@pytest.mark.parametrize("units", ["1", "%"])
+def test_angle_is_not_converted_to_percent(cluster, units):
+    variables = {
+        "ice": (0.5 if units == "1" else 50.0, {"units": units}),
+        "zenith": (35.0, {"units": "degree"}),
+    }
+    filters = [TO_PERCENT, make_derive("x", "where(zenith < 40, ice, 0)")]
+    assert_correct_or_refused(cluster, variables, filters, 50)
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.int8])
+def test_both_fractions_are_converted(cluster, dtype):
+    attributes = FRACTION | {"standard_name": "sea_ice_area_fraction"}
+    variables = {"ice": (0.5, attributes), "observed": (dtype(1), attributes)}
+    filters = [TO_PERCENT, make_derive("x", "observed - ice")]
+    assert_correct_or_refused(cluster, variables, filters, 50)
+
+
+@pytest.fixture(scope="module")
+def dataset(cluster):
+    variables = {
+        "sst": (300.0, KELVIN),
+        "air": (np.int16(298), KELVIN),
+        "dew_point": (50.0, {"units": "degF"}),
+        "sses_bias": (0.5, KELVIN),
+        "ice": (0.5, FRACTION),
+        "obs_count": (np.int16(3), FRACTION),
+        "zenith": (35.0, {"units": "degree"}),
+        "low_cloud": (20.0, {"units": "%"}),
+        "high_cloud": (np.int8(30), {"units": "percent"}),
+    }
+    return ingest_fields(cluster, variables, time=(0, 1))
+
+
+@pytest.mark.parametrize(
+    ("outputs", "operand", "expected"),
+    [(["sst"], "air", 2), (["sst", "air"], "air", 2), (["sst"], "dew_point", 16.85)],
+)
+def test_operand_beside_an_output_needs_variables(cluster, dataset, outputs, operand, expected):
+    for later_filters in (
+        [make_derive("x", f"sst - {operand}")],
+        [{"name": "reduce_time"}, make_derive("x", f"sst_mean - {operand}_mean")],
+    ):
+        with pytest.raises(InvalidQueryError, match=f"but not '{operand}'.*'variables'"):
+            run_chain(cluster, dataset, TO_CELSIUS, *later_filters, variables=outputs)
+        for conversions in (
+            [TO_CELSIUS | {"variables": ["sst", operand]}],
+            [TO_CELSIUS, TO_CELSIUS | {"variables": [operand]}],
+        ):
+            result = run_chain(cluster, dataset, *conversions, *later_filters, variables=outputs)
+            np.testing.assert_allclose(result["x"], expected)
+
+
+def test_integer_with_units_of_converted_fraction_needs_variables(cluster, dataset):
+    derivation = make_derive("x", "ice * obs_count")
+    with pytest.raises(InvalidQueryError, match="but not 'obs_count'"):
+        run_chain(cluster, dataset, TO_PERCENT, derivation, variables=["ice"])
+
+
+@pytest.mark.parametrize(
+    ("outputs", "units", "expression", "expected"),
+    [
+        (["sst", "air"], "degC", "sst - sses_bias", 26.35),
+        (["sst"], "degC", "where(ice < 0.6, sst, 0)", 26.85),
+        (["ice"], "%", "where(zenith < 40, ice, 0)", 50),
+        (["ice"], "%", "ice + low_cloud", 70),
+        (["x"], "1", "low_cloud + high_cloud", 0.5),
+        (["x"], "%", "obs_count", 300),
+    ],
+)
+def test_unambiguous_default_is_accepted(cluster, dataset, outputs, units, expression, expected):
+    filters = [TO_CELSIUS | {"units": units}, make_derive("x", expression)]
+    result = run_chain(cluster, dataset, *filters, variables=outputs)
+    np.testing.assert_allclose(result["x"], expected)
+
+
+def test_difference_converts_its_other_operand(cluster, dataset):
+    difference = {"name": "difference", "other": "air"}
+    result = run_chain(cluster, dataset, TO_CELSIUS, difference, variables=["sst"])
+    np.testing.assert_allclose(result["sst_difference"], 2)
+
+
+def test_averaged_count_is_not_converted_as_an_output(cluster, dataset):
+    filters = [
+        {"name": "reduce_time", "statistics": ["mean", "count"]},
+        {"name": "regrid", "resolution": 1},
+        TO_PERCENT,
+    ]
+    result = run_chain(cluster, dataset, *filters, variables=["ice"])
+    np.testing.assert_allclose(result["ice_mean"], 50)
+    np.testing.assert_allclose(result["ice_count"], 2)
+
+
+def test_angle_of_second_dataset_needs_variables(cluster, dataset):
+    observed = ingest_fields(cluster, {"ice": (0.5, FRACTION)}, time=(0, 1))
+    derivation = make_derive("x", f"where({dataset}:zenith < 40, ice, 0)")
+    with pytest.raises(InvalidQueryError, match="or both; list the variables"):
+        run_chain(cluster, observed, TO_PERCENT, derivation)
