@@ -77,6 +77,21 @@ def test_running_cluster_adopts_tls_and_a_new_root_token():
         assert "alice" in cluster.run("user", "list").stdout
 
 
+@pytest.mark.parametrize("pattern", ["*", "ca.*"])
+def test_running_cluster_adopts_a_new_certificate_authority(pattern):
+    with start_cluster(2, 1) as cluster:
+        cluster.run("generate", "sst", "--days", 2, "--resolution", 30)
+        for path in (cluster.directory / "credentials").glob(pattern):
+            path.unlink()
+
+        cluster.start()
+
+        cluster.run("user", "add", "alice")
+        assert cluster.query({"dataset": "sst"}).sizes["time"] == 2
+        authorities = {path.read_text() for path in cluster.directory.glob("nodes/*/ca.pem")}
+        assert authorities == {(cluster.directory / "credentials/ca.pem").read_text()}
+
+
 def test_unit_needs_no_single_disk_and_binds_no_path_below_a_mount_point(tmp_path):
     inventory_path = tmp_path / "inventory.toml"
     inventory_path.write_text(INVENTORY_PATH.read_text().replace("/srv/disk0", "/srv/disk-0"))

@@ -222,7 +222,9 @@ def run_node(cluster, binary, node):
 @requires_release_binary
 def test_nodes_of_two_releases_do_not_work_together(tmp_path):
     with start_fixture_cluster(tmp_path, RELEASE_BINARY) as cluster:
-        restart = cluster.run("cluster", "restart", "--dir", cluster.directory, check=False)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(cluster, "binary", NEARCUT_BINARY)
+            restart = cluster.run("cluster", "restart", "--dir", cluster.directory, check=False)
         assert "no node was restarted" in restart.stderr
         upgraded_node, old_node, _ = cluster.get_nodes("storage")
         cluster.kill_node(upgraded_node)

@@ -212,12 +212,18 @@ Status ClusterFiles::write_client_config(const Inventory& inventory, const Json&
                                format_json(document, /*indent=*/2) + "\n", kOwnerOnlyMode);
 }
 
+bool ClusterFiles::has_outdated_authority(const InventoryNode& node) const {
+  const Result<std::string> certificate =
+      read_file(get_node_directory(directory_, node) / kAuthorityFile);
+  return certificate && *certificate != authority_.certificate;
+}
+
 bool ClusterFiles::has_outdated_security_settings(const Inventory& inventory,
                                                   const InventoryNode& node) const {
   const Result<NodeConfig> config = load_node_config(get_config_path(node));
   return config && (config->is_tls_enabled != inventory.is_tls_enabled() ||
                     config->root_token_sha256 != hash_token(root_token_) ||
-                    config->cluster_secret != cluster_secret_);
+                    config->cluster_secret != cluster_secret_ || has_outdated_authority(node));
 }
 
 ClientConfig ClusterFiles::get_client_config(const Inventory& inventory) const {

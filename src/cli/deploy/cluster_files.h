@@ -31,8 +31,11 @@ class ClusterFiles {
   /// Writes cluster.json with `nodes` as its list of nodes.
   [[nodiscard]] Status write_client_config(const Inventory& inventory, const Json& nodes) const;
 
-  /// Returns whether the files of a storage or compute node have another TLS setting, root token or
-  /// cluster secret than write_node_files() would give them.
+  /// Returns whether the files of `node` have another certificate authority than the cluster.
+  [[nodiscard]] bool has_outdated_authority(const InventoryNode& node) const;
+
+  /// Returns whether the files of a storage or compute node have another TLS setting, authority,
+  /// root token or cluster secret than write_node_files() would give them.
   [[nodiscard]] bool has_outdated_security_settings(const Inventory& inventory,
                                                     const InventoryNode& node) const;
 

@@ -95,6 +95,7 @@ class ClusterStarter {
 
   Status start_cluster() {
     NEARCUT_RETURN_IF_ERROR(save_inventory());
+    NEARCUT_RETURN_IF_ERROR(stop_incompatible_members());
     NEARCUT_RETURN_IF_ERROR(start_members());
     // Nodes start sooner with etcd, but a member may need their reports before it starts.
     if (Status status = wait_for_members(kProbeTimeout);
@@ -141,6 +142,21 @@ class ClusterStarter {
                  daemons.size());
     }
     return signal_and_wait(daemons, SIGTERM);
+  }
+
+  /// Such members would refuse every certificate of the new authority.
+  Status stop_incompatible_members() const {
+    std::vector<Daemon> daemons;
+    for (const LocalNode& member : members_) {
+      if (member.daemon.is_running() && files_.has_outdated_authority(member.entry)) {
+        daemons.push_back(member.daemon);
+      }
+    }
+    if (!daemons.empty()) {
+      // The order and the signals are those of stop_local_cluster().
+      NEARCUT_RETURN_IF_ERROR(stop_incompatible_nodes());
+    }
+    return signal_and_wait(daemons, SIGKILL);
   }
 
   Status write_client_config() const {
