@@ -131,6 +131,34 @@ def test_cancellation_frees_stalled_job_and_refuses_its_reconnection():
         )
 
 
+@pytest.mark.parametrize(
+    "gateway_count",
+    [
+        2,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                reason="TH2: cancellations are only in the gateways' memory", raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_cancellation_survives_rolling_restart_of_gateways(gateway_count):
+    with start_cluster(storage_count=2, compute_count=gateway_count) as cluster:
+        generate_dataset(cluster)
+        gateways = list_gateway_clients(cluster)
+        request = {"query": LARGE_QUERY, "job_id": "to-cancel"}
+        with contextlib.closing(gateways[0].start_query(**request)):
+            cluster.run("job", "cancel", "to-cancel")
+
+        for gateway, node in zip(gateways, cluster.get_nodes("compute"), strict=True):
+            cluster.kill_node(node)
+            cluster.start()
+
+            assert b"was cancelled" in gateway.send_request("POST", "/v1/query", request).read(4096)
+            assert gateway.start_query(SMALL_QUERY, "other").read_statistics()["job_id"] == "other"
+
+
 def test_cancelled_command_exits_without_output(cluster, gateways, tmp_path):
     holders = [gateway.start_query(LARGE_QUERY) for gateway in gateways]
     process = cluster.spawn("query", "--dataset", "sst", "-o", tmp_path / "output.nc")

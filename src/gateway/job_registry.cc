@@ -1,6 +1,7 @@
 #include "gateway/job_registry.h"
 
 #include <algorithm>
+#include <set>
 
 namespace nearcut {
 namespace {
@@ -97,6 +98,25 @@ bool JobRegistry::cancel_job(const std::string& user_name, const std::string& jo
     }
   }
   return was_disconnected;
+}
+
+std::deque<JobRegistry::Cancellation> JobRegistry::list_cancellations() const {
+  const std::scoped_lock lock(mutex_);
+  return cancellations_;
+}
+
+void JobRegistry::adopt_cancellations(const std::deque<Cancellation>& cancellations) {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::pair<std::string, std::string>> known_jobs;
+  for (const Cancellation& known : cancellations_) {
+    known_jobs.emplace(known.user_name, known.job_id);
+  }
+  for (auto entry = cancellations.rbegin();
+       entry != cancellations.rend() && cancellations_.size() < kMaxCancellationCount; ++entry) {
+    if (!known_jobs.contains({entry->user_name, entry->job_id})) {
+      cancellations_.push_front(*entry);
+    }
+  }
 }
 
 void JobRegistry::supersede_job(const std::string& user_name, const std::string& job_id) {

@@ -66,6 +66,12 @@ class JobRegistry {
   };
   using Handle = std::list<ActiveJob>::iterator;
 
+  struct Cancellation {
+    std::string user_name;
+    std::string job_id;
+    std::chrono::steady_clock::time_point expiry_time;
+  };
+
   /// Large jobs have half of `history_bytes`, so that frequent small ones do not displace them.
   explicit JobRegistry(std::size_t history_bytes) : history_bytes_(history_bytes) {}
 
@@ -77,6 +83,11 @@ class JobRegistry {
   /// Interrupts the job and its reconnections. The job need not be on this gateway. Returns true if
   /// it was disconnected from this one, so that nodes may still keep its work.
   [[nodiscard]] bool cancel_job(const std::string& user_name, const std::string& job_id);
+  /// The oldest is first. May include expired ones.
+  [[nodiscard]] std::deque<Cancellation> list_cancellations() const;
+  /// Adds those of another gateway's cancellations that are unknown, the newest first, while there
+  /// is room. Interrupts no job, so it must precede add_job().
+  void adopt_cancellations(const std::deque<Cancellation>& cancellations);
   /// Interrupts the job's connections, because its client has a newer one to another gateway.
   void supersede_job(const std::string& user_name, const std::string& job_id);
   /// Interrupts every job, including later ones, with ErrorCode::unavailable.
@@ -95,12 +106,6 @@ class JobRegistry {
     /// The newest is first.
     std::deque<JobReport> reports;
     std::size_t memory_bytes = 0;
-  };
-
-  struct Cancellation {
-    std::string user_name;
-    std::string job_id;
-    std::chrono::steady_clock::time_point expiry_time;
   };
 
   /// Requires the mutex.

@@ -18,6 +18,8 @@ using query_wire::JobSelector;
 constexpr std::chrono::milliseconds kGatewayTimeout{700};
 constexpr std::size_t kDefaultFinishedCount = 20;
 constexpr std::size_t kMaxFinishedCount = 200;
+/// Every gateway has the cancellations, so a few suffice.
+constexpr std::size_t kCancellationSourceCount = 3;
 
 JobRecord make_job_record(const JobReport& report, const NodeId& gateway_id, bool has_details) {
   using std::chrono::duration_cast;
@@ -65,6 +67,20 @@ Result<RpcResponse> cancel_local_job(Gateway& gateway, const IncomingMessage& me
   NEARCUT_ASSIGN_OR_RETURN(const auto selector, parse_header<JobSelector>(message));
   gateway.cancel_job(selector.user_name(), selector.job_id());
   return RpcResponse{};
+}
+
+Result<RpcResponse> list_local_cancellations(Gateway& gateway, const IncomingMessage&) {
+  query_wire::CancellationList list;
+  const auto now = std::chrono::steady_clock::now();
+  for (const auto& [user_name, job_id, expiry_time] : gateway.jobs.list_cancellations()) {
+    if (expiry_time > now) {
+      auto& entry = *list.add_cancellations();
+      entry.set_user_name(user_name);
+      entry.set_job_id(job_id);
+      entry.set_remaining_milliseconds((expiry_time - now) / std::chrono::milliseconds(1));
+    }
+  }
+  return RpcResponse{list.SerializeAsString()};
 }
 
 struct ClusterJobs {
@@ -185,6 +201,31 @@ Status serve_cancellation(Gateway& gateway, HttpExchange& exchange) {
 
 }  // namespace
 
+void fetch_cancellations(Gateway& gateway) {
+  std::vector<NodeId> gateway_ids;
+  const auto members = gateway.context.membership.get_members();
+  for (const Member& member : *members) {
+    if (member.role == NodeRole::compute && member.is_live &&
+        member.id != gateway.context.self.id && gateway_ids.size() < kCancellationSourceCount) {
+      gateway_ids.push_back(member.id);
+    }
+  }
+  for (const auto& response : gateway.context.rpc.call_all_and_wait(gateway_ids, kListCancellations,
+                                                                    "", kGatewayTimeout)) {
+    const auto list = response.and_then(parse_header<query_wire::CancellationList>);
+    if (!list) {
+      continue;
+    }
+    const auto now = std::chrono::steady_clock::now();
+    std::deque<JobRegistry::Cancellation> cancellations;
+    for (const auto& entry : list->cancellations()) {
+      cancellations.push_back({entry.user_name(), entry.job_id(),
+                               now + std::chrono::milliseconds(entry.remaining_milliseconds())});
+    }
+    gateway.jobs.adopt_cancellations(cancellations);
+  }
+}
+
 void add_job_routes(Gateway& gateway) {
   const auto add_request = [&](MessageType type, auto* handler) {
     gateway.context.rpc.set_handler(
@@ -194,6 +235,7 @@ void add_job_routes(Gateway& gateway) {
   };
   add_request(kListJobs, list_local_jobs);
   add_request(kCancelJob, cancel_local_job);
+  add_request(kListCancellations, list_local_cancellations);
 
   const auto add_route = [&](std::string_view method, std::string_view pattern, auto* handler) {
     gateway.context.http_server.add_route(method, pattern, Role::read,

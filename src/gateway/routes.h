@@ -13,6 +13,9 @@ void add_query_routes(Gateway& gateway);
 /// Adds the routes below /v1/jobs, and the requests with which they reach the other gateways.
 void add_job_routes(Gateway& gateway);
 
+/// Copies the cancelled job ids of other gateways. Blocks for less than 1 s.
+void fetch_cancellations(Gateway& gateway);
+
 /// Adds POST /v1/datasets/NAME/compare-steps.
 void add_step_comparison_route(Gateway& gateway);
 

@@ -258,6 +258,7 @@ Status Node::start_services() {
     return member ? std::optional(member->transport_address) : std::nullopt;
   });
   catalog_lease_->start();
+  fetch_peer_state(services_);
   http_server_->start(std::bind_front(&TokenAuthenticator::authenticate_token, &*authenticator_));
   return {};
 }

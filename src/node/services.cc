@@ -2,6 +2,7 @@
 
 #include "gateway/filter_service.h"
 #include "gateway/opendap/opendap_service.h"
+#include "gateway/routes.h"
 #include "gateway/web/static_files.h"
 #include "node/node_data_service.h"
 #include "node/outage_check.h"
@@ -25,6 +26,15 @@ Status create_services(NodeContext& context, ServiceList& services) {
   }
   services.push_back(create_outage_check(context));
   return {};
+}
+
+void fetch_peer_state(const ServiceList& services) {
+  for (const auto& service : services) {
+    auto* const query_service = dynamic_cast<QueryService*>(service.get());
+    if (query_service != nullptr && query_service->find_gateway() != nullptr) {
+      fetch_cancellations(*query_service->find_gateway());
+    }
+  }
 }
 
 }  // namespace nearcut

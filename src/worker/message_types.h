@@ -17,5 +17,6 @@ inline constexpr MessageType kCountFreeSlots{Channel::query, 10};
 inline constexpr MessageType kReportTraffic{Channel::query, 11};
 inline constexpr MessageType kListJobs{Channel::query, 3};
 inline constexpr MessageType kCancelJob{Channel::query, 4};
+inline constexpr MessageType kListCancellations{Channel::query, 12};
 
 }  // namespace nearcut
