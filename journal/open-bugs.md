@@ -10,21 +10,26 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 |---|---|---|---|---|---|---|
 | [US3](bug-us3-long-time-axis.md) | independent tester (model), part `memory and value fixes` | OPeNDAP or the xarray backend on 745,000 steps with bounds, on a gateway of 512 MiB | A refusal that asks for more memory | `gateway/dataset_description.cc` and `gateway/opendap/opendap_service.cc` copy the whole time axis into the pool `request` | Stream the coordinates | `tests/test_long_time_axis.py -k coordinates` |
 
+## Queries
+
+| Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
+|---|---|---|---|---|---|---|
+| [LQ4](bug-lq4-filter-restarts.md) | independent tester (model), part `overload` | A registered reducer over many small segments, on small nodes or in several queries | About 10 times the CPU time; no failure | From reading: `filters/sandbox/process_pool.cc` keeps too few idle processes | Keep idle processes in unused work memory | `test_filter_restarts.py` |
+
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O2 (in the file of U5), S2, S5, U1, U6, VW2, TP9, H8 and H13 have an expected failure beside their other tests.
+C8, C14, O2 (in the file of U5), S2, S5, U1, U6, VW2, TH2, TP9, H8 and H13 have an expected failure beside their other tests.
 The remainders of O1, O6, U16 and TO2 have none. The original case of TO3 was not confirmed as fixed. K23 was not tried.
 
 ## Leads
 
 These come from reading or from a single run, and have no test.
 
-- A combiner's second copy uses unreserved memory (K22).
-- A catalog beyond the block cache's size and full pools together may exceed a node's budget (U14). A purge loads
-  metadata without a reservation (S4).
+- A combiner holds an arriving partial twice while it unpacks it, one at a time, and reserves one copy (K22). Eight concurrent
+  reductions with 224 checkpoints and 13 restored partials took paused and resumed nodes of 128 MiB to only 44 MiB.
+- A catalog beyond the block cache's size and full pools together may exceed a node's budget (U14).
 - Part `overload`: on 240 nodes of one machine, etcd was unavailable for 230 s, perhaps from the load.
-  Concurrent scans with a registered reducer nearly stopped on nodes of 192 MiB.
 - Part `storage fixes`: `should_collect_first` has no time limit.
 - Reviews of the tests that left `tests/known_bugs/`: two cases of I15 and that of S3 observe for a shorter time than before,
   and those of S4 accept 503 for all requests but one.
