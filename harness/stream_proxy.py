@@ -5,6 +5,7 @@ import json
 import socket
 import tempfile
 import threading
+import time
 import urllib.request
 from collections.abc import Iterable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -18,19 +19,26 @@ from harness.cluster import Cluster, JsonObject
 from harness.gateway import FRAME_HEADER, FRAME_TYPES
 
 HEARTBEAT_SECONDS = 0.05
+WAIT_SECONDS = 30
 FORWARDED_HEADERS = ("Authorization", "Nearcut-Result-Compression")
 # With an autotuned buffer, the gateway could finish a job whose stream the proxy holds.
 RECEIVE_BUFFER_BYTES = 128 * 1024
 
 # "close" ends the response, "stall" goes silent, and "hold" sends only heartbeats from then on.
 # "corrupt", "drop" and "repeat" apply to one buffer.
-Fault = Literal["close", "stall", "hold", "corrupt", "drop", "repeat"]
+# "wait" sends a running query's heartbeats for WAIT_SECONDS, and then the error `unavailable`.
+Fault = Literal["close", "stall", "hold", "wait", "corrupt", "drop", "repeat"]
 
 
-def make_heartbeat_frame() -> bytes:
-    progress = {"queue_position": 7, "completed_fraction": 0, "read_bytes": 0, "network_bytes": 0}
-    payload = json.dumps(progress).encode()
-    return FRAME_HEADER.pack(b"NCR1", 2, len(payload), google_crc32c.value(payload)) + payload
+def make_frame(frame_type: str, document: JsonObject) -> bytes:
+    (code,) = (code for code, name in FRAME_TYPES.items() if name == frame_type)
+    payload = json.dumps(document).encode()
+    return FRAME_HEADER.pack(b"NCR1", code, len(payload), google_crc32c.value(payload)) + payload
+
+
+def make_heartbeat_frame(queue_position: int = 7) -> bytes:
+    progress = {"completed_fraction": 0, "read_bytes": 0, "network_bytes": 0}
+    return make_frame("progress", progress | {"queue_position": queue_position})
 
 
 class StreamProxy(ThreadingHTTPServer):
@@ -95,6 +103,13 @@ class ProxyHandler(BaseHTTPRequestHandler):
         return False
 
     def replace_frame(self, frame: bytes, fault: Fault) -> bool:
+        if fault == "wait":
+            end_time = time.monotonic() + WAIT_SECONDS
+            while time.monotonic() < end_time and not self.server.stopped.wait(HEARTBEAT_SECONDS):
+                self.wfile.write(make_heartbeat_frame(queue_position=0))
+            error = {"code": "unavailable", "message": "the proxy ended the stream"}
+            self.wfile.write(make_frame("failure", {"error": error}))
+            return False
         replacements = {
             "corrupt": frame[:-1] + bytes([frame[-1] ^ 1]),
             "drop": b"",

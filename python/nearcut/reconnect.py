@@ -38,13 +38,15 @@ class TryProgress:
     start_time: float = field(default_factory=time.monotonic)
     streaming_seconds: float = 0
     buffer_count: int = 0
-    # The time until the last progress frame that had a queue position or raised
-    # `completed_fraction`, which is the highest of this try.
+    # The time until the last progress frame of the queued or running query.
     advancing_seconds: float = 0
+    # The highest of this try.
     completed_fraction: float = 0
+    has_description: bool = False
 
     def record_progress_frame(self, queue_position: int, completed_fraction: float) -> None:
-        if queue_position > 0 or completed_fraction > self.completed_fraction:
+        # An admitted query can wait for the nodes' memory for as long as in the gateway's queue.
+        if queue_position > 0 or self.has_description:
             self.advancing_seconds = time.monotonic() - self.start_time
         self.completed_fraction = max(self.completed_fraction, completed_fraction)
 

@@ -151,6 +151,7 @@ class QueryRun:
             if description.computation_id != self.cursor.computation_id:
                 raise DataLossError(f"unexpected computation_id={description.computation_id}")
             self.description = description
+            try_progress.has_description = True
         elif frame_type == FrameType.MANIFEST and self.description and self.cursor:
             manifest = json.loads(payload.tobytes())
             verify_manifest(manifest, self.description, self.cursor, try_progress.buffer_count)

@@ -92,13 +92,15 @@ class QueryTry final : private ResultConsumer {
 
  private:
   Status accept_description(const ResultDescription& description) override {
+    has_description_ = true;
     return record_consumer_status(consumer_.accept_description(description));
   }
 
   Status accept_progress(const QueryProgress& progress) override {
     last_progress_ = progress;
     has_progress_ = true;
-    if (progress.queue_position > 0 || progress.completed_fraction > outcome_.completed_fraction) {
+    // An admitted query can wait for the nodes' memory for as long as in the gateway's queue.
+    if (progress.queue_position > 0 || has_description_) {
       outcome_.advancing_duration = get_elapsed_time();
     }
     outcome_.completed_fraction =
@@ -165,6 +167,7 @@ class QueryTry final : private ResultConsumer {
   ResultStreamDecoder decoder_;
   QueryProgress last_progress_;
   RequestFailure outcome_;
+  bool has_description_ = false;
   bool has_consumer_failed_ = false;
   bool is_corrupt_ = false;
   /// A query with a progress frame is large or old, and a move would cost more than it saves.

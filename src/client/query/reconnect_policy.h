@@ -25,9 +25,9 @@ struct RequestFailure {
   std::chrono::milliseconds duration{};
   /// The time from the request to the last byte of its result stream.
   std::chrono::milliseconds streaming_duration{};
-  /// The time from the request to the last progress frame that had a queue position or raised
-  /// `completed_fraction`, which is the highest of this try.
+  /// The time from the request to the last progress frame of the queued or running query.
   std::chrono::milliseconds advancing_duration{};
+  /// The highest of this try.
   double completed_fraction = 0;
   bool has_delivered_buffers = false;
   /// True if this or an earlier try received a part of a result stream.
