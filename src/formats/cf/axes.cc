@@ -63,6 +63,23 @@ Status read_bounds(const SourceArray& bounds, const SourceArray& coordinate, dou
   return {};
 }
 
+/// Returns whether all cells are too narrow or too wide for their spacing, by about the same
+/// factor. Tools that subsample, coarsen or interpolate a grid keep the former widths.
+bool has_bounds_of_other_resolution(const Axis& axis) {
+  constexpr double kMinRatio = 1.1;
+  constexpr double kMaxRatioSpread = 1.25;
+  std::vector<double> ratios;
+  for (std::size_t index = 1; index < axis.lower_bounds.size(); ++index) {
+    ratios.push_back(1 - (axis.lower_bounds[index] - axis.upper_bounds[index - 1]) /
+                             (axis.values[index] - axis.values[index - 1]));
+  }
+  if (ratios.size() < 2) {
+    return false;
+  }
+  const auto [minimum, maximum] = std::ranges::minmax(ratios);
+  return (minimum > kMinRatio || maximum < 1 / kMinRatio) && maximum <= kMaxRatioSpread * minimum;
+}
+
 /// Regridding needs increasing cells that contain their centres.
 void discard_invalid_bounds(const SourceArray& coordinate, Axis& axis,
                             std::vector<std::string>& warnings) {
@@ -74,10 +91,10 @@ void discard_invalid_bounds(const SourceArray& coordinate, Axis& axis,
     is_valid &= lower < upper && lower - kAngleTolerance <= axis.values[index] &&
                 axis.values[index] <= upper + kAngleTolerance;
   }
-  if (!is_valid) {
+  if (!is_valid || has_bounds_of_other_resolution(axis)) {
     warnings.push_back(fmt::format(
-        "the bounds of '{}' do not enclose its values in order; cell edges are midpoints instead",
-        coordinate.name));
+        "the bounds of '{}' do not {}; cell edges are midpoints instead", coordinate.name,
+        is_valid ? "match the spacing of its values" : "enclose its values in order"));
     axis.lower_bounds.clear();
     axis.upper_bounds.clear();
   }

@@ -49,11 +49,11 @@ Status translate_validity(const std::string& name, const Validity& source, const
       continue;
     }
     if (!source.is_missing(value) || packing.missing_values.empty()) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          "the value {1} is too close to a fill value or a bound of the valid range "
-          "to be distinguished from it; pass --fill-value {0}=none or --valid-range {0}=ignore",
-          name, value);
+      return make_error(ErrorCode::invalid_argument,
+                        "the value {1} is too close to a fill value or a bound of the valid range "
+                        "to be distinguished from it; pass --fill-value {0}=none or --valid-range "
+                        "{0}=ignore if it is valid, or else --fill-value {0}={1}",
+                        name, value);
     }
     value = convert_missing_value(packing.missing_values.front());
   }

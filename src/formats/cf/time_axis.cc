@@ -4,9 +4,11 @@
 #include <cmath>
 #include <limits>
 
+#include "base/text.h"
 #include "formats/array/source_group.h"
 #include "formats/cf/axes.h"
 #include "formats/cf/file_name_time.h"
+#include "formats/cf/time_bounds.h"
 #include "grid/axis_factory.h"
 
 namespace nearcut {
@@ -105,29 +107,37 @@ Result<std::vector<double>> decode_times(Calendar calendar, std::string_view uni
   return literal_values;
 }
 
-/// Some products stamp a step shortly after its period, so a step may be one duration away.
-bool are_steps_near_bounds(const Axis& time) {
-  for (std::size_t index = 0; index < time.values.size(); ++index) {
-    const double duration = time.upper_bounds[index] - time.lower_bounds[index];
-    if (time.values[index] < time.lower_bounds[index] - duration ||
-        time.values[index] > time.upper_bounds[index] + duration) {
-      return false;
-    }
-  }
-  return true;
-}
-
-/// The units of the bounds apply, unless only those of the coordinate put them near their steps.
+/// The units of the bounds apply, unless only those of the coordinate put them near their steps. So
+/// does their calendar, unless that of the coordinate fits much better, as after its correction.
 Status decode_time_bounds(Calendar calendar, const SourceArray& coordinate,
                           const SourceArray& bounds, Axis& time,
                           std::vector<std::string>& warnings) {
-  for (const SourceArray* array : {&bounds, &coordinate}) {
-    const std::string_view units = get_attribute_text(array->attributes, "units");
+  const auto decode_bounds = [&](const SourceArray& array,
+                                 Calendar bounds_calendar) -> std::optional<Axis> {
+    const std::string_view units = get_attribute_text(array.attributes, "units");
     Axis decoded = time;
-    if (decode_times(calendar, units, bounds.type, decoded.lower_bounds) &&
-        decode_times(calendar, units, bounds.type, decoded.upper_bounds) &&
-        are_steps_near_bounds(decoded)) {
-      time = std::move(decoded);
+    if (!decode_times(bounds_calendar, units, bounds.type, decoded.lower_bounds) ||
+        !decode_times(bounds_calendar, units, bounds.type, decoded.upper_bounds)) {
+      return std::nullopt;
+    }
+    if (bounds_calendar != calendar) {
+      convert_bounds_calendar(bounds_calendar, calendar, decoded);
+    }
+    return are_steps_near_bounds(decoded) ? std::optional(std::move(decoded)) : std::nullopt;
+  };
+  const Calendar stated_calendar =
+      bounds.attributes.contains("calendar") ? read_calendar(bounds).value_or(calendar) : calendar;
+  for (const SourceArray* array : {&bounds, &coordinate}) {
+    std::optional<Axis> decoded = decode_bounds(*array, calendar);
+    if (array == &bounds && stated_calendar != calendar) {
+      std::optional<Axis> converted = decode_bounds(bounds, stated_calendar);
+      if (converted &&
+          (!decoded || compute_bounds_misfit(*converted) <= 2 * compute_bounds_misfit(*decoded))) {
+        decoded = std::move(converted);
+      }
+    }
+    if (decoded) {
+      time = *std::move(decoded);
       return {};
     }
   }
@@ -182,10 +192,44 @@ Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceA
   if (const SourceArray* bounds = find_referenced_array(source, coordinate, "bounds");
       bounds != nullptr && !axis.lower_bounds.empty()) {
     NEARCUT_RETURN_IF_ERROR(decode_time_bounds(calendar, coordinate, *bounds, axis, warnings));
+    if (is_displaced_climatology(calendar, axis)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the bounds of '{0}' span several years, as in a climatology, and their "
+                        "midpoints are in another season than the steps; to load the steps at "
+                        "their nominal dates, pass --attribute {0}:bounds=",
+                        coordinate.name);
+    }
+    extend_cdo_bounds(source.attributes, calendar, axis);
   }
   axis.name = "time";
   axis.stored_type = DataType::float64;
   return CfTimeAxis{calendar, std::move(result)};
+}
+
+/// A tool that assigns new dates to a dimension drops the attributes of its coordinate, but keeps
+/// an auxiliary coordinate with the former dates.
+Status check_auxiliary_time(const ArraySource& source, const SourceDimension& dimension,
+                            const CfTimeAxis& time) {
+  for (const SourceArray& array : source.arrays) {
+    if (&array == dimension.coordinate || array.name != dimension.name ||
+        array.dimensions != std::vector{array.name} ||
+        !to_lower_case(array.local_name).starts_with("time") ||
+        array.attributes.contains("standard_name") || is_reference_time(array)) {
+      continue;
+    }
+    std::vector<std::string> unused_warnings;
+    const Result<CfTimeAxis> other = read_time_coordinate(source, array, unused_warnings);
+    const auto is_same_time = [](double left, double right) { return std::abs(left - right) < 60; };
+    if (other &&
+        !std::ranges::equal(other->axis.axis.values, time.axis.axis.values, is_same_time)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "'{0}' and '{1}' state different times; pass --attribute "
+                        "{0}:standard_name=time to use '{0}', or --attribute "
+                        "{0}:standard_name=forecast_reference_time to use '{1}'",
+                        array.name, dimension.coordinate->name);
+    }
+  }
+  return {};
 }
 
 std::optional<TimePeriod> read_period(const SourceAttributes& attributes,
@@ -272,7 +316,10 @@ Result<CfTimeAxis> read_time_axis(const ArraySource& source, const SourceDimensi
     return parse_file_name_time(file_name, time_pattern).map(make_file_name_axis);
   }
   if (dimension.coordinate != nullptr) {
-    return read_time_coordinate(source, *dimension.coordinate, warnings);
+    NEARCUT_ASSIGN_OR_RETURN(CfTimeAxis time,
+                             read_time_coordinate(source, *dimension.coordinate, warnings));
+    NEARCUT_RETURN_IF_ERROR(check_auxiliary_time(source, dimension, time));
+    return time;
   }
   if (!dimension.name.empty()) {
     return make_error(ErrorCode::invalid_argument, "dimension '{}' has no coordinate variable",

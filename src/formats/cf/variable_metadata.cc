@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <set>
 
 #include "base/text.h"
 #include "formats/array/netcdf_source.h"
 #include "formats/cf/int64_validity.h"
 #include "grid/metadata_corrections.h"
+#include "grid/units.h"
 
 namespace nearcut {
 namespace {
@@ -157,6 +159,13 @@ Result<bool> is_zero_fill_value_missing(const SourceArray& array, const Packing&
   return false;
 }
 
+/// xarray stores NumPy's NaT as the smallest int64, without a fill value.
+bool may_hold_nat(const SourceArray& array) {
+  const std::string_view units = get_attribute_text(array.attributes, "units");
+  return array.type == DataType::int64 && !array.attributes.contains("_FillValue") &&
+         find_unit_conversion(units.substr(0, units.find(" since ")), "s");
+}
+
 Status read_missing_value_attributes(const SourceArray& array, Packing& packing) {
   NEARCUT_ASSIGN_OR_RETURN(const std::vector<double> numbers, read_numbers(array, "_FillValue"));
   add_stated_missing_values(array, numbers, packing);
@@ -166,6 +175,9 @@ Status read_missing_value_attributes(const SourceArray& array, Packing& packing)
   if (const double fill_value = static_cast<double>(array.default_fill_value.value_or(0));
       fill_value != 0) {
     add_missing_value(convert_to_stored_value(array, fill_value), packing);
+  }
+  if (may_hold_nat(array)) {
+    add_missing_value(static_cast<double>(INT64_MIN), packing);
   }
   add_floating_point_fill_value(array.type, packing);
   return {};
@@ -255,13 +267,46 @@ bool is_valid_range_ambiguous(const SourceArray& array, const Packing& packing) 
          (converted.valid_min != packing.valid_min || converted.valid_max != packing.valid_max);
 }
 
+/// Counts the values that a valid range keeps and removes.
+class RangeEffect {
+ public:
+  void add_valid_value() { ++valid_count_; }
+
+  void add_removed_value(double value) {
+    ++removed_count_;
+    if (removed_values_.size() <= kMaxSentinelCount) {
+      removed_values_.insert(value);
+    }
+  }
+
+  [[nodiscard]] bool has_valid_sample() const { return valid_count_ >= kMinSampleCount; }
+
+  /// `ratio` is the number of removed values per valid value.
+  [[nodiscard]] bool removes_more_than(double ratio) const {
+    return static_cast<double>(removed_count_) > ratio * static_cast<double>(valid_count_);
+  }
+
+  /// Outliers are rare, and sentinels have few distinct values.
+  [[nodiscard]] bool removes_measurements() const {
+    return removes_more_than(0.01) && removed_values_.size() > kMaxSentinelCount;
+  }
+
+ private:
+  static constexpr std::int64_t kMinSampleCount = 1024;
+  static constexpr std::size_t kMaxSentinelCount = 16;
+
+  std::int64_t valid_count_ = 0;
+  std::int64_t removed_count_ = 0;
+  std::set<double> removed_values_;
+};
+
 /// The values decide about a range that is_valid_range_ambiguous() accepts, but that does not have
 /// the type of the packed integers. Returns whether reading it in stored units would remove values
 /// that are valid in unpacked units: any value if the type holds the range in those units, and
-/// otherwise nearly all, as after a tool has packed the values to their own extremes.
+/// otherwise nearly all, as after a tool has packed the values to their own extremes. A
+/// floating-point range, which may be left from before packing, must remove no measurements.
 Result<bool> do_values_contradict_range(const SourceArray& array, const Packing& packing) {
-  constexpr std::int64_t kMinSampleCount = 1024;
-  constexpr std::int64_t kMaxRemovedPerValidValue = 10;
+  constexpr double kMaxRemovedPerValidValue = 10;
   const auto has_other_type = [&](const SourceAttribute& attribute) {
     return attribute.is_floating_point || attribute.element_bytes != get_element_bytes(array.type);
   };
@@ -282,17 +327,19 @@ Result<bool> do_values_contradict_range(const SourceArray& array, const Packing&
   if (is_range_plausible(unpacked, array.type)) {
     return contains_value(array, is_removed);
   }
-  std::int64_t valid_count = 0;
-  std::int64_t removed_count = 0;
-  const auto is_mostly_removed = [&] {
-    return removed_count > kMaxRemovedPerValidValue * valid_count;
-  };
+  const bool is_floating_range = has_range_attribute(array, &SourceAttribute::is_floating_point);
+  RangeEffect effect;
   NEARCUT_RETURN_IF_ERROR(contains_value(array, [&](double value) {
-    valid_count += stored.is_missing_value(value) ? 0 : 1;
-    removed_count += is_removed(value) ? 1 : 0;
-    return valid_count >= kMinSampleCount && !is_mostly_removed();
+    if (!stored.is_missing_value(value)) {
+      effect.add_valid_value();
+    } else if (is_removed(value)) {
+      effect.add_removed_value(value);
+    }
+    return !is_floating_range && effect.has_valid_sample() &&
+           !effect.removes_more_than(kMaxRemovedPerValidValue);
   }));
-  return is_mostly_removed();
+  return effect.removes_more_than(kMaxRemovedPerValidValue) ||
+         (is_floating_range && effect.removes_measurements());
 }
 
 Status check_range_of_packed_values(const SourceArray& array, const Packing& packing) {
@@ -310,8 +357,29 @@ Status check_range_of_packed_values(const SourceArray& array, const Packing& pac
   return {};
 }
 
+/// Returns whether the valid range contains some values. One that removes measurements must also
+/// contain most values, and be of their magnitude.
+Result<bool> does_range_fit_values(const SourceArray& array, const Packing& packing) {
+  const Packing unbounded{.missing_values = packing.missing_values};
+  RangeEffect effect;
+  bool has_valid_value = false;
+  bool has_same_magnitude = std::isinf(packing.valid_max);
+  const auto is_confirmed = [&] { return has_same_magnitude && !effect.removes_more_than(1); };
+  NEARCUT_RETURN_IF_ERROR(contains_value(array, [&](double value) {
+    if (!packing.is_missing_value(value)) {
+      effect.add_valid_value();
+      has_valid_value = true;
+      has_same_magnitude |= 10 * std::abs(value) >= packing.valid_max;
+    } else if (!unbounded.is_missing_value(value)) {
+      effect.add_removed_value(value);
+    }
+    return effect.has_valid_sample() && is_confirmed();
+  }));
+  return has_valid_value && (is_confirmed() || !effect.removes_measurements());
+}
+
 /// Tools that unpack a variable leave its integer range unchanged. Producers also write ranges such
-/// as 0 to 100 as integers, but those have a wide type and contain some of the values.
+/// as 0 to 100 as integers, but those have a wide type and fit the values.
 Status check_range_of_unpacked_values(const SourceArray& array, const Packing& packing) {
   if (!is_floating_point(array.type) || is_packed(packing) ||
       (std::isinf(packing.valid_min) && std::isinf(packing.valid_max)) ||
@@ -322,9 +390,8 @@ Status check_range_of_unpacked_values(const SourceArray& array, const Packing& p
     return attribute.element_bytes <= 2;
   };
   if (!has_range_attribute(array, may_be_narrow)) {
-    const auto is_valid = [&](double value) { return !packing.is_missing_value(value); };
-    NEARCUT_ASSIGN_OR_RETURN(const bool has_valid_value, contains_value(array, is_valid));
-    if (has_valid_value) {
+    NEARCUT_ASSIGN_OR_RETURN(const bool fits_values, does_range_fit_values(array, packing));
+    if (fits_values) {
       return {};
     }
   }
@@ -433,8 +500,16 @@ Result<bool> detect_sentinel_flags(const SourceArray& array, const DatasetVariab
     return false;
   }
   const double tolerance = is_packed(packing) ? std::abs(packing.scale) : 0;
+  // Categories and single bits are close together, and their means lie between them.
+  const double min_flag = std::ranges::min(flags);
+  const double max_flag = std::ranges::max(flags);
+  const bool is_enumeration = !is_quantity && (min_flag == 0 || min_flag == 1) &&
+                              max_flag <= std::exp2(static_cast<double>(flags.size()));
   return contains_value(array, [&](double stored) {
     const double value = stored * packing.scale + packing.offset;
+    if (is_enumeration && min_flag <= value && value <= max_flag) {
+      return false;
+    }
     const auto is_equal = [&](double flag) {
       return flag == stored || std::abs(flag - value) <= tolerance;
     };
@@ -542,6 +617,14 @@ bool has_unsigned_attributes(const SourceArray& array, ValidRangeMode mode) {
   if (std::isinf(packing->valid_min) && valid_max == highest + 1) {
     return false;
   }
+  // A floating-point range may be left from before packing, unless it ends where the type does.
+  constexpr double kMaxReservedValueCount = 16;
+  if (mode != ValidRangeMode::stored && is_packed(*packing) &&
+      has_range_attribute(array, &SourceAttribute::is_floating_point) && highest < valid_max &&
+      valid_max < unsigned_max - kMaxReservedValueCount) {
+    return mode == ValidRangeMode::automatic && read_missing_value_attributes(array, *packing) &&
+           !do_values_contradict_range(array, *packing).value_or(true);
+  }
   // An attribute of the signed type states 0 to 255 as 0 to -1.
   return (highest < valid_max && valid_max <= unsigned_max) ||
          (packing->valid_min == 0 && lowest <= valid_max && valid_max < 0);
@@ -578,6 +661,9 @@ StatedValidity read_stated_validity(const SourceArray& array, const DecodingOpti
   std::vector<ExactNumber> fill_values = read_attributes({"_FillValue", "missing_value"});
   if (array.default_fill_value) {
     fill_values.push_back(*array.default_fill_value);
+  }
+  if (may_hold_nat(array)) {
+    fill_values.push_back(INT64_MIN);
   }
   return {options.fill_values.value_or(fill_values),
           read_attributes({"valid_min", "valid_max", "valid_range"})};
