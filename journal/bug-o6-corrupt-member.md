@@ -16,14 +16,14 @@ its first snapshot, so until then the database is rebuilt from the log, which ha
 
 Rejected: by etcd's source, its periodic comparison raises an alarm that stops all members and names member 0.
 
-**Cost and limits.** Each read takes two requests, and three beside a write of its keys. Queries do not read etcd. A
-node that reaches only one member uses that member's answer, so that a partial partition stops no writes; that is wrong
-only if this member is also corrupt. Watch events are not compared. They can be wrong if the corruption changes the
-outcome of a transaction, or if a watch starts at an earlier revision or falls behind: etcd reads those events from its
-database. A record that nobody reads is compared only when
+**Cost and limits.** Each read takes two requests, and three beside a write of its keys. Queries do not read etcd.
+A record that nobody reads is compared only when
 the member restarts.
 
 Gateways also compare the revisions of all members for `cluster status`, because nodes stop reading from one that
 differs.
+
+[Missed watch events](bug-o6-missed-events.md) are confirmed too. A node that
+[reaches only the corrupt member](bug-o6-only-reachable-member.md) remains open.
 
 **Test.** `faults/test_etcd_corruption.py`, `faults/test_etcd_founding.py -k corrupt`

@@ -18,7 +18,8 @@ struct CatalogWatchHandlers {
 
 /// Follows the keys below kCatalogPrefix from `state` on, until the watch ends. Each reported state
 /// is one that etcd has had: a rolled-back etcd uses revisions again, so no event is applied before
-/// etcd has returned exactly `state` for its revision. Returns whether it has.
+/// etcd has returned exactly `state` for its revision. Returns whether it has, and has also
+/// confirmed all events that the watch delivered late.
 [[nodiscard]] bool watch_catalog(EtcdClient& etcd, CatalogSnapshot state,
                                  const CatalogWatchHandlers& handlers);
 

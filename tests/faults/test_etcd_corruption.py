@@ -1,6 +1,7 @@
 """Nodes use no record of an etcd member whose database became corrupt while it ran."""
 
 import base64
+import contextlib
 import json
 import re
 import shutil
@@ -10,8 +11,13 @@ import pytest
 
 from harness.cluster import start_cluster, wait_until
 from harness.etcd import call_etcd_member
+from harness.faults import enter_network_namespace, partition_node
+from harness.gateway import list_gateway_clients
 
+from .scenario import requires_partitions
 from .test_backup_selection import run_catalog_command
+from .test_etcd_founding import request_datasets, spawn_node
+from .test_etcd_members import run_node_behind_proxy
 
 USER_KEY = b"catalog/users/alice"
 INTACT_LIMIT, CORRUPT_LIMIT = 123456789, 123456788
@@ -33,12 +39,18 @@ def corrupt_user_limit(member):
     return read_user_limit(member) == CORRUPT_LIMIT
 
 
-@pytest.fixture
-def cluster():
+@contextlib.contextmanager
+def start_corrupt_cluster():
     with start_cluster(2, 1) as running_cluster:
         running_cluster.run("user", "add", "alice", "--max-queued-queries", INTACT_LIMIT)
         member = running_cluster.get_nodes("metadata")[0]
         wait_until(lambda: corrupt_user_limit(member), "the member returns the corrupt limit")
+        yield running_cluster
+
+
+@pytest.fixture
+def cluster():
+    with start_corrupt_cluster() as running_cluster:
         yield running_cluster
 
 
@@ -87,3 +99,59 @@ def test_member_that_has_skipped_a_transaction_needs_an_operator(cluster):
         return result.returncode == 1 and "'metadata-0' is corrupt" in result.stdout + result.stderr
 
     wait_until(is_reported, "the status names the member", 30)
+
+
+def test_corrupt_missed_event_is_not_served():
+    with start_cluster(2, 1) as cluster:
+        cluster.run("user", "add", "alice", "--max-queued-queries", 1000)
+        member, gateway = cluster.get_nodes("metadata")[0], cluster.get_nodes("compute")[0]
+        [entry] = call_etcd_member(member, "kv/range", key=USER_KEY)["kvs"]
+        record, pending_limits = json.loads(base64.b64decode(entry["value"])), []
+        cluster.kill_node(gateway)
+
+        def forward_call(method, request):
+            return 200, call_etcd_member(member, method, **request)
+
+        def send_missed_event(request):
+            if not pending_limits:
+                return 503, {}
+            value = json.dumps(record | {"max_queued_queries": pending_limits.pop()}).encode()
+            header = call_etcd_member(member, "kv/put", key=USER_KEY, value=value)["header"]
+            value = value.replace(b"%d" % INTACT_LIMIT, b"%d" % CORRUPT_LIMIT)
+            changes = {
+                "value": base64.b64encode(value).decode(),
+                "mod_revision": header["revision"],
+            }
+            return 200, [
+                {"result": {"header": header, "created": True}},
+                {"result": {"header": header, "events": [{"kv": entry | changes}]}},
+            ]
+
+        def read_changed_limit():
+            limit = cluster.run_json("user", "list")["users"][0]["max_queued_queries"]
+            return limit != 1000 and limit
+
+        with run_node_behind_proxy(cluster, gateway, forward_call, send_missed_event):
+            wait_until(lambda: request_datasets(cluster).status == 200, "the gateway serves")
+            pending_limits.append(INTACT_LIMIT)
+            wait_until(lambda: not pending_limits, "the gateway has opened a watch")
+
+            assert wait_until(read_changed_limit, "the gateway has the write") == INTACT_LIMIT
+
+
+@requires_partitions
+@pytest.mark.xfail(reason="O6: no second member can confirm the read", raises=AssertionError)
+def test_gateway_that_reaches_only_the_corrupt_member_serves_no_corrupt_record():
+    with contextlib.ExitStack() as cleanup:
+        cleanup.enter_context(enter_network_namespace())
+        cluster = cleanup.enter_context(start_corrupt_cluster())
+        gateway = cluster.get_nodes("compute")[0]
+        cluster.kill_node(gateway)
+        shutil.rmtree(gateway["data_dir"])
+        cleanup.enter_context(partition_node(cluster, gateway, cluster.get_nodes("metadata")[1:]))
+
+        spawn_node(cluster, gateway, cleanup)
+
+        request_datasets(cluster)
+        response = list_gateway_clients(cluster)[0].send_request("GET", "/v1/users")
+        assert b"%d" % CORRUPT_LIMIT not in response.read()
