@@ -7,8 +7,8 @@
 **Cause.** Every node caches the whole catalog, and no write was refused for its size.
 
 **Fix.** A write that begins an ingest, or adds a tag, user, filter or longer access list, is refused if
-`estimate_catalog_bytes` would then exceed half of the smallest node's memory. Deletions, commits, restores, changes of
-users and repair are never refused.
+`estimate_catalog_bytes` would then exceed half of the smallest node's memory. Deletions, commits, changes of
+users and repair are never refused. Restores have a [margin](bug-th1-restores-fill-catalog.md).
 
 **Cost and limits.** Only the block cache yields memory to the catalog, 27 MiB on a default node. A larger catalog and
 full pools together can still exceed the budget. A limit at that share was rejected: it would refuse the twelfth append

@@ -187,3 +187,30 @@ def test_consecutive_appends_do_not_fill_catalog(tmp_path):
             cluster.run("ingest", "feed", path, *(["--append"] if day else []))
 
         assert cluster.run_json("dataset", "show", "feed", "--version", 2)["version"] == 2
+
+
+@pytest.mark.parametrize("should_delete", [False, True])
+def test_restores_of_versions_exceed_the_catalog_limit_only_by_a_margin(tmp_path, should_delete):
+    """Each version's record holds 25 KB of names, so about 55 records fill the catalog."""
+    with start_small_cluster(2, 1, memory="64MiB") as cluster:
+        for value in (1, 2):
+            variables = {f"v{index:0250}": (np.float32([value]), {}) for index in range(100)}
+            cluster.run("ingest", "feed", write_source_file(tmp_path / "a.nc", variables, [0], [0]))
+        gateway = list_gateway_clients(cluster)[0]
+        full_catalog_restore_count = 0
+
+        for index in range(70):
+            if should_delete:
+                assert "error" not in gateway.write_json("DELETE", "/v1/datasets/feed")
+            tag_response = gateway.write_json(
+                "PUT", f"/v1/datasets/feed/tags/t{index}", {"version": 1}
+            )
+            body = {"version": 1 + index % 2}
+            if "error" in (
+                response := gateway.write_json("POST", "/v1/datasets/feed/restore", body)
+            ):
+                break
+            full_catalog_restore_count += "the catalog is full" in json.dumps(tag_response)
+
+        assert "the catalog is full" in json.dumps(response) and full_catalog_restore_count > 0
+        cluster.assert_peak_memory_within(64 * MEBIBYTE)

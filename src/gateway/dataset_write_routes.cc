@@ -129,6 +129,7 @@ Status restore_version(const DatasetWriteRoutes& routes, HttpExchange& exchange)
         Transaction transaction,
         build_restore_transaction(snapshot, name, version, generate_record_id(),
                                   exchange.get_user(), get_record_time()));
+    NEARCUT_RETURN_IF_ERROR(routes.capacity.check_transaction(transaction, /*is_restore=*/true));
     // Restoring the latest version writes at most the dataset's record.
     const std::int64_t latest_version =
         snapshot.get_dataset(name).last_version() + (transaction.puts.size() <= 1 ? 0 : 1);

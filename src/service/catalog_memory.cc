@@ -12,6 +12,8 @@ constexpr std::size_t kBytesPerEntry = 4 * kKibibyte;
 constexpr std::size_t kBytesPerStoredByte = 24;
 /// The catalog may take this fraction of a node's memory.
 constexpr std::size_t kMemoryDivisor = 2;
+/// Restores of versions may exceed the limit by this fraction of it.
+constexpr std::size_t kRestoreMarginDivisor = 16;
 
 std::size_t estimate_entry_bytes(const auto& entry) {
   return kBytesPerEntry + kBytesPerStoredByte * (entry.key.size() + entry.value.size());
@@ -53,7 +55,7 @@ bool CatalogCapacity::is_half_full() const {
   });
 }
 
-Status CatalogCapacity::check_transaction(const Transaction& transaction) const {
+Status CatalogCapacity::check_transaction(const Transaction& transaction, bool is_restore) const {
   std::size_t added_bytes = 0;
   std::size_t replaced_bytes = 0;
   for (const Transaction::Put& put : transaction.puts) {
@@ -70,7 +72,7 @@ Status CatalogCapacity::check_transaction(const Transaction& transaction) const 
   const std::size_t limit_bytes = smallest.memory_bytes / kMemoryDivisor;
   const std::size_t required_bytes =
       estimate_catalog_bytes(cache.list_entries(kCatalogPrefix)) + added_bytes - replaced_bytes;
-  if (required_bytes > limit_bytes) {
+  if (required_bytes > limit_bytes + (is_restore ? limit_bytes / kRestoreMarginDivisor : 0)) {
     return make_error(ErrorCode::resource_exhausted,
                       "the catalog is full: caching it takes required_bytes={} on each node, and "
                       "node '{}' has limit_bytes={}; raise its `memory`, purge datasets, or wait "

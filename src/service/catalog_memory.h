@@ -24,7 +24,9 @@ void reserve_catalog_memory(CatalogCache& catalog, std::size_t shared_bytes);
 /// refused.
 struct CatalogCapacity {
   /// Returns ErrorCode::resource_exhausted if `transaction` enlarges the catalog beyond the limit.
-  [[nodiscard]] Status check_transaction(const Transaction& transaction) const;
+  /// The limit is a little higher if `is_restore`, so that a deletion can still be undone.
+  [[nodiscard]] Status check_transaction(const Transaction& transaction,
+                                         bool is_restore = false) const;
 
   [[nodiscard]] bool is_half_full() const;
 
