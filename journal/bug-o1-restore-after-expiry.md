@@ -7,6 +7,6 @@
   version first.
 - **Fix:** A version that is a prefix of a later one gets no tag. Expiry falls back to the paths in the record
   if a blob is lost, for the expired version and for those beside it.
-- **Cost:** None.
+- **Cost:** None. [Versions that keep their tag](bug-o1-tagged-expired-versions.md) have their own entry.
 - **Test:** `tests/faults/test_backup_selection.py -k outlasts`,
   `RecordRemovalTest.RemovesVersionBesideOthersWhoseBlobsAreLost`

@@ -14,8 +14,7 @@ groups in that seed, which were first suspected, were harmless: both replicas co
 that lacks their writes. To keep O1 fixed, the controller ignores that tag on an extended version whose blobs no node has.
 
 **Cost and limits.** After such a restore, the operator also untags the versions that were extended in the day before
-the backup. If a blob survives its tail shards, because another dataset has the same one, the version is unreadable until
-it is untagged. Writes to the old catalog can end files that the newer one needs.
+the backup. Writes to the old catalog can end files that the newer one needs.
 
 **Test.** `tests/faults/test_restore.py -k extended`, `tests/faults/test_backup_selection.py -k outlasts`. The
 simulation's exemption of seed 116 is removed.

@@ -1,4 +1,4 @@
-# U5, O2: a restore dropped writes that the nodes still had
+# U5: a restore dropped writes that the nodes still had
 
 - **Found by:** independent tester (model), part `suspects` (U5) and part `operations` (O2).
 - **Symptom:** Revoked tokens worked again, and a version number gave other data. If the backup lacked an
@@ -7,7 +7,6 @@
 - **Fix:** Copies are compared by a summary (`catalog_summary.h`). The command also reads the copy of its own
   node, and fails if a running node reports a write that its files lack. A node refuses a restored catalog
   that lacks one of its writes.
-- **Cost:** Restoring an older state on purpose needs `--discard-newer-writes`. That, or the loss of every
-  copy, still has the old effects. The values are then only in generations that the backup does not name, and keeping the
-  files of every backup's versions would end garbage collection.
-- **Test:** `tests/faults/test_backup_selection.py -k old_backup`; `-k expired_append` is expected to fail.
+- **Cost:** Restoring an older state on purpose needs `--discard-newer-writes`.
+  [O2](bug-o2-backup-before-append.md) covers the extended datasets of such a restore.
+- **Test:** `tests/faults/test_backup_selection.py -k old_backup`

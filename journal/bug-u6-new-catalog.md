@@ -20,9 +20,7 @@ No fix is possible for what remains of U6. If etcd, two storage nodes and a gate
 each running process has the files and messages of a new cluster whose other nodes have failed, which must work. The
 first other node that starts ends that catalog.
 
-Likewise, witnesses with old copies of their disks, beside an etcd of the same age, have the state of a cluster after a
-power loss, which must start although one node does not. A write that only this node has is missed. An emptied witness
-that restarts again before it has recovered counts as such an old copy.
+[U16](bug-u16-unnoticed-rollback.md) has a similar remainder.
 
 **Test.** `faults/test_etcd_founding.py -k "new_catalog or witnesses"`; the case of two empty storage nodes is an
 expected failure.

@@ -7,6 +7,7 @@
 #include "catalog/catalog_summary.h"
 #include "catalog/data_catalog.h"
 #include "catalog/dataset_versions.h"
+#include "catalog/ingest_parts.h"
 #include "catalog/membership.h"
 #include "catalog/publication.h"
 #include "catalog/read_comparison.h"
@@ -39,29 +40,55 @@ bool is_transient(const KeyValue& entry) {
 /// expire before an operator says so. A prefix of a later version stays readable without its
 /// record. Only a discarded write can need its own files, so it is tagged only if `is_discarding`.
 void tag_retired_versions(std::vector<KeyValue>& entries, bool is_discarding) {
-  std::vector<std::pair<KeyValue*, VersionRecord>> retired_versions;
+  DataSnapshot snapshot = parse_version_records(entries);
   std::set<std::pair<std::string, std::int64_t>> prefix_versions;
-  const auto add_prefixes = [&](const VersionRecord& version) {
-    for (auto number = get_first_prefix_version(version); number < version.version(); ++number) {
-      prefix_versions.emplace(version.name(), number);
-    }
-  };
-  for (KeyValue& entry : entries) {
-    if (DatasetRecord dataset;
-        entry.key.starts_with(get_dataset_key("")) && dataset.ParseFromString(entry.value)) {
-      add_prefixes(dataset.latest());
-    } else if (VersionRecord version; version.ParseFromString(entry.value) &&
-                                      entry.key == get_retired_version_key(version)) {
-      add_prefixes(version);
-      retired_versions.emplace_back(&entry, std::move(version));
+  for (const VersionRecord* version : snapshot.list_versions()) {
+    for (auto number = get_first_prefix_version(*version); number < version->version(); ++number) {
+      prefix_versions.emplace(version->name(), number);
     }
   }
-  for (auto& [entry, version] : retired_versions) {
+  for (KeyValue& entry : entries) {
+    const auto retired = snapshot.retired_versions.find(entry.key);
+    if (retired == snapshot.retired_versions.end()) {
+      continue;
+    }
+    VersionRecord& version = retired->second;
     if (version.tags().empty() && !is_suffix_record(version) &&
         (is_discarding || !prefix_versions.contains({version.name(), version.version()}))) {
       version.add_tags(format_restore_tag(version.version()));
-      entry->value = version.SerializeAsString();
+      entry.value = version.SerializeAsString();
     }
+  }
+}
+
+/// A write that the backup lacks may have stored a blob again, under the same id.
+void erase_blob_removals(std::vector<KeyValue>& entries) {
+  for (KeyValue& entry : entries) {
+    if (RemovalRecord record;
+        entry.key.starts_with(kRemovalPrefix) && record.ParseFromString(entry.value)) {
+      auto& paths = *record.mutable_paths();
+      const auto is_blob = [](const auto& path) { return path.starts_with(format_blob_path("")); };
+      paths.erase(std::remove_if(paths.begin(), paths.end(), is_blob), paths.end());
+      entry.value = record.SerializeAsString();
+    }
+  }
+}
+
+/// Unlike a backup, a node's snapshot lacks the states of the parts of its ingest attempts.
+void add_lost_parts_entries(std::vector<KeyValue>& entries) {
+  std::map<std::string, KeyValue> added_entries;
+  for (const KeyValue& entry : entries) {
+    if (!entry.key.starts_with(kCatalogPrefix)) {
+      return;
+    }
+    if (IngestRecord ingest;
+        entry.key.starts_with(get_ingest_key("")) && ingest.ParseFromString(entry.value)) {
+      const KeyValue added = make_lost_parts_entry(ingest);
+      added_entries[added.key] = added;
+    }
+  }
+  for (auto& [key, entry] : added_entries) {
+    entries.push_back(std::move(entry));
   }
 }
 
@@ -104,6 +131,13 @@ Result<std::vector<CatalogCopy>> list_node_copies(EtcdClient& etcd) {
   std::ranges::stable_sort(copies, std::greater(),
                            [](const CatalogCopy& copy) { return copy.summary.revision; });
   return copies;
+}
+
+/// Returns whether `summary` is a catalog without data, as an empty node creates it in an emptied
+/// etcd, and `node` has another one with data. The first ingest or filter creates the placement.
+bool replaces_lost_catalog(const CatalogSnapshot& summary, const CatalogCopy& node) {
+  return make_catalog_label(summary).identity != make_catalog_label(node.summary).identity &&
+         has_same_placement(summary, {}) && !has_same_placement(node.summary, {});
 }
 
 /// Orders copies by what etcd knows of the branches of their epoch, or knew before a restore.
@@ -226,6 +260,12 @@ Result<fs::path> select_backup(EtcdClient& etcd, const CopyRanking& ranking,
   const CatalogCopy& latest = *selected;
   NEARCUT_ASSIGN_OR_RETURN(const auto node_copies, list_node_copies(etcd));
   for (const CatalogCopy& node : node_copies) {
+    if (replaces_lost_catalog(latest.summary, node)) {
+      return make_error(ErrorCode::failed_precondition,
+                        "'{}' holds a new catalog without datasets, and node '{}' has another one; "
+                        "give an earlier backup, or the file {} from that node's data directory",
+                        latest.source, node.source, kCatalogSnapshotFile);
+    }
     if (ranking.lacks_writes(latest.summary, node.summary)) {
       return make_error(ErrorCode::failed_precondition,
                         "node '{}' has writes that '{}' lacks; also give the file {} from that "
@@ -256,8 +296,9 @@ Status check_backup_source(EtcdClient& etcd, const CatalogSnapshot& summary, con
   }
   NEARCUT_ASSIGN_OR_RETURN(const auto node_copies, list_node_copies(etcd));
   for (const CatalogCopy& node : node_copies) {
-    if (make_catalog_label(node.summary).identity == identity &&
-        !continues_catalog(summary, node.summary)) {
+    if (replaces_lost_catalog(summary, node) ||
+        (make_catalog_label(node.summary).identity == identity &&
+         !continues_catalog(summary, node.summary))) {
       return make_error(ErrorCode::failed_precondition,
                         "etcd lacks writes that node '{}' has; '{}' is unchanged; see `nearcut "
                         "cluster status`",
@@ -312,11 +353,13 @@ Result<fs::path> restore_catalog(EtcdClient& etcd, const RestoreOptions& options
   const std::string epoch = make_catalog_epoch(previous_epoch);
   backup.entries.push_back(
       make_origin_entry(epoch, summarize_catalog(backup), options.should_discard_newer_writes));
+  add_lost_parts_entries(backup.entries);
   // An ingest attempt may have committed after the backup, so its expiry must not end its files.
   std::erase_if(backup.entries, [](const KeyValue& entry) {
     return is_transient(entry) || entry.key == kCatalogHeadKey || entry.key == kCatalogEpochKey ||
            entry.key == kGarbageCollectionSuspendedKey || entry.key.starts_with(get_ingest_key(""));
   });
+  erase_blob_removals(backup.entries);
   tag_retired_versions(backup.entries, options.should_discard_newer_writes);
   backup.entries.push_back({std::string(kGarbageCollectionSuspendedKey), "restore"});
   backup.entries.push_back({std::string(kCatalogEpochKey), epoch});
@@ -331,6 +374,29 @@ Result<fs::path> restore_catalog(EtcdClient& etcd, const RestoreOptions& options
 
 std::string format_restore_tag(std::int64_t version) {
   return fmt::format("{}{}", kRestoreTagPrefix, version);
+}
+
+bool is_retained_only_by_restore(const DataSnapshot& snapshot, const VersionRecord& retired) {
+  if (retired.tags_size() != 1 || retired.tags(0) != format_restore_tag(retired.version())) {
+    return false;
+  }
+  VersionRecord untagged = retired;
+  untagged.clear_tags();
+  return !is_version_retained(snapshot, untagged);
+}
+
+DataSnapshot parse_version_records(const std::vector<KeyValue>& entries) {
+  DataSnapshot snapshot;
+  for (const KeyValue& entry : entries) {
+    if (DatasetRecord dataset;
+        entry.key.starts_with(get_dataset_key("")) && dataset.ParseFromString(entry.value)) {
+      snapshot.datasets[entry.key] = std::move(dataset);
+    } else if (VersionRecord version; version.ParseFromString(entry.value) &&
+                                      entry.key == get_retired_version_key(version)) {
+      snapshot.retired_versions[entry.key] = std::move(version);
+    }
+  }
+  return snapshot;
 }
 
 Status resume_garbage_collection(EtcdClient& etcd) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "catalog/catalog_label.h"
+#include "catalog/data_catalog.h"
 #include "catalog/etcd_client.h"
 
 namespace nearcut {
@@ -40,6 +41,13 @@ struct RestoreOptions {
                                                             const RestoreOptions& options);
 
 [[nodiscard]] std::string format_restore_tag(std::int64_t version);
+
+/// Returns whether the tag of a restore, and nothing else, exempts `retired` from expiry.
+[[nodiscard]] bool is_retained_only_by_restore(const DataSnapshot& snapshot,
+                                               const VersionRecord& retired);
+
+/// Returns a snapshot with only the datasets and retired versions of `entries`.
+[[nodiscard]] DataSnapshot parse_version_records(const std::vector<KeyValue>& entries);
 
 [[nodiscard]] Status resume_garbage_collection(EtcdClient& etcd);
 

@@ -136,7 +136,7 @@ Status CatalogCache::load_entries() {
   const std::string saved_epoch = get_label().epoch;
   std::ignore = reload_entries(kQuickRefreshTimeout);
   if (const std::string epoch = get_label().epoch; epoch != saved_epoch) {
-    const std::string name = fmt::format("{}.before-{}", kCatalogSnapshotFile, epoch);
+    const std::string name = fmt::format("{}{}", kPreviousSnapshotPrefix, epoch);
     log_warning("adopting the restored catalog; '{}' in the data directory keeps the previous one",
                 name);
     return write_snapshot_file(name, *std::move(files.snapshot));

@@ -12,6 +12,8 @@ namespace nearcut {
 
 /// The file on a node's first healthy disk with space that holds its copy of the catalog.
 inline constexpr std::string_view kCatalogSnapshotFile = "catalog.snapshot";
+/// Is followed by the epoch of a restore. The file holds the node's copy from before it.
+inline constexpr std::string_view kPreviousSnapshotPrefix = "catalog.snapshot.before-";
 
 /// What the data directories of one node record of the catalog.
 struct CatalogFiles {

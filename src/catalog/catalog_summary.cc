@@ -144,4 +144,16 @@ bool continues_catalog(const CatalogSnapshot& summary, const CatalogSnapshot& ea
              .covers_publication(PublicationChain::find_in_entries(earlier.entries).get_last());
 }
 
+bool follows_restored_state(const CatalogSnapshot& summary, const CatalogSnapshot& restored) {
+  const auto restored_origins = list_origins(restored, "");
+  if (restored_origins.empty()) {
+    return false;
+  }
+  const std::string epoch = make_catalog_label(restored_origins.back()).epoch;
+  const auto origins = list_origins(summary, epoch);
+  const CatalogSnapshot& ancestor = origins.empty() ? summary : origins.front();
+  return make_catalog_label(ancestor).epoch == epoch &&
+         continues_catalog(ancestor, restored_origins.back());
+}
+
 }  // namespace nearcut

@@ -40,4 +40,9 @@ inline constexpr std::string_view kRestoreTagPrefix = "catalog-restore-";
 [[nodiscard]] bool continues_catalog(const CatalogSnapshot& summary,
                                      const CatalogSnapshot& earlier);
 
+/// Returns whether the state with which the epoch of `restored` began is in the history of
+/// `summary`. Each version number of that state then denotes the same data in both.
+[[nodiscard]] bool follows_restored_state(const CatalogSnapshot& summary,
+                                          const CatalogSnapshot& restored);
+
 }  // namespace nearcut

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "catalog/backup.h"
 #include "catalog/dataset_changes.h"
 #include "catalog/suffix_records.h"
 
@@ -118,7 +119,10 @@ VersionRecord select_longest_lived_record(const DataSnapshot& snapshot,
     if (get_first_prefix_version(*record) <= version.version() &&
         version.version() <= record->version()) {
       selected = record;
-      if (!record->is_extended() || !record->tags().empty()) {
+      // The tail shards may have been deleted before a restore added its tag.
+      const auto restore_tag_count =
+          std::ranges::count(record->tags(), format_restore_tag(record->version()));
+      if (!record->is_extended() || record->tags_size() > restore_tag_count) {
         break;
       }
     }

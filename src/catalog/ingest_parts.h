@@ -34,4 +34,8 @@ struct PartReport {
 [[nodiscard]] Status add_part_record_deletion(EtcdClient& etcd, const IngestRecord& ingest,
                                               Transaction& commit);
 
+/// Returns the record for an attempt of which any parts may have finished. The next part that
+/// finishes gets kPartOutdated for the unfinished ones.
+[[nodiscard]] KeyValue make_lost_parts_entry(const IngestRecord& ingest);
+
 }  // namespace nearcut

@@ -10,6 +10,7 @@
 #include "node/storage_service.h"
 #include "replica/data_messages.h"
 #include "replica/replica_reader.h"
+#include "replica/restore_reconciler.h"
 #include "service/write_requests.h"
 
 namespace nearcut {
@@ -41,6 +42,7 @@ class NodeDataService final : public DataService {
   }
 
   Status start() override {
+    reconciler_.start();
     if (storage_) {
       return storage_->start();
     }
@@ -52,6 +54,7 @@ class NodeDataService final : public DataService {
   }
 
   void stop() override {
+    reconciler_.stop();
     if (storage_) {
       storage_->stop();
     }
@@ -59,7 +62,10 @@ class NodeDataService final : public DataService {
     blobs_.stop();
   }
 
-  Status check_ready() const override { return storage_ ? storage_->check_ready() : Status{}; }
+  Status check_ready() const override {
+    NEARCUT_RETURN_IF_ERROR(reconciler_.check_ready());
+    return storage_ ? storage_->check_ready() : Status{};
+  }
 
   void describe_status(Json& status) const override {
     if (storage_) {
@@ -151,6 +157,8 @@ class NodeDataService final : public DataService {
   /// Null on a compute node.
   std::unique_ptr<StorageService> storage_;
   PeriodicTask blob_mirror_;
+  RestoreReconciler reconciler_{
+      {node_.disks, node_.catalog, catalog_, node_.catalog_lease, resolver_.get_loader()}};
 };
 
 }  // namespace

@@ -157,14 +157,8 @@ Status CatalogController::expire_records() {
 
 bool CatalogController::is_restore_tag_obsolete(const DataSnapshot& snapshot,
                                                 const VersionRecord& version) {
-  if (!version.is_extended() || version.tags_size() != 1 ||
-      version.tags(0) != format_restore_tag(version.version()) ||
-      intact_generations_.contains(version.generation())) {
-    return false;
-  }
-  VersionRecord untagged = version;
-  untagged.clear_tags();
-  if (is_version_retained(snapshot, untagged)) {
+  if (!version.is_extended() || intact_generations_.contains(version.generation()) ||
+      !is_retained_only_by_restore(snapshot, version)) {
     return false;
   }
   const auto dataset = node_.load_version(version);

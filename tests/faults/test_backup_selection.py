@@ -152,9 +152,6 @@ def test_backup_outlasts_the_blobs_of_extended_versions_and_has_no_discards(
         assert b"shards/discarded" not in (tmp_path / "backup").read_bytes()
 
 
-@pytest.mark.xfail(
-    reason="O2: the files of an extended version are collected after a day", raises=RuntimeError
-)
 def test_backup_that_lacks_an_expired_append_is_readable(sources, tmp_path):
     settings = {
         "version_retention_seconds": 1,

@@ -202,6 +202,31 @@ def test_rollback_is_noticed_although_the_witnesses_of_the_write_are_empty():
 
 
 @pytest.mark.xfail(
+    reason="U16: all running processes have the state of a cluster after a power loss",
+    raises=AssertionError,
+)
+def test_rollback_is_noticed_although_the_witnesses_have_old_disks():
+    with start_cluster(3, 1) as cluster, contextlib.ExitStack() as cleanup:
+        cluster.run("generate", "sst", "--days", 1, "--resolution", 10)
+        cluster.stop()
+        nodes = [node for node in cluster.get_nodes() if node["id"] != "storage-2"]
+        for node in nodes:
+            subprocess.run(["cp", "-a", node["data_dir"], node["data_dir"] + ".old"], check=True)
+        cluster.start()
+        cluster.run("dataset", "delete", "sst", "--yes")
+        cluster.stop()
+        for node in nodes:
+            shutil.rmtree(node["data_dir"])
+            Path(node["data_dir"] + ".old").rename(node["data_dir"])
+            spawn_node(cluster, node, cleanup)
+
+        for _ in range(200):
+            response = request_datasets(cluster)
+            assert response.status == 503 or b"sst" not in response.read()
+            time.sleep(0.1)
+
+
+@pytest.mark.xfail(
     reason="U6: all running processes have the state of a new cluster",
     raises=(AssertionError, TimeoutError),
 )
@@ -278,3 +303,28 @@ def test_former_host_of_a_moved_member_adds_no_member(tmp_path):
             "it has found the quorum",
         )
         assert count_members() == 3
+
+
+def test_new_catalog_is_neither_backed_up_nor_restored_beside_the_lost_one(tmp_path):
+    with start_cluster(2, 1) as cluster, contextlib.ExitStack() as cleanup:
+        cluster.run("generate", "sst", "--days", 1, "--resolution", 10)
+        cluster.stop()
+        empty_node, node = cluster.get_nodes("storage")
+        with contextlib.ExitStack() as node_cleanup:
+            for emptied in [*cluster.get_nodes("metadata"), empty_node]:
+                shutil.rmtree(emptied["data_dir"])
+                spawn_node(cluster, emptied, node_cleanup if emptied is empty_node else cleanup)
+            wait_for_member_status(cluster.get_nodes("metadata")[0])
+            wait_until(lambda: read_key(cluster, b"catalog/identity"), "a new catalog exists")
+            run_catalog_command(cluster, "backup", tmp_path / "empty")
+        spawn_node(cluster, node, cleanup)
+        key = b"refusals/v1/summaries/storage-1"
+        wait_until(lambda: read_key(cluster, key), "the node has reported its copy")
+
+        backup = run_catalog_command(cluster, "backup", tmp_path / "backup", check=False)
+        restore = run_catalog_command(
+            cluster, "restore", tmp_path / "empty", "--replace", check=False
+        )
+
+        assert "etcd lacks writes" in backup.stderr and not (tmp_path / "backup").exists()
+        assert "holds a new catalog" in restore.stderr

@@ -3,11 +3,13 @@
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import nearcut
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import count_replicas, wait_until_stored_twice
+from harness.source_files import write_random_series
 
 from .workload import APPENDED_QUERY
 
@@ -115,3 +117,23 @@ def test_old_backup_keeps_the_files_of_an_extended_version_that_was_restored(sou
         restore_lost_catalog(cluster, tmp_path / "current", config)
 
         assert cluster.query(APPENDED_QUERY).equals(expected)
+
+
+def test_part_names_the_others_after_a_restore_from_a_snapshot(tmp_path):
+    paths = write_random_series(tmp_path, 1, np.arange(8), np.arange(8))
+    command = ["ingest", "sst", *paths, "--segment-shape", "4,4,4", "--part"]
+    with start_cluster(2, 1) as cluster:
+        node = cluster.get_nodes("compute")[0]
+        for part in ("1/3", "2/3"):
+            cluster.run(*command, part)
+        empty_etcd(cluster)
+        snapshot_path = Path(node["data_dir"], "catalog.snapshot")
+        cluster.run("catalog", "restore", snapshot_path, "--config", node["config_path"])
+        cluster.start()
+
+        result = cluster.run(*command, "3/3", check=False)
+
+        assert result.returncode == 1 and "--part 1/3, 2/3" in result.stderr
+        for part in ("1/3", "2/3"):
+            cluster.run(*command, part)
+        assert cluster.run_json("dataset", "show", "sst")["version"] == 1

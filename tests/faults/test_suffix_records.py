@@ -45,6 +45,23 @@ def list_retired_versions(cluster):
     return [int(key.removeprefix(RETIRED_PREFIX)) for key in keys]
 
 
+def wait_for_collection(cluster):
+    """Returns once each node has completed a garbage collection that began after the call."""
+    for _ in range(2):
+        cluster.run("generate", "marker", "--days", 1, "--resolution", 10)
+        uuid = cluster.run_json("dataset", "show", "marker")["uuid"]
+        cluster.run("dataset", "delete", "marker", "--purge", "--yes")
+        pattern = f"data/storage-*/shards/{uuid}"
+        wait_until(lambda: not any(cluster.directory.glob(pattern)), "garbage is collected")  # noqa: B023
+
+
+def restart_with_short_retention(cluster):
+    cluster.stop()
+    settings = [*SETTINGS.items(), ("version_retention_seconds", 1)]
+    options = [text for key, value in settings for text in ("--set", f"{key}={value}")]
+    cluster.run("cluster", "up", "--dir", cluster.directory, *options)
+
+
 def merge_tails(cluster):
     """Returns after all records are shortened, and each node has then collected garbage."""
     ingest_version(cluster, 3)
@@ -52,12 +69,7 @@ def merge_tails(cluster):
     wait_until(
         lambda: max(list_retired_versions(cluster), default=0) <= 0, "no whole record exists"
     )
-    for _ in range(2):
-        cluster.run("generate", "marker", "--days", 1, "--resolution", 10)
-        uuid = cluster.run_json("dataset", "show", "marker")["uuid"]
-        cluster.run("dataset", "delete", "marker", "--purge", "--yes")
-        pattern = f"data/storage-*/shards/{uuid}"
-        wait_until(lambda: not any(cluster.directory.glob(pattern)), "garbage is collected")  # noqa: B023
+    wait_for_collection(cluster)
 
 
 def test_backup_is_readable_after_a_merge_without_any_snapshot(cluster, tmp_path):
@@ -96,10 +108,7 @@ def test_retained_tails_are_repaired_and_expire(cluster):
     wait_until_stored_twice(nodes, set(count_replicas(nodes)) | tails)
     wait_until_replicated(cluster)
 
-    cluster.stop()
-    settings = [*SETTINGS.items(), ("version_retention_seconds", 1)]
-    options = [text for key, value in settings for text in ("--set", f"{key}={value}")]
-    cluster.run("cluster", "up", "--dir", cluster.directory, *options)
+    restart_with_short_retention(cluster)
     wait_until(
         lambda: sum(path.name == "c.102.0.0.0" for path in count_replicas(nodes)) == 1,
         "only the merged shard remains",

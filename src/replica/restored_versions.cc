@@ -1,0 +1,169 @@
+#include "replica/restored_versions.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <optional>
+
+#include "catalog/backup.h"
+#include "catalog/dataset_changes.h"
+#include "catalog/dataset_versions.h"
+#include "replica/segment_times.h"
+
+namespace nearcut {
+namespace {
+
+/// Both are below the limits of a Transaction.
+constexpr std::size_t kMaxRecordCount = 100;
+constexpr std::size_t kMaxTransactionBytes = 500'000;
+/// Occurs in the generation of a rewritten record, before the number of the version whose blobs it
+/// has. A node with an older copy of the catalog therefore undoes no other node's change.
+constexpr std::string_view kSourceMarker = "-from-";
+
+/// The new record for each etcd key, or nothing for a deletion.
+using Changes = std::map<std::string, std::optional<VersionRecord>>;
+
+/// Returns 0 unless `record` was rewritten.
+std::int64_t get_source_version(const VersionRecord& record) {
+  const std::size_t offset = record.generation().rfind(kSourceMarker);
+  return offset == std::string::npos
+             ? 0
+             : std::strtoll(&record.generation()[offset + kSourceMarker.size()], nullptr, 10);
+}
+
+std::map<std::string, VersionRecord> list_records_by_key(const DataSnapshot& snapshot,
+                                                         const std::string& uuid) {
+  std::map<std::string, VersionRecord> records;
+  for (const auto& [key, dataset] : snapshot.datasets) {
+    if (dataset.latest().uuid() == uuid) {
+      records[key] = dataset.latest();
+    }
+  }
+  for (const auto& [key, version] : snapshot.retired_versions) {
+    if (version.uuid() == uuid) {
+      records[key] = version;
+    }
+  }
+  return records;
+}
+
+/// Returns null if the blobs of `record` are lost.
+Result<std::shared_ptr<const Dataset>> load_unless_lost(const VersionLoader& load_version,
+                                                        const VersionRecord& record) {
+  auto dataset = load_version(record);
+  if (!dataset && dataset.error().code == ErrorCode::data_loss) {
+    return nullptr;
+  }
+  return dataset;
+}
+
+std::optional<VersionRecord> rewrite_as_prefix(const DataSnapshot& previous, VersionRecord record) {
+  const auto readable = find_readable_version(previous, record.name(), record.version());
+  if (!readable) {
+    return std::nullopt;
+  }
+  const auto& [prefix, stored] = *readable;
+  const std::int64_t source_version = std::max(stored->version(), get_source_version(*stored));
+  if (!prefix.is_prefix() || source_version <= get_source_version(record) ||
+      prefix.uuid() != record.uuid() || !std::ranges::equal(prefix.shape(), record.shape()) ||
+      std::ranges::equal(prefix.blob_ids(), record.blob_ids())) {
+    return std::nullopt;
+  }
+  record.set_generation(fmt::format("{}{}{}", prefix.generation(), kSourceMarker, source_version));
+  *record.mutable_blob_ids() = prefix.blob_ids();
+  record.set_is_prefix(true);
+  return record;
+}
+
+bool has_version_expired(const DataSnapshot& previous, const VersionRecord& retired) {
+  return !previous.retired_versions.contains(get_retired_version_key(retired)) &&
+         !is_version_purged(previous, retired);
+}
+
+Result<Changes> plan_changes(const RestoredVersions& restore, const DataSnapshot& current,
+                             const std::string& uuid) {
+  Changes changes;
+  for (const auto& [key, record] : list_records_by_key(current, uuid)) {
+    // The number of a version from after the restore denotes other data in `previous`.
+    if (current.key_revisions.at(key) > restore.restore_revision &&
+        get_source_version(record) == 0) {
+      continue;
+    }
+    if (current.retired_versions.contains(key) && is_retained_only_by_restore(current, record) &&
+        has_version_expired(restore.previous, record)) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto dataset, load_unless_lost(restore.load_version, record));
+      // An extended version stays readable without its record.
+      if (!dataset || record.is_extended()) {
+        changes[key] = std::nullopt;
+      }
+    } else if (const auto prefix = rewrite_as_prefix(restore.previous, record)) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto dataset, load_unless_lost(restore.load_version, *prefix));
+      if (dataset) {
+        changes[key] = prefix;
+      }
+    }
+  }
+  return changes;
+}
+
+/// Garbage collection keeps unknown generations, but not the unused segments of a known one.
+Result<bool> keeps_previous_files(const RestoredVersions& restore, const DataSnapshot& current,
+                                  const std::string& uuid, const Changes& changes) {
+  SegmentTimes kept_times;
+  for (const auto& [key, record] : list_records_by_key(current, uuid)) {
+    if (const auto changed = changes.contains(key) ? changes.at(key) : std::optional(record)) {
+      NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
+                               load_unless_lost(restore.load_version, *changed));
+      if (dataset) {
+        add_segment_times(*dataset, kept_times);
+      }
+    }
+  }
+  SegmentTimes needed_times;
+  for (const auto& [key, record] : list_records_by_key(restore.previous, uuid)) {
+    NEARCUT_ASSIGN_OR_RETURN(const auto dataset, load_unless_lost(restore.load_version, record));
+    if (!dataset) {
+      return false;
+    }
+    add_segment_times(*dataset, needed_times);
+  }
+  return std::ranges::all_of(kept_times, [&](const auto& entry) {
+    return std::ranges::includes(entry.second, needed_times[entry.first]);
+  });
+}
+
+}  // namespace
+
+Result<Transaction> RestoredVersions::build_transaction(const DataSnapshot& current,
+                                                        const std::string& uuid) const {
+  Transaction transaction;
+  NEARCUT_ASSIGN_OR_RETURN(const Changes changes, plan_changes(*this, current, uuid));
+  if (changes.empty()) {
+    return transaction;
+  }
+  NEARCUT_ASSIGN_OR_RETURN(const bool is_safe, keeps_previous_files(*this, current, uuid, changes));
+  if (!is_safe) {
+    return transaction;
+  }
+  std::size_t byte_count = 0;
+  for (const auto& [key, record] : changes) {
+    if (transaction.conditions.size() == kMaxRecordCount || byte_count >= kMaxTransactionBytes) {
+      break;
+    }
+    transaction.conditions.push_back(current.require_unchanged(key));
+    if (!record) {
+      transaction.deleted_keys.push_back(key);
+      continue;
+    }
+    if (current.datasets.contains(key)) {
+      DatasetRecord dataset = current.datasets.at(key);
+      *dataset.mutable_latest() = *record;
+      transaction.puts.push_back({key, dataset.SerializeAsString()});
+    } else {
+      transaction.puts.push_back({key, record->SerializeAsString()});
+    }
+    byte_count += transaction.puts.back().value.size();
+  }
+  return transaction;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,192 @@
+"""A backup stays usable although files of its versions were collected after it."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from harness.cluster import start_cluster, wait_until
+from harness.replicas import count_replicas, get_replication, wait_until_replicated
+from harness.source_files import write_source_file
+
+from .test_backup_selection import read_key, run_catalog_command
+from .test_restore import empty_etcd
+from .test_suffix_records import (
+    SETTINGS,
+    list_retired_versions,
+    restart_with_short_retention,
+    wait_for_collection,
+)
+
+
+@pytest.fixture
+def cluster():
+    with start_cluster(2, 1, settings=SETTINGS) as running_cluster:
+        ingest_days(running_cluster, range(5), "--segment-shape", "4,1,1")
+        yield running_cluster
+
+
+def ingest_days(cluster, days, *options, offset=0):
+    variables = {"x": (np.float32(days).reshape(-1, 1, 1) + offset, {})}
+    path = write_source_file(cluster.directory / "source.nc", variables, [0], [0], days)
+    cluster.run("ingest", "feed", path, *options)
+
+
+def read_values(cluster, **query):
+    return cluster.query({"dataset": "feed", **query})["x"].values.ravel().tolist()
+
+
+def back_up_catalog(cluster, name="backup"):
+    run_catalog_command(cluster, "backup", cluster.directory / name)
+
+
+def expire_versions(cluster, kept_versions=(), should_collect_blobs=True):
+    """Has the effect of waiting for the retention. Nodes keep a blob that is only minutes old."""
+    for path in cluster.directory.glob("data/*/blobs/*") if should_collect_blobs else []:
+        os.utime(path, (1, 1))
+    restart_with_short_retention(cluster)
+    wait_until(lambda: list_retired_versions(cluster) == [*kept_versions], "the records expire")
+    wait_for_collection(cluster)
+
+
+def restore_catalog(cluster, name="backup", nodes_without_snapshot=()):
+    empty_etcd(cluster)
+    for node in cluster.get_nodes("storage", "compute"):
+        cluster.kill_node(node)
+    for node in nodes_without_snapshot:
+        Path(node["data_dir"], "catalog.snapshot").unlink()
+    run_catalog_command(cluster, "restore", cluster.directory / name, "--discard-newer-writes")
+    cluster.start()
+
+
+def test_restored_version_is_read_from_merged_shards_and_can_be_extended(cluster):
+    ingest_days(cluster, [5], "--append")
+    back_up_catalog(cluster)
+    ingest_days(cluster, range(6, 14), "--append")
+    expire_versions(cluster)
+    back_up_catalog(cluster, "current")
+
+    # Only the gateway has the previous catalog.
+    restore_catalog(cluster, nodes_without_snapshot=cluster.get_nodes("storage"))
+
+    assert read_values(cluster) == [*range(6)]
+    assert read_values(cluster, version=1) == [*range(5)]
+    wait_until_replicated(cluster)
+    run_catalog_command(cluster, "resume-gc")
+    wait_for_collection(cluster)
+    restore_catalog(cluster, "current")
+    assert read_values(cluster) == [*range(14)]
+
+    restore_catalog(cluster)
+    ingest_days(cluster, range(6, 14), "--append", offset=100)
+    cluster.stop()
+    cluster.start()
+    assert read_values(cluster) == [*range(6), *range(106, 114)]
+    assert read_values(cluster, version=2) == [*range(6)]
+
+
+def test_new_version_with_a_reused_number_keeps_its_values(cluster):
+    back_up_catalog(cluster)
+    for day in range(5, 8):
+        ingest_days(cluster, [day], "--append")
+    expire_versions(cluster)
+    restore_catalog(cluster)
+    ingest_days(cluster, [5], "--append", offset=100)
+
+    cluster.stop()
+    cluster.start()
+
+    assert read_values(cluster) == [*range(5), 105]
+
+
+def test_restore_keeps_a_tail_that_only_the_discarded_catalog_needs(cluster):
+    back_up_catalog(cluster)
+    ingest_days(cluster, [5], "--append")
+    cluster.run("dataset", "tag", "feed", "paper")
+    ingest_days(cluster, [6, 7], "--append")
+    expire_versions(cluster, kept_versions=[2], should_collect_blobs=False)
+    shards = count_replicas(cluster.get_nodes("storage"))
+
+    restore_catalog(cluster)
+    run_catalog_command(cluster, "resume-gc")
+    wait_for_collection(cluster)
+
+    assert count_replicas(cluster.get_nodes("storage")) == shards
+
+
+@pytest.mark.parametrize(("day", "option"), [(4, "--update"), (7, "--append")])
+def test_version_that_expired_after_the_backup_degrades_no_group(cluster, day, option):
+    """The blobs of the extended version outlast its tail shards."""
+    ingest_days(cluster, range(min(day, 5), day + 1), option, offset=100)
+    back_up_catalog(cluster)
+    expire_versions(cluster, should_collect_blobs=option == "--update")
+
+    restore_catalog(cluster)
+
+    assert not list_retired_versions(cluster)
+    wait_until_replicated(cluster)
+    assert option == "--update" or read_values(cluster, version=1) == [*range(5)]
+
+
+def restore_without_snapshots(cluster):
+    restore_catalog(cluster, nodes_without_snapshot=cluster.get_nodes("storage", "compute"))
+
+
+def test_version_that_the_backup_extends_is_readable_without_any_snapshot(cluster):
+    ingest_days(cluster, range(5, 8), "--append")
+    back_up_catalog(cluster)
+    expire_versions(cluster, should_collect_blobs=False)
+
+    restore_without_snapshots(cluster)
+
+    assert read_values(cluster, version=1) == [*range(5)]
+
+
+@pytest.mark.xfail(reason="O1: no copy of the catalog shows the expiry", raises=AssertionError)
+def test_expired_version_degrades_no_group_without_any_snapshot(cluster):
+    ingest_days(cluster, [4], "--update", offset=100)
+    back_up_catalog(cluster)
+    expire_versions(cluster)
+
+    restore_without_snapshots(cluster)
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: get_replication(cluster)["state"] == "healthy", "it is healthy", 3)
+    assert get_replication(cluster)["state"] == "healthy"
+
+
+@pytest.mark.xfail(reason="O2: no copy of the catalog shows the append", raises=RuntimeError)
+def test_backup_that_lacks_an_expired_append_is_readable_without_any_snapshot(cluster):
+    back_up_catalog(cluster)
+    ingest_days(cluster, range(5, 8), "--append")
+    expire_versions(cluster, should_collect_blobs=False)
+
+    restore_without_snapshots(cluster)
+
+    assert read_values(cluster) == [*range(5)]
+
+
+def test_restored_removal_record_deletes_no_blob_of_a_later_write(cluster, tmp_path):
+    def list_blob_paths():
+        return set(cluster.directory.glob("data/storage-*/blobs/*"))
+
+    variables = dict.fromkeys("xy", (np.ones((7, 1, 1), np.float32), {}))
+    path = write_source_file(tmp_path / "a.nc", variables, [0], [0], range(5, 12))
+    cluster.run("ingest", "feed", path, "--append", "--part", "1/2")
+    aborted_paths = list_blob_paths()
+    cluster.run("dataset", "abort", "feed")
+    wait_for_collection(cluster)
+    back_up_catalog(cluster)
+    cluster.run("ingest", "feed", path, "--append")
+    record = read_key(cluster, b"catalog/data/v1/datasets/feed")
+    shared_paths = {path for path in aborted_paths if path.name.encode() in record}
+    for path in shared_paths:
+        os.utime(path, (1, 1))
+
+    restore_catalog(cluster)
+    run_catalog_command(cluster, "resume-gc")
+    wait_for_collection(cluster)
+
+    assert shared_paths and shared_paths <= list_blob_paths()
