@@ -19,8 +19,8 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O2 (in the file of U5), S2, S5, U1, U6, VW2, TH2, TP9, H8 and H13 have an expected failure beside their other tests.
-The remainders of O1, O6, U16 and TO2 have none. The original case of TO3 was not confirmed as fixed. K23 was not tried.
+C8, C14, O1, O2, O6, U16, S2, S5, U1, U6, VW2, TH2, TP9, H8 and H13 have an expected failure beside their other tests.
+The remainder of TO2 has none. The original case of TO3 was not confirmed as fixed. K23 was not tried.
 
 ## Leads
 
