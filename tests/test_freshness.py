@@ -10,6 +10,7 @@ from ingest_support import make_source, write_netcdf
 
 import nearcut
 from harness.cluster import REPOSITORY_DIRECTORY, start_cluster, wait_until
+from harness.disk_faults import create_disk_faults
 from harness.faults import enter_network_namespace, isolate_nodes, partition_node
 from harness.gateway import GatewayClient, add_user, list_gateway_clients
 from harness.network import can_create_namespaces
@@ -49,6 +50,20 @@ def cut_off_from_etcd(cluster, role):
 def connect_to_gateway(cluster, index):
     config = cluster.read_config()
     return nearcut.connect(endpoints=[config["endpoints"][index]], token=config["token"])
+
+
+@contextlib.contextmanager
+def restart_without_etcd(cluster, gateway):
+    """Starts the storage nodes and `gateway`, and waits until it serves."""
+    with contextlib.ExitStack() as cleanup:
+        for node in [*cluster.get_nodes("storage"), gateway]:
+            process = cluster.spawn("node", "--config", node["config_path"])
+            cleanup.callback(cleanup.enter_context(process).terminate)
+        wait_until(
+            lambda: cluster.run("dataset", "list", check=False).returncode == 0,
+            "the gateway serves",
+        )
+        yield
 
 
 def register_constant_filter(cluster, value):
@@ -200,16 +215,25 @@ def test_user_queries_the_latest_version_after_all_nodes_restart_without_etcd(ow
             own_cluster.kill_node(node)
     own_cluster.environment["NEARCUT_CONFIG"] = str(own_cluster.directory / "alice.json")
 
-    with contextlib.ExitStack() as cleanup:
-        for node in [*own_cluster.get_nodes("storage"), gateway]:
-            process = own_cluster.spawn("node", "--config", node["config_path"])
-            cleanup.callback(cleanup.enter_context(process).terminate)
-        wait_until(
-            lambda: own_cluster.run("dataset", "list", check=False).returncode == 0,
-            "the gateway serves",
-        )
-
+    with restart_without_etcd(own_cluster, gateway):
         assert_bit_identical(own_cluster.query(QUERY), expected)
+
+
+def test_gateway_restarts_without_etcd_right_after_its_first_write():
+    """With two storage nodes, that write names the first witnesses."""
+    with (
+        create_disk_faults() as faults,
+        enter_network_namespace(),
+        start_cluster(2, 1, environment=faults.environment) as cluster,
+    ):
+        (gateway,) = cluster.get_nodes("compute")
+        with faults.inject_fault(gateway["data_dir"], "slow_syncs"):
+            generate_dataset(cluster, 2)
+            for node in [gateway, *cluster.get_nodes("storage", "metadata")]:
+                cluster.kill_node(node)
+
+        with restart_without_etcd(cluster, gateway):
+            assert cluster.query(QUERY).sizes["time"] == 2
 
 
 def test_writes_continue_after_most_witnesses_have_failed_one_after_another():

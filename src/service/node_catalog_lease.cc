@@ -93,6 +93,22 @@ void NodeCatalogLease::stop() {
 }
 
 Status NodeCatalogLease::confirm_catalog() {
+  NEARCUT_RETURN_IF_ERROR(renew_expired_lease());
+  save_first_configuration();
+  return {};
+}
+
+/// A saved catalog from before a cluster's first publication names no witness, so only etcd could
+/// confirm it after a restart. Any later one leads to the current witnesses.
+void NodeCatalogLease::save_first_configuration() {
+  if (!has_saved_configuration_ && get_view()->record_revision != 0) {
+    // A node with a failed disk must keep serving. The cache retries and logs the error.
+    std::ignore = catalog_.save_snapshot();
+    has_saved_configuration_ = true;
+  }
+}
+
+Status NodeCatalogLease::renew_expired_lease() {
   const nanoseconds arrival_time = get_time();
   if (protocol_.is_confirmed_at(arrival_time)) {
     return {};
@@ -117,6 +133,7 @@ Status NodeCatalogLease::publish_writes() {
   NEARCUT_RETURN_IF_ERROR(check_founders(*get_view(), membership_));
   const std::string write_id = catalog_.get_label().write_id;
   NEARCUT_RETURN_IF_ERROR(protocol_.publish_writes());
+  save_first_configuration();
   if (write_id.empty()) {
     return {};
   }
@@ -279,6 +296,8 @@ Result<RpcResponse> NodeCatalogLease::serve_catalog(const std::string& peer_writ
 /// Replaces failed witnesses and holders while no client writes. The live node with the lowest id
 /// acts; the changes are conditional, so two nodes at once are harmless.
 Status NodeCatalogLease::maintain_configuration() {
+  // Otherwise a first request that comes much later would depend on the disk.
+  save_first_configuration();
   const std::int64_t revision = catalog_.get_revision();
   if (revision == maintained_revision_ || !catalog_.is_synchronized() ||
       get_time() < maintenance_retry_time_) {

@@ -54,6 +54,8 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   void call_peers(const std::set<NodeId>& peer_ids, const LeaseRequest& request,
                   std::chrono::milliseconds timeout, const ResponseHandler& on_response) override;
 
+  Status renew_expired_lease();
+  void save_first_configuration();
   void serve_request(const IncomingMessage& message, const Rpc::Responder& respond);
   Result<RpcResponse> serve_catalog(const std::string& peer_write_id);
   Status maintain_configuration();
@@ -70,6 +72,9 @@ class NodeCatalogLease final : public CatalogLease, private LeaseEnvironment {
   std::mutex view_mutex_;
   std::int64_t view_revision_ = -1;
   std::shared_ptr<const LeaseView> view_;
+
+  /// True once save_first_configuration() has nothing left to do.
+  std::atomic<bool> has_saved_configuration_ = false;
 
   /// Concurrent requests share one renewal.
   std::mutex renewal_mutex_;
