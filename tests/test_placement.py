@@ -1,5 +1,6 @@
 """Bytes on shaped links, their measured rates, and the users' shares of them."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -150,10 +151,14 @@ def test_user_with_six_queries_gets_one_share_of_client_link(cluster):
     assert 0.4 < sum(received_bytes[1:]) / received_bytes[0] < 2.5
 
 
-def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluster):
-    frequent_user, other_user = add_user(cluster, "frequent-user"), add_user(cluster, "other-user")
-    # Queries of 8 days are small.
-    downloads = [(other_user, 50)] + [(frequent_user, 8)] * 4 + [(frequent_user, 20)] * 2
+def measure_storage_link_shares(cluster, downloads, bits_per_second):
+    """Repeats each (user, day_count) of `downloads` until the first has received 100 MB.
+
+    Returns the bytes of the others relative to those, and the link's utilization.
+    """
+    storage_host = cluster.get_host(STORAGE_ADDRESS)
+    storage_host.limit_link(bits_per_second)
+    start_bytes, start_time = storage_host.read_link_bytes(), time.monotonic()
     received_bytes = [0] * len(downloads)
 
     def download_results(index):
@@ -162,14 +167,27 @@ def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluste
         while received_bytes[0] < 100e6:
             for buffer in connect_user(user, index).query(query).stream():
                 received_bytes[index] += buffer.data.nbytes if received_bytes[0] < 100e6 else 0
+        return 8 * (storage_host.read_link_bytes() - start_bytes) / (time.monotonic() - start_time)
 
-    cluster.get_host(STORAGE_ADDRESS).limit_link(100e6)
     with ThreadPoolExecutor(len(downloads)) as executor:
-        list(executor.map(download_results, range(len(downloads))))
+        link_rates = list(executor.map(download_results, range(len(downloads))))
+    return sum(received_bytes[1:]) / received_bytes[0], link_rates[0] / bits_per_second
 
-    if IS_SANITIZER_BUILD:
-        pytest.skip("the queries completed, but under a sanitizer the link is not the bottleneck")
-    assert 0.5 < sum(received_bytes[1:]) / received_bytes[0] < 2
+
+def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluster):
+    frequent_user, other_user = add_user(cluster, "frequent-user"), add_user(cluster, "other-user")
+    # Queries of 8 days are small.
+    downloads = [(other_user, 50)] + [(frequent_user, 8)] * 4 + [(frequent_user, 20)] * 2
+
+    # Only a saturated link is divided. On a busy machine, the processors limit a faster one.
+    for bits_per_second in (100e6, 40e6, 20e6, 10e6):
+        ratio, utilization = measure_storage_link_shares(cluster, downloads, bits_per_second)
+        if IS_SANITIZER_BUILD:
+            pytest.skip("the queries completed, but with a sanitizer the link is no bottleneck")
+        if utilization > 0.93:
+            break
+
+    assert 0.5 < ratio < 2, f"{bits_per_second=}, {utilization=}"
 
 
 def test_statistics_list_tasks_of_each_copy(cluster):
