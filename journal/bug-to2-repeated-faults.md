@@ -14,5 +14,5 @@ nodes. The next coordinator restores them.
 **Cost and limits.** Such faults still cost the check, up to 25 s in which the completed fraction shows no partials, and
 a reconnection. A download, which cannot reconnect, fails with `unavailable`.
 
-**Test.** `test_finished_work_survives_repeated_restarts` in `tests/test_lost_work.py`. Whether it starts a check depends
-on timing.
+**Test.** `test_finished_work_survives_repeated_restarts` in `tests/test_lost_work.py`. It restarts nodes until a check
+begins, and counts the bytes that the resumed query reads.

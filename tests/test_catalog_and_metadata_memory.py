@@ -1,8 +1,10 @@
 """Nodes reserve memory for metadata, listings and blobs, and limit the size of the catalog."""
 
 import json
+import math
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -42,16 +44,24 @@ const nearcut_filter* nearcut_get_filter(void) { return &kFilter; }
 """
 
 
-def send_concurrent_requests(gateway, paths, method="GET", body=None):
-    """Returns the set of the statuses of requests that start together."""
+def send_concurrent_requests(
+    gateway, paths, method="GET", body=None, queue_timeout_seconds=math.inf
+):
+    """Returns the set of the statuses of requests that start together.
+
+    A request is repeated if it gets 503 after a wait of `queue_timeout_seconds`.
+    """
     barrier = threading.Barrier(len(paths))
 
     def send_request(path):
         barrier.wait()
-        with start_request(gateway, method, path, body, timeout_seconds=120) as connection:
-            response = connection.getresponse()
-            response.read()
-            return response.status
+        while True:
+            start_time = time.monotonic()
+            with start_request(gateway, method, path, body, timeout_seconds=120) as connection:
+                response = connection.getresponse()
+                response.read()
+            if response.status != 503 or time.monotonic() - start_time < queue_timeout_seconds:
+                return response.status
 
     with ThreadPoolExecutor(len(paths)) as executor:
         return set(executor.map(send_request, paths))
@@ -81,10 +91,12 @@ def hourly_cluster(tmp_path_factory):
 def test_dataset_metadata_stays_within_memory(hourly_cluster, path):
     gateway = list_gateway_clients(hourly_cluster)[0]
 
-    statuses = send_concurrent_requests(gateway, [path.format(version) for version in range(1, 41)])
+    statuses = send_concurrent_requests(
+        gateway, [path.format(version) for version in range(1, 41)], queue_timeout_seconds=30
+    )
 
     hourly_cluster.assert_peak_memory_within(128 * MEBIBYTE)
-    assert 200 in statuses and statuses <= {200, 503}
+    assert statuses == {200}
 
 
 def test_concurrent_corrections_stay_within_memory(hourly_cluster):
@@ -94,10 +106,12 @@ def test_concurrent_corrections_stay_within_memory(hourly_cluster):
     # A BeginIngestRequest with 1 in may_discard_data, is_dry_run, is_change and removed_time_end.
     body = b"\x0a" + size_varint + suffix + b"".join(bytes([tag << 3, 1]) for tag in (4, 5, 6, 8))
 
-    statuses = send_concurrent_requests(gateway, ["/v1/ingests"] * 60, "POST", body)
+    statuses = send_concurrent_requests(
+        gateway, ["/v1/ingests"] * 60, "POST", body, queue_timeout_seconds=10
+    )
 
     hourly_cluster.assert_peak_memory_within(128 * MEBIBYTE)
-    assert 200 in statuses and statuses <= {200, 503}
+    assert statuses == {200}
 
 
 def test_first_listings_stay_within_memory(tmp_path):

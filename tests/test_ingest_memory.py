@@ -59,7 +59,7 @@ def test_time_series_chunks_stay_within_memory(private_cluster, tmp_path):
 
 @pytest.mark.parametrize(
     ("shape", "chunk_shape", "variable_count", "should_finish"),
-    [((400, 800), (4, 8), 1, False), ((2160, 2), (1, 2), 24, False), ((4, 8), (4, 8), 160, True)],
+    [((400, 800), (4, 8), 1, True), ((2160, 2), (1, 2), 24, False), ((4, 8), (4, 8), 160, True)],
     ids=["chunk_indexes", "row_chunks", "many_variables"],
 )
 def test_open_files_stay_within_memory(

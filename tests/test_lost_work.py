@@ -2,15 +2,23 @@
 
 import contextlib
 import copy
+import itertools
 import json
 import time
+from concurrent import futures
 from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
 
 from harness.cluster import start_cluster, wait_until
-from harness.faults import drop_packets, enter_network_namespace, get_node_status, partition_node
+from harness.faults import (
+    drop_packets,
+    enter_network_namespace,
+    find_busiest_node,
+    get_node_status,
+    partition_node,
+)
 from harness.gateway import ResultStream, add_user, list_gateway_clients
 from harness.network import can_create_namespaces
 from harness.replicas import wait_until_replicated
@@ -58,6 +66,19 @@ def make_histogram_query(dataset_name):
     return {"dataset": dataset_name, "variables": ["sst"], "filters": filters}
 
 
+def read_initial_cursor(stream):
+    """Returns the cursor of a client that has received only the description."""
+    payload = stream.skip_to_frame("description")
+    description = json.loads(payload[4 : 4 + int.from_bytes(payload[:4], "little")])
+    cursor = {key: description[key] for key in ("computation_id", "pinned_versions")}
+    return cursor | {
+        "version": 1,
+        "complete_segments": [],
+        "partial_segments": [],
+        "result_bytes": 0,
+    }
+
+
 def spawn_histogram(cluster, gateways, dataset_name):
     return spawn_query(cluster, gateways, dataset_name, make_histogram_query(dataset_name))
 
@@ -92,14 +113,15 @@ def drop_client_packets(gateways):
     )
 
 
+def get_read_bytes(cluster):
+    nodes = cluster.get_nodes("storage")
+    return sum(get_node_status(cluster, node)["storage"]["read_bytes"] for node in nodes)
+
+
 def test_finished_work_survives_client_outage():
     with start_slow_cluster({"scan": 128}) as cluster:
-        nodes, gateways = cluster.get_nodes("storage"), list_gateway_clients(cluster)
-
-        def get_read_bytes():
-            return sum(get_node_status(cluster, node)["storage"]["read_bytes"] for node in nodes)
-
-        initial_bytes = get_read_bytes()
+        gateways = list_gateway_clients(cluster)
+        initial_bytes = get_read_bytes(cluster)
         with spawn_histogram(cluster, gateways, "scan") as process:
             wait_for_fraction(gateways[0], "scan", 0.7)
             with drop_client_packets(gateways):
@@ -110,7 +132,7 @@ def test_finished_work_survives_client_outage():
         # Variable 0 is `sst`, and each shard has two replicas.
         paths = cluster.directory.glob("data/*/shards/*/*/0/c.*")
         scan_bytes = sum(path.stat().st_size for path in paths) / 2
-        assert (get_read_bytes() - initial_bytes) / scan_bytes < 1.5
+        assert (get_read_bytes(cluster) - initial_bytes) / scan_bytes < 1.5
 
 
 def test_finished_work_survives_frames_lost_in_a_proxy():
@@ -119,12 +141,9 @@ def test_finished_work_survives_frames_lost_in_a_proxy():
         gateway, other_gateway = list_gateway_clients(cluster)
         request = {"query": make_histogram_query("scan"), "job_id": "proxied"}
         stream = ResultStream(gateway.send_request("POST", "/v1/query", request))
-        payload = stream.skip_to_frame("description")
-        description = json.loads(payload[4 : 4 + int.from_bytes(payload[:4], "little")])
+        cursor = read_initial_cursor(stream)
         expected_buffer = stream.skip_to_frame("buffer")
         assert stream.read_statistics()["read_bytes"] > 0
-        cursor = {key: description[key] for key in ("computation_id", "pinned_versions")}
-        cursor |= {"version": 1, "complete_segments": [], "partial_segments": [], "result_bytes": 0}
 
         for next_gateway in (other_gateway, gateway):
             response = next_gateway.send_request("POST", "/v1/query", request | {"cursor": cursor})
@@ -214,21 +233,46 @@ def test_queries_survive_partial_partition_during_drain(tmp_path):
 
 def test_finished_work_survives_repeated_restarts():
     """Tasks take seconds, so restarts of one node at a time start a readability check."""
-    with start_cluster(arguments=THREAD_ARGUMENTS) as cluster:
+
+    def read_progress(stream, min_fraction):
+        frames = (json.loads(stream.skip_to_frame("progress")) for _ in itertools.count())
+        return next(frame for frame in frames if frame["completed_fraction"] >= min_fraction)
+
+    with (
+        futures.ThreadPoolExecutor(1) as executor,
+        start_cluster(
+            3, 1, settings={"unreadable_timeout_seconds": 10}, arguments=THREAD_ARGUMENTS
+        ) as cluster,
+    ):
         options = ["--days=384", "--resolution=0.5", "--segment-shape=8,360,720"]
         cluster.run("generate", "sst", *options)
         cluster.stop()
         setting = "disk_read_bytes_per_second=110000"
         cluster.run("cluster", "up", "--dir", cluster.directory, "--set", setting)
-        gateways = list_gateway_clients(cluster)
-        with spawn_histogram(cluster, gateways, "sst"):
-            job_before = wait_for_fraction(gateways[0], "sst", 0.2)
-            for index in range(20):
-                cluster.kill_node(cluster.get_nodes("storage")[index % 2])
+        gateway, gateway_node = list_gateway_clients(cluster)[0], cluster.get_nodes("compute")[0]
+        request = {"query": make_histogram_query("sst"), "job_id": "restarted"}
+        stream = ResultStream(gateway.send_request("POST", "/v1/query", request))
+        cursor = read_initial_cursor(stream)
+        progress_before = read_progress(stream, 0.2)
+        failure = executor.submit(stream.skip_to_frame, "failure")
+        node_indexes = itertools.cycle(range(3))
+        while not futures.wait([failure], timeout=0.1).done:
+            nodes = cluster.get_nodes("storage")
+            node = nodes[next(node_indexes)]
+            # Killing the combiner and its checkpoint's node would lose work. A check has neither.
+            if find_busiest_node(cluster, nodes, "combine_bytes") not in (None, node):
+                cluster.kill_node(node)
                 cluster.start()
-                time.sleep(1.7)
-            # The check ends within 25 s. The next coordinator then restores the partials.
-            time.sleep(36)
-            job_after = wait_for_fraction(gateways[0], "sst", 0)
+                wait_until(
+                    lambda: not get_node_status(cluster, gateway_node)["query"]["suspected_peers"],
+                    "the gateway reaches all nodes",
+                )
+        error = json.loads(failure.result())["error"]
+        assert error["code"] == "unavailable" and "was not checked" in error["message"]
+        initial_bytes = get_read_bytes(cluster)
 
-    assert job_after["completed_fraction"] >= job_before["completed_fraction"]
+        response = gateway.send_request("POST", "/v1/query", request | {"cursor": cursor})
+        with contextlib.closing(ResultStream(response)) as stream:
+            read_progress(stream, progress_before["completed_fraction"])
+
+        assert get_read_bytes(cluster) - initial_bytes < progress_before["read_bytes"] / 2

@@ -7,9 +7,11 @@ import os
 import re
 import select
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import psutil
 import pytest
 from known_bugs.support import (
     MEBIBYTE,
@@ -22,7 +24,7 @@ from known_bugs.support import (
     try_request,
 )
 
-from harness.cluster import wait_until
+from harness.cluster import exceeds_memory_limit, wait_until
 from harness.gateway import ResultStream, add_user, list_gateway_clients
 
 BUDGET_BYTES = 512 * MEBIBYTE
@@ -71,13 +73,25 @@ def has_large_plan(cluster):
     return max(cluster.read_query_gauge("plan_bytes")) > 4 * MEBIBYTE
 
 
+def get_gateway_process(cluster):
+    return psutil.Process(cluster.get_nodes("compute")[0]["pid"])
+
+
+def read_thread_cpu_seconds(cluster):
+    threads = get_gateway_process(cluster).threads()
+    return Counter({thread.id: thread.user_time + thread.system_time for thread in threads})
+
+
 def test_small_query_does_not_wait_for_planning(cluster, alice, bob):
     request = "POST", "/v1/explain", make_slow_query()
     with contextlib.ExitStack() as cleanup:
         connections = [cleanup.enter_context(start_request(alice, *request)) for _ in range(4)]
         wait_until(lambda: has_large_plan(cluster), "planning has started")
+        initial_cpu_seconds = read_thread_cpu_seconds(cluster)
 
         assert run_query(bob, POINT_QUERY, 30).is_complete
+        # A planning thread's CPU time is the latency that bob would have on an idle machine.
+        assert max((read_thread_cpu_seconds(cluster) - initial_cpu_seconds).values(), default=0) < 3
         assert not select.select([connection.sock for connection in connections], [], [], 0)[0]
 
     wait_until(lambda: not has_large_plan(cluster), "the abandoned planning has ended", 15)
@@ -196,7 +210,16 @@ def test_chain_that_multiplies_its_reads_is_refused(alice):
 
 
 def test_planning_stays_within_memory(cluster, alice):
-    try_request(alice, "POST", "/v1/explain", make_query(*SLOW_FILTERS), timeout_seconds=8)
+    """In 8 s of CPU time, memory must grow too slowly to fill the budget within 120 s."""
+    process = get_gateway_process(cluster)
+    initial_bytes, end_cpu_seconds = process.memory_info().rss, sum(process.cpu_times()[:2]) + 8
+    max_bytes = initial_bytes + (BUDGET_BYTES - initial_bytes) * 8 // 120
+    with start_request(alice, "POST", "/v1/explain", make_query(*SLOW_FILTERS)) as connection:
+        while sum(process.cpu_times()[:2]) < end_cpu_seconds:
+            assert not exceeds_memory_limit(process.memory_info().rss, max_bytes)
+            if select.select([connection.sock], [], [], 0.05)[0]:
+                assert connection.getresponse().status == 200
+                break
 
     cluster.assert_peak_memory_within(BUDGET_BYTES)
 
