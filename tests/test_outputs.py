@@ -10,7 +10,7 @@ import xarray as xr
 from PIL import Image
 
 from harness.cf_checker import list_cf_findings
-from harness.cluster import NEARCUT_BINARY
+from harness.cluster import NEARCUT_BINARY, exceeds_memory_limit
 from harness.source_files import write_source_file
 
 MAIN_JOB_FLAGS = ["--mask", "quality_level >= 4", "--regrid", 5, "--reduce-time", "mean,count"]
@@ -237,7 +237,8 @@ def test_png_memory_does_not_grow_with_the_panel_count(cluster, dataset_name, tm
         subprocess.run(command, env=cluster.environment, check=True)
         return int((tmp_path / "peak").read_text())
 
-    assert measure_peak_kib() < measure_peak_kib("--variables", "band0") + 16 * 1024
+    limit_kib = measure_peak_kib("--variables", "band0") + 16 * 1024 - 1
+    assert not exceeds_memory_limit(1024 * measure_peak_kib(), 1024 * limit_kib)
 
 
 def test_plot_has_no_values_in_longitude_gap(cluster, dataset_name, tmp_path):

@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "catalog/data_catalog.h"
+#include "catalog/placement_transactions.h"
 #include "net/certificate_expiry.h"
 #include "node/etcd_monitor.h"
 #include "service/catalog_lease.h"
@@ -42,8 +43,12 @@ class OutageCheck final : public Service {
     Json& problems = cluster["problems"];
     add_certificate_problems(unreachable_nodes, problems);
     if (!down_ids.empty()) {
-      add_group_problem(down_ids, problems);
+      const CatalogCache::Entry entry = context_.catalog.find_entry(get_placement_key());
+      const PlacementMap map =
+          entry ? parse_placement_map(entry->value).value_or(PlacementMap{}) : PlacementMap{};
+      add_group_problem(map, down_ids, problems);
       add_witness_problem(down_ids, problems);
+      add_ingest_problem(map, down_ids, problems);
     }
   }
 
@@ -69,10 +74,17 @@ class OutageCheck final : public Service {
     }
   }
 
-  void add_group_problem(const std::set<NodeId>& down_ids, Json& problems) const {
-    const CatalogCache::Entry entry = context_.catalog.find_entry(get_placement_key());
-    const PlacementMap map =
-        entry ? parse_placement_map(entry->value).value_or(PlacementMap{}) : PlacementMap{};
+  static void add_ingest_problem(PlacementMap map, const std::set<NodeId>& down_ids,
+                                 Json& problems) {
+    if (const Status status = exclude_nodes(map, down_ids); !status && !map.groups.empty()) {
+      problems.push_back(
+          fmt::format("ingests fail, because {}; start them, add storage nodes, or cancel a drain",
+                      status.error().message));
+    }
+  }
+
+  static void add_group_problem(const PlacementMap& map, const std::set<NodeId>& down_ids,
+                                Json& problems) {
     std::set<NodeId> holder_ids;
     std::size_t group_count = 0;
     for (const PlacementGroup& group : map.groups) {

@@ -10,6 +10,7 @@
 #include "node/catalog_refusal.h"
 #include "node/connectivity_check.h"
 #include "node/etcd_monitor.h"
+#include "service/catalog_memory.h"
 
 namespace nearcut {
 namespace {
@@ -18,6 +19,8 @@ constexpr MessageType kDescribeNode{Channel::node, 0};
 constexpr std::chrono::milliseconds kStatusTimeout{1500};
 /// A gateway without connections first makes a TLS handshake with every node.
 constexpr std::chrono::milliseconds kStatusTimeoutPerNode{5};
+/// A catalog without room for a record of this size refuses even ingests of short series.
+constexpr std::size_t kIngestRecordBytes = 1024;
 constexpr std::string_view kMetricsContentType = "text/plain; version=0.0.4; charset=utf-8";
 
 void add_process_metrics(NodeContext& context) {
@@ -228,6 +231,12 @@ class StatusService final : public Service {
                  {"nodes", std::move(nodes)}};
     for (const auto& service : services_) {
       service->describe_cluster_status(cluster);
+    }
+    const CatalogCapacity capacity{context_.catalog, context_.membership};
+    if (const Status status = capacity.check_transaction(
+            {.puts = {{std::string(kCatalogPrefix), std::string(kIngestRecordBytes, ' ')}}});
+        !status) {
+      cluster["problems"].push_back(status.error().message);
     }
     if (!cluster["problems"].empty()) {
       cluster["is_healthy"] = false;

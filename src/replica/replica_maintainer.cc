@@ -301,7 +301,10 @@ void ReplicaMaintainer::record_check(ReplicaCheck check, const Status& status) {
       !has_unreachable_source_ && (status || (status.error().code != ErrorCode::cancelled &&
                                               retry_delay_ >= kPersistentFailureDelay &&
                                               std::ranges::none_of(*members_, is_down)));
-  if (check.missing_counts.empty() || are_missing_files_lost) {
+  if (check.map->excluded_nodes.contains(node_.config.id)) {
+    // The check covered none of the groups that the node gets back at its readmission.
+    caught_up_file_epoch_ = kNoEpoch;
+  } else if (check.missing_counts.empty() || are_missing_files_lost) {
     caught_up_file_epoch_ = check.file_epoch;
   }
   const std::lock_guard lock(mutex_);

@@ -73,9 +73,21 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
   for (auto snapshot = node_.catalog.get_snapshot();
        next_group_index_ < snapshot->placement->groups.size();
        snapshot = node_.catalog.get_snapshot()) {
+    // An excluded node has no groups until its readmission, so the pass would skip them all.
+    if (snapshot->placement->excluded_nodes.contains(node_.config.id)) {
+      if (!sleep_unless_stopped(stop_token, kMinCheckInterval)) {
+        return check_running(stop_token);
+      }
+      continue;
+    }
     const std::size_t group_index = next_group_index_++;
     if (snapshot->placement->groups[group_index].has_replica(node_.config.id)) {
-      NEARCUT_RETURN_IF_ERROR(record_status(scrub_group(*snapshot, group_index, stop_token)));
+      const Status status = scrub_group(*snapshot, group_index, stop_token);
+      // The next pass verifies the datasets whose metadata were unreachable.
+      if (!status && status.error().code == ErrorCode::unavailable) {
+        is_pass_requested_ = true;
+      }
+      NEARCUT_RETURN_IF_ERROR(record_status(status));
       NEARCUT_RETURN_IF_ERROR(record_status(save_progress(is_pass_requested_)));
     }
   }
@@ -86,6 +98,7 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
   previous_pass_time_ = get_record_time();
   next_group_index_ = 0;
   NEARCUT_RETURN_IF_ERROR(save_progress(is_pass_requested_));
+  log_info("finished a scrub: is_repetition_due={}", is_pass_requested_.load());
   return last_failure;
 }
 
