@@ -6,8 +6,10 @@
 
 **Cause.** A socket's timeout limits a whole `sendall`.
 
-**Fix.** The body is sent in parts of 16 KiB, each with its own timeout.
+**Fix.** The body is sent in parts of 16 KiB, each with its own timeout. That alone still failed in one of two runs of the
+reproduction, because the bytes in the kernel's send buffer counted towards the wait for the response.
+`TCP_NOTSENT_LOWAT` now limits them to one part.
 
-**Cost and limits.** The bytes in the kernel's send buffer still count towards the wait for the response.
+**Cost and limits.** Windows lacks that option.
 
 **Test.** `test_slow_upload.py`

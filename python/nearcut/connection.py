@@ -5,7 +5,9 @@ import functools
 import json
 import os
 import random
+import socket
 import ssl
+import sys
 import threading
 import time
 import weakref
@@ -235,6 +237,7 @@ class Connection:
         try:
             if not is_reused:
                 connect_in_background(http_connection, detector)
+                limit_unsent_bytes(http_connection.sock)
             # A server that refuses an oversized body answers before it has read it.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 http_connection.request(method, target, payload and split_payload(payload), headers)
@@ -256,6 +259,12 @@ def split_payload(payload: bytes) -> Iterator[bytes]:
     """The socket's timeout limits each part, so an upload that advances never times out."""
     for offset in range(0, len(payload), UPLOAD_PART_BYTES):
         yield payload[offset : offset + UPLOAD_PART_BYTES]
+
+
+def limit_unsent_bytes(sock: socket.socket) -> None:
+    """The response's timeout starts at the last write, so the kernel must not buffer the body."""
+    if sys.platform != "win32":
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UPLOAD_PART_BYTES)
 
 
 def connect_in_background(http_connection: HTTPConnection, detector: StallDetector) -> None:
