@@ -4,10 +4,18 @@ import contextlib
 import time
 from pathlib import Path
 
-from faults.test_etcd_founding import spawn_node, wait_for_member_status
+from faults.test_etcd_founding import spawn_node
 
 from harness.cluster import start_cluster, wait_until
-from harness.replicas import flip_middle_byte, get_node_states, list_shards, wait_until_replicated
+from harness.disk_faults import create_disk_faults
+from harness.faults import get_node_status
+from harness.replicas import (
+    flip_middle_byte,
+    get_node_states,
+    list_shards,
+    read_shards,
+    wait_until_replicated,
+)
 
 
 def generate_dataset(cluster, name, day_count):
@@ -27,7 +35,8 @@ def test_scrub_without_metadata_is_repeated():
     with start_cluster(7, 1, settings=settings) as cluster, contextlib.ExitStack() as cleanup:
         generate_dataset(cluster, "sst", 40)
         wait_until_replicated(cluster)
-        cluster.stop()
+        for node in cluster.get_nodes("storage"):
+            cluster.kill_node(node)
         node = min(
             cluster.get_nodes("storage"),
             key=lambda entry: len(list(Path(entry["data_dir"]).glob("blobs/*"))),
@@ -36,15 +45,12 @@ def test_scrub_without_metadata_is_repeated():
         path = Path(node["data_dir"], min(list_shards(node)))
         expected = path.read_bytes()
         flip_middle_byte(path)
-        for member in cluster.get_nodes("metadata"):
-            spawn_node(cluster, member, cleanup)
-        for member in cluster.get_nodes("metadata"):
-            wait_for_member_status(member)
         log_path = Path(node["log_path"])
         log_offset = len(log_path.read_text())
         spawn_node(cluster, node, cleanup, cleanup.enter_context(log_path.open("a")))
         wait_until(lambda: "scrubber:" in log_path.read_text()[log_offset:], "the scrub fails", 120)
 
+        cleanup.close()
         cluster.start()
 
         wait_until(lambda: path.read_bytes() == expected, "the shard is repaired", 150)
@@ -75,4 +81,31 @@ def test_scrub_of_an_excluded_node_covers_the_groups_that_it_gets_back():
             lambda: not path.exists() or "repairing 1 shard" in log_path.read_text(),
             "the scrub has found the corrupt shard",
             120,
+        )
+
+
+def test_scrub_during_a_disk_failure_is_repeated():
+    settings = {"scrub_bytes_per_second": 12_000}
+    with (
+        create_disk_faults() as faults,
+        start_cluster(3, 1, settings=settings, environment=faults.environment) as cluster,
+    ):
+        generate_dataset(cluster, "sst", 40)
+        node = cluster.get_nodes("storage")[0]
+        stored_bytes = sum(map(len, read_shards(node).values()))
+        cluster.kill_node(node)
+        write_earlier_scrub_progress(node)
+        cluster.start()
+
+        def get_storage_status():
+            return get_node_status(cluster, node)["storage"]
+
+        wait_until(lambda: get_storage_status()["scrubbed_bytes"], "the scrub has begun")
+        with faults.inject_fault(node["data_dir"], "eio"):
+            time.sleep(4)
+
+        wait_until(
+            lambda: get_storage_status()["scrubbed_bytes"] >= stored_bytes,
+            "all shards are verified",
+            180,
         )

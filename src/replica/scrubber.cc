@@ -52,10 +52,19 @@ void Scrubber::request_pass() {
 }
 
 Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
-  // Only a stop ends the pass, so that an error does not delay the other files.
+  const DiskSet& disks = node_.store.get_disks();
+  if (failed_disk_epoch_ && failed_disk_epoch_ != disks.get_epoch()) {
+    failed_disk_epoch_.reset();
+    is_pass_requested_ = true;
+  }
+  // Only a stop ends the pass, so that an error does not delay the other files. The next pass
+  // verifies the files whose metadata were unreachable.
   Status last_failure;
   const auto record_status = [&](const Status& status) {
     last_failure = status ? last_failure : status;
+    if (!status && status.error().code == ErrorCode::unavailable) {
+      is_pass_requested_ = true;
+    }
     return check_running(stop_token);
   };
   if (previous_pass_time_ == 0) {
@@ -82,12 +91,11 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
     }
     const std::size_t group_index = next_group_index_++;
     if (snapshot->placement->groups[group_index].has_replica(node_.config.id)) {
-      const Status status = scrub_group(*snapshot, group_index, stop_token);
-      // The next pass verifies the datasets whose metadata were unreachable.
-      if (!status && status.error().code == ErrorCode::unavailable) {
-        is_pass_requested_ = true;
+      const std::uint64_t disk_epoch = disks.get_epoch();
+      NEARCUT_RETURN_IF_ERROR(record_status(scrub_group(*snapshot, group_index, stop_token)));
+      if (!failed_disk_epoch_ && (disks.has_failed_disk() || disks.get_epoch() != disk_epoch)) {
+        failed_disk_epoch_ = disk_epoch;
       }
-      NEARCUT_RETURN_IF_ERROR(record_status(status));
       NEARCUT_RETURN_IF_ERROR(record_status(save_progress(is_pass_requested_)));
     }
   }
@@ -98,7 +106,7 @@ Status Scrubber::scrub_if_due(const std::stop_token& stop_token) {
   previous_pass_time_ = get_record_time();
   next_group_index_ = 0;
   NEARCUT_RETURN_IF_ERROR(save_progress(is_pass_requested_));
-  log_info("finished a scrub: is_repetition_due={}", is_pass_requested_.load());
+  log_info("finished a scrub: is_repetition_due={}", is_pass_requested_ || failed_disk_epoch_);
   return last_failure;
 }
 

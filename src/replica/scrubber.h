@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "base/periodic_task.h"
 #include "replica/blob_service.h"
@@ -52,9 +53,11 @@ class Scrubber {
   const Dependencies node_;
   ReadMeter meter_;
   std::atomic<bool> is_pass_requested_ = false;
-  /// These two belong to the task's thread.
+  /// These three belong to the task's thread.
   std::int64_t previous_pass_time_ = 0;
   std::size_t next_group_index_ = 0;
+  /// The DiskSet::get_epoch() at which a pass missed the files of a failed disk.
+  std::optional<std::uint64_t> failed_disk_epoch_;
   PeriodicTask task_;
 };
 
