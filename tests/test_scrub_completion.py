@@ -35,7 +35,7 @@ def test_scrub_without_metadata_is_repeated():
     with start_cluster(7, 1, settings=settings) as cluster, contextlib.ExitStack() as cleanup:
         generate_dataset(cluster, "sst", 40)
         wait_until_replicated(cluster)
-        for node in cluster.get_nodes("storage"):
+        for node in cluster.get_nodes("storage") + cluster.get_nodes("compute"):
             cluster.kill_node(node)
         node = min(
             cluster.get_nodes("storage"),
