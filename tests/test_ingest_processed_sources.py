@@ -19,6 +19,11 @@ def archive(cluster, dataset_name, tmp_path):
     return Archive(cluster, dataset_name, tmp_path / "archive")
 
 
+def make_failing_case(reason, *values):
+    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+    return pytest.param(*values, marks=mark)
+
+
 def write_cdo_result(archive, times, operators):
     """Each input value is the number of its month."""
     source = make_series(np.arange(times.size), times.month.values).assign_coords(time=times)
@@ -61,6 +66,12 @@ def test_time_bounds_have_their_own_calendar(
         (np.arange(6, dtype="i1"), [4.5, 3.5], [4.5, 3.5]),
         (np.int8([1, 2, 4, 8]), [8, 6.5], [8, 6.5]),
         (np.float32([0, 254]), [254, 0.5], [np.nan, 0.5]),
+        make_failing_case(
+            "TK2: sparse categories resemble sentinels",
+            np.int8([10, 20, 30]),
+            [20, 12.5],
+            [20, 12.5],
+        ),
     ],
 )
 def test_averaged_flag_variable_keeps_its_values(archive, flag_values, values, expected):
@@ -98,7 +109,12 @@ def test_nat_is_missing(archive, zarr_format, dtype):
 
 
 @pytest.mark.parametrize(
-    ("operators", "months"), [("ymonmean", range(1, 13)), ("selmon,1 -ymonmean", [1])]
+    ("operators", "months"),
+    [
+        ("ymonmean", range(1, 13)),
+        ("selmon,1 -ymonmean", [1]),
+        make_failing_case("TK5: a single season is not detected", "selmon,8 -yseasmean", [8]),
+    ],
 )
 def test_cdo_climatology_needs_nominal_dates(archive, operators, months):
     write_cdo_result(archive, xr.date_range("2017-01-01", "2020-12-31"), operators)
@@ -123,6 +139,9 @@ def test_mean_of_consecutive_years_is_no_climatology(archive, operators):
         ("2001-01-01", "6h", "monmean", 365),
         ("2001-01-01", "6h", "daymean", 365),
         ("2001-01-01", "MS", "yearmean", 365),
+        make_failing_case(
+            "TK6: two steps may be selected hours", "2001-01-01", "12h", "daymean", 365
+        ),
         ("2001-01-01", "6h", "daymean -selhour,6,12", 365 / 4),
         ("2001-01-01", "D", "yearmean -selmon,6/8", 91),
     ],
@@ -188,3 +207,40 @@ def test_different_auxiliary_time_is_refused(archive, auxiliary_year, standard_n
         archive.assert_refused("time_centered", f"--attribute time:standard_name={standard_name}")
     times = archive.load_times("--attribute", f"time:standard_name={standard_name}")
     assert times == [f"{expected_year}-01-0{day}T00:00:00" for day in (1, 2)]
+
+
+@pytest.mark.parametrize("axis", ["lat", "lon"])
+@pytest.mark.parametrize(
+    ("values", "expected_widths"),
+    [
+        ([0.0, 1, 60, 61, 63, 64], [1] * 6),
+        ([0.0, 1, 2, 4, 6], [1, 1, 1.5, 2, 2]),
+        make_failing_case(
+            "TK10: an isolated cell reaches to the midpoints", [0.0, 1, 30, 60, 61], [1] * 5
+        ),
+    ],
+)
+def test_dropped_cells_widen_no_neighbour(archive, axis, values, expected_widths):
+    archive.write_source(make_source(**{axis: values})[["wind"]])
+    archive.ingest_files()
+    assert_array_equal(np.diff(archive.query_values()[f"{axis}_bnds"]).ravel(), expected_widths)
+
+
+@pytest.mark.parametrize(
+    "is_label",
+    [
+        pytest.param(lambda dates: (dates.day % 5 == 1) & (dates.day < 31), id="pentads"),
+        pytest.param(
+            lambda dates: (dates.day_of_year % 7 == 1) & (dates.day_of_year < 365), id="52_weeks"
+        ),
+        pytest.param(lambda dates: dates.day_of_year % 7 == 1, id="53_weeks"),
+    ],
+)
+def test_year_of_composites_is_complete(archive, is_label):
+    dates = xr.date_range("2002-01-01", "2004-12-31")
+    days = np.flatnonzero(is_label(dates))
+    archive.write_source(make_series(days, np.ones(days.size), units="days since 2002-01-01"))
+    archive.ingest_files()
+    reduction = {"name": "reduce_time", "resample": "year", "min_valid_fraction": 1}
+    result = archive.query_values(reduction | {"statistics": ["sum"], "weights": "duration"})
+    assert_allclose(result.v_sum.values.ravel(), [365, 365, 366])

@@ -57,7 +57,8 @@ std::optional<StepLattice> StepLattice::fit_times(Calendar calendar, std::span<c
       return lattice;
     }
   } else if (day_count && !is_equidistant && rounded < 2 * month_seconds) {
-    const StepLattice lattice(calendar, Kind::year_parts, rounded, 0);
+    StepLattice lattice(calendar, Kind::year_parts, rounded, 0);
+    lattice.has_long_last_part_ = lattice.omits_short_last_part(times);
     if (lattice.separates_steps(times) && lattice.has_whole_distances(times, 0.05)) {
       return lattice;
     }
@@ -73,6 +74,13 @@ std::optional<StepLattice> StepLattice::fit_times(Calendar calendar, std::span<c
         return lattice;
       }
     }
+  }
+  // Pentads differ so little from 5-day steps that they must fit exactly.
+  if (const StepLattice lattice(calendar, Kind::month_parts, month_seconds / 6, 0);
+      !is_equidistant && std::round(month_seconds / estimate) == 6 &&
+      lattice.separates_steps(times) &&
+      (lattice.has_constant_offset(times) || lattice.has_whole_distances(times, 0.001))) {
+    return lattice;
   }
   for (const double spacing : {is_equidistant ? estimate : rounded, estimate}) {
     if (const StepLattice lattice(calendar, Kind::floating, spacing, midnight);
@@ -97,8 +105,10 @@ StepLattice::Interval StepLattice::find_interval(double time) const {
   }
   const double mean_days = get_mean_seconds(calendar_, unit) / kSecondsPerDay;
   const double part_days = std::floor(spacing_ / kSecondsPerDay);
-  const double part_count = kind_ == Kind::year_parts ? std::ceil(std::floor(mean_days) / part_days)
-                                                      : std::round(mean_days / part_days);
+  const double part_count =
+      kind_ == Kind::year_parts
+          ? std::ceil(std::floor(mean_days) / part_days) - (has_long_last_part_ ? 1 : 0)
+          : std::round(mean_days / part_days);
   const double part_seconds = part_days * kSecondsPerDay;
   const double part = std::min(std::floor((time - start + origin_) / part_seconds), part_count - 1);
   const double part_start = start + part * part_seconds - origin_;
@@ -154,6 +164,16 @@ bool StepLattice::separates_steps(std::span<const double> times) const {
            const double count = std::floor(get_position(later)) - std::floor(get_position(earlier));
            return count < 1 || (count > 1 && later - earlier < (1 + kMaxJitter) * spacing_);
          }) == times.end();
+}
+
+bool StepLattice::omits_short_last_part(std::span<const double> times) const {
+  const double year_days =
+      std::floor(get_mean_seconds(calendar_, PeriodUnit::year) / kSecondsPerDay);
+  const double remainder = std::fmod(year_days * kSecondsPerDay, spacing_);
+  return remainder > 0 && remainder < kMaxJitter * spacing_ &&
+         get_period_number(calendar_, PeriodUnit::year, times.front()) <
+             get_period_number(calendar_, PeriodUnit::year, times.back()) &&
+         std::ranges::all_of(times, [&](double time) { return get_duration(time) == spacing_; });
 }
 
 bool StepLattice::has_constant_offset(std::span<const double> times) const {

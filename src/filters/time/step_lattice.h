@@ -45,7 +45,7 @@ class StepLattice {
     clock,
     /// A whole number of months.
     months,
-    /// Thirds or halves of a month; the last part has the remaining days.
+    /// Sixths, thirds or halves of a month; the last part has the remaining days.
     month_parts,
     /// A whole number of days, counted anew from each 1 January.
     year_parts
@@ -64,6 +64,7 @@ class StepLattice {
   [[nodiscard]] double get_month_count() const;
   [[nodiscard]] bool separates_steps(std::span<const double> times) const;
   [[nodiscard]] bool has_constant_offset(std::span<const double> times) const;
+  [[nodiscard]] bool omits_short_last_part(std::span<const double> times) const;
 
   Calendar calendar_;
   Kind kind_;
@@ -71,6 +72,8 @@ class StepLattice {
   /// The start of an interval: a time value, or for Kind::months the number of a month. For
   /// Kind::month_parts, the seconds by which each later part of a month starts early.
   double origin_;
+  /// For Kind::year_parts: the last whole part includes the remaining days, as in 52 weeks.
+  bool has_long_last_part_ = false;
 };
 
 }  // namespace nearcut

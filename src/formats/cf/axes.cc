@@ -100,6 +100,23 @@ void discard_invalid_bounds(const SourceArray& coordinate, Axis& axis,
   }
 }
 
+/// Corrects derived bounds where a regular axis lacks cells, so that the cells beside such a gap
+/// keep the width of their neighbours.
+void exclude_absent_cells(Axis& axis) {
+  constexpr double kSpacingTolerance = 0.01;
+  const std::vector<double>& values = axis.values;
+  for (std::size_t index = 2; index + 1 < values.size(); ++index) {
+    const double spacing = values[index - 1] - values[index - 2];
+    const double next_spacing = values[index + 1] - values[index];
+    if (std::abs(next_spacing - spacing) <= kSpacingTolerance * spacing &&
+        values[index] - values[index - 1] >= 2 * (1 - kSpacingTolerance) * spacing &&
+        axis.overlap_tolerance < spacing / 4) {
+      axis.upper_bounds[index - 1] = values[index - 1] + spacing / 2;
+      axis.lower_bounds[index] = values[index] - next_spacing / 2;
+    }
+  }
+}
+
 /// Converts bounds such as [359.5, 0.5] around the centre 0.
 void unwrap_longitude_bounds(Axis& axis) {
   for (std::size_t index = 0; index < axis.lower_bounds.size(); ++index) {
@@ -259,7 +276,11 @@ Result<CfAxis> read_latitude_axis(const ArraySource& source, const SourceArray& 
                                                            get_degrees_per_unit(coordinate)));
   NEARCUT_RETURN_IF_ERROR(check_angle_range(coordinate, result.axis, 90));
   discard_invalid_bounds(coordinate, result.axis, warnings);
+  const bool has_bounds = !result.axis.lower_bounds.empty();
   result.axis = make_latitude_axis(std::move(result.axis));
+  if (!has_bounds) {
+    exclude_absent_cells(result.axis);
+  }
   return result;
 }
 
@@ -273,7 +294,11 @@ Result<CfAxis> read_longitude_axis(const ArraySource& source, const SourceArray&
   unwrap_longitude_bounds(result.axis);
   make_longitudes_contiguous(result);
   discard_invalid_bounds(coordinate, result.axis, warnings);
+  const bool has_bounds = !result.axis.lower_bounds.empty();
   result.axis = make_longitude_axis(std::move(result.axis));
+  if (!has_bounds) {
+    exclude_absent_cells(result.axis);
+  }
   result.axis.overlap_tolerance = stored_tolerance;
   return result;
 }
