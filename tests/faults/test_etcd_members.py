@@ -407,7 +407,7 @@ def test_watch_does_not_skip_writes_whose_revisions_a_rollback_has_reused():
         cluster.run("user", "revoke", "alice")
         entries = call_etcd_member(member, "kv/range", **catalog_range)["kvs"]
         entries.sort(key=lambda entry: int(entry["mod_revision"]))
-        user_key = b"catalog/users/v1/alice"
+        user_key = b"catalog/users/alice"
         (revocation,) = (entry for entry in entries if base64.b64decode(entry["key"]) == user_key)
         # On the lost branch, keys outside the catalog had used the revisions up to this one.
         lost_state["header"]["revision"] = revocation["mod_revision"]
