@@ -13,5 +13,7 @@ and outliers do neither. It then implies no unsigned type, unless it ends where 
 
 **Cost and limits.** Such variables are read once more, unless `--valid-range` is given. A range that removes fewer
 values still applies to the stored values, as CF defines.
+So does a range of the stored type, which `ncpdq` leaves stale when it repacks: 27,025 of 691,150 OISST cells remain. No
+fix was tried for that, since it would read values of every conforming packed file. `--valid-range V=ignore` avoids it.
 
 **Test.** `test_ingest_processed_sources.py -k "before_packing or removes_sentinels"`

@@ -165,6 +165,9 @@ def test_append_skips_cdo_means_that_were_stored_with_their_stated_bounds(archiv
         {"valid_range": np.float32([-700, 35000])},
         {"valid_range": np.float32([0, 50000])},
         {"valid_min": np.float32(0)},
+        make_failing_case(
+            "TK7: a range of the stored type is trusted", {"valid_range": np.int16([-300, 6000])}
+        ),
     ],
 )
 def test_range_from_before_packing_is_refused(archive, attributes):
