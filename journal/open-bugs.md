@@ -31,7 +31,6 @@ These come from reading or from a single run, and have no test.
   reductions with 224 checkpoints and 13 restored partials took paused and resumed nodes of 128 MiB to only 44 MiB.
 - A catalog beyond the block cache's size and full pools together may exceed a node's budget (U14).
 - Part `overload`: on 240 nodes of one machine, etcd was unavailable for 230 s, perhaps from the load.
-- Part `storage fixes`: `should_collect_first` has no time limit.
 - The case `row_chunks` of I15 ends once all files are open, because its ingest takes minutes under load.
 - Part `late fixes`: `(t + 40) * 1.8 - 40` needs `difference`.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.

@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from faults.test_restore import empty_etcd
 
 from harness.cluster import start_cluster, wait_until
 from harness.disk_faults import add_data_directory, create_disk_faults
@@ -174,3 +175,17 @@ def test_a_node_whose_first_disk_is_full_writes_to_an_added_disk(tmp_path):
         generate_dataset(cluster, "second")
 
         assert list(second_directory.glob("blobs/*"))
+
+
+def test_node_with_a_full_disk_adopts_a_restored_catalog(tmp_path):
+    with start_cluster_with_small_disks(tmp_path, 3, small_disk_count=1) as cluster:
+        config = ["--config", cluster.get_nodes("compute")[0]["config_path"]]
+        generate_dataset(cluster, "sst")
+        cluster.run("catalog", "backup", tmp_path / "backup", *config)
+        fill_disk(cluster, cluster.get_nodes("storage")[0])
+        empty_etcd(cluster)
+
+        cluster.run("catalog", "restore", tmp_path / "backup", *config)
+        cluster.start()
+
+        assert "sst" in cluster.run("dataset", "list").stdout

@@ -113,11 +113,14 @@ struct CatalogCopy {
   /// A path, or the id of a node.
   std::string source;
   CatalogSnapshot summary;
+  /// Known only for a file.
+  std::size_t retired_version_count = 0;
 };
 
 Result<CatalogCopy> read_copy(const fs::path& path) {
   NEARCUT_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot, read_catalog_snapshot(path));
-  return CatalogCopy{path.string(), summarize_catalog(snapshot)};
+  return CatalogCopy{path.string(), summarize_catalog(snapshot),
+                     parse_version_records(snapshot.entries).retired_versions.size()};
 }
 
 /// Returns the copies of the running nodes that refuse etcd's catalog, the highest revision first.
@@ -232,14 +235,17 @@ Result<fs::path> select_backup(EtcdClient& etcd, const CopyRanking& ranking,
   if (options.should_discard_newer_writes) {
     return fs::path(files.front().source);
   }
-  const auto has_later_placement = [&](const CatalogCopy& file) {
+  // Both moves and expiries let garbage collection delete files that an earlier state names.
+  const auto has_later_collection = [&](const CatalogCopy& file) {
     const CatalogSnapshot& latest = files.front().summary;
-    return continues_catalog(file.summary, latest) && !has_same_placement(file.summary, latest);
+    return continues_catalog(file.summary, latest) &&
+           (!has_same_placement(file.summary, latest) ||
+            file.retired_version_count < files.front().retired_version_count);
   };
   for (const fs::path& directory : options.data_directories) {
     if (const Result<CatalogCopy> file = read_copy(directory / kCatalogSnapshotFile);
         file && (ranking.lacks_writes(files.front().summary, file->summary) ||
-                 has_later_placement(*file))) {
+                 has_later_collection(*file))) {
       files.push_back(*file);
     }
   }

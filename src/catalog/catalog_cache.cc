@@ -139,7 +139,14 @@ Status CatalogCache::load_entries() {
     const std::string name = fmt::format("{}{}", kPreviousSnapshotPrefix, epoch);
     log_warning("adopting the restored catalog; '{}' in the data directory keeps the previous one",
                 name);
-    return write_snapshot_file(name, *std::move(files.snapshot));
+    if (Status status = write_snapshot_file(name, *std::move(files.snapshot)); !status) {
+      // That file may be the last copy of discarded writes.
+      if (has_discarding_restore(summarize_catalog(copy_snapshot()), saved_epoch)) {
+        return status;
+      }
+      log_warning("continuing without the previous catalog, all of whose writes were restored: {}",
+                  status.error().message);
+    }
   }
   return {};
 }

@@ -90,6 +90,10 @@ KeyValue make_origin_entry(std::string_view epoch, CatalogSnapshot source,
   return {fmt::format("{}{}", kOriginPrefix, epoch), serialize_catalog_snapshot(std::move(source))};
 }
 
+bool has_discarding_restore(const CatalogSnapshot& summary, std::string_view epoch) {
+  return std::ranges::any_of(list_origins(summary, epoch), has_discard_flag);
+}
+
 bool has_same_client_records(const CatalogSnapshot& summary, const CatalogSnapshot& other) {
   return get_value(summary, kDigestKey) == get_value(other, kDigestKey);
 }
@@ -107,7 +111,7 @@ bool lacks_client_writes(const CatalogSnapshot& summary, const CatalogSnapshot& 
   }
   if (is_later_epoch(label.epoch, other_label.epoch)) {
     const auto origins = list_origins(summary, other_label.epoch);
-    return !origins.empty() && std::ranges::none_of(origins, has_discard_flag) &&
+    return !origins.empty() && !has_discarding_restore(summary, other_label.epoch) &&
            lacks_client_writes(origins.front(), other);
   }
   if (label.epoch != other_label.epoch) {

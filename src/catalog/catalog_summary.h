@@ -30,6 +30,9 @@ inline constexpr std::string_view kRestoreTagPrefix = "catalog-restore-";
 [[nodiscard]] bool lacks_client_writes(const CatalogSnapshot& summary,
                                        const CatalogSnapshot& other);
 
+/// Returns whether a restore after `epoch` in the history of `summary` has discarded newer writes.
+[[nodiscard]] bool has_discarding_restore(const CatalogSnapshot& summary, std::string_view epoch);
+
 /// Returns whether two summaries have the same datasets, tags, filters and users.
 [[nodiscard]] bool has_same_client_records(const CatalogSnapshot& summary,
                                            const CatalogSnapshot& other);

@@ -342,10 +342,19 @@ Status GarbageCollector::collect_blobs(Pass& pass, const std::vector<std::string
   for (const auto& [key, ingest] : snapshot.ingests) {
     needed_ids.insert(ingest.version().blob_ids().begin(), ingest.version().blob_ids().end());
   }
+  // Repairs wait for this pass, so a silent node may cost only one timeout.
+  std::set<NodeId> unreachable_ids;
   for (const std::string& blob_id : blob_ids) {
     const std::string path = format_blob_path(blob_id);
     const auto has_blob = [&](const NodeId& id) {
-      return node_.rpc.call_and_wait(id, {kGetBlob, blob_id}, kWriteRequestTimeout).has_value();
+      if (unreachable_ids.contains(id)) {
+        return false;
+      }
+      const auto response = node_.rpc.call_and_wait(id, {kGetBlob, blob_id}, kWriteRequestTimeout);
+      if (!response && response.error().code == ErrorCode::unavailable) {
+        unreachable_ids.insert(id);
+      }
+      return response.has_value();
     };
     std::optional<std::string> reason;
     if (blob_id.ends_with(".tmp")) {

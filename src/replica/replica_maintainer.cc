@@ -23,6 +23,9 @@ constexpr std::chrono::seconds kPersistentFailureDelay{4};
 constexpr int kMinWorkToSearchRatio = 4;
 /// With less than this fraction of the capacity available, moved shards go before new ones come.
 constexpr std::uint64_t kLowSpaceDivisor = 4;
+/// They do so for at most this many collection intervals per time slice of a check, which may be
+/// restoring a lost replica.
+constexpr int kMaxCollectionIntervalCount = 4;
 
 bool has_draining_holder(const PlacementMap& map, std::size_t group_index) {
   return std::ranges::any_of(map.groups[group_index].former_replicas,
@@ -127,7 +130,9 @@ Status ReplicaMaintainer::maintain_replicas(const std::stop_token& stop_token) {
   const auto record_status = [&](const Status& result) { status = status ? result : status; };
   // A node that cannot give its groups away keeps checking, because a purge may free space.
   if ((has_capacity || !status) && is_check_due(*snapshot)) {
-    while (should_collect_first(map) && !stop_token.stop_requested()) {
+    const Clock::time_point deadline =
+        Clock::now() + kMaxCollectionIntervalCount * node_.config.garbage_collection_interval;
+    while (should_collect_first(map) && Clock::now() <= deadline && !stop_token.stop_requested()) {
       is_returning_ = false;
       status = collect_garbage(stop_token);
     }

@@ -190,3 +190,16 @@ def test_restored_removal_record_deletes_no_blob_of_a_later_write(cluster, tmp_p
     wait_for_collection(cluster)
 
     assert shared_paths and shared_paths <= list_blob_paths()
+
+
+def test_restore_prefers_the_copy_of_its_node_after_an_expiry(cluster):
+    cluster.run("dataset", "delete", "feed")
+    back_up_catalog(cluster)
+    restart_with_short_retention(cluster)
+    wait_until(lambda: not count_replicas(cluster.get_nodes("storage")), "the version expires")
+    empty_etcd(cluster)
+    config_path = cluster.get_nodes("compute")[0]["config_path"]
+
+    cluster.run("catalog", "restore", cluster.directory / "backup", "--config", config_path)
+
+    assert not list_retired_versions(cluster)
