@@ -21,7 +21,13 @@ large query:
 | 8 that are cut after `regrid` | 5.2 | 2.9 | 2.4 |
 
 **Cost and limits.** The last two rows have a nearly constant excess of 23 and 41 MB, presumably from tasks that started
-before the link counted as saturated. The rates were equal afterwards, but the excess was not repaid within 20 s. Remote
-reads and one-day queries did not saturate the link on that machine, so their shares are unmeasured.
+before the link counted as saturated. The rates were equal afterwards, but the excess was not repaid within 20 s. Eight
+queries with remote reads got 1.0 to 1.2.
 
-**Test.** The test above, in `tests/test_placement.py`.
+**Open.** On slower saturated links, 12 loops of one-day queries got 3.5 and 4.5 times the other user's bytes at 8 Mb/s, and
+once 60 times at 20 Mb/s. Queries of 8 days got 5.0 at 8 Mb/s. The cause is unconfirmed. From reading,
+`LinkAccount::request_start` exempts the first 256 KiB of each small query, however far its user leads; a bound per user
+was not tried.
+
+**Test.** The test above, and the expected failure
+`test_user_with_many_one_day_queries_gets_one_share_of_storage_link`, in `tests/test_placement.py`.

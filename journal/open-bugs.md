@@ -22,6 +22,7 @@ The file `bug-ID-*.md` of each states what remains.
 C8, C14, O1, O2, O6, U16, S2, S5, U1, U6, VW2, TH2, TK2, TK5, TK6, TK7, TK10, TP9, H8 and H13 have an expected failure
 beside their other tests.
 The remainder of TO2 has none. The original case of TO3 was not confirmed as fixed.
+[K23](bug-k23-storage-link-shares.md) has an expected failure: many small queries get several shares of a very slow storage link.
 
 ## Leads
 
@@ -34,4 +35,3 @@ These come from reading or from a single run, and have no test.
 - The case `row_chunks` of I15 ends once all files are open, because its ingest takes minutes under load.
 - Part `late fixes`: `(t + 40) * 1.8 - 40` needs `difference`.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
-- K23: a user's cut chains keep an [initial excess](bug-k23-storage-link-shares.md) of link bytes.

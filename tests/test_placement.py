@@ -1,5 +1,7 @@
 """Bytes on shaped links, their measured rates, and the users' shares of them."""
 
+import math
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -151,7 +153,7 @@ def test_user_with_six_queries_gets_one_share_of_client_link(cluster):
     assert 0.4 < sum(received_bytes[1:]) / received_bytes[0] < 2.5
 
 
-def measure_storage_link_shares(cluster, downloads, bits_per_second):
+def measure_storage_link_shares(cluster, downloads, bits_per_second, timeout_seconds=math.inf):
     """Repeats each (user, day_count) of `downloads` until the first has received 100 MB.
 
     Returns the bytes of the others relative to those, and the link's utilization.
@@ -161,17 +163,20 @@ def measure_storage_link_shares(cluster, downloads, bits_per_second):
     start_bytes, start_time = storage_host.read_link_bytes(), time.monotonic()
     received_bytes = [0] * len(downloads)
 
+    def is_measuring():
+        return received_bytes[0] < 100e6 and time.monotonic() - start_time < timeout_seconds
+
     def download_results(index):
         user, day_count = downloads[index]
         query = remove_time_reduction(make_main_job(range(day_count)))
-        while received_bytes[0] < 100e6:
+        while is_measuring():
             for buffer in connect_user(user, index).query(query).stream():
-                received_bytes[index] += buffer.data.nbytes if received_bytes[0] < 100e6 else 0
+                received_bytes[index] += buffer.data.nbytes if is_measuring() else 0
         return 8 * (storage_host.read_link_bytes() - start_bytes) / (time.monotonic() - start_time)
 
     with ThreadPoolExecutor(len(downloads)) as executor:
         link_rates = list(executor.map(download_results, range(len(downloads))))
-    return sum(received_bytes[1:]) / received_bytes[0], link_rates[0] / bits_per_second
+    return sum(received_bytes[1:]) / max(received_bytes[0], 1), link_rates[0] / bits_per_second
 
 
 def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluster):
@@ -188,6 +193,19 @@ def test_user_with_small_and_large_queries_gets_one_share_of_storage_link(cluste
             break
 
     assert 0.5 < ratio < 2, f"{bits_per_second=}, {utilization=}"
+
+
+@pytest.mark.xfail(
+    reason="K23: many small queries get several shares of a very slow link",
+    raises=AssertionError,
+    run=os.environ.get("NEARCUT_RUN_KNOWN_BUGS") == "1",
+)
+def test_user_with_many_one_day_queries_gets_one_share_of_storage_link(cluster):
+    downloads = [(add_user(cluster, "scan-user"), 50)] + [(add_user(cluster, "daily-user"), 1)] * 12
+
+    ratio, utilization = measure_storage_link_shares(cluster, downloads, 8e6, timeout_seconds=25)
+
+    assert ratio < 2, f"{utilization=}"
 
 
 def test_statistics_list_tasks_of_each_copy(cluster):
