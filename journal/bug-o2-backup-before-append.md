@@ -18,9 +18,10 @@ are skipped, because their version numbers may be reused.
 corrects the last step and adds further ones leaves the same extents and version stamps as an append. Reading the merged
 shards could therefore give other values under the old version's number.
 
-The record is also left as it is if another version of the discarded catalog, such as a tagged one, needs a tail in a
+The record is also left as it is if the discarded catalog, after a `dataset restore`, needs a tail in a
 generation that the prefix uses in part. Garbage collection would delete that tail, and the restore could not be undone.
-Restoring the node's copy and then `dataset restore` gives the old version in that case.
+Restoring the node's copy and then `dataset restore` gives the old version in that case. Not tried: garbage collection
+could keep such tails while a rewritten record exists.
 
-**Test.** `faults/test_restored_versions.py`, `faults/test_backup_selection.py -k expired_append`. The case without any
-snapshot is an expected failure.
+**Test.** `faults/test_restored_versions.py`, `faults/test_backup_selection.py -k expired_append`. Both open cases
+are expected failures.

@@ -101,12 +101,28 @@ def test_new_version_with_a_reused_number_keeps_its_values(cluster):
     assert read_values(cluster) == [*range(5), 105]
 
 
-def test_restore_keeps_a_tail_that_only_the_discarded_catalog_needs(cluster):
+def back_up_before_undone_merge(cluster):
+    """Version 3 uses the tail of version 1 again, which version 2 has merged."""
     back_up_catalog(cluster)
+    ingest_days(cluster, range(5, 8), "--append")
+    cluster.run("dataset", "tag", "feed", "merged")
+    cluster.run("dataset", "restore", "feed", "--version", 1)
+
+
+@pytest.mark.xfail(reason="O2: the prefix would end a tail of version 4", raises=RuntimeError)
+def test_backup_that_lacks_an_undone_merge_is_readable(cluster):
+    back_up_before_undone_merge(cluster)
     ingest_days(cluster, [5], "--append")
-    cluster.run("dataset", "tag", "feed", "paper")
-    ingest_days(cluster, [6, 7], "--append")
-    expire_versions(cluster, kept_versions=[2], should_collect_blobs=False)
+    expire_versions(cluster, kept_versions=[2])
+
+    restore_catalog(cluster)
+
+    assert read_values(cluster) == [*range(5)]
+
+
+def test_restore_keeps_a_tail_that_only_the_discarded_catalog_needs(cluster):
+    back_up_before_undone_merge(cluster)
+    expire_versions(cluster, kept_versions=[2])
     shards = count_replicas(cluster.get_nodes("storage"))
 
     restore_catalog(cluster)
@@ -114,6 +130,7 @@ def test_restore_keeps_a_tail_that_only_the_discarded_catalog_needs(cluster):
     wait_for_collection(cluster)
 
     assert count_replicas(cluster.get_nodes("storage")) == shards
+    assert read_values(cluster) == [*range(5)]
 
 
 @pytest.mark.parametrize(("day", "option"), [(4, "--update"), (7, "--append")])
