@@ -10,6 +10,6 @@
 reproduction, because the bytes in the kernel's send buffer counted towards the wait for the response.
 `TCP_NOTSENT_LOWAT` now limits them to one part.
 
-**Cost and limits.** Windows lacks that option.
+**Cost and limits.** The client sets that option only on Linux.
 
 **Test.** `test_slow_upload.py`

@@ -39,3 +39,11 @@ def test_upload_outlasts_the_timeout(body_bytes):
 
         with connection.open_response(0, "POST", "/v1/query", body, TIMEOUT_SECONDS) as response:
             assert response.read() == b"{}"
+
+
+def test_request_succeeds_without_the_constant_of_the_socket_option(cluster, monkeypatch):
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT")
+    config = cluster.read_config()
+    connection = Connection(ClientConfig(tuple(config["endpoints"]), config["token"]))
+
+    assert connection.request_json("GET", "/health") == {"state": "alive"}

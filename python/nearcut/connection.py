@@ -33,6 +33,8 @@ JSON_STALL_TIMEOUT_SECONDS = 2.0
 # Each stall doubles the timeout, so a request leaves at most two gateways before their timeout.
 MAX_MONITORED_TIMEOUT_SECONDS = 2.0
 UPLOAD_PART_BYTES = 16 * 1024
+# The module `socket` of conda-forge's Python lacks this constant.
+LINUX_TCP_NOTSENT_LOWAT = 25
 PROBE_PATH = "/health?peers=true"
 X509_V_ERR_CERT_HAS_EXPIRED = 10
 
@@ -263,8 +265,10 @@ def split_payload(payload: bytes) -> Iterator[bytes]:
 
 def limit_unsent_bytes(sock: socket.socket) -> None:
     """The response's timeout starts at the last write, so the kernel must not buffer the body."""
-    if sys.platform != "win32":
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UPLOAD_PART_BYTES)
+    if sys.platform == "linux":
+        # Emulated kernels can lack the option, and only slow uploads need it.
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, LINUX_TCP_NOTSENT_LOWAT, UPLOAD_PART_BYTES)
 
 
 def connect_in_background(http_connection: HTTPConnection, detector: StallDetector) -> None:
