@@ -14,11 +14,13 @@ namespace {
 constexpr std::size_t kMaxPendingShardCount = 2048;
 constexpr std::uint64_t kMaxPendingBytes = 32 * kMebibyte;
 /// The replicas read every moved shard, and replica checks wait meanwhile. A pass therefore leaves
-/// the remaining moved shards to the next one after this time.
+/// the remaining moved shards to the next one after this time. Moved blobs have the same limit
+/// separately, so that they cannot keep a pass from freeing the space of shards.
 constexpr std::chrono::seconds kMaxVerificationTime{10};
-/// A node that stops answering is excluded or disconnected much earlier.
+/// Applies only while the node answers probes.
 constexpr std::chrono::hours kConfirmationTimeout{1};
 constexpr std::chrono::milliseconds kConfirmationPollInterval{100};
+constexpr int kPollsPerProbe = 5;
 
 bool belongs_to_open_attempt(const DataSnapshot& snapshot, const std::string& generation) {
   // The generation of compacted shards extends that of their attempt.
@@ -271,24 +273,39 @@ Status GarbageCollector::collect_generation(Pass& pass, const Dataset& dataset,
   return {};
 }
 
-Result<IncomingMessage> GarbageCollector::request_confirmation(const Pass& pass,
-                                                               const NodeId& node_id,
-                                                               std::string header) {
-  const auto promise = std::make_shared<std::promise<Result<IncomingMessage>>>();
-  std::future<Result<IncomingMessage>> response = promise->get_future();
-  node_.rpc.call(
-      node_id, {kFetchShards, std::move(header)}, kConfirmationTimeout,
-      [promise](Result<IncomingMessage> message) { promise->set_value(std::move(message)); });
-  while (response.wait_for(kConfirmationPollInterval) != std::future_status::ready) {
+Result<IncomingMessage> GarbageCollector::request_confirmation(Pass& pass, const NodeId& node_id,
+                                                               OutgoingMessage request,
+                                                               std::chrono::milliseconds timeout) {
+  const auto check_can_wait = [&]() -> Status {
     if (pass.stop_token.stop_requested() || node_.shards.get_disks().get_epoch() != disk_epoch_ ||
         node_.catalog.get_snapshot()->placement->epoch != pass.snapshot->placement->epoch) {
       return make_error(ErrorCode::cancelled, "garbage collection was stopped");
     }
+    if (pass.silent_nodes.contains(node_id)) {
+      return make_error(ErrorCode::unavailable,
+                        "keeping the files that have moved to node '{}', which does not answer",
+                        node_id);
+    }
+    return {};
+  };
+  NEARCUT_RETURN_IF_ERROR(check_can_wait());
+  const auto promise = std::make_shared<std::promise<Result<IncomingMessage>>>();
+  std::future<Result<IncomingMessage>> response = promise->get_future();
+  node_.rpc.call(node_id, std::move(request), timeout, [promise](Result<IncomingMessage> message) {
+    promise->set_value(std::move(message));
+  });
+  for (int poll_count = 1;
+       response.wait_for(kConfirmationPollInterval) != std::future_status::ready; ++poll_count) {
+    if (poll_count % kPollsPerProbe == 0 &&
+        !node_.rpc.call_and_wait(node_id, {.type = kProbeReplica}, kWriteRequestTimeout)) {
+      pass.silent_nodes.insert(node_id);
+    }
+    NEARCUT_RETURN_IF_ERROR(check_can_wait());
   }
   return response.get();
 }
 
-Result<std::vector<ShardKey>> GarbageCollector::confirm_shards(const Pass& pass,
+Result<std::vector<ShardKey>> GarbageCollector::confirm_shards(Pass& pass,
                                                                const PlacementGroup& group,
                                                                std::vector<ShardKey> keys) {
   // The first round keeps one replica from reading, in every pass, the shards that the other lacks.
@@ -300,8 +317,10 @@ Result<std::vector<ShardKey>> GarbageCollector::confirm_shards(const Pass& pass,
       for (const ShardKey& key : keys) {
         add_shard_key(request, key);
       }
-      NEARCUT_ASSIGN_OR_RETURN(const auto message,
-                               request_confirmation(pass, id, request.SerializeAsString()));
+      NEARCUT_ASSIGN_OR_RETURN(
+          const auto message,
+          request_confirmation(pass, id, {kFetchShards, request.SerializeAsString()},
+                               kConfirmationTimeout));
       NEARCUT_ASSIGN_OR_RETURN(const auto response, parse_header<ShardResponse>(message));
       keys.clear();
       for (int index = 0; index < std::min(request.keys_size(), response.sizes_size()); ++index) {
@@ -342,18 +361,17 @@ Status GarbageCollector::collect_blobs(Pass& pass, const std::vector<std::string
   for (const auto& [key, ingest] : snapshot.ingests) {
     needed_ids.insert(ingest.version().blob_ids().begin(), ingest.version().blob_ids().end());
   }
-  // Repairs wait for this pass, so a silent node may cost only one timeout.
-  std::set<NodeId> unreachable_ids;
+  std::chrono::nanoseconds verification_time{};
   for (const std::string& blob_id : blob_ids) {
     const std::string path = format_blob_path(blob_id);
     const auto has_blob = [&](const NodeId& id) {
-      if (unreachable_ids.contains(id)) {
+      if (verification_time >= kMaxVerificationTime) {
         return false;
       }
-      const auto response = node_.rpc.call_and_wait(id, {kGetBlob, blob_id}, kWriteRequestTimeout);
-      if (!response && response.error().code == ErrorCode::unavailable) {
-        unreachable_ids.insert(id);
-      }
+      const auto request_time = std::chrono::steady_clock::now();
+      const auto response =
+          request_confirmation(pass, id, {kGetBlob, blob_id}, kWriteRequestTimeout);
+      verification_time += std::chrono::steady_clock::now() - request_time;
       return response.has_value();
     };
     std::optional<std::string> reason;

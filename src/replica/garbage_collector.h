@@ -60,6 +60,8 @@ class GarbageCollector {
     std::shared_ptr<const DataSnapshot> snapshot;
     std::stop_token stop_token;
     std::set<std::string> unknown_paths;
+    /// Nodes that failed a probe. The pass sends them no further request.
+    std::set<NodeId> silent_nodes;
     std::chrono::nanoseconds verification_time{};
     bool has_deleted_moved_shards = false;
   };
@@ -87,16 +89,16 @@ class GarbageCollector {
                                           const std::string& generation,
                                           const std::set<std::int64_t>* segment_times);
   /// Returns those of `keys` of which both replicas have verified their copies.
-  [[nodiscard]] Result<std::vector<ShardKey>> confirm_shards(const Pass& pass,
+  [[nodiscard]] Result<std::vector<ShardKey>> confirm_shards(Pass& pass,
                                                              const PlacementGroup& group,
                                                              std::vector<ShardKey> keys);
   [[nodiscard]] Status delete_moved_shards(Pass& pass, const PlacementGroup& group,
                                            const std::vector<ShardKey>& keys);
-  /// Waits for any time that the verification takes, unless the pass is stopped or a check of the
-  /// replicas becomes due.
-  [[nodiscard]] Result<IncomingMessage> request_confirmation(const Pass& pass,
-                                                             const NodeId& node_id,
-                                                             std::string header);
+  /// Sends `request` and waits for up to `timeout`. Fails earlier, or without sending, if the node
+  /// is silent, the pass is stopped or a check of the replicas is due.
+  [[nodiscard]] Result<IncomingMessage> request_confirmation(Pass& pass, const NodeId& node_id,
+                                                             OutgoingMessage request,
+                                                             std::chrono::milliseconds timeout);
   [[nodiscard]] Status collect_blobs(Pass& pass, const std::vector<std::string>& blob_ids);
   /// Returns the reason for deleting `path`, or else adds it to the unknown paths.
   [[nodiscard]] Result<std::optional<std::string>> find_removal_reason(Pass& pass,
