@@ -6,9 +6,11 @@
 
 **Cause.** Without bounds, the two rows beside the gap reached to its midpoint.
 
-**Fix.** A distance of at least twice the equal spacings on both sides is a gap, and its neighbours keep that spacing.
+**Fix.** Open. An attempt treated a distance of twice the adjacent spacings as a gap. Rounded coordinates have such
+distances too ([VK1](bug-vk1-quantized-spacing.md)), so it was reverted. Without bounds, the file does not state whether
+cells are absent, and a refusal would exclude ordinary irregular grids.
 
-**Cost and limits.** Affected datasets must be ingested again. A gap beside an isolated row cannot be distinguished from
-an irregular grid, whose edges are midpoints.
+**Cost and limits.** Ingest warns. A source with bounds, or with missing values instead of dropped rows, has the correct
+area.
 
 **Test.** `test_ingest_processed_sources.py -k dropped_cells`

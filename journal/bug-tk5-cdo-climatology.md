@@ -6,11 +6,12 @@
 
 **Cause.** CDO writes ordinary bounds from the first to the last January, whose midpoint is in July.
 
-**Fix.** Such bounds are refused like `climatology` bounds: they span over a year, their midpoint is at least four
-months from the season of the step, and the file holds one annual cycle or the bounds start and end with the same
-calendar month.
+**Fix.** Bounds are refused if they span over a year, their midpoint is at least four months from the season of the
+step, and `history` names a multi-year statistic of CDO. A first attempt used the shape of the bounds instead of the
+history. It missed split files ([VK5](bug-vk5-split-climatology.md)) and refused trailing means
+([VK10](bug-vk10-refusals-and-pentads.md)).
 
-**Cost and limits.** Trailing means over three, five or more odd years are refused too if a file has at most a year of
-them. A file with one or two seasons or days of a climatology is not detected.
+**Cost and limits.** Without that history, a climatology has the same metadata as trailing means. It stays shifted, with
+a warning.
 
 **Test.** `test_ingest_processed_sources.py -k "climatology"`

@@ -7,10 +7,11 @@
 
 **Cause.** For input without bounds, CDO writes the first and last input times as bounds.
 
-**Fix.** If the attributes `CDO` and `frequency` name the period, bounds that lack at most one plausible input step (6
-hours, 1 day or 31 days) become that period.
+**Fix.** Open. An attempt extended bounds that lacked at most 6 hours of a day, 1 day of a month or 31 days of a year.
+It replaced exact bounds ([VK3](bug-vk3-exact-cdo-bounds.md)) and gave appended steps more weight than stored ones
+([VK4](bug-vk4-mixed-bounds.md)), so it was reverted. The file does not state the step of CDO's input, and a refusal
+would stop ordinary feeds.
 
-**Cost and limits.** Affected datasets must be ingested again. Daily means of two steps cannot be distinguished from
-means of selected hours, and keep their bounds.
+**Cost and limits.** Ingest warns. A dataset that is created with `--attribute time:bounds=` has correct durations.
 
 **Test.** `test_ingest_processed_sources.py -k "cdo_mean"`

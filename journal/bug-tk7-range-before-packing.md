@@ -9,11 +9,11 @@ as unsigned.
 if it removed nearly all values.
 
 **Fix.** A floating-point range is refused if it removes over 1% of the values, of which over 16 are distinct; sentinels
-and outliers do neither. It then implies no unsigned type, unless it ends where that type does.
+and outliers do neither. So is a range of the stored type if `history` names packing by `ncpdq`, which left 27,025 of
+691,150 OISST cells. [VK2](bug-vk2-signedness.md) describes when the range implies an unsigned type.
 
 **Cost and limits.** Such variables are read once more, unless `--valid-range` is given. A range that removes fewer
-values still applies to the stored values, as CF defines.
-So does a range of the stored type, which `ncpdq` leaves stale when it repacks: 27,025 of 691,150 OISST cells remain. No
-fix was tried for that, since it would read values of every conforming packed file. `--valid-range V=ignore` avoids it.
+values still applies to the stored values, as CF defines. So does a stale range of the stored type in a file without
+that history. `--valid-range V=ignore` avoids it.
 
-**Test.** `test_ingest_processed_sources.py -k "before_packing or removes_sentinels"`
+**Test.** `test_ingest_processed_sources.py -k "before_packing or before_repacking or removes_sentinels"`

@@ -11,6 +11,7 @@ most values and be within ten times their magnitude. Refusing every such range w
 exceed an intended 0 to 100.
 
 **Cost and limits.** A variable whose range is far wider than its values is read once more, unless `--valid-range` is
-given.
+given. A stale range that starts at 0 still removes negative values, with a warning
+([VK10](bug-vk10-refusals-and-pentads.md)).
 
 **Test.** `test_ingest_processed_sources.py -k "wide_integer"`

@@ -11,6 +11,16 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 DIMENSIONS = ("time", "lat", "lon")
 RAMP = np.linspace(0, 1, 300)
+DURATION_SUM = {"name": "reduce_time", "statistics": ["sum"], "weights": "duration"}
+SHORT_CDO_MEANS = [
+    ("2001-01-01 12:00", "D", "monmean"),
+    ("2001-01-01", "6h", "monmean"),
+    ("2001-01-01", "6h", "daymean"),
+    ("2001-01-01", "12h", "daymean"),
+    ("2001-01-01", "MS", "yearmean"),
+    ("2001-01-01", "MS", "yearmonmean"),
+    ("2001-01-01", "6h", "timselmean,4"),
+]
 
 
 @pytest.fixture
@@ -24,13 +34,13 @@ def make_failing_case(reason, *values):
     return pytest.param(*values, marks=mark)
 
 
-def write_cdo_result(archive, times, operators):
+def write_cdo_result(archive, times, operators, name="a.nc"):
     """Each input value is the number of its month."""
     source = make_series(np.arange(times.size), times.month.values).assign_coords(time=times)
     input_path = archive.directory.parent / "input.nc"
     source.to_netcdf(input_path)
     subprocess.run(
-        ["cdo", "-s", *operators.split(), input_path, archive.directory / "a.nc"], check=True
+        ["cdo", "-s", *operators.split(), input_path, archive.directory / name], check=True
     )
 
 
@@ -113,7 +123,9 @@ def test_nat_is_missing(archive, zarr_format, dtype):
     [
         ("ymonmean", range(1, 13)),
         ("selmon,1 -ymonmean", [1]),
-        make_failing_case("TK5: a single season is not detected", "selmon,8 -yseasmean", [8]),
+        make_failing_case(
+            "TK5: only the history identifies a climatology", "--no_history ymonmean", range(1, 13)
+        ),
     ],
 )
 def test_cdo_climatology_needs_nominal_dates(archive, operators, months):
@@ -135,15 +147,15 @@ def test_mean_of_consecutive_years_is_no_climatology(archive, operators):
 @pytest.mark.parametrize(
     ("start", "frequency", "operators", "expected_days"),
     [
-        ("2001-01-01 12:00", "D", "monmean", 365),
-        ("2001-01-01", "6h", "monmean", 365),
-        ("2001-01-01", "6h", "daymean", 365),
-        ("2001-01-01", "MS", "yearmean", 365),
-        make_failing_case(
-            "TK6: two steps may be selected hours", "2001-01-01", "12h", "daymean", 365
+        ("2001-01-01", "D", "monmean", 365),
+        *(
+            make_failing_case("TK6, VK8: CDO's bounds may be exact", *case, 365)
+            for case in SHORT_CDO_MEANS
         ),
         ("2001-01-01", "6h", "daymean -selhour,6,12", 365 / 4),
+        ("2001-01-01", "3h", "daymean -selhour,3/21", 365 * 3 / 4),
         ("2001-01-01", "D", "yearmean -selmon,6/8", 91),
+        ("2001-01-01", "D", "yearmean -seltimestep,1/339", 338),
     ],
 )
 def test_cdo_mean_lasts_its_period(archive, start, frequency, operators, expected_days):
@@ -153,10 +165,24 @@ def test_cdo_mean_lasts_its_period(archive, start, frequency, operators, expecte
     assert np.diff(bounds).sum() / np.timedelta64(1, "D") == expected_days
 
 
-def test_append_skips_cdo_means_that_were_stored_with_their_stated_bounds(archive):
-    write_cdo_result(archive, xr.date_range("2001-01-01", periods=12, freq="6h"), "daymean")
-    times = archive.load_times("--attribute", ":CDO=")
-    assert archive.load_times("--append", "--skip-existing") == times
+@pytest.mark.parametrize(("start", "frequency", "operators"), SHORT_CDO_MEANS)
+def test_warning_about_cdo_means_names_a_remedy(archive, start, frequency, operators):
+    times = xr.date_range(start, "2003-12-31 23:59", freq=frequency)
+    write_cdo_result(archive, times, f"{operators} -gtc,0")
+    assert "--attribute time:bounds=" in archive.ingest_files()
+    archive.ingest_files("--replace", "--yes", "--attribute", "time:bounds=")
+    assert_allclose(archive.query_values(DURATION_SUM).v_sum.item(), 3 * 365)
+
+
+def test_appended_cdo_means_keep_their_stated_bounds(archive):
+    times = xr.date_range("2001-01-01", periods=16, freq="6h")
+    write_cdo_result(archive, times[:12], "daymean")
+    stored_times = archive.load_times("--attribute", ":CDO=")
+    assert archive.load_times("--append", "--skip-existing") == stored_times
+    write_cdo_result(archive, times[12:], "daymean", "b.nc")
+    archive.ingest_files("--append")
+    bounds = np.array(archive.query_time_bounds(), "M8[h]").reshape(4, 2)
+    assert_array_equal(np.diff(bounds), np.timedelta64(18, "h"))
 
 
 @pytest.mark.parametrize(
@@ -166,7 +192,7 @@ def test_append_skips_cdo_means_that_were_stored_with_their_stated_bounds(archiv
         {"valid_range": np.float32([0, 50000])},
         {"valid_min": np.float32(0)},
         make_failing_case(
-            "TK7: a range of the stored type is trusted", {"valid_range": np.int16([-300, 6000])}
+            "TK7: without a history, the range is trusted", {"valid_range": np.int16([-300, 6000])}
         ),
     ],
 )
@@ -216,7 +242,9 @@ def test_different_auxiliary_time_is_refused(archive, auxiliary_year, standard_n
 @pytest.mark.parametrize(
     ("values", "expected_widths"),
     [
-        ([0.0, 1, 60, 61, 63, 64], [1] * 6),
+        make_failing_case("TK10: cells reach into gaps", [0.0, 1, 60, 61, 63, 64], [1] * 6),
+        # A spacing of 1.25, rounded.
+        ([0.0, 1, 2, 4, 5, 6, 7, 9, 10], [1, 1, 1.5, 1.5, 1, 1, 1.5, 1.5, 1]),
         ([0.0, 1, 2, 4, 6], [1, 1, 1.5, 2, 2]),
         make_failing_case(
             "TK10: an isolated cell reaches to the midpoints", [0.0, 1, 30, 60, 61], [1] * 5
@@ -247,3 +275,142 @@ def test_year_of_composites_is_complete(archive, is_label):
     reduction = {"name": "reduce_time", "resample": "year", "min_valid_fraction": 1}
     result = archive.query_values(reduction | {"statistics": ["sum"], "weights": "duration"})
     assert_allclose(result.v_sum.values.ravel(), [365, 365, 366])
+
+
+def test_pentads_of_half_a_year_fill_their_months(archive):
+    dates = xr.date_range("2002-04-01", "2002-09-30")
+    days = np.flatnonzero((dates.day % 5 == 1) & (dates.day < 31))
+    archive.write_source(make_series(days, np.ones(days.size), units="days since 2002-04-01"))
+    archive.ingest_files()
+    result = archive.query_values(DURATION_SUM | {"resample": "month"})
+    assert_allclose(result.v_sum.values.ravel(), [30, 31, 30, 31, 31, 30])
+
+
+def test_gap_without_bounds_causes_a_warning(archive):
+    archive.write_source(make_source(lat=[0.0, 1, 60, 61])[["wind"]])
+    assert "'lat' has no bounds and a gap from 1 to 60" in archive.ingest_files()
+
+
+@pytest.mark.parametrize(
+    "applies_remedy", [True, make_failing_case("VK6: the cells may be a selection", False)]
+)
+def test_unevenly_subsampled_cells_adjoin(archive, applies_remedy):
+    lat = [0.0, 2, 5, 7, 10]
+    source = make_source(lat=lat)[["wind"]]
+    source["lat_bnds"] = (("lat", "side"), np.add.outer(lat, [-0.5, 0.5]))
+    source.lat.attrs["bounds"] = "lat_bnds"
+    archive.write_source(source)
+    messages = archive.ingest_files()
+    if applies_remedy:
+        assert "--attribute lat:bounds=" in messages
+        archive.ingest_files("--replace", "--yes", "--attribute", "lat:bounds=")
+    assert np.diff(archive.query_values().lat_bnds).sum() == 12.5
+
+
+@pytest.mark.parametrize("mode", [None, "stored", "ignore", "0:1000"])
+@pytest.mark.parametrize(("scale", "offset"), [(0.01, 0.0), (0.002, 200.0)])
+def test_range_override_keeps_values_unsigned(archive, mode, scale, offset):
+    stored = np.uint16(RAMP * 50000)
+    attributes = {"valid_range": np.float32([0, 50000]), "scale_factor": scale}
+    archive.write_values(stored.view("i2"), attributes | {"add_offset": offset})
+    options = ["--valid-range", f"v={mode}"] if mode else []
+    assert_allclose(archive.load_values(*options), stored * scale + offset)
+
+
+@pytest.mark.parametrize("stride", [1, make_failing_case("TK7: few values may be sentinels", 10)])
+def test_contradicted_unsigned_range_needs_explicit_signedness(archive, stride):
+    stored = np.int16(RAMP[::stride] * 60000 - 30000)
+    archive.write_values(stored, {"valid_range": np.float32([0, 50000]), "scale_factor": 0.01})
+    options = ["--valid-range", "v=ignore"]
+    archive.assert_refused("--attribute v:_Unsigned=false", options=options)
+    for text, dtype in [("false", "i2"), ("true", "u2")]:
+        values = archive.load_values(
+            *options, "--attribute", f"v:_Unsigned={text}", "--replace", "--yes"
+        )
+        assert_allclose(values, stored.view(dtype) * 0.01)
+
+
+@pytest.mark.parametrize("ncpdq_options", [[], ["-a", "time,lon,lat"]], ids=["repack", "reorder"])
+def test_range_from_before_repacking_is_refused(archive, ncpdq_options):
+    stored = np.int16(RAMP * 5000)
+    attributes = {"valid_range": np.int16([-300, 4500]), "scale_factor": 0.01, "add_offset": 0.0}
+    path = archive.write_values(stored, attributes)
+    subprocess.run(["ncpdq", "-O", *ncpdq_options, path, path], check=True)
+    if ncpdq_options:
+        assert_allclose(archive.load_values(), np.where(stored > 4500, np.nan, stored * 0.01))
+    else:
+        archive.assert_refused("ncpdq", "--valid-range v=ignore")
+        assert_allclose(archive.load_values("--valid-range", "v=ignore"), stored * 0.01, atol=1e-3)
+
+
+@pytest.mark.parametrize(
+    "is_stale", [False, make_failing_case("TK8: a minimum of 0 may be intended", True)]
+)
+def test_wide_integer_range_removes_negative_values(archive, is_stale):
+    values = RAMP * 65 - 5
+    archive.write_values(values, {"valid_range": np.int32([0, 65000 if is_stale else 1000])})
+    if is_stale:
+        archive.assert_refused("--valid-range v=ignore")
+    else:
+        assert "--valid-range v=ignore" in archive.ingest_files()
+        assert_array_equal(archive.query_values().v[0, 0], np.where(values < 0, np.nan, values))
+
+
+def test_rounding_error_of_a_mean_keeps_flags(archive):
+    values = np.float32([5.0000005, 5, 4.5, 0, -1e-7])
+    archive.write_values(values, {"flag_values": np.arange(6, dtype="i1")})
+    assert_array_equal(archive.load_values(), values)
+
+
+def test_season_without_bounds_keeps_its_nominal_date(archive):
+    write_cdo_result(archive, xr.date_range("2017-01-01", "2020-12-31"), "selmon,8 -yseasmean")
+    assert archive.load_times() == ["2020-08-31T00:00:00"]
+
+
+def test_split_climatology_is_refused(archive):
+    times = xr.date_range("2017-01-01", "2020-12-31", freq="MS")
+    write_cdo_result(archive, times, "splitmon -ymonmean", "month")
+    archive.assert_refused("--attribute time:bounds=")
+
+
+@pytest.mark.parametrize("history", ["", "cdo runmean,36 -ymonsub a.nc -ymonmean a.nc b.nc"])
+@pytest.mark.parametrize("month_count", [13, 36])
+def test_trailing_means_are_no_climatology(archive, month_count, history):
+    dates = xr.date_range("2001-01-01", periods=month_count + 12, freq="MS")
+    edges = (dates - dates[0]).days.values
+    ends = edges[month_count:]
+    source = make_series(ends, bounds=np.c_[edges[:12], ends], units="days since 2001-01-01")
+    archive.write_source(source.assign_attrs(history=history))
+    assert "if the steps are a climatology" in archive.ingest_files()
+    assert archive.query_time_bounds()[:2] == ["2001-01-01", f"{dates[month_count]:%F}"]
+
+
+def write_noleap_bounds(archive, days, edges, epoch_year, name="a.nc"):
+    """`days` count from 2000 in the standard calendar, and `edges` in the calendar noleap."""
+    edges = (2000 - epoch_year) * 365 + np.array(edges)
+    source = make_series(days, bounds=np.c_[edges[:-1], edges[1:]], units="days since 2000-01-01")
+    source.edges.attrs = {"units": f"days since {epoch_year}-01-01", "calendar": "noleap"}
+    archive.write_source(source, name)
+
+
+def test_converted_calendar_keeps_28_february(archive):
+    write_noleap_bounds(archive, [58.5, 60.5], [58, 59, 60], 1850)
+    archive.ingest_files()
+    assert archive.query_time_bounds() == ["2000-02-28", "2000-02-29", "2000-03-01", "2000-03-02"]
+
+
+@pytest.mark.parametrize("options", [[], ["--attribute", "edges:calendar="]])
+def test_append_does_not_mix_calendars_of_bounds(archive, options):
+    """With `options`, ingest stores the same bounds as earlier releases."""
+    write_noleap_bounds(archive, [15.5, 45], [0, 31, 59], 1950)
+    archive.ingest_files(*options)
+    write_noleap_bounds(archive, [75.5, 106], [59, 90, 120], 1950, "b.nc")
+    if options:
+        arguments = ["ingest", archive.dataset_name, archive.directory / "b.nc", "--append"]
+        result = archive.cluster.run(*arguments, check=False)
+        assert result.returncode != 0
+        assert "--replace" in result.stderr
+    archive.ingest_files("--append", *options)
+    bounds = archive.query_time_bounds()
+    assert len(bounds) == 8
+    assert bounds[1:-1:2] == bounds[2::2]

@@ -40,6 +40,17 @@ std::optional<StepLattice> StepLattice::fit_times(Calendar calendar, std::span<c
   const double midnight = std::floor(times.front() / kSecondsPerDay) * kSecondsPerDay;
   const bool is_equidistant = are_exact_multiples(times, estimate);
 
+  // Parts of the year fit such a series approximately, but have no 6-day step at a month's end.
+  const StepLattice pentads(calendar, Kind::month_parts, month_seconds / 6, 0);
+  const bool may_be_pentads = !is_equidistant && std::round(month_seconds / estimate) == 6 &&
+                              pentads.separates_steps(times);
+  const auto is_long_pentad = [](double earlier, double later) {
+    return later - earlier == 6 * kSecondsPerDay;
+  };
+  if (may_be_pentads && pentads.has_constant_offset(times) &&
+      std::ranges::adjacent_find(times, is_long_pentad) != times.end()) {
+    return pentads;
+  }
   if (month_count) {
     const auto first_month =
         static_cast<double>(get_period_number(calendar, PeriodUnit::month, times.front()));
@@ -76,11 +87,9 @@ std::optional<StepLattice> StepLattice::fit_times(Calendar calendar, std::span<c
     }
   }
   // Pentads differ so little from 5-day steps that they must fit exactly.
-  if (const StepLattice lattice(calendar, Kind::month_parts, month_seconds / 6, 0);
-      !is_equidistant && std::round(month_seconds / estimate) == 6 &&
-      lattice.separates_steps(times) &&
-      (lattice.has_constant_offset(times) || lattice.has_whole_distances(times, 0.001))) {
-    return lattice;
+  if (may_be_pentads &&
+      (pentads.has_constant_offset(times) || pentads.has_whole_distances(times, 0.001))) {
+    return pentads;
   }
   for (const double spacing : {is_equidistant ? estimate : rounded, estimate}) {
     if (const StepLattice lattice(calendar, Kind::floating, spacing, midnight);

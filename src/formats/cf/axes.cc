@@ -18,6 +18,8 @@ namespace {
 constexpr double kAngleTolerance = 1e-4;
 /// A gap is the outside of a regional grid if it exceeds every other gap by this factor.
 constexpr double kMinOutsideGapRatio = 1.5;
+/// Cells do not adjoin if their width and their spacing differ by more than this factor.
+constexpr double kMinWidthMismatch = 1.1;
 
 Result<Axis> read_scaled_values(const SourceArray& array, double factor) {
   NEARCUT_ASSIGN_OR_RETURN(std::vector<double> values, read_coordinate_values(array));
@@ -63,21 +65,58 @@ Status read_bounds(const SourceArray& bounds, const SourceArray& coordinate, dou
   return {};
 }
 
-/// Returns whether all cells are too narrow or too wide for their spacing, by about the same
-/// factor. Tools that subsample, coarsen or interpolate a grid keep the former widths.
-bool has_bounds_of_other_resolution(const Axis& axis) {
-  constexpr double kMinRatio = 1.1;
-  constexpr double kMaxRatioSpread = 1.25;
+/// Returns, for each pair of neighbours, the fraction of their distance that their cells cover.
+std::vector<double> compute_coverage_ratios(const Axis& axis) {
   std::vector<double> ratios;
   for (std::size_t index = 1; index < axis.lower_bounds.size(); ++index) {
     ratios.push_back(1 - (axis.lower_bounds[index] - axis.upper_bounds[index - 1]) /
                              (axis.values[index] - axis.values[index - 1]));
   }
+  return ratios;
+}
+
+/// Returns whether all cells are too narrow or too wide for their spacing, by about the same
+/// factor. Tools that subsample, coarsen or interpolate a grid keep the former widths.
+bool has_bounds_of_other_resolution(const Axis& axis) {
+  constexpr double kMaxRatioSpread = 1.25;
+  const std::vector<double> ratios = compute_coverage_ratios(axis);
   if (ratios.size() < 2) {
     return false;
   }
   const auto [minimum, maximum] = std::ranges::minmax(ratios);
-  return (minimum > kMinRatio || maximum < 1 / kMinRatio) && maximum <= kMaxRatioSpread * minimum;
+  return (minimum > kMinWidthMismatch || maximum < 1 / kMinWidthMismatch) &&
+         maximum <= kMaxRatioSpread * minimum;
+}
+
+/// Dropped cells resemble rounded coordinates, and stale bounds resemble selected cells, so the
+/// metadata do not decide whether an axis has gaps.
+void warn_about_gaps(const SourceArray& coordinate, const Axis& axis,
+                     std::vector<std::string>& warnings) {
+  constexpr double kSpacingTolerance = 0.01;
+  if (!axis.lower_bounds.empty()) {
+    const auto mismatch_count = std::ranges::count_if(
+        compute_coverage_ratios(axis),
+        [](double ratio) { return ratio > kMinWidthMismatch || ratio < 1 / kMinWidthMismatch; });
+    if (2 * mismatch_count > axis.size()) {
+      warnings.push_back(
+          fmt::format("most cells of '{0}' do not adjoin; if its bounds are those of a former "
+                      "resolution, pass --attribute {0}:bounds=",
+                      coordinate.name));
+    }
+    return;
+  }
+  const std::vector<double>& values = axis.values;
+  for (std::size_t index = 2; index + 1 < values.size(); ++index) {
+    const double spacing = values[index - 1] - values[index - 2];
+    if (std::abs(values[index + 1] - values[index] - spacing) <= kSpacingTolerance * spacing &&
+        values[index] - values[index - 1] >= 2 * (1 - kSpacingTolerance) * spacing) {
+      warnings.push_back(
+          fmt::format("'{}' has no bounds and a gap from {:g} to {:g}, which the adjacent cells "
+                      "cover; if cells were dropped, add bounds to the file",
+                      coordinate.name, values[index - 1], values[index]));
+      return;
+    }
+  }
 }
 
 /// Regridding needs increasing cells that contain their centres.
@@ -97,23 +136,6 @@ void discard_invalid_bounds(const SourceArray& coordinate, Axis& axis,
         is_valid ? "match the spacing of its values" : "enclose its values in order"));
     axis.lower_bounds.clear();
     axis.upper_bounds.clear();
-  }
-}
-
-/// Corrects derived bounds where a regular axis lacks cells, so that the cells beside such a gap
-/// keep the width of their neighbours.
-void exclude_absent_cells(Axis& axis) {
-  constexpr double kSpacingTolerance = 0.01;
-  const std::vector<double>& values = axis.values;
-  for (std::size_t index = 2; index + 1 < values.size(); ++index) {
-    const double spacing = values[index - 1] - values[index - 2];
-    const double next_spacing = values[index + 1] - values[index];
-    if (std::abs(next_spacing - spacing) <= kSpacingTolerance * spacing &&
-        values[index] - values[index - 1] >= 2 * (1 - kSpacingTolerance) * spacing &&
-        axis.overlap_tolerance < spacing / 4) {
-      axis.upper_bounds[index - 1] = values[index - 1] + spacing / 2;
-      axis.lower_bounds[index] = values[index] - next_spacing / 2;
-    }
   }
 }
 
@@ -276,11 +298,8 @@ Result<CfAxis> read_latitude_axis(const ArraySource& source, const SourceArray& 
                                                            get_degrees_per_unit(coordinate)));
   NEARCUT_RETURN_IF_ERROR(check_angle_range(coordinate, result.axis, 90));
   discard_invalid_bounds(coordinate, result.axis, warnings);
-  const bool has_bounds = !result.axis.lower_bounds.empty();
+  warn_about_gaps(coordinate, result.axis, warnings);
   result.axis = make_latitude_axis(std::move(result.axis));
-  if (!has_bounds) {
-    exclude_absent_cells(result.axis);
-  }
   return result;
 }
 
@@ -294,11 +313,8 @@ Result<CfAxis> read_longitude_axis(const ArraySource& source, const SourceArray&
   unwrap_longitude_bounds(result.axis);
   make_longitudes_contiguous(result);
   discard_invalid_bounds(coordinate, result.axis, warnings);
-  const bool has_bounds = !result.axis.lower_bounds.empty();
+  warn_about_gaps(coordinate, result.axis, warnings);
   result.axis = make_longitude_axis(std::move(result.axis));
-  if (!has_bounds) {
-    exclude_absent_cells(result.axis);
-  }
   result.axis.overlap_tolerance = stored_tolerance;
   return result;
 }

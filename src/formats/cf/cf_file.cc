@@ -24,7 +24,7 @@ void rename_time_in_cell_methods(const std::string& dimension_name, Attributes& 
 }
 
 Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& gridded,
-                                 const CfOptions& options) {
+                                 const CfOptions& options, std::vector<std::string>& warnings) {
   SourceArray array = *gridded.array;
   if (!array.chunk_reader) {
     return make_error(array.chunk_reader.error().code,
@@ -32,8 +32,13 @@ Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& 
                       array.chunk_reader.error().message);
   }
   const DecodingOptions decoding = get_decoding_options(options, array.name);
-  infer_signedness(decoding.valid_range_mode, array);
-  NEARCUT_ASSIGN_OR_RETURN(DatasetVariable metadata, read_variable_metadata(array, decoding));
+  NEARCUT_RETURN_IF_ERROR(infer_signedness(decoding, array));
+  NEARCUT_ASSIGN_OR_RETURN(DatasetVariable metadata,
+                           read_variable_metadata(array, decoding, warnings));
+  if (decoding.valid_range_mode == ValidRangeMode::automatic && !decoding.valid_range) {
+    NEARCUT_RETURN_IF_ERROR(
+        check_range_of_repacked_values(source.attributes, array, metadata.packings.front()));
+  }
   metadata.attributes.merge(describe_scalar_coordinates(source, array));
   NEARCUT_ASSIGN_OR_RETURN(SourceChunkReader read_chunk,
                            make_variable_reader(array, decoding, metadata.packings.front()));
@@ -93,7 +98,8 @@ Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& 
                            read_longitude_axis(source, *dimensions.lon.coordinate, file.warnings));
   for (const GriddedArray& array : gridded.arrays) {
     NEARCUT_RETURN_IF_ERROR(check_variable_name(array.array->name, file));
-    NEARCUT_ASSIGN_OR_RETURN(file.variables.emplace_back(), read_variable(source, array, options));
+    NEARCUT_ASSIGN_OR_RETURN(file.variables.emplace_back(),
+                             read_variable(source, array, options, file.warnings));
   }
   return file;
 }

@@ -73,6 +73,9 @@ struct CfAxis {
   std::vector<std::int64_t> source_indices;
   /// Only for a time coordinate: the values of `axis` before their rounding errors were removed.
   std::vector<double> literal_times;
+  /// If time bounds were converted from their own calendar, their reading in the calendar of the
+  /// coordinate, which earlier releases stored.
+  std::vector<std::pair<double, double>> unconverted_bounds;
 };
 
 struct CfVariable {

@@ -110,8 +110,9 @@ Result<std::vector<double>> decode_times(Calendar calendar, std::string_view uni
 /// The units of the bounds apply, unless only those of the coordinate put them near their steps. So
 /// does their calendar, unless that of the coordinate fits much better, as after its correction.
 Status decode_time_bounds(Calendar calendar, const SourceArray& coordinate,
-                          const SourceArray& bounds, Axis& time,
+                          const SourceArray& bounds, CfAxis& result,
                           std::vector<std::string>& warnings) {
+  Axis& time = result.axis;
   const auto decode_bounds = [&](const SourceArray& array,
                                  Calendar bounds_calendar) -> std::optional<Axis> {
     const std::string_view units = get_attribute_text(array.attributes, "units");
@@ -133,6 +134,10 @@ Status decode_time_bounds(Calendar calendar, const SourceArray& coordinate,
       std::optional<Axis> converted = decode_bounds(bounds, stated_calendar);
       if (converted &&
           (!decoded || compute_bounds_misfit(*converted) <= 2 * compute_bounds_misfit(*decoded))) {
+        for (std::int64_t index = 0; decoded && index < decoded->size(); ++index) {
+          result.unconverted_bounds.emplace_back(decoded->lower_bounds[index],
+                                                 decoded->upper_bounds[index]);
+        }
         decoded = std::move(converted);
       }
     }
@@ -151,6 +156,33 @@ Status decode_time_bounds(Calendar calendar, const SourceArray& coordinate,
       fmt::format("bounds variable '{}' is ignored: its periods are empty", bounds.name));
   time.lower_bounds.clear();
   time.upper_bounds.clear();
+  return {};
+}
+
+Status check_processed_bounds(const ArraySource& source, const SourceArray& coordinate,
+                              Calendar calendar, const Axis& time,
+                              std::vector<std::string>& warnings) {
+  if (has_displaced_midpoints(calendar, time)) {
+    if (has_climatology_history(source.attributes)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the attribute 'history' names a climatology, and the midpoints of the "
+                        "bounds of '{0}' are in another season than the steps; pass --attribute "
+                        "{0}:bounds= to load the steps at their nominal dates, or --attribute "
+                        ":history= if each step covers its whole bounds",
+                        coordinate.name);
+    }
+    warnings.push_back(fmt::format(
+        "the midpoints of the bounds of '{0}' date its steps, but are in another season than its "
+        "values; if the steps are a climatology, pass --attribute {0}:bounds=",
+        coordinate.name));
+  }
+  if (has_short_cdo_bounds(source.attributes, calendar, time)) {
+    warnings.push_back(
+        fmt::format("the bounds of '{0}' may be CDO's first and last input times, which shortens "
+                    "duration weights; if the steps cover whole periods, create the dataset with "
+                    "--attribute {0}:bounds=",
+                    coordinate.name));
+  }
   return {};
 }
 
@@ -191,15 +223,8 @@ Result<CfTimeAxis> read_time_coordinate(const ArraySource& source, const SourceA
                                         axis.stored_type, axis.values));
   if (const SourceArray* bounds = find_referenced_array(source, coordinate, "bounds");
       bounds != nullptr && !axis.lower_bounds.empty()) {
-    NEARCUT_RETURN_IF_ERROR(decode_time_bounds(calendar, coordinate, *bounds, axis, warnings));
-    if (is_displaced_climatology(calendar, axis)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the bounds of '{0}' span several years, as in a climatology, and their "
-                        "midpoints are in another season than the steps; to load the steps at "
-                        "their nominal dates, pass --attribute {0}:bounds=",
-                        coordinate.name);
-    }
-    extend_cdo_bounds(source.attributes, calendar, axis);
+    NEARCUT_RETURN_IF_ERROR(decode_time_bounds(calendar, coordinate, *bounds, result, warnings));
+    NEARCUT_RETURN_IF_ERROR(check_processed_bounds(source, coordinate, calendar, axis, warnings));
   }
   axis.name = "time";
   axis.stored_type = DataType::float64;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <regex>
+
+#include "grid/metadata_corrections.h"
 
 namespace nearcut {
 namespace {
@@ -47,58 +50,62 @@ double compute_bounds_misfit(const Axis& time) {
 }
 
 void convert_bounds_calendar(Calendar source, Calendar target, Axis& time) {
-  for (std::vector<double>* bounds : {&time.lower_bounds, &time.upper_bounds}) {
-    for (double& bound : *bounds) {
-      const DateTime date = to_date_time(source, bound);
-      bound = std::min(to_time_value(target, {date.year, date.month}) +
-                           (date.day - 1) * kSecondsPerDay + date.second_of_day,
-                       get_month_end(target, date));
+  const auto convert_bound = [&](double bound) {
+    const DateTime date = to_date_time(source, bound);
+    return std::min(to_time_value(target, {date.year, date.month}) +
+                        (date.day - 1) * kSecondsPerDay + date.second_of_day,
+                    get_month_end(target, date));
+  };
+  for (std::size_t index = 0; index < time.lower_bounds.size(); ++index) {
+    double& lower = time.lower_bounds[index];
+    double& upper = time.upper_bounds[index];
+    const double duration = upper - lower;
+    lower = convert_bound(lower);
+    upper = convert_bound(upper);
+    if (duration <= kSecondsPerDay) {
+      upper = std::min(upper, lower + duration);
     }
   }
 }
 
-bool is_displaced_climatology(Calendar calendar, const Axis& time) {
+bool has_displaced_midpoints(Calendar calendar, const Axis& time) {
   const double year = (to_time_value(calendar, {2004}) - to_time_value(calendar, {2000})) / 4;
-  // The first step may be 29 February of an earlier year.
-  const bool is_annual_cycle = time.size() > 2 && time.values.back() - time.values[1] < year;
   for (std::size_t index = 0; index < time.lower_bounds.size(); ++index) {
     const double lower = time.lower_bounds[index];
     const double upper = time.upper_bounds[index];
     const double displacement = std::remainder(time.values[index] - (lower + upper) / 2, year);
-    if (upper - lower < year + 10 * kSecondsPerDay || std::abs(displacement) < year / 3) {
-      continue;
-    }
-    const DateTime first = to_date_time(calendar, lower);
-    const DateTime last = to_date_time(calendar, upper - 1);
-    if (is_annual_cycle || (first.month == last.month && last.day - first.day >= 26)) {
+    if (upper - lower >= year + 10 * kSecondsPerDay && std::abs(displacement) >= year / 3) {
       return true;
     }
   }
   return false;
 }
 
-void extend_cdo_bounds(const SourceAttributes& global_attributes, Calendar calendar, Axis& time) {
+bool has_climatology_history(const SourceAttributes& global_attributes) {
+  static const std::regex kOperatorPattern(
+      " -?y(?:hour|day|drun|mon|seas)"
+      "(?:(mean|avg|sum|min|max|range|std1?|var1?|pctl)|add|sub|mul|div)[ ,]");
+  // CDO prepends each command, and a chain starts with its last operator.
+  const std::string history(get_attribute_text(global_attributes, "history"));
+  std::smatch match;
+  return std::regex_search(history, match, kOperatorPattern) && match[1].matched;
+}
+
+bool has_short_cdo_bounds(const SourceAttributes& global_attributes, Calendar calendar,
+                          const Axis& time) {
+  if (!global_attributes.contains("CDO") || time.lower_bounds.empty()) {
+    return false;
+  }
+  Axis corrected = time;
+  correct_time_axis(calendar, corrected);
+  if (time.size() > 1) {
+    return std::equal(corrected.lower_bounds.begin() + 1, corrected.lower_bounds.end(),
+                      corrected.upper_bounds.begin(), std::greater());
+  }
   const std::string_view frequency = get_attribute_text(global_attributes, "frequency");
-  // Bounds that lack more than this may be those of selected hours, days or months.
-  const double max_input_step_days = frequency == "day" ? 0.25 : frequency == "mon" ? 1 : 31;
-  if (!global_attributes.contains("CDO") ||
-      (frequency != "day" && frequency != "mon" && frequency != "year")) {
-    return;
-  }
-  Axis extended = time;
-  for (std::size_t index = 0; index < time.lower_bounds.size(); ++index) {
-    const auto [start, end] = find_period(frequency, calendar, time.lower_bounds[index]);
-    if (time.upper_bounds[index] >= end) {
-      // The input had bounds, or `frequency` describes an earlier processing step.
-      return;
-    }
-    if (time.lower_bounds[index] - start + end - time.upper_bounds[index] <=
-        max_input_step_days * kSecondsPerDay) {
-      extended.lower_bounds[index] = start;
-      extended.upper_bounds[index] = end;
-    }
-  }
-  time = std::move(extended);
+  return (frequency == "day" || frequency == "mon" || frequency == "year") &&
+         corrected.upper_bounds.front() <
+             find_period(frequency, calendar, corrected.lower_bounds.front()).exclusive_max;
 }
 
 }  // namespace nearcut

@@ -15,14 +15,20 @@ namespace nearcut {
 [[nodiscard]] double compute_bounds_misfit(const Axis& time);
 
 /// Gives the bounds the same dates in `target`. A day that it lacks becomes the end of its month.
+/// A step of at most one day does not grow by a day that only `target` has.
 void convert_bounds_calendar(Calendar source, Calendar target, Axis& time);
 
-/// Returns whether the steps stand for a part of several years, as after `cdo ymonmean`, and the
-/// midpoint of their bounds is in another season.
-[[nodiscard]] bool is_displaced_climatology(Calendar calendar, const Axis& time);
+/// Returns whether bounds span over a year and have their midpoint in another season than their
+/// step, as in a climatology or a trailing mean.
+[[nodiscard]] bool has_displaced_midpoints(Calendar calendar, const Axis& time);
 
-/// If its input has no bounds, CDO bounds a daily, monthly or annual statistic by the first and
-/// last input times. Extends such bounds to the period that `global_attributes` name.
-void extend_cdo_bounds(const SourceAttributes& global_attributes, Calendar calendar, Axis& time);
+/// Returns whether the latest multi-year CDO operator in the attribute `history` is a statistic,
+/// such as `ymonmean`, and not arithmetic, such as `ymonsub`.
+[[nodiscard]] bool has_climatology_history(const SourceAttributes& global_attributes);
+
+/// Returns whether CDO wrote bounds that leave a part of their periods uncovered. They are either
+/// those of a selection, or the first and last times of an input without bounds.
+[[nodiscard]] bool has_short_cdo_bounds(const SourceAttributes& global_attributes,
+                                        Calendar calendar, const Axis& time);
 
 }  // namespace nearcut

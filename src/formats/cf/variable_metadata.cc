@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <set>
+#include <sstream>
 
 #include "base/text.h"
 #include "formats/array/netcdf_source.h"
@@ -270,6 +271,8 @@ bool is_valid_range_ambiguous(const SourceArray& array, const Packing& packing) 
 /// Counts the values that a valid range keeps and removes.
 class RangeEffect {
  public:
+  static constexpr std::size_t kMaxSentinelCount = 16;
+
   void add_valid_value() { ++valid_count_; }
 
   void add_removed_value(double value) {
@@ -286,14 +289,18 @@ class RangeEffect {
     return static_cast<double>(removed_count_) > ratio * static_cast<double>(valid_count_);
   }
 
-  /// Outliers are rare, and sentinels have few distinct values.
+  /// Sentinels have few distinct values.
+  [[nodiscard]] bool removes_many_distinct_values() const {
+    return removed_values_.size() > kMaxSentinelCount;
+  }
+
+  /// Outliers are rare.
   [[nodiscard]] bool removes_measurements() const {
-    return removes_more_than(0.01) && removed_values_.size() > kMaxSentinelCount;
+    return removes_more_than(0.01) && removes_many_distinct_values();
   }
 
  private:
   static constexpr std::int64_t kMinSampleCount = 1024;
-  static constexpr std::size_t kMaxSentinelCount = 16;
 
   std::int64_t valid_count_ = 0;
   std::int64_t removed_count_ = 0;
@@ -358,8 +365,10 @@ Status check_range_of_packed_values(const SourceArray& array, const Packing& pac
 }
 
 /// Returns whether the valid range contains some values. One that removes measurements must also
-/// contain most values, and be of their magnitude.
-Result<bool> does_range_fit_values(const SourceArray& array, const Packing& packing) {
+/// contain most values, and be of their magnitude. Removed values below `min_evidence` do not
+/// count.
+Result<bool> does_range_fit_values(const SourceArray& array, const Packing& packing,
+                                   double min_evidence = -std::numeric_limits<double>::infinity()) {
   const Packing unbounded{.missing_values = packing.missing_values};
   RangeEffect effect;
   bool has_valid_value = false;
@@ -370,7 +379,7 @@ Result<bool> does_range_fit_values(const SourceArray& array, const Packing& pack
       effect.add_valid_value();
       has_valid_value = true;
       has_same_magnitude |= 10 * std::abs(value) >= packing.valid_max;
-    } else if (!unbounded.is_missing_value(value)) {
+    } else if (!unbounded.is_missing_value(value) && value >= min_evidence) {
       effect.add_removed_value(value);
     }
     return effect.has_valid_sample() && is_confirmed();
@@ -380,7 +389,8 @@ Result<bool> does_range_fit_values(const SourceArray& array, const Packing& pack
 
 /// Tools that unpack a variable leave its integer range unchanged. Producers also write ranges such
 /// as 0 to 100 as integers, but those have a wide type and fit the values.
-Status check_range_of_unpacked_values(const SourceArray& array, const Packing& packing) {
+Status check_range_of_unpacked_values(const SourceArray& array, const Packing& packing,
+                                      std::vector<std::string>& warnings) {
   if (!is_floating_point(array.type) || is_packed(packing) ||
       (std::isinf(packing.valid_min) && std::isinf(packing.valid_max)) ||
       has_range_attribute(array, &SourceAttribute::is_floating_point)) {
@@ -392,6 +402,17 @@ Status check_range_of_unpacked_values(const SourceArray& array, const Packing& p
   if (!has_range_attribute(array, may_be_narrow)) {
     NEARCUT_ASSIGN_OR_RETURN(const bool fits_values, does_range_fit_values(array, packing));
     if (fits_values) {
+      return {};
+    }
+    // Producers use a minimum of 0 to remove the negative values of precipitation, for example.
+    NEARCUT_ASSIGN_OR_RETURN(
+        const bool fits_nonnegative_values,
+        packing.valid_min == 0 ? does_range_fit_values(array, packing, 0) : Result<bool>(false));
+    if (fits_nonnegative_values) {
+      warnings.push_back(
+          fmt::format("the integer valid range [0, {1}] of variable '{0}' removes its negative "
+                      "values; if the range is left from packing, pass --valid-range {0}=ignore",
+                      array.name, packing.valid_max));
       return {};
     }
   }
@@ -416,8 +437,8 @@ Status read_range_attributes(const SourceArray& array, Packing& packing) {
   return assign_numbers(array, "valid_range", {&packing.valid_min, &packing.valid_max});
 }
 
-Status read_valid_range(const SourceArray& array, const DecodingOptions& options,
-                        Packing& packing) {
+Status read_valid_range(const SourceArray& array, const DecodingOptions& options, Packing& packing,
+                        std::vector<std::string>& warnings) {
   const ValidRangeMode mode =
       options.valid_range ? ValidRangeMode::unpacked : options.valid_range_mode;
   if (options.valid_range) {
@@ -441,8 +462,9 @@ Status read_valid_range(const SourceArray& array, const DecodingOptions& options
         "the valid range [{0}, {1}] of variable '{2}' is empty; pass --valid-range {2}=ignore",
         packing.valid_min, packing.valid_max, array.name);
   }
-  return mode == ValidRangeMode::automatic ? check_range_of_unpacked_values(array, packing)
-                                           : Status();
+  return mode == ValidRangeMode::automatic
+             ? check_range_of_unpacked_values(array, packing, warnings)
+             : Status();
 }
 
 Result<Packing> read_scale_and_offset(const SourceArray& array) {
@@ -457,7 +479,8 @@ Result<Packing> read_scale_and_offset(const SourceArray& array) {
   return packing;
 }
 
-Result<Packing> read_packing(const SourceArray& array, const DecodingOptions& options) {
+Result<Packing> read_packing(const SourceArray& array, const DecodingOptions& options,
+                             std::vector<std::string>& warnings) {
   NEARCUT_ASSIGN_OR_RETURN(Packing packing, read_scale_and_offset(array));
   if (options.fill_values) {
     const std::vector<double> numbers(options.fill_values->begin(), options.fill_values->end());
@@ -474,7 +497,7 @@ Result<Packing> read_packing(const SourceArray& array, const DecodingOptions& op
     NEARCUT_RETURN_IF_ERROR(read_missing_value_attributes(array, packing));
     NEARCUT_RETURN_IF_ERROR(add_unrounded_missing_values(array, packing));
   }
-  NEARCUT_RETURN_IF_ERROR(read_valid_range(array, options, packing));
+  NEARCUT_RETURN_IF_ERROR(read_valid_range(array, options, packing, warnings));
   if (!options.fill_values && array.default_fill_value == 0) {
     NEARCUT_ASSIGN_OR_RETURN(const bool is_missing, is_zero_fill_value_missing(array, packing));
     if (is_missing) {
@@ -505,9 +528,11 @@ Result<bool> detect_sentinel_flags(const SourceArray& array, const DatasetVariab
   const double max_flag = std::ranges::max(flags);
   const bool is_enumeration = !is_quantity && (min_flag == 0 || min_flag == 1) &&
                               max_flag <= std::exp2(static_cast<double>(flags.size()));
+  // A float32 mean of many values may exceed the extremes by its rounding error.
+  const double margin = 1e-4 * max_flag;
   return contains_value(array, [&](double stored) {
     const double value = stored * packing.scale + packing.offset;
-    if (is_enumeration && min_flag <= value && value <= max_flag) {
+    if (is_enumeration && min_flag - margin <= value && value <= max_flag + margin) {
       return false;
     }
     const auto is_equal = [&](double flag) {
@@ -617,17 +642,46 @@ bool has_unsigned_attributes(const SourceArray& array, ValidRangeMode mode) {
   if (std::isinf(packing->valid_min) && valid_max == highest + 1) {
     return false;
   }
-  // A floating-point range may be left from before packing, unless it ends where the type does.
-  constexpr double kMaxReservedValueCount = 16;
-  if (mode != ValidRangeMode::stored && is_packed(*packing) &&
-      has_range_attribute(array, &SourceAttribute::is_floating_point) && highest < valid_max &&
-      valid_max < unsigned_max - kMaxReservedValueCount) {
-    return mode == ValidRangeMode::automatic && read_missing_value_attributes(array, *packing) &&
-           !do_values_contradict_range(array, *packing).value_or(true);
-  }
   // An attribute of the signed type states 0 to 255 as 0 to -1.
   return (highest < valid_max && valid_max <= unsigned_max) ||
          (packing->valid_min == 0 && lowest <= valid_max && valid_max < 0);
+}
+
+/// A floating-point range that implies an unsigned type may be left from before packing instead.
+/// Returns whether the values of the signed `array`, read as unsigned, exceed such a range.
+Result<bool> do_values_contradict_unsigned_range(const SourceArray& array) {
+  NEARCUT_ASSIGN_OR_RETURN(Packing packing, read_scale_and_offset(array));
+  NEARCUT_RETURN_IF_ERROR(read_range_attributes(array, packing));
+  const auto [lowest, highest] = get_type_range(array.type);
+  const double modulus = highest - lowest + 1;
+  if (!is_packed(packing) || !has_range_attribute(array, &SourceAttribute::is_floating_point) ||
+      get_attribute_text(array.attributes, "signedness") == "unsigned" ||
+      packing.valid_max <= highest ||
+      packing.valid_max + 1 + RangeEffect::kMaxSentinelCount >= modulus) {
+    return false;
+  }
+  RangeEffect effect;
+  return contains_value(array, [&](double value) {
+    if (value < 0 && value + modulus > packing.valid_max) {
+      effect.add_removed_value(value);
+    }
+    return effect.removes_many_distinct_values();
+  });
+}
+
+/// `ncpdq` packs, unless it unpacks or only reorders dimensions.
+bool has_repacking_history(const SourceAttributes& global_attributes) {
+  std::istringstream history{std::string(get_attribute_text(global_attributes, "history"))};
+  for (std::string line; std::getline(history, line);) {
+    const auto has_text = [&](const char* text) { return line.find(text) != std::string::npos; };
+    if (has_text("ncpdq ") &&
+        (has_text(" -P") || std::ranges::none_of(std::array{" -a", " --arrange", " --permute",
+                                                            " --rdr", " -U", " --unpack"},
+                                                 has_text))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Status check_absent_records(const SourceArray& array, const Packing& packing) {
@@ -686,16 +740,59 @@ Attributes select_descriptive_attributes(const SourceAttributes& attributes) {
   return result;
 }
 
-void infer_signedness(ValidRangeMode valid_range_mode, SourceArray& array) {
-  if (!array.attributes.contains("_Unsigned") && has_unsigned_attributes(array, valid_range_mode)) {
-    array.attributes["_Unsigned"].text = "true";
+Status infer_signedness(const DecodingOptions& options, SourceArray& array) {
+  const ValidRangeMode mode = options.valid_range_mode;
+  if (!array.attributes.contains("_Unsigned") && has_unsigned_attributes(array, mode)) {
+    NEARCUT_ASSIGN_OR_RETURN(const bool is_contradicted,
+                             mode == ValidRangeMode::stored
+                                 ? Result<bool>(false)
+                                 : do_values_contradict_unsigned_range(array));
+    if (!is_contradicted) {
+      array.attributes["_Unsigned"].text = "true";
+    } else if (mode != ValidRangeMode::unpacked || options.valid_range) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "variable '{0}' is {1}, and its valid range implies unsigned values, which would exceed "
+          "it; pass --valid-range {0}=unpacked if they are signed or {0}=stored if they are "
+          "unsigned, or add --attribute {0}:_Unsigned=false or true to another --valid-range",
+          array.name, get_data_type_name(array.type));
+    }
   }
   reinterpret_array(apply_unsigned_attribute(array.type, array.attributes), array);
+  return {};
+}
+
+Status check_range_of_repacked_values(const SourceAttributes& global_attributes,
+                                      const SourceArray& array, const Packing& packing) {
+  if (is_floating_point(array.type) || !is_packed(packing) ||
+      (std::isinf(packing.valid_min) && std::isinf(packing.valid_max)) ||
+      !has_repacking_history(global_attributes)) {
+    return {};
+  }
+  const Packing unbounded{.missing_values = packing.missing_values};
+  RangeEffect effect;
+  NEARCUT_RETURN_IF_ERROR(contains_value(array, [&](double value) {
+    if (!packing.is_missing_value(value)) {
+      effect.add_valid_value();
+    } else if (!unbounded.is_missing_value(value)) {
+      effect.add_removed_value(value);
+    }
+    return false;
+  }));
+  if (effect.removes_measurements()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the valid range [{1}, {2}] of variable '{0}' removes measurements, and the "
+                      "attribute 'history' names ncpdq, which repacks values but not their range; "
+                      "pass --valid-range {0}=ignore, {0}=stored or {0}=MIN:MAX",
+                      array.name, packing.valid_min, packing.valid_max);
+  }
+  return {};
 }
 
 Result<DatasetVariable> read_variable_metadata(const SourceArray& array,
-                                               const DecodingOptions& options) {
-  NEARCUT_ASSIGN_OR_RETURN(const Packing packing, read_packing(array, options));
+                                               const DecodingOptions& options,
+                                               std::vector<std::string>& warnings) {
+  NEARCUT_ASSIGN_OR_RETURN(const Packing packing, read_packing(array, options, warnings));
   DatasetVariable variable{.name = array.name,
                            .stored_type = array.type,
                            .attributes = select_descriptive_attributes(array.attributes),

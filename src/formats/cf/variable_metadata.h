@@ -8,14 +8,21 @@ namespace nearcut {
 [[nodiscard]] Attributes select_descriptive_attributes(const SourceAttributes& attributes);
 
 /// Makes a signed integer array unsigned if its attributes state or imply that, as a valid range of
-/// 0 to 255 does for bytes (CF 2.2).
-void infer_signedness(ValidRangeMode valid_range_mode, SourceArray& array);
+/// 0 to 255 does for bytes (CF 2.2). Fails if the values contradict that and `options` do not
+/// decide.
+[[nodiscard]] Status infer_signedness(const DecodingOptions& options, SourceArray& array);
+
+/// Refuses a valid range that removes measurements from an array that `ncpdq` may have repacked.
+[[nodiscard]] Status check_range_of_repacked_values(const SourceAttributes& global_attributes,
+                                                    const SourceArray& array,
+                                                    const Packing& packing);
 
 /// Interprets packing, missing values and the valid range of a gridded array. The result has one
 /// packing. Reads values only if the attributes have two readings, and returns
 /// ErrorCode::invalid_argument, naming the option that decides, if the readings differ on them.
 [[nodiscard]] Result<DatasetVariable> read_variable_metadata(const SourceArray& array,
-                                                             const DecodingOptions& options);
+                                                             const DecodingOptions& options,
+                                                             std::vector<std::string>& warnings);
 
 /// Returns the reader of the values to store for `array`, whose metadata has `packing`. Returns
 /// ErrorCode::invalid_argument if records that the file lacks would be valid values.

@@ -147,6 +147,7 @@ class SeriesBuilder {
     bool is_stored = false;
     /// See CfAxis.
     std::optional<double> literal_time;
+    std::optional<std::pair<double, double>> unconverted_bounds;
 
     [[nodiscard]] std::int32_t get_file_index() const { return std::ranges::max(file_indices); }
   };
@@ -282,6 +283,9 @@ class SeriesBuilder {
       if (!time.lower_bounds.empty()) {
         step.bounds = {time.lower_bounds[index], time.upper_bounds[index]};
       }
+      if (!source_time.unconverted_bounds.empty()) {
+        step.unconverted_bounds = source_time.unconverted_bounds[index];
+      }
       if (!source_time.literal_times.empty()) {
         step.literal_time = source_time.literal_times[index];
       }
@@ -315,6 +319,37 @@ class SeriesBuilder {
     return {};
   }
 
+  /// Refuses a new step that adjoins a stored one only if the calendar of its bounds is ignored.
+  Status check_stored_bounds_calendar() const {
+    const auto has_other_calendar = [](const Step& stored, const Step& added, double distance) {
+      if (!stored.is_stored || !stored.bounds || added.is_stored || !added.bounds ||
+          !added.unconverted_bounds) {
+        return false;
+      }
+      const auto adjoins_stored_step = [period = *stored.bounds](std::pair<double, double> bounds) {
+        return std::abs(bounds.first - period.second) <= 1 ||
+               std::abs(bounds.second - period.first) <= 1;
+      };
+      // Absent steps between the two may last as long as the shift.
+      return distance < 1.5 * (added.bounds->second - added.bounds->first) &&
+             adjoins_stored_step(*added.unconverted_bounds) && !adjoins_stored_step(*added.bounds);
+    };
+    const auto entry = std::ranges::adjacent_find(steps_, [&](const auto& left, const auto& right) {
+      const double distance = right.first - left.first;
+      return has_other_calendar(left.second, right.second, distance) ||
+             has_other_calendar(right.second, left.second, distance);
+    });
+    if (entry == steps_.end()) {
+      return {};
+    }
+    return make_error(
+        ErrorCode::invalid_argument,
+        "dataset '{}' ignores the calendar of the sources' time bounds, so its bounds "
+        "are shifted at {}; ingest all files with --replace to correct them, or pass "
+        "--attribute BOUNDS_VARIABLE:calendar= to shift the new steps likewise",
+        series_.dataset.name, describe_step(entry->first));
+  }
+
   /// Returns nothing if the axis has no bounds.
   std::optional<double> find_first_duration() const {
     const auto step = std::ranges::find_if(
@@ -331,6 +366,7 @@ class SeriesBuilder {
     if (is_append_) {
       time = truncate_axis(*dataset.grid.time, 0);
       NEARCUT_RETURN_IF_ERROR(add_stored_steps(*dataset.grid.time));
+      NEARCUT_RETURN_IF_ERROR(check_stored_bounds_calendar());
     }
     for (std::size_t index = 0; index < packings_.size(); ++index) {
       NEARCUT_RETURN_IF_ERROR(assign_files(index));
