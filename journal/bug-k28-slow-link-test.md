@@ -11,8 +11,8 @@ and 2.4 for cut streams. A deeper queue did not help.
 **Fix.** The test restarts the nodes on the slow link. Result frames and remote reads then need at most 1.1, and cut streams
 1.5, because of hedges. The limits are 1.4 and 1.85, for one of three runs, since a stalled machine can also cause a
 reconnection. Repeating without a restart failed as a design: false suspicions lengthen the ping timeout, and the broken
-transport needed 1.03 in its fourth run. The drop of the rate has its own test with the former limit, except for cut
-streams, which come too close to it.
+transport needed 1.03 in its fourth run. The former test stays beside it, with all its cases and its limit, because
+a reviewer found one passing run of three less strict.
 
 **Cost and limits.** Without the `poll` before small fragments, cut streams needed at least 2.0 in all seven runs. Result
 frames showed that defect in only two of seven, at load averages over 150.

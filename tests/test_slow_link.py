@@ -67,6 +67,19 @@ def measure_query(cluster, query, max_link_bytes=math.inf):
 
 
 @pytest.mark.parametrize("name", QUERIES)
+def test_query_finishes_after_the_link_rate_drops(cluster, name):
+    """TCP overflows the link's queue at its former rate, which can cost a reconnection."""
+    storage_host, query = cluster.get_host(STORAGE_ADDRESS), QUERIES[name]
+    storage_host.limit_link(1e9)
+    expected_digest, required_bytes = measure_query(cluster, query)
+    storage_host.limit_link(25e6)
+
+    digest, _ = measure_query(cluster, query, MAX_LINK_BYTES_RATIO * required_bytes)
+
+    assert digest == expected_digest
+
+
+@pytest.mark.parametrize("name", QUERIES)
 def test_query_finishes_without_repeating_its_transfers(cluster, name):
     """If pings wait behind payloads, each run repeats transfers. A stalled machine affects few."""
     storage_host, query = cluster.get_host(STORAGE_ADDRESS), QUERIES[name]
@@ -81,19 +94,6 @@ def test_query_finishes_without_repeating_its_transfers(cluster, name):
             assert measure_query(cluster, query, max_link_bytes)[0] == expected_digest
             return
     pytest.fail(f"all 3 runs exceeded {max_link_bytes=}")
-
-
-@pytest.mark.parametrize("name", ["result_frames", "remote_reads"])
-def test_query_finishes_after_the_link_rate_drops(cluster, name):
-    """TCP overflows the link's queue at its former rate, which can cost a reconnection."""
-    storage_host, query = cluster.get_host(STORAGE_ADDRESS), QUERIES[name]
-    storage_host.limit_link(1e9)
-    expected_digest, required_bytes = measure_query(cluster, query)
-    storage_host.limit_link(25e6)
-
-    digest, _ = measure_query(cluster, query, MAX_LINK_BYTES_RATIO * required_bytes)
-
-    assert digest == expected_digest
 
 
 def test_large_query_text_crosses_the_link_once_per_node(cluster):
