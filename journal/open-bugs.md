@@ -19,7 +19,7 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O1, O2, O6, U16, S2, S5, U1, U6, VW2, TH2, TK2, TK5, TK6, TK7, TK8, TK10, VK6, VK8, TP9, H8 and H13 have an expected failure
+C8, C14, O1, O2, O6, U16, S2, S5, U1, U6, VR6, VW2, TH2, TK2, TK5, TK6, TK7, TK8, TK10, VK6, VK8, TP9, H8 and H13 have an expected failure
 beside their other tests.
 The remainder of TO2 has none. The original case of TO3 was not confirmed as fixed.
 [K23](bug-k23-storage-link-shares.md) has an expected failure: many small queries get several shares of a very slow storage link.

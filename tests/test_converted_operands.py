@@ -140,3 +140,65 @@ def test_angle_of_second_dataset_needs_variables(cluster, dataset):
     derivation = make_derive("x", f"where({dataset}:zenith < 40, ice, 0)")
     with pytest.raises(InvalidQueryError, match="or both; list the variables"):
         run_chain(cluster, observed, TO_PERCENT, derivation)
+
+
+@pytest.mark.parametrize("output", ["x", "ice"])
+def test_fraction_without_units_is_not_omitted(cluster, output):
+    dataset = ingest_fields(cluster, {"ice": (0.5, FRACTION), "observed": (1.0, {})})
+    derivation = make_derive("x", "observed - ice")
+    with pytest.raises(InvalidQueryError, match="but not 'observed'"):
+        run_chain(cluster, dataset, TO_PERCENT, derivation, variables=[output])
+    conversion = TO_PERCENT | {"from": "1", "variables": ["ice", "observed"]}
+    result = run_chain(cluster, dataset, conversion, derivation, variables=[output])
+    np.testing.assert_allclose(result["x"], 50)
+
+
+@pytest.mark.parametrize(
+    "subtraction", [make_derive("x", "sst - skin"), {"name": "difference", "other": "skin"}]
+)
+def test_derived_operand_without_units_is_not_omitted(cluster, dataset, subtraction):
+    skin = make_derive("skin", "sst - 0.17", output=False)
+    with pytest.raises(InvalidQueryError, match="but not 'skin'"):
+        run_chain(cluster, dataset, skin, TO_CELSIUS, subtraction, variables=["sst"])
+
+
+@pytest.mark.parametrize(("value", "units"), [(35.0, "degree"), (np.int16(3), "1")])
+def test_angle_or_count_is_not_converted_instead_of_fraction(cluster, value, units):
+    variables = {"ice": (0.5, {}), "other": (value, {"units": units})}
+    filters = [TO_PERCENT, make_derive("x", "where(other < 40, ice, 0)")]
+    assert_correct_or_refused(cluster, variables, filters, 50)
+
+
+def test_mask_may_read_only_a_variable_without_units(cluster):
+    dataset = ingest_fields(cluster, {"sst": (300.0, KELVIN), "cloud": (0.1, {})})
+    mask = {"name": "mask", "keep": "cloud < 0.5"}
+    result = run_chain(cluster, dataset, TO_CELSIUS, mask, variables=["sst"])
+    np.testing.assert_allclose(result["sst"], 26.85)
+
+
+@pytest.mark.parametrize("attributes", [{}, {"units": "degC"}, {"units": "degF"}], ids=str)
+def test_operand_with_overridden_units_is_not_omitted(cluster, attributes):
+    variables = {"sst": (300.0, attributes), "air": (298.0, attributes)}
+    observed, model = (ingest_fields(cluster, variables) for _ in range(2))
+    conversion = TO_CELSIUS | {"from": "K"}
+    for operand in ("air", f"{model}:air"):
+        for name, subtraction in {
+            "x": make_derive("x", f"sst - {operand}"),
+            "sst_difference": {"name": "difference", "other": operand},
+        }.items():
+            with pytest.raises(InvalidQueryError, match="'variables'"):
+                run_chain(cluster, observed, conversion, subtraction, variables=["sst"])
+            filters = [conversion | {"variables": ["sst", operand]}, subtraction]
+            result = run_chain(cluster, observed, *filters, variables=["sst"])
+            np.testing.assert_allclose(result[name], 2)
+
+
+def test_percentile_of_count_is_not_converted(cluster, dataset):
+    filters = [
+        {"name": "reduce_space", "statistics": ["mean", "count"]},
+        {"name": "reduce_time", "statistics": ["p50"]},
+        TO_PERCENT,
+    ]
+    result = run_chain(cluster, dataset, *filters, variables=["ice"])
+    np.testing.assert_allclose(result["ice_mean_p50"], 50)
+    np.testing.assert_allclose(result["ice_count_p50"], 4)

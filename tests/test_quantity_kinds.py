@@ -198,19 +198,33 @@ def test_unclear_derivation_without_units_needs_parameter(cluster, expression):
 
 @pytest.mark.parametrize("dtype", [np.float32, np.int16])
 def test_degree_days_of_operand_without_units_need_parameter(cluster, dtype):
-    dataset = ingest_fields(cluster, {"t": (dtype(86), {})})
+    dataset = ingest_fields(cluster, {"t": (dtype(86), {}), "w": (1.0, {"units": "1"})})
 
     def convert_derivation(expression, source_units, **parameters):
         conversion = TO_CELSIUS | {"from": source_units, "units": "K"} | parameters
         filters = [make_derive("x", expression), conversion]
         return run_chain(cluster, dataset, *filters, variables=["x"])["x"]
 
-    for expression in ("max(t - 50, 0)", "max(122 - t, 0)"):
+    for expression in (
+        "max(t - 50, 0)",
+        "max(122 - t, 0)",
+        "(t - 50) * (t > 50)",
+        "abs(t - 50)",
+        "max(t - 50, 0) * w",
+    ):
         with pytest.raises(InvalidQueryError, match="set 'difference'"):
             convert_derivation(expression, "degF")
         np.testing.assert_allclose(convert_derivation(expression, "degF", difference=True), 20)
     np.testing.assert_allclose(convert_derivation("(t - 32) / 1.8", "degC"), 303.15)
     np.testing.assert_allclose(convert_derivation("t / 10", "degC"), 281.75)
+
+
+@pytest.mark.parametrize("attributes", [{}, KELVIN], ids=str)
+def test_multiple_of_unclear_derivation_needs_parameter(cluster, attributes):
+    dataset = ingest_fields(cluster, {"t": (300.0, attributes)})
+    filters = [make_derive("x", "sqrt(t * t)"), make_derive("x", "x * 1.8 - 459.67")]
+    with pytest.raises(InvalidQueryError, match="set 'difference'"):
+        run_chain(cluster, dataset, *filters, TO_CELSIUS | {"from": "degF"}, variables=["x"])
 
 
 def test_conversion_includes_integer_operand(cluster):

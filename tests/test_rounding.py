@@ -188,6 +188,12 @@ def test_packed_value_equals_computed_threshold(cluster, packed_dataset, keep):
         ("ice64 // 0.1", PERCENTS // 10),
         ("rain // -0.1", PERCENTS // -10),
         ("ice % 0.05 == 0", PERCENTS % 5 == 0),
+        ("(ice * 100) % 10", PERCENTS % 10),
+        ("(rain * 100) % -7", PERCENTS % -7),
+        ("(ice64 * -100) % 10", -PERCENTS % 10),
+        ("ice * 1.943844 == rain * 1.943844", PERCENTS >= 0),
+        ("ice / 7 + 1 / 3 == ice64 / 7 + 1 / 3", PERCENTS >= 0),
+        ("ice * 0 == rain", PERCENTS == 0),
         ("not rain", PERCENTS == 0),
         ("where(rain, 1, 0)", PERCENTS != 0),
         ("(rain or 7) == 7", PERCENTS == 0),
@@ -220,3 +226,19 @@ def test_packed_value_equals_variable_threshold(cluster, packed_dataset, thresho
     result = run_chain(cluster, packed_dataset, make_derive("x", expression), variables=["x"])
     expected = np.select([percents < PERCENTS, percents == PERCENTS], [1, 2], 4)
     np.testing.assert_array_equal(result["x"][0, 0], expected)
+
+
+def test_packed_variables_stay_equal_after_conversion(cluster):
+    tenths = np.arange(1, 101, dtype="i2")
+    variables = {
+        "wind": (tenths * np.int16(10), {"scale_factor": np.float32(0.01), "units": "m s-1"}),
+        "gust": (tenths, {"scale_factor": np.float32(0.1), "units": "m s-1"}),
+    }
+    dataset = ingest_fields(cluster, variables, lon=np.arange(100))
+    filters = [{"name": "convert_units", "units": "knots"}, make_derive("x", "wind == gust")]
+    np.testing.assert_array_equal(run_chain(cluster, dataset, *filters, variables=["x"])["x"], 1)
+
+
+@pytest.mark.xfail(reason="VR6: a remainder is no packed value", raises=AssertionError, strict=True)
+def test_fractional_remainder_equals_decimal(cluster, packed_dataset):
+    assert count_kept_cells(cluster, packed_dataset, "ice % 0.1 == 0.05") == 10

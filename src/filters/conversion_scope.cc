@@ -21,7 +21,7 @@ bool is_of_second_dataset(const StreamVariable& variable) {
 
 bool is_measurement(const StreamVariable& variable) {
   return !is_categorical_variable(variable) && !is_coverage_column(variable) &&
-         !get_text_attribute(variable, "standard_name").ends_with("number_of_observations");
+         !is_count_variable(variable);
 }
 
 bool is_convertible(const StreamVariable& variable, const std::string& target_units) {
@@ -58,6 +58,26 @@ bool is_unchanged_by_conversion(const StreamVariable& variable, const std::strin
   const Result<UnitConversion> conversion = find_variable_conversion(
       variable, get_comparable_units(variable.attributes), target_units, std::nullopt);
   return conversion && conversion->scale == 1 && conversion->offset == 0;
+}
+
+/// Returns whether the metadata of `operand` suggest that it is converted like `converted`.
+bool may_need_conversion(const StreamVariable& operand, const StreamVariable& converted,
+                         const std::string& target_units) {
+  const bool can_convert = is_convertible(operand, target_units);
+  const bool has_no_units = get_comparable_units(operand.attributes).empty();
+  return !is_unchanged_by_conversion(operand, target_units) &&
+         ((can_convert && !is_dimensionless(target_units)) ||
+          have_equal_units(operand, converted) ||
+          ((can_convert || has_no_units || is_of_second_dataset(operand)) &&
+           is_counterpart(operand, converted)));
+}
+
+/// Returns whether `operand` has no units, or the units of `converted` that `from` contradicts.
+bool has_unknown_units(const StreamVariable& operand, const StreamVariable& converted,
+                       const ConversionRequest& request) {
+  const std::string units = get_comparable_units(operand.attributes);
+  return units.empty() || (request.source_units && have_equal_units(operand, converted) &&
+                           !are_units_equal(units, *request.source_units));
 }
 
 /// Returns the default of `variables` for a stream whose outputs are all derived later.
@@ -170,29 +190,34 @@ Result<ConversionScope> select_converted_variables(const ConversionRequest& requ
 }
 
 Status check_omitted_operands(const ConversionRequest& request, const Schema& schema,
-                              std::span<const std::size_t> operand_indices) {
+                              const LaterOperands& operands) {
   if (!request.variable_names.empty()) {
     return {};
   }
   NEARCUT_ASSIGN_OR_RETURN(const ConversionScope scope,
                            select_converted_variables(request, schema));
-  const bool has_dimension = !is_dimensionless(request.target_units);
+  const bool reads_converted_variable = std::ranges::any_of(
+      operands.value_indices, [&](std::size_t index) { return is_selected(scope, index); });
   for (std::size_t index = 0; index < schema.variables.size(); ++index) {
     const StreamVariable& operand = schema.variables[index];
-    if (is_selected(scope, index) ||
-        (!is_of_second_dataset(operand) && std::ranges::count(operand_indices, index) == 0) ||
-        !is_measurement(operand) || is_unchanged_by_conversion(operand, request.target_units)) {
+    const auto selection = std::ranges::find(scope, index, &ConvertedVariable::variable_index);
+    if (!is_measurement(operand) || (selection != scope.end() && selection->uses_source_units)) {
       continue;
     }
-    const bool can_convert = is_convertible(operand, request.target_units);
+    const bool is_read = operands.value_indices.contains(index);
+    const bool is_omitted = selection == scope.end() && (is_read || is_of_second_dataset(operand));
+    const bool may_be_combined =
+        (is_read && reads_converted_variable) || operands.difference_indices.contains(index);
     for (const ConvertedVariable& entry : scope) {
       const StreamVariable& converted = schema.variables[entry.variable_index];
-      if ((can_convert && has_dimension) || have_equal_units(operand, converted) ||
-          ((can_convert || is_of_second_dataset(operand)) && is_counterpart(operand, converted))) {
+      if ((is_omitted && may_need_conversion(operand, converted, request.target_units)) ||
+          (may_be_combined && entry.uses_source_units &&
+           has_unknown_units(operand, converted, request))) {
         return make_error(ErrorCode::invalid_argument,
-                          "filter 'convert_units' would convert '{}' but not '{}'; list the "
+                          "filter 'convert_units' would convert '{}' but not '{}'{}; list the "
                           "variables to convert in 'variables'",
-                          converted.name, operand.name);
+                          converted.name, operand.name,
+                          request.source_units ? " from the units in 'from'" : "");
       }
     }
   }

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,9 +36,17 @@ struct ConvertedVariable {
 [[nodiscard]] Result<std::vector<ConvertedVariable>> select_converted_variables(
     const ConversionRequest& request, const Schema& schema);
 
+/// The variables that the filters after a conversion read.
+struct LaterOperands {
+  /// Read by filters that ignore units.
+  std::set<std::size_t> value_indices;
+  /// Read by the filter `difference`, which converts by the attribute "units".
+  std::set<std::size_t> difference_indices;
+};
+
 /// Returns ErrorCode::invalid_argument if the default omits a variable that `request` may be meant
-/// for: one of `operand_indices`, which later filters read, or of a second dataset.
+/// for: one of `operands`, or of a second dataset.
 [[nodiscard]] Status check_omitted_operands(const ConversionRequest& request, const Schema& schema,
-                                            std::span<const std::size_t> operand_indices);
+                                            const LaterOperands& operands);
 
 }  // namespace nearcut

@@ -186,25 +186,28 @@ Status check_converted_operands(std::span<const FilterRequest> filters,
     return {};
   }
   const std::vector<std::string> names = get_variable_names(input_schema);
-  std::vector<bool> is_referenced(names.size());
-  std::vector<std::size_t> operand_indices;
+  std::vector<bool> is_converted_later(names.size());
+  LaterOperands operands;
   for (std::size_t index = 1; index < filters.size(); ++index) {
-    // These filters accept operands in different units.
-    if (has_name(filters[index], {"difference", "correlation"})) {
+    // A correlation does not depend on units.
+    if (has_name(filters[index], {"correlation"})) {
       continue;
     }
+    auto& indices = has_name(filters[index], {"difference"}) ? operands.difference_indices
+                                                             : operands.value_indices;
     for (const std::string& reference : filters[index].referenced_names) {
       for (const std::size_t column :
            find_needed_variables(names, filters.first(index), reference)) {
-        if (!is_referenced[column] && !has_name(filters[index], {"convert_units"})) {
-          operand_indices.push_back(column);
+        if (has_name(filters[index], {"convert_units"})) {
+          is_converted_later[column] = true;
+        } else if (!is_converted_later[column]) {
+          indices.insert(column);
         }
-        is_referenced[column] = true;
       }
     }
   }
   JsonObjectReader parameters = filters.front().parameters;
-  return check_omitted_operands(read_conversion_request(parameters), input_schema, operand_indices);
+  return check_omitted_operands(read_conversion_request(parameters), input_schema, operands);
 }
 
 Result<MergeAxes> find_integrated_axes(std::span<const FilterRequest> filters, std::size_t index) {

@@ -66,6 +66,10 @@ bool has_cell_method(const StreamVariable& variable, const std::string& method) 
   return get_text_attribute(variable, "cell_methods").find(": " + method) != std::string::npos;
 }
 
+bool is_count_variable(const StreamVariable& variable) {
+  return get_text_attribute(variable, "standard_name").ends_with("number_of_observations");
+}
+
 bool is_categorical_variable(const StreamVariable& variable) {
   static const std::regex code_word(
       " (\\w*flags?|\\w*mask|quality|qual|qc|qa|status|class|category|type) ");

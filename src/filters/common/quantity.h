@@ -12,6 +12,8 @@ namespace nearcut {
 /// Returns whether the values are codes, such as bit flags or quality levels, without a mean.
 [[nodiscard]] bool is_categorical_variable(const StreamVariable& variable);
 
+[[nodiscard]] bool is_count_variable(const StreamVariable& variable);
+
 /// Whether the offset of a unit conversion applies: it does on a scale, but not to a difference.
 enum class ScaleKind : std::uint8_t { on_scale, difference, ambiguous };
 

@@ -166,7 +166,8 @@ double compute_shift(const ExpressionProgram& program,
   return stack.back().shift;
 }
 
-/// Returns whether `program` subtracts a threshold if its operands without units are temperatures.
+/// Returns whether `program` subtracts a threshold from its operands without units, or is not
+/// linear in them.
 bool may_compute_degree_days(const ExpressionProgram& program, const Schema& schema,
                              const std::string& result_units) {
   std::vector<std::optional<double>> shifts(schema.variables.size());
@@ -176,11 +177,10 @@ bool may_compute_degree_days(const ExpressionProgram& program, const Schema& sch
       shifts[index] = 1;
     }
   }
-  return !std::isnan(compute_shift(program, shifts, 0)) &&
-         std::ranges::all_of(
-             list_scale_changes(schema, shifts, result_units), [&](const ScaleChange& change) {
-               return std::isnan(compute_shift(program, shifts, 0, change.zero_points));
-             });
+  return std::ranges::all_of(
+      list_scale_changes(schema, shifts, result_units), [&](const ScaleChange& change) {
+        return std::isnan(compute_shift(program, shifts, 0, change.zero_points));
+      });
 }
 
 }  // namespace
@@ -191,6 +191,7 @@ std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& progra
   std::vector<std::optional<double>> shifts(schema.variables.size());
   bool may_have_temperature = false;
   bool has_temperature = false;
+  bool has_known_kind = false;
   for (const Instruction& instruction : program.instructions) {
     if (instruction.opcode != Opcode::load_variable || shifts[instruction.variable_index]) {
       continue;
@@ -199,6 +200,7 @@ std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& progra
     const auto shift = shifts[instruction.variable_index] = find_variable_shift(variable);
     if (may_be_temperature(variable)) {
       may_have_temperature = true;
+      has_known_kind |= shift.has_value();
       has_temperature |= shift || infer_scale_kind(variable) == ScaleKind::ambiguous;
     }
   }
@@ -209,7 +211,9 @@ std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& progra
     return std::abs(first_shift - shift) < 1e-9 || std::abs(second_shift - shift) < 1e-9;
   };
   if (may_have_temperature && allows_shift(0)) {
-    return allows_shift(1) ? ScaleKind::ambiguous : ScaleKind::difference;
+    // `x * 1.8 + 32` is as ambiguous as `x`.
+    const bool inherits_ambiguity = !has_known_kind && !(std::abs(first_shift) < 1e-9);
+    return allows_shift(1) || inherits_ambiguity ? ScaleKind::ambiguous : ScaleKind::difference;
   }
   if (!has_temperature) {
     return may_compute_degree_days(program, schema, result_units)

@@ -65,6 +65,11 @@ void ThresholdRounder::round_operands(std::size_t instruction_index, OperandSlot
     if (!is_near || !(is_comparison(opcode)
                           ? are_operands_equal(instruction, left, right, max_error)
                           : equals_threshold(instruction.operand_origins[0], left, threshold))) {
+      // The remainder of an integer is exact, also between the multiples of the divisor.
+      if (opcode == Opcode::modulo && std::abs(left - std::rint(left)) <= max_error &&
+          equals_threshold(instruction.operand_origins[0], left, std::rint(left))) {
+        left_slot[cell] = std::bit_cast<std::uint64_t>(std::rint(left));
+      }
       continue;
     }
     left_slot[cell] = std::bit_cast<std::uint64_t>(threshold);
@@ -94,13 +99,26 @@ bool ThresholdRounder::equals_threshold(const Origins& origins, double value, do
 
 bool ThresholdRounder::are_operands_equal(const Instruction& instruction, double left, double right,
                                           double max_error) {
-  const auto& [left_origins, right_origins] = instruction.operand_origins;
+  const Origins& left_origins = instruction.operand_origins[0];
+  const Origins& right_origins = instruction.operand_origins[1];
   if (equals_threshold(left_origins, left, right) || equals_threshold(right_origins, right, left)) {
     return true;
   }
-  const double decimal = round_to_shortest_decimal(left, 2 * max_error);
-  return equals_threshold(left_origins, left, decimal) &&
-         equals_threshold(right_origins, right, decimal);
+  // A packed value is a short decimal in its decoded units, but may be none after a conversion.
+  const auto equals_common_decimal = [&](const PackedOrigin& origin) {
+    const double error = max_error / std::abs(origin.scale);
+    if (!std::isnormal(error) || error >= kMaxError) {
+      return false;
+    }
+    const double decimal =
+        round_to_shortest_decimal((left - origin.offset) / origin.scale, 2 * error);
+    const double threshold = decimal * origin.scale + origin.offset;
+    return std::isfinite(threshold) && equals_threshold(left_origins, left, threshold) &&
+           equals_threshold(right_origins, right, threshold);
+  };
+  return equals_common_decimal(PackedOrigin()) ||
+         std::ranges::any_of(left_origins, equals_common_decimal) ||
+         std::ranges::any_of(right_origins, equals_common_decimal);
 }
 
 }  // namespace nearcut

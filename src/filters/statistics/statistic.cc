@@ -74,8 +74,12 @@ Result<Statistic> parse_statistic(const std::string& name, ReducedDomain domain)
 StreamVariable describe_quantity(const StreamVariable& source, const Statistic& statistic,
                                  const ReductionDescription& reduction) {
   if (statistic.percentile) {
-    return make_related_variable(source, statistic.name,
-                                 fmt::format("percentile {}", *statistic.percentile));
+    StreamVariable percentile = make_related_variable(
+        source, statistic.name, fmt::format("percentile {}", *statistic.percentile));
+    if (is_count_variable(source)) {
+      percentile.attributes["standard_name"] = get_text_attribute(source, "standard_name");
+    }
+    return percentile;
   }
   const std::string units = get_text_attribute(source, "units");
   const auto multiply_units = [&](const std::string& factor) {
