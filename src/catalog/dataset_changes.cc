@@ -148,7 +148,8 @@ Result<Transaction> build_abort_transaction(const DataSnapshot& snapshot, std::s
 Result<Transaction> build_restore_transaction(const DataSnapshot& snapshot, std::string_view name,
                                               std::int64_t version, const std::string& generation,
                                               const User& user, std::int64_t now) {
-  NEARCUT_ASSIGN_OR_RETURN(const ReadableVersion readable, find_version(snapshot, name, version));
+  NEARCUT_ASSIGN_OR_RETURN(const ReadableVersion found, find_version(snapshot, name, version));
+  const ReadableVersion readable = select_intact_version(snapshot, found);
   const VersionRecord* source = &readable.record;
   NEARCUT_RETURN_IF_ERROR(check_version_owner(snapshot, *source, user, "restore"));
   DatasetRecord record = snapshot.get_dataset(name);
@@ -196,6 +197,10 @@ Result<Transaction> build_tag_transaction(const DataSnapshot& snapshot, std::str
                       "or run `nearcut dataset untag {2} {0}` first",
                       tag, *tagged_version, name);
   }
+  // A record with the tag of a catalog restore stays, because a discarded write may need its files.
+  if (!may_lack_tail_shards(readable.record)) {
+    readable = select_intact_version(snapshot, readable);
+  }
   readable.record.add_tags(tag);
   return build_version_transaction(snapshot, readable);
 }
@@ -206,14 +211,19 @@ Result<Transaction> build_untag_transaction(const DataSnapshot& snapshot, std::s
   NEARCUT_ASSIGN_OR_RETURN(const std::int64_t version, find_tagged_version(snapshot, name, tag));
   NEARCUT_ASSIGN_OR_RETURN(ReadableVersion readable, find_version(snapshot, name, version));
   NEARCUT_RETURN_IF_ERROR(check_version_owner(snapshot, readable.record, user, "untag"));
-  auto& tags = *readable.record.mutable_tags();
+  auto tags = readable.record.tags();
   const std::vector<std::string> names(tags.begin(), tags.end());
   tags.DeleteSubrange(static_cast<int>(*find_name(names, tag)), 1);
   // The files of a version that a catalog restore has tagged may have been deleted before.
-  if (tag != format_restore_tag(version)) {
+  if (tag == format_restore_tag(version)) {
+    if (!tags.empty()) {
+      readable = select_intact_version(snapshot, readable);
+    }
+  } else if (select_intact_version(snapshot, readable).stored_record == readable.stored_record) {
     readable.record.set_retirement_time(now);
     readable.record.clear_is_extended();
   }
+  *readable.record.mutable_tags() = std::move(tags);
   return build_version_transaction(snapshot, readable);
 }
 

@@ -43,6 +43,32 @@ bool has_history_of_tag(const VersionRecord& retired, const VersionRecord& tagge
           tagged.retained_versions_size() < retired.retained_versions_size());
 }
 
+/// Returns whether a user's tag is on `tagged`, and queries read that version from `retired`.
+bool has_shards_of_tag(const VersionRecord& retired, const VersionRecord& tagged) {
+  return tagged.tags_size() > 1 && may_lack_tail_shards(tagged) && !retired.is_extended() &&
+         get_first_prefix_version(retired) <= tagged.version() &&
+         tagged.version() < retired.version();
+}
+
+/// `stored_record` is `&version` if no record of `snapshot` holds that version.
+ReadableVersion select_longest_lived_version(const DataSnapshot& snapshot,
+                                             const VersionRecord& version) {
+  const VersionRecord* selected = &version;
+  for (const VersionRecord* record : list_readable_versions(snapshot, version.name())) {
+    if (get_first_prefix_version(*record) <= version.version() &&
+        version.version() <= record->version()) {
+      selected = record;
+      if (!record->is_extended() || (!record->tags().empty() && !may_lack_tail_shards(*record))) {
+        break;
+      }
+    }
+  }
+  return {selected->version() == version.version()
+              ? *selected
+              : make_prefix_record(*selected, version.version()),
+          selected};
+}
+
 }  // namespace
 
 void record_append(const VersionRecord& base, bool has_corrected_bounds, VersionRecord& appended) {
@@ -114,22 +140,19 @@ Result<std::int64_t> find_tagged_version(const DataSnapshot& snapshot, std::stri
 
 VersionRecord select_longest_lived_record(const DataSnapshot& snapshot,
                                           const VersionRecord& version) {
-  const VersionRecord* selected = &version;
-  for (const VersionRecord* record : list_readable_versions(snapshot, version.name())) {
-    if (get_first_prefix_version(*record) <= version.version() &&
-        version.version() <= record->version()) {
-      selected = record;
-      // The tail shards may have been deleted before a restore added its tag.
-      const auto restore_tag_count =
-          std::ranges::count(record->tags(), format_restore_tag(record->version()));
-      if (!record->is_extended() || record->tags_size() > restore_tag_count) {
-        break;
-      }
-    }
-  }
-  return selected->version() == version.version()
-             ? *selected
-             : make_prefix_record(*selected, version.version());
+  return select_longest_lived_version(snapshot, version).record;
+}
+
+bool may_lack_tail_shards(const VersionRecord& version) {
+  return version.is_extended() &&
+         std::ranges::count(version.tags(), format_restore_tag(version.version())) > 0;
+}
+
+ReadableVersion select_intact_version(const DataSnapshot& snapshot,
+                                      const ReadableVersion& version) {
+  return may_lack_tail_shards(*version.stored_record)
+             ? select_longest_lived_version(snapshot, version.record)
+             : version;
 }
 
 bool is_version_retained(const DataSnapshot& snapshot, const VersionRecord& retired) {
@@ -139,7 +162,8 @@ bool is_version_retained(const DataSnapshot& snapshot, const VersionRecord& reti
   return !retired.tags().empty() ||
          std::ranges::any_of(snapshot.list_versions(), [&](const VersionRecord* other) {
            return (std::ranges::count(other->retained_versions(), retired.version()) > 0 ||
-                   (!other->tags().empty() && has_history_of_tag(retired, *other))) &&
+                   (!other->tags().empty() && has_history_of_tag(retired, *other)) ||
+                   has_shards_of_tag(retired, *other)) &&
                   other->name() == retired.name();
          });
 }

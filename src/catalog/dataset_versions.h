@@ -38,6 +38,14 @@ void record_append(const VersionRecord& base, bool has_corrected_bounds, Version
 [[nodiscard]] VersionRecord select_longest_lived_record(const DataSnapshot& snapshot,
                                                         const VersionRecord& version);
 
+/// Returns whether a catalog restore has tagged `version` after an append extended it. Its tail
+/// shards may have been deleted before, so it is read from its successor whatever tags it has.
+[[nodiscard]] bool may_lack_tail_shards(const VersionRecord& version);
+
+/// Returns `version` as a prefix of its successor if may_lack_tail_shards(), and else unchanged.
+[[nodiscard]] ReadableVersion select_intact_version(const DataSnapshot& snapshot,
+                                                    const ReadableVersion& version);
+
 /// Returns whether a tag or a later version exempts the record `retired` from expiry.
 [[nodiscard]] bool is_version_retained(const DataSnapshot& snapshot, const VersionRecord& retired);
 

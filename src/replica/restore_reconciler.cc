@@ -1,5 +1,6 @@
 #include "replica/restore_reconciler.h"
 
+#include <functional>
 #include <map>
 
 #include "base/log.h"
@@ -15,9 +16,10 @@ constexpr std::chrono::seconds kRetryInterval{1};
 /// The blobs of a dataset may be on nodes that stay down.
 constexpr std::chrono::seconds kMaxReadinessDelay{30};
 
-/// Returns the latest saved copy that followed the state from which `current` was restored, or an
-/// empty one. Skips unreadable files, because other nodes have copies too.
-CatalogSnapshot read_previous_catalog(const DiskSet& disks, const CatalogSnapshot& current) {
+/// Visits the saved copies that followed the state from which `current` was restored, the latest
+/// first. Skips unreadable files, because other nodes have copies too.
+void visit_previous_catalogs(const DiskSet& disks, const CatalogSnapshot& current,
+                             const std::function<void(DataSnapshot)>& visit_copy) {
   std::multimap<std::string, Disk*, std::greater<>> files;
   for (Disk* disk : disks.list_healthy_disks()) {
     std::ignore = visit_directory(*disk, disk->get_path(), [&](const std::string& name) {
@@ -32,10 +34,9 @@ CatalogSnapshot read_previous_catalog(const DiskSet& disks, const CatalogSnapsho
     auto snapshot = disk->run_request(
         DiskAccess::read, std::bind_front(read_catalog_snapshot, disk->get_path() / name));
     if (snapshot && follows_restored_state(summarize_catalog(*snapshot), summary)) {
-      return *std::move(snapshot);
+      visit_copy(parse_version_records(snapshot->entries));
     }
   }
-  return {};
 }
 
 }  // namespace
@@ -58,13 +59,19 @@ Status RestoreReconciler::check_ready() const {
 
 Status RestoreReconciler::reconcile_records(const std::stop_token& stop_token) {
   if (!versions_) {
-    const CatalogSnapshot previous =
-        read_previous_catalog(node_.disks, node_.cache.copy_snapshot());
     // A restore writes the identity last.
     const CatalogCache::Entry identity = node_.cache.find_entry(kCatalogIdentityKey);
-    versions_ = {parse_version_records(previous.entries), identity ? identity->mod_revision : 0,
-                 node_.load_version};
-    if (const auto current = node_.catalog.get_snapshot(); !previous.entries.empty()) {
+    versions_ = {{}, identity ? identity->mod_revision : 0, node_.load_version};
+    const auto current = node_.catalog.get_snapshot();
+    bool has_copy = false;
+    visit_previous_catalogs(node_.disks, node_.cache.copy_snapshot(), [&](DataSnapshot copy) {
+      if (std::exchange(has_copy, true)) {
+        versions_->merge_older_copy(*current, copy);
+      } else {
+        versions_->previous = std::move(copy);
+      }
+    });
+    if (has_copy) {
       for (const VersionRecord* version : current->list_versions()) {
         pending_uuids_.insert(version->uuid());
       }

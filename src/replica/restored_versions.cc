@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <optional>
+#include <set>
 
 #include "catalog/backup.h"
 #include "catalog/dataset_changes.h"
@@ -46,6 +47,15 @@ std::map<std::string, VersionRecord> list_records_by_key(const DataSnapshot& sna
   return records;
 }
 
+std::map<std::string, std::set<std::string>> list_generations_by_name(
+    const DataSnapshot& snapshot) {
+  std::map<std::string, std::set<std::string>> generations;
+  for (const VersionRecord* version : snapshot.list_versions()) {
+    generations[version->name()].insert(version->generation());
+  }
+  return generations;
+}
+
 /// Returns null if the blobs of `record` are lost.
 Result<std::shared_ptr<const Dataset>> load_unless_lost(const VersionLoader& load_version,
                                                         const VersionRecord& record) {
@@ -74,13 +84,39 @@ std::optional<VersionRecord> rewrite_as_prefix(const DataSnapshot& previous, Ver
   return record;
 }
 
-bool has_version_expired(const DataSnapshot& previous, const VersionRecord& retired) {
-  return !previous.retired_versions.contains(get_retired_version_key(retired)) &&
-         !is_version_purged(previous, retired);
+/// Returns whether the version at `key` has expired in `previous`, and only the restore keeps it.
+bool is_obsolete_record(const DataSnapshot& previous, const DataSnapshot& current,
+                        const std::string& key) {
+  const auto retired = current.retired_versions.find(key);
+  return retired != current.retired_versions.end() &&
+         is_retained_only_by_restore(current, retired->second) &&
+         !previous.retired_versions.contains(key) && !is_version_purged(previous, retired->second);
 }
 
+/// Clears `is_extended` of each version whose successor has expired in `previous`, while a tag or a
+/// `dataset restore` has kept its own files. This changes nothing for garbage collection.
+Changes plan_detachments(const DataSnapshot& previous, const DataSnapshot& current,
+                         const std::string& uuid) {
+  Changes changes;
+  const auto previous_records = list_records_by_key(previous, uuid);
+  for (auto& entry : list_records_by_key(current, uuid)) {
+    VersionRecord& record = entry.second;
+    const auto has_same_files = [&](const auto& other) {
+      return std::ranges::equal(other.second.blob_ids(), record.blob_ids()) &&
+             std::ranges::equal(other.second.shape(), record.shape());
+    };
+    if (may_lack_tail_shards(record) && std::ranges::any_of(previous_records, has_same_files) &&
+        !find_readable_version(previous, record.name(), record.version() + 1)) {
+      record.clear_is_extended();
+      changes[entry.first] = record;
+    }
+  }
+  return changes;
+}
+
+/// Skips a replaced version that cannot be loaded, and stores the error in `load_status`.
 Result<Changes> plan_changes(const RestoredVersions& restore, const DataSnapshot& current,
-                             const std::string& uuid) {
+                             const std::string& uuid, Status& load_status) {
   Changes changes;
   for (const auto& [key, record] : list_records_by_key(current, uuid)) {
     // The number of a version from after the restore denotes other data in `previous`.
@@ -88,11 +124,13 @@ Result<Changes> plan_changes(const RestoredVersions& restore, const DataSnapshot
         get_source_version(record) == 0) {
       continue;
     }
-    if (current.retired_versions.contains(key) && is_retained_only_by_restore(current, record) &&
-        has_version_expired(restore.previous, record)) {
-      NEARCUT_ASSIGN_OR_RETURN(const auto dataset, load_unless_lost(restore.load_version, record));
+    if (is_obsolete_record(restore.previous, current, key)) {
       // An extended version stays readable without its record.
-      if (!dataset || record.is_extended()) {
+      const auto dataset =
+          record.is_extended() ? nullptr : load_unless_lost(restore.load_version, record);
+      if (!dataset) {
+        load_status = tl::make_unexpected(dataset.error());
+      } else if (!*dataset) {
         changes[key] = std::nullopt;
       }
     } else if (const auto prefix = rewrite_as_prefix(restore.previous, record)) {
@@ -109,12 +147,20 @@ Result<Changes> plan_changes(const RestoredVersions& restore, const DataSnapshot
 Result<bool> keeps_previous_files(const RestoredVersions& restore, const DataSnapshot& current,
                                   const std::string& uuid, const Changes& changes) {
   SegmentTimes kept_times;
+  // A collected blob is only unavailable while one of its holders is down.
+  bool has_unavailable_record = false;
+  std::int64_t max_step_count = 0;
   for (const auto& [key, record] : list_records_by_key(current, uuid)) {
+    max_step_count = std::max(max_step_count, record.shape(0));
     if (const auto changed = changes.contains(key) ? changes.at(key) : std::optional(record)) {
-      NEARCUT_ASSIGN_OR_RETURN(const auto dataset,
-                               load_unless_lost(restore.load_version, *changed));
-      if (dataset) {
-        add_segment_times(*dataset, kept_times);
+      const auto dataset = load_unless_lost(restore.load_version, *changed);
+      if (!dataset) {
+        if (!is_obsolete_record(restore.previous, current, key)) {
+          return tl::make_unexpected(dataset.error());
+        }
+        has_unavailable_record = true;
+      } else if (*dataset) {
+        add_segment_times(**dataset, kept_times);
       }
     }
   }
@@ -125,25 +171,60 @@ Result<bool> keeps_previous_files(const RestoredVersions& restore, const DataSna
       return false;
     }
     add_segment_times(*dataset, needed_times);
+    for (const TimeExtent& extent : dataset->extents) {
+      // The unavailable record may know any generation except those of later steps.
+      if (has_unavailable_record && extent.time.begin + extent.stored_offset < max_step_count) {
+        kept_times.try_emplace(extent.generation);
+      }
+    }
   }
   return std::ranges::all_of(kept_times, [&](const auto& entry) {
     return std::ranges::includes(entry.second, needed_times[entry.first]);
   });
 }
 
+Result<Changes> plan_safe_changes(const RestoredVersions& restore, const DataSnapshot& current,
+                                  const std::string& uuid) {
+  if (Changes changes = plan_detachments(restore.previous, current, uuid); !changes.empty()) {
+    return changes;
+  }
+  Status load_status;
+  NEARCUT_ASSIGN_OR_RETURN(Changes changes, plan_changes(restore, current, uuid, load_status));
+  if (!changes.empty()) {
+    NEARCUT_ASSIGN_OR_RETURN(const bool is_safe,
+                             keeps_previous_files(restore, current, uuid, changes));
+    if (is_safe) {
+      return changes;
+    }
+  }
+  NEARCUT_RETURN_IF_ERROR(load_status);
+  return Changes{};
+}
+
 }  // namespace
+
+void RestoredVersions::merge_older_copy(const DataSnapshot& current, const DataSnapshot& older) {
+  auto previous_generations = list_generations_by_name(previous);
+  std::set<std::string> names;
+  for (const auto& [name, generations] : list_generations_by_name(current)) {
+    if (generations == previous_generations[name]) {
+      names.insert(name);
+      previous.datasets[get_dataset_key(name)] = older.get_dataset(name);
+    }
+  }
+  std::erase_if(previous.retired_versions,
+                [&](const auto& entry) { return names.contains(entry.second.name()); });
+  for (const auto& [key, version] : older.retired_versions) {
+    if (names.contains(version.name())) {
+      previous.retired_versions[key] = version;
+    }
+  }
+}
 
 Result<Transaction> RestoredVersions::build_transaction(const DataSnapshot& current,
                                                         const std::string& uuid) const {
   Transaction transaction;
-  NEARCUT_ASSIGN_OR_RETURN(const Changes changes, plan_changes(*this, current, uuid));
-  if (changes.empty()) {
-    return transaction;
-  }
-  NEARCUT_ASSIGN_OR_RETURN(const bool is_safe, keeps_previous_files(*this, current, uuid, changes));
-  if (!is_safe) {
-    return transaction;
-  }
+  NEARCUT_ASSIGN_OR_RETURN(const Changes changes, plan_safe_changes(*this, current, uuid));
   std::size_t byte_count = 0;
   for (const auto& [key, record] : changes) {
     if (transaction.conditions.size() == kMaxRecordCount || byte_count >= kMaxTransactionBytes) {

@@ -12,6 +12,7 @@ from harness.replicas import count_replicas, get_replication, wait_until_replica
 from harness.source_files import write_source_file
 
 from .test_backup_selection import read_key, run_catalog_command
+from .test_etcd_founding import spawn_node
 from .test_restore import empty_etcd
 from .test_suffix_records import (
     SETTINGS,
@@ -51,13 +52,17 @@ def expire_versions(cluster, kept_versions=(), should_collect_blobs=True):
     wait_for_collection(cluster)
 
 
-def restore_catalog(cluster, name="backup", nodes_without_snapshot=()):
+def restore_with_stopped_nodes(cluster, name="backup", nodes_without_snapshot=()):
     empty_etcd(cluster)
     for node in cluster.get_nodes("storage", "compute"):
         cluster.kill_node(node)
     for node in nodes_without_snapshot:
         Path(node["data_dir"], "catalog.snapshot").unlink()
     run_catalog_command(cluster, "restore", cluster.directory / name, "--discard-newer-writes")
+
+
+def restore_catalog(cluster, name="backup", nodes_without_snapshot=()):
+    restore_with_stopped_nodes(cluster, name, nodes_without_snapshot)
     cluster.start()
 
 
@@ -149,6 +154,94 @@ def test_version_that_expired_after_the_backup_degrades_no_group(cluster, day, o
 
 def restore_without_snapshots(cluster):
     restore_catalog(cluster, nodes_without_snapshot=cluster.get_nodes("storage", "compute"))
+
+
+def back_up_before_expired_undo(cluster):
+    """Version 3 keeps the files of version 1, whose successor expires."""
+    ingest_days(cluster, range(5, 8), "--append")
+    back_up_catalog(cluster)
+    cluster.run("dataset", "restore", "feed", "--version", 1)
+    expire_versions(cluster, should_collect_blobs=False)
+
+
+def test_version_with_intact_files_is_readable_after_its_successor_expired(cluster):
+    back_up_before_expired_undo(cluster)
+
+    restore_catalog(cluster)
+
+    assert read_values(cluster, version=1) == [*range(5)]
+    cluster.run("dataset", "restore", "feed", "--version", 1)
+    assert read_values(cluster) == [*range(5)]
+
+
+@pytest.mark.xfail(reason="VB4: no copy of the catalog shows the expiry", raises=RuntimeError)
+def test_version_with_intact_files_is_readable_without_any_snapshot(cluster):
+    back_up_before_expired_undo(cluster)
+
+    restore_without_snapshots(cluster)
+
+    assert read_values(cluster, version=1) == [*range(5)]
+
+
+def test_repeated_restore_uses_the_copy_from_before_the_first_one(cluster):
+    back_up_catalog(cluster)
+    ingest_days(cluster, range(5, 8), "--append")
+    expire_versions(cluster)
+    restore_with_stopped_nodes(cluster)
+    run_catalog_command(cluster, "resume-gc")
+    cluster.start()
+    cluster.run("generate", "other", "--days", 1, "--resolution", 10)
+
+    restore_catalog(cluster)
+
+    assert read_values(cluster) == [*range(5)]
+
+
+@pytest.mark.parametrize(("days", "option"), [([5], "--append"), ([4, 5], "--update")])
+def test_restored_version_is_readable_while_a_holder_of_a_collected_blob_is_down(days, option):
+    settings = SETTINGS | {"repair_delay_seconds": 3}
+    with start_cluster(3, 1, settings=settings) as cluster, contextlib.ExitStack() as cleanup:
+        ingest_days(cluster, range(5), "--segment-shape", "4,1,1")
+        blob_paths = list(cluster.directory.glob("data/storage-*/blobs/*"))
+        ingest_days(cluster, days, option)
+        back_up_catalog(cluster)
+        ingest_days(cluster, range(6, 14), "--append")
+        expire_versions(cluster)
+        down_id = next(path.parts[-3] for path in blob_paths if not path.exists())
+
+        restore_with_stopped_nodes(cluster)
+        for node in cluster.get_nodes("storage", "compute"):
+            if node["id"] != down_id:
+                spawn_node(cluster, node, cleanup)
+
+        def is_readable():
+            with contextlib.suppress(RuntimeError):
+                return read_values(cluster) == [*range(6)]
+
+        wait_until(is_readable, "the dataset is readable", 90)
+
+
+def test_version_that_the_backup_extends_stays_readable_after_tags_and_restores(cluster):
+    ingest_days(cluster, range(5, 8), "--append")
+    back_up_catalog(cluster)
+    expire_versions(cluster, should_collect_blobs=False)
+    restore_without_snapshots(cluster)
+
+    cluster.run("dataset", "tag", "feed", "draft", "--version", 1)
+    assert read_values(cluster, version=1) == [*range(5)]
+    cluster.run("dataset", "untag", "feed", "draft")
+    assert read_values(cluster, version=1) == [*range(5)]
+    cluster.run("dataset", "tag", "feed", "paper", "--version", 1)
+    cluster.run("dataset", "restore", "feed", "--version", 1)
+    assert read_values(cluster) == [*range(5)]
+
+    ingest_days(cluster, [4], "--update", offset=100)
+    run_catalog_command(cluster, "resume-gc")
+    expire_versions(cluster, kept_versions=[1, 2], should_collect_blobs=False)
+    assert read_values(cluster, version="paper") == [*range(5)]
+    cluster.run("dataset", "untag", "feed", "catalog-restore-1")
+    expire_versions(cluster, kept_versions=[1])
+    assert read_values(cluster, version="paper") == [*range(5)]
 
 
 def test_version_that_the_backup_extends_is_readable_without_any_snapshot(cluster):
