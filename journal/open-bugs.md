@@ -9,6 +9,9 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | Id | Finder | Trigger | Effect | Cause | Suggested fix | Test |
 |---|---|---|---|---|---|---|
 | [US3](bug-us3-long-time-axis.md) | independent tester (model), part `memory and value fixes` | OPeNDAP or the xarray backend on 745,000 steps with bounds, on a gateway of 512 MiB | A refusal that asks for more memory | `gateway/dataset_description.cc` and `gateway/opendap/opendap_service.cc` copy the whole time axis into the pool `request` | Stream the coordinates | `tests/test_long_time_axis.py -k coordinates` |
+| [VB7](bug-vb7-first-write-blocked-disk.md) | independent tester (model), part `restore and status fixes` | The gateway's syncs block during a new cluster's first write | A delay of 20 s | `service/node_catalog_lease.cc` saves the first catalog with witnesses | A shorter timeout for that save | `test_catalog_writes.py -k first_write` |
+| [VB8](bug-vb8-parts-after-backup-restore.md) | independent tester (model), part `restore and status fixes` | A restore of a backup that lacks a finished `--part` | The last part exits with 0, without a version | `catalog/backup.cc` keeps the outdated part states | Mark them as lost | `test_catalog_writes.py -k last_part` |
+| [VB9](bug-vb9-undo-hint-full-catalog.md) | independent tester (model), part `restore and status fixes` | `dataset delete` beyond the catalog's margin | The printed undo is refused | `cli/discard_confirmation.cc` does not know the catalog's size | Report in the version listing whether a restore fits | `test_catalog_writes.py -k deletion` |
 
 ## Queries
 
@@ -19,7 +22,7 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.
-C8, C14, O1, O2, O6, U16, S2, S5, U1, U6, VR6, VW2, TH2, TK2, TK5, TK6, TK7, TK8, TK10, VK6, VK8, TP9, H8 and H13 have an expected failure
+C8, C14, O1, O2, VB4, O6, U16, S2, S5, U1, U6, VR6, VW2, TH2, TK2, TK5, TK6, TK7, TK8, TK10, VK6, VK8, TP9, H8 and H13 have an expected failure
 beside their other tests.
 The remainder of TO2 has none. The original case of TO3 was not confirmed as fixed.
 [K23](bug-k23-storage-link-shares.md) has an expected failure: many small queries get several shares of a very slow storage link.
