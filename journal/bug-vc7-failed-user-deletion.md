@@ -11,6 +11,6 @@ nothing changes. Restrictions change only while a deletion is unfinished ([VC4](
 repeated request leaves a later restriction alone.
 
 **Cost and limits.** A restriction does not show whether it names a future user or one that an earlier release deleted,
-so the command removes both.
+so the command removes both, and reports that it removed the name's rights.
 
 **Test.** `test_deleted_user.py -k "unknown_user or next_user"`

@@ -10,6 +10,7 @@
 **Fix.** Once the catalog is half full, the records of extended versions are shortened to their last pages. The
 versions stay readable. The first fix expired those records, which caused [VL4](bug-vl4-early-expiry.md).
 
-**Cost and limits.** Their commit times become unknown sooner.
+**Cost and limits.** Their commit times become unknown sooner. The shortened records can still fill the catalog
+([VU2](bug-vu2-suffix-records-fill-catalog.md)).
 
 **Test.** `tests/test_catalog_and_metadata_memory.py -k consecutive_appends`

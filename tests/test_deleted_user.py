@@ -113,8 +113,9 @@ def test_deletion_reports_an_unknown_user_only_if_no_record_has_the_name(own_clu
     own_cluster.run("generate", "listed", *GENERATE_OPTIONS)
     own_cluster.run("dataset", "restrict", "listed", "listed")
 
-    own_cluster.run("user", "delete", "listed")
+    process = own_cluster.run("user", "delete", "listed")
 
+    assert "removed the rights of the name 'listed'" in process.stderr
     assert "unknown user" in own_cluster.run("user", "delete", "listed", check=False).stderr
     client = add_user(own_cluster, "listed")[0]
     assert client.send_request("GET", "/v1/datasets/listed").status == 403

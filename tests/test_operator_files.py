@@ -11,7 +11,14 @@ from pathlib import Path
 import pytest
 
 import nearcut
-from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY, Cluster, start_cluster, wait_until
+from harness.cluster import (
+    NEARCUT_BINARY,
+    REPOSITORY_DIRECTORY,
+    Cluster,
+    has_exited,
+    start_cluster,
+    wait_until,
+)
 from harness.gateway import GatewayClient
 
 INVENTORY_PATH = REPOSITORY_DIRECTORY / "examples/inventory.toml"
@@ -30,6 +37,22 @@ def test_missing_authority_certificate_does_not_replace_its_key(tmp_path):
         initialize_deployment(tmp_path)
 
     assert (tmp_path / "credentials/ca.key").read_bytes() == expected
+
+
+def test_invalid_authority_stops_no_node():
+    with start_cluster(1, 1) as cluster:
+        nodes = cluster.get_nodes()
+        other_certificate = next(cluster.directory.glob("nodes/*/node.pem")).read_text()
+        for name, text in [("ca.pem", ""), ("ca.pem", other_certificate), ("ca.key", "")]:
+            path = cluster.directory / "credentials" / name
+            original_text = path.read_text()
+            path.write_text(text)
+
+            process = cluster.run("cluster", "up", "--dir", cluster.directory, check=False)
+
+            path.write_text(original_text)
+            assert [node["id"] for node in nodes if has_exited(node["pid"])] == []
+            assert "must be a certificate and its key" in process.stderr
 
 
 @pytest.mark.parametrize("name", ["root.token", "cluster.secret"])

@@ -39,6 +39,15 @@ Status change_user(std::string_view method, const Json& body, const Arguments& a
   return {};
 }
 
+Status delete_user(const Arguments& arguments) {
+  NEARCUT_RETURN_IF_ERROR(change_user("DELETE", Json(), arguments));
+  fmt::print(stderr,
+             "removed the rights of the name '{}': no user or restriction has it now, and root "
+             "owns any datasets and filters that it owned\n",
+             arguments.get_text("NAME"));
+  return {};
+}
+
 Json collect_settings(const Arguments& arguments) {
   Json settings = Json::object();
   if (const auto roles = arguments.find_text("--roles")) {
@@ -169,7 +178,7 @@ Command make_user_command() {
                .summary = "Delete a user",
                .examples = {"nearcut user delete alice"},
                .parameters = {name},
-               .run = std::bind_front(change_user, "DELETE", Json())},
+               .run = delete_user},
           }};
 }
 

@@ -80,6 +80,25 @@ Result<CertifiedKey> create_certified_key(const std::string& common_name, int va
   return result;
 }
 
+struct ParsedAuthority {
+  OpenSslPointer<X509> certificate{nullptr, X509_free};
+  OpenSslPointer<EVP_PKEY> key{nullptr, EVP_PKEY_free};
+};
+
+Result<ParsedAuthority> parse_authority(const CertifiedKey& authority) {
+  ParsedAuthority parsed;
+  parsed.certificate.reset(
+      PEM_read_bio_X509(open_text(authority.certificate).get(), nullptr, nullptr, nullptr));
+  parsed.key.reset(
+      PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr));
+  if (!parsed.certificate || !parsed.key ||
+      X509_check_private_key(parsed.certificate.get(), parsed.key.get()) != 1) {
+    return make_error(ErrorCode::data_loss, "cannot read the cluster's certificate authority: {}",
+                      take_tls_error());
+  }
+  return parsed;
+}
+
 }  // namespace
 
 Result<CertifiedKey> create_certificate_authority() {
@@ -89,19 +108,15 @@ Result<CertifiedKey> create_certificate_authority() {
                               /*issuer=*/nullptr, /*issuer_key=*/nullptr);
 }
 
+Status check_certificate_authority(const CertifiedKey& authority) {
+  NEARCUT_RETURN_IF_ERROR(parse_authority(authority));
+  return {};
+}
+
 Result<CertifiedKey> issue_certificate(const CertifiedKey& authority,
                                        const std::string& common_name,
                                        const std::vector<std::string>& hosts) {
-  const OpenSslPointer<X509> issuer(
-      PEM_read_bio_X509(open_text(authority.certificate).get(), nullptr, nullptr, nullptr),
-      X509_free);
-  const OpenSslPointer<EVP_PKEY> issuer_key(
-      PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr),
-      EVP_PKEY_free);
-  if (!issuer || !issuer_key) {
-    return make_error(ErrorCode::data_loss, "cannot read the cluster's certificate authority: {}",
-                      take_tls_error());
-  }
+  NEARCUT_ASSIGN_OR_RETURN(const ParsedAuthority issuer, parse_authority(authority));
   std::vector<std::string> names;
   for (const std::string& host : hosts) {
     names.push_back((is_ip_address(host) ? "IP:" : "DNS:") + host);
@@ -111,7 +126,7 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& authority,
                                {NID_key_usage, "critical,digitalSignature"},
                                {NID_ext_key_usage, "serverAuth,clientAuth"},
                                {NID_subject_alt_name, join_names(names)}},
-                              issuer.get(), issuer_key.get());
+                              issuer.certificate.get(), issuer.key.get());
 }
 
 }  // namespace nearcut

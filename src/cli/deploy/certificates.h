@@ -15,6 +15,9 @@ struct CertifiedKey {
 
 [[nodiscard]] Result<CertifiedKey> create_certificate_authority();
 
+/// Fails unless the certificate and the private key are readable and match.
+[[nodiscard]] Status check_certificate_authority(const CertifiedKey& authority);
+
 /// Returns a certificate for both ends of TLS. `hosts` are IP addresses or DNS names.
 [[nodiscard]] Result<CertifiedKey> issue_certificate(const CertifiedKey& authority,
                                                      const std::string& common_name,

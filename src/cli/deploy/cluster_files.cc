@@ -66,6 +66,13 @@ Result<CertifiedKey> read_or_create_authority(const fs::path& directory) {
   }
   NEARCUT_ASSIGN_OR_RETURN(authority.certificate, read_file(directory / kAuthorityFile));
   NEARCUT_ASSIGN_OR_RETURN(authority.private_key, read_file(directory / kAuthorityKeyFile));
+  if (const Status status = check_certificate_authority(authority); !status) {
+    return make_error(status.error().code,
+                      "{0}; {1} and {2} in '{3}' must be a certificate and its key; every node's "
+                      "configuration directory has a copy of {1}",
+                      status.error().message, kAuthorityFile, kAuthorityKeyFile,
+                      directory.string());
+  }
   return authority;
 }
 

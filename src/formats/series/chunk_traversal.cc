@@ -2,6 +2,8 @@
 #include "grid/step_copying.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <map>
 #include <tuple>
 
@@ -220,20 +222,41 @@ class ChunkTraversal {
     }
   }
 
+  bool is_step_in_file(std::int64_t step_index, std::int32_t file_index) const {
+    return std::ranges::any_of(series_.file_indices, [&](const auto& file_indices) {
+      return file_indices[step_index] == file_index;
+    });
+  }
+
+  /// Returns the time, rounded or literal, by which the scan assigned each step to `file_index`.
+  std::vector<double> list_matched_times(const CfAxis& file_time, std::int32_t file_index) const {
+    const std::vector<double>& times = dataset_.grid.time->values;
+    const auto compute_distance = [&](double time_value) {
+      const std::int64_t step_index = find_nearest_step(times, time_value);
+      return is_step_in_file(step_index, file_index) ? std::abs(times[step_index] - time_value)
+                                                     : std::numeric_limits<double>::infinity();
+    };
+    std::vector<double> matched_times = file_time.axis.values;
+    for (std::size_t index = 0; index < file_time.literal_times.size(); ++index) {
+      const double literal_time = file_time.literal_times[index];
+      if (compute_distance(literal_time) < compute_distance(matched_times[index])) {
+        matched_times[index] = literal_time;
+      }
+    }
+    return matched_times;
+  }
+
   Result<FileMapping> map_file(std::int32_t file_index) {
     NEARCUT_ASSIGN_OR_RETURN(CfFile file, open_series_file(series_, file_index));
     PerAxis<IndexPairs> indices;
     const std::vector<double>& times = dataset_.grid.time->values;
+    const std::vector<double> file_times = list_matched_times(file.axes.time, file_index);
     for (std::int64_t index = 0; index < file.axes.time.axis.size(); ++index) {
-      const std::vector<double>& file_times = file.axes.time.axis.values;
       const std::int64_t step_index = find_nearest_step(times, file_times[index]);
       const std::int64_t time_index = step_index + dataset_.omitted_step_count;
       // The series may have dropped this step of the file.
-      const bool is_in_series =
-          find_nearest_step(file_times, times[step_index]) == index &&
-          std::ranges::any_of(series_.file_indices, [&](const auto& file_indices) {
-            return file_indices[step_index] == file_index;
-          });
+      const bool is_in_series = find_nearest_step(file_times, times[step_index]) == index &&
+                                is_step_in_file(step_index, file_index);
       if (is_in_series && selection_.time.contains(time_index)) {
         indices.time.emplace_back(time_index, file.axes.time.source_indices[index]);
       }
