@@ -25,9 +25,12 @@ before the link counted as saturated. The rates were equal afterwards, but the e
 queries with remote reads got 1.0 to 1.2.
 
 **Open.** On slower saturated links, 12 loops of one-day queries got 3.5 and 4.5 times the other user's bytes at 8 Mb/s, and
-once 60 times at 20 Mb/s. Queries of 8 days got 5.0 at 8 Mb/s. The cause is unconfirmed. From reading,
-`LinkAccount::request_start` exempts the first 256 KiB of each small query, however far its user leads; a bound per user
-was not tried.
+once 60 times at 20 Mb/s. Queries of 8 days got 5.0 at 8 Mb/s. One cause is that
+`LinkAccount::request_start` exempts the first 256 KiB of each small query, however far its user leads.
+
+**Failed attempt.** A bound on a user's exempt bytes between two starts in queue order lowered the ratio of the expected
+failure from 4.4 to 2.18 (512 KiB) and 2.01 (256 KiB), in single runs. The test requires less than 2, and the bound can
+delay interactive queries, so it was undone. The cause of the remaining excess is unknown.
 
 **Test.** The test above, and the expected failure
 `test_user_with_many_one_day_queries_gets_one_share_of_storage_link`, in `tests/test_placement.py`.

@@ -40,7 +40,7 @@ def test_missing_authority_certificate_does_not_replace_its_key(tmp_path):
 
 
 def test_invalid_authority_stops_no_node():
-    with start_cluster(1, 1) as cluster:
+    with start_cluster(2, 1) as cluster:
         nodes = cluster.get_nodes()
         other_certificate = next(cluster.directory.glob("nodes/*/node.pem")).read_text()
         for name, text in [("ca.pem", ""), ("ca.pem", other_certificate), ("ca.key", "")]:
