@@ -32,7 +32,7 @@ Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& 
                       array.chunk_reader.error().message);
   }
   const DecodingOptions decoding = get_decoding_options(options, array.name);
-  NEARCUT_RETURN_IF_ERROR(infer_signedness(decoding, array));
+  NEARCUT_RETURN_IF_ERROR(infer_signedness(source.attributes, decoding, array));
   NEARCUT_ASSIGN_OR_RETURN(DatasetVariable metadata,
                            read_variable_metadata(array, decoding, warnings));
   if (decoding.valid_range_mode == ValidRangeMode::automatic && !decoding.valid_range) {

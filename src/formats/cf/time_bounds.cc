@@ -83,12 +83,19 @@ bool has_displaced_midpoints(Calendar calendar, const Axis& time) {
 
 bool has_climatology_history(const SourceAttributes& global_attributes) {
   static const std::regex kOperatorPattern(
-      " -?y(?:hour|day|drun|mon|seas)"
-      "(?:(mean|avg|sum|min|max|range|std1?|var1?|pctl)|add|sub|mul|div)[ ,]");
+      " -?y(?:hour|day|drun|mon|seas)(?:mean|avg|sum|min|max|range|std1?|var1?|pctl)[ ,]");
+  static const std::regex kAnomalyPattern(" -?y(?:hour|day|mon|seas)(?:add|sub|mul|div)");
+  static const std::regex kWindowPattern(" -?(?:run|tim)[a-z]+");
   // CDO prepends each command, and a chain starts with its last operator.
   const std::string history(get_attribute_text(global_attributes, "history"));
   std::smatch match;
-  return std::regex_search(history, match, kOperatorPattern) && match[1].matched;
+  if (!std::regex_search(history, match, kOperatorPattern)) {
+    return false;
+  }
+  // Windows over anomalies have long bounds of their own.
+  std::smatch anomaly_match;
+  return !std::regex_search(history.begin(), match[0].first, anomaly_match, kAnomalyPattern) ||
+         !std::regex_search(history.begin(), anomaly_match[0].first, kWindowPattern);
 }
 
 bool has_short_cdo_bounds(const SourceAttributes& global_attributes, Calendar calendar,

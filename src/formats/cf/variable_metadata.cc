@@ -616,7 +616,8 @@ Status apply_sentinel_flags(const SourceArray& array, const DecodingOptions& opt
   return {};
 }
 
-bool has_unsigned_attributes(const SourceArray& array, ValidRangeMode mode) {
+bool has_unsigned_attributes(const SourceArray& array, const DecodingOptions& options) {
+  const ValidRangeMode mode = options.valid_range_mode;
   const auto [lowest, highest] = get_type_range(array.type);
   Result<Packing> packing = read_scale_and_offset(array);
   if (lowest == 0 || get_element_bytes(array.type) > 2 || !packing ||
@@ -636,6 +637,12 @@ bool has_unsigned_attributes(const SourceArray& array, ValidRangeMode mode) {
            std::vector{unsigned_max};
   }
   if (mode != ValidRangeMode::stored && is_valid_range_ambiguous(array, *packing)) {
+    return false;
+  }
+  // A floating-point range in unpacked units states nothing about the stored type.
+  if (mode == ValidRangeMode::unpacked && !options.valid_range &&
+      array.attributes.contains("scale_factor") &&
+      has_range_attribute(array, &SourceAttribute::is_floating_point)) {
     return false;
   }
   // Without a minimum, 32768 is a common misstatement of the largest short.
@@ -675,9 +682,10 @@ bool has_repacking_history(const SourceAttributes& global_attributes) {
   for (std::string line; std::getline(history, line);) {
     const auto has_text = [&](const char* text) { return line.find(text) != std::string::npos; };
     if (has_text("ncpdq ") &&
-        (has_text(" -P") || std::ranges::none_of(std::array{" -a", " --arrange", " --permute",
-                                                            " --rdr", " -U", " --unpack"},
-                                                 has_text))) {
+        (has_text(" -P") ||
+         std::ranges::none_of(std::array{" -a", " --arrange", " --permute", " -Oa", " --reorder",
+                                         " --rdr", " -U", " -OU", " --unpack"},
+                              has_text))) {
       return true;
     }
   }
@@ -740,23 +748,24 @@ Attributes select_descriptive_attributes(const SourceAttributes& attributes) {
   return result;
 }
 
-Status infer_signedness(const DecodingOptions& options, SourceArray& array) {
-  const ValidRangeMode mode = options.valid_range_mode;
-  if (!array.attributes.contains("_Unsigned") && has_unsigned_attributes(array, mode)) {
-    NEARCUT_ASSIGN_OR_RETURN(const bool is_contradicted,
-                             mode == ValidRangeMode::stored
-                                 ? Result<bool>(false)
-                                 : do_values_contradict_unsigned_range(array));
-    if (!is_contradicted) {
-      array.attributes["_Unsigned"].text = "true";
-    } else if (mode != ValidRangeMode::unpacked || options.valid_range) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          "variable '{0}' is {1}, and its valid range implies unsigned values, which would exceed "
-          "it; pass --valid-range {0}=unpacked if they are signed or {0}=stored if they are "
-          "unsigned, or add --attribute {0}:_Unsigned=false or true to another --valid-range",
-          array.name, get_data_type_name(array.type));
+Status infer_signedness(const SourceAttributes& global_attributes, const DecodingOptions& options,
+                        SourceArray& array) {
+  if (!array.attributes.contains("_Unsigned") && has_unsigned_attributes(array, options)) {
+    if (options.valid_range_mode != ValidRangeMode::stored) {
+      NEARCUT_ASSIGN_OR_RETURN(const bool is_contradicted,
+                               do_values_contradict_unsigned_range(array));
+      if (is_contradicted ||
+          (array.attributes.contains("scale_factor") && has_repacking_history(global_attributes))) {
+        return make_error(
+            ErrorCode::invalid_argument,
+            "variable '{0}' is {1}, and its valid range implies unsigned values, which {2}; pass "
+            "--valid-range {0}=unpacked if they are signed or {0}=stored if they are "
+            "unsigned, or add --attribute {0}:_Unsigned=false or true to another --valid-range",
+            array.name, get_data_type_name(array.type),
+            is_contradicted ? "would exceed it" : "the ncpdq of its 'history' does not write");
+      }
     }
+    array.attributes["_Unsigned"].text = "true";
   }
   reinterpret_array(apply_unsigned_attribute(array.type, array.attributes), array);
   return {};

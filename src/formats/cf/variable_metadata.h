@@ -8,9 +8,10 @@ namespace nearcut {
 [[nodiscard]] Attributes select_descriptive_attributes(const SourceAttributes& attributes);
 
 /// Makes a signed integer array unsigned if its attributes state or imply that, as a valid range of
-/// 0 to 255 does for bytes (CF 2.2). Fails if the values contradict that and `options` do not
-/// decide.
-[[nodiscard]] Status infer_signedness(const DecodingOptions& options, SourceArray& array);
+/// 0 to 255 does for bytes (CF 2.2). Fails if the values or the history contradict that and
+/// `options` do not decide.
+[[nodiscard]] Status infer_signedness(const SourceAttributes& global_attributes,
+                                      const DecodingOptions& options, SourceArray& array);
 
 /// Refuses a valid range that removes measurements from an array that `ncpdq` may have repacked.
 [[nodiscard]] Status check_range_of_repacked_values(const SourceAttributes& global_attributes,

@@ -1,0 +1,52 @@
+"""Sources whose `history` or options decide how their bounds and integers are read."""
+
+import subprocess
+
+import numpy as np
+import pytest
+import test_ingest_processed_sources
+import xarray as xr
+from numpy.testing import assert_allclose
+from test_ingest_processed_sources import RAMP, write_cdo_result
+
+archive = test_ingest_processed_sources.archive
+
+
+@pytest.mark.parametrize("operator", ["ymonsub", "ymonadd"])
+def test_combination_of_displaced_climatologies_is_refused(archive, operator):
+    write_cdo_result(archive, xr.date_range("2017-01-01", "2020-12-31"), "ymonmean", "../mean.nc")
+    path = archive.directory.parent / "mean.nc"
+    subprocess.run(["cdo", "-s", operator, path, path, archive.directory / "a.nc"], check=True)
+
+    with pytest.raises(RuntimeError, match="names a climatology"):
+        archive.load_values()
+
+
+def test_unpacked_range_keeps_every_file_signed(archive):
+    attributes = {"valid_range": np.float32([0, 50000]), "scale_factor": 0.01, "add_offset": 400.0}
+    stored = np.int16([RAMP * 60000 - 30000, RAMP * 10000 - 30000])
+    for day, values in enumerate(stored):
+        archive.write_values(values, attributes, day)
+
+    assert_allclose(archive.load_values("--valid-range", "v=unpacked"), stored.ravel() * 0.01 + 400)
+
+
+@pytest.mark.parametrize("valid_max", [50000, 65000])
+def test_values_packed_by_ncpdq_stay_signed(archive, valid_max):
+    values = np.float32(np.random.default_rng(0).gamma(0.3, 20, 300) + 1)
+    path = archive.write_values(values, {"valid_range": np.float32([0, valid_max])})
+    subprocess.run(["ncpdq", "-O", path, path], check=True)
+
+    with pytest.raises(RuntimeError, match="v=unpacked if they are signed"):
+        archive.load_values()
+    assert_allclose(archive.load_values("--valid-range", "v=unpacked"), values, atol=0.01)
+
+
+@pytest.mark.parametrize("options", [["-Oa"], ["-O", "--reorder"]], ids="".join)
+def test_reordered_file_keeps_its_range(archive, options):
+    attributes = {"valid_range": np.int16([-300, 4500]), "scale_factor": 0.01, "add_offset": 0.0}
+    stored = np.int16(RAMP * 5000)
+    path = archive.write_values(stored, attributes)
+    subprocess.run(["ncpdq", *options, "time,lon,lat", path, path], check=True)
+
+    assert_allclose(archive.load_values(), np.where(stored > 4500, np.nan, stored * 0.01))
