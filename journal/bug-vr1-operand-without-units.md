@@ -12,6 +12,7 @@ without units that is no flag or count. Tracing which variable an operand was de
 guess.
 
 **Cost and limits.** Some correct queries now need `variables`, such as `where(cloud < 0.5, sst, 0)` if `cloud` has no
-units or is a condition derived before the conversion. A mask that reads only `cloud` does not.
+units or is a condition derived before the conversion. A mask that reads only `cloud` does not, unless another later
+filter reads a converted variable ([VZ1](bug-vz1-separate-masks.md)).
 
 **Test.** `test_converted_operands.py -k without_units`

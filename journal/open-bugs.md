@@ -20,6 +20,11 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 |---|---|---|---|---|---|---|
 | [LQ4](bug-lq4-filter-restarts.md) | independent tester (model), part `overload` | A registered reducer over many small segments, on small nodes or in several queries | About 10 times the CPU time; no failure | From reading: `filters/sandbox/process_pool.cc` keeps too few idle processes | Keep idle processes in unused work memory | `test_filter_restarts.py` |
 
+## Unit conversion
+
+[VZ2](bug-vz2-temperature-without-units.md) (a wrong result) and [VZ1](bug-vz1-separate-masks.md) (a refusal) have
+expected failures in `tests/test_converted_operands.py`.
+
 ## Partly fixed
 
 The file `bug-ID-*.md` of each states what remains.

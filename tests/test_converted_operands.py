@@ -202,3 +202,21 @@ def test_percentile_of_count_is_not_converted(cluster, dataset):
     result = run_chain(cluster, dataset, *filters, variables=["ice"])
     np.testing.assert_allclose(result["ice_mean_p50"], 50)
     np.testing.assert_allclose(result["ice_count_p50"], 4)
+
+
+@pytest.mark.xfail(reason="VZ2: the result is inferred to be a difference", raises=AssertionError)
+@pytest.mark.parametrize(
+    ("expression", "expected"), [("t * 1.01 + bias", 30.35), ("t - cooling", 26.35)]
+)
+def test_temperature_without_units_keeps_its_offset(cluster, expression, expected):
+    variables = {"t": (300.0, {}), "bias": (0.5, KELVIN), "cooling": (0.5, {})}
+    filters = [make_derive("x", expression, units="K"), TO_CELSIUS]
+    assert_correct_or_refused(cluster, variables, filters, expected)
+
+
+@pytest.mark.xfail(reason="VZ1: later filters are checked together", raises=InvalidQueryError)
+def test_separate_masks_need_no_variables(cluster):
+    dataset = ingest_fields(cluster, {"sst": (300.0, KELVIN), "cloud": (0.1, {})})
+    masks = [{"name": "mask", "keep": keep} for keep in ("sst > 20", "cloud < 0.5")]
+    result = run_chain(cluster, dataset, TO_CELSIUS, *masks, variables=["sst"])
+    np.testing.assert_allclose(result["sst"], 26.85)
