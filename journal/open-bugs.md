@@ -41,6 +41,16 @@ These come from reading or from a single run, and have no test.
   reductions with 224 checkpoints and 13 restored partials took paused and resumed nodes of 128 MiB to only 44 MiB.
 - A catalog beyond the block cache's size and full pools together may exceed a node's budget (U14).
 - Part `overload`: on 240 nodes of one machine, etcd was unavailable for 230 s, perhaps from the load.
+- Part `core history`: a job can wait at a full combiner while another node's pool is empty. Purged names keep their catalog
+  entries, and a refused filter registration keeps its blob. The records of retained jobs are in no memory pool.
+- Part `operator tools`: after the loss of a rack, `remove` is refused and `drain` exits with 1 although it is applied. A disk
+  that is full during the upgrade keeps its old label. A client of 0.1.0 deleted a dataset of 0.1.0 without a write token. A restore
+  from a snapshot drops the mount and removal records.
+- Part `clients`: bounds that remain after a shift of `time` by a day, or of `lon` by 180 degrees, apply without a warning. A
+  `derive` of a spatial sum of kelvins was converted to `degC km2` without the offset.
+- Part `user and catalog fixes`: a gateway of an earlier release answers `/ready` with 200. After an interrupted `user delete`,
+  `user add` removes a restriction that was made in between.
+- Part `collection and source fixes`: a peer that drops large packets can use up each pass's time for blob confirmations.
 - The case `row_chunks` of I15 ends once all files are open, because its ingest takes minutes under load.
 - Part `late fixes`: `(t + 40) * 1.8 - 40` needs `difference`.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.
