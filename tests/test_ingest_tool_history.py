@@ -50,3 +50,33 @@ def test_reordered_file_keeps_its_range(archive, options):
     subprocess.run(["ncpdq", *options, "time,lon,lat", path, path], check=True)
 
     assert_allclose(archive.load_values(), np.where(stored > 4500, np.nan, stored * 0.01))
+
+
+def test_range_of_the_whole_type_stays_unsigned(archive):
+    attributes = {"valid_range": np.float32([0, 65535]), "scale_factor": 0.002, "add_offset": 0.0}
+    stored = np.uint16(RAMP * 20000 + 40000)
+    archive.write_values(stored.view(np.int16), attributes)
+
+    assert_allclose(archive.load_values("--valid-range", "unpacked"), stored * 0.002)
+
+
+def test_anomaly_of_running_means_is_loaded(archive):
+    days = xr.date_range("2017-01-01", "2020-12-31")
+    write_cdo_result(archive, days, "monmean", "../monthly.nc")
+    path = archive.directory.parent / "monthly.nc"
+    chain = ["-ymonsub", "-runmean,13", path, "-ymonmean", path, archive.directory / "a.nc"]
+    subprocess.run(["cdo", "-s", "-L", "--timestat_date", "last", *chain], check=True)
+
+    assert archive.load_values().size == 36
+
+
+def test_remedy_for_a_repacked_integer_range_works(archive):
+    values = np.float32(RAMP * 100 + 1)
+    path = archive.write_values(values, {"valid_range": np.int32([0, 50000])})
+    subprocess.run(["ncpdq", "-O", path, path], check=True)
+    with pytest.raises(RuntimeError) as refusal:
+        archive.load_values()
+
+    options = str(refusal.value).partition("; pass ")[2].partition(" if they")[0].split()
+
+    assert_allclose(archive.load_values(*options), values, atol=0.01)

@@ -1,5 +1,6 @@
 """Versions and attempts last as long as documented, whatever the wall clocks of the nodes say."""
 
+import os
 import struct
 import subprocess
 import time
@@ -33,6 +34,7 @@ def skewed_cluster(tmp_path_factory):
     # The certificates must be valid for a node whose clock is behind.
     set_clock_offset("client", -60 * DAY_SECONDS)
     environment = {"LD_PRELOAD": str(library_path), "NEARCUT_CLOCK_DIRECTORY": str(directory)}
+    environment["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
     with start_cluster(compute_count=1, environment=environment) as cluster:
         set_clock_offset("client", 0)
         yield cluster, set_clock_offset

@@ -92,10 +92,9 @@ bool has_climatology_history(const SourceAttributes& global_attributes) {
   if (!std::regex_search(history, match, kOperatorPattern)) {
     return false;
   }
-  // Windows over anomalies have long bounds of their own.
-  std::smatch anomaly_match;
-  return !std::regex_search(history.begin(), match[0].first, anomaly_match, kAnomalyPattern) ||
-         !std::regex_search(history.begin(), anomaly_match[0].first, kWindowPattern);
+  // Anomalies of windows, and windows of anomalies, have long bounds of their own.
+  return !std::regex_search(history.begin(), match[0].first, kAnomalyPattern) ||
+         !std::regex_search(history.begin(), match[0].first, kWindowPattern);
 }
 
 bool has_short_cdo_bounds(const SourceAttributes& global_attributes, Calendar calendar,

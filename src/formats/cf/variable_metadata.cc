@@ -639,8 +639,9 @@ bool has_unsigned_attributes(const SourceArray& array, const DecodingOptions& op
   if (mode != ValidRangeMode::stored && is_valid_range_ambiguous(array, *packing)) {
     return false;
   }
-  // A floating-point range in unpacked units states nothing about the stored type.
+  // A floating-point range in unpacked units implies a type only if it is that type's whole range.
   if (mode == ValidRangeMode::unpacked && !options.valid_range &&
+      valid_max + RangeEffect::kMaxSentinelCount < unsigned_max &&
       array.attributes.contains("scale_factor") &&
       has_range_attribute(array, &SourceAttribute::is_floating_point)) {
     return false;
@@ -759,7 +760,8 @@ Status infer_signedness(const SourceAttributes& global_attributes, const Decodin
         return make_error(
             ErrorCode::invalid_argument,
             "variable '{0}' is {1}, and its valid range implies unsigned values, which {2}; pass "
-            "--valid-range {0}=unpacked if they are signed or {0}=stored if they are "
+            "--attribute {0}:_Unsigned=false --valid-range {0}=unpacked if they are signed or "
+            "{0}=stored if they are "
             "unsigned, or add --attribute {0}:_Unsigned=false or true to another --valid-range",
             array.name, get_data_type_name(array.type),
             is_contradicted ? "would exceed it" : "the ncpdq of its 'history' does not write");
