@@ -9,6 +9,7 @@
 **Fix.** A value between flags that are numbered closely from 0 or 1 is no such evidence.
 
 **Cost and limits.** Affected datasets must be ingested again. Categories with other numbers, such as 10, 20 and 30,
-cannot be distinguished from sentinels once they are averaged, and need `--fill-value`.
+cannot be distinguished from sentinels once they are averaged, and need `--fill-value`. An interpolation that overshoots
+the extreme flags still makes them sentinels ([VK9](bug-vk9-rounded-flags.md)).
 
 **Test.** `test_ingest_processed_sources.py -k "averaged_flag"`

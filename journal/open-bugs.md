@@ -13,6 +13,7 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 | [VB8](bug-vb8-parts-after-backup-restore.md) | independent tester (model), part `restore and status fixes` | A restore of a backup that lacks a finished `--part` | The last part exits with 0, without a version | `catalog/backup.cc` keeps the outdated part states | Mark them as lost | `test_catalog_writes.py -k last_part` |
 | [VB9](bug-vb9-undo-hint-full-catalog.md) | independent tester (model), part `restore and status fixes` | `dataset delete` beyond the catalog's margin | The printed undo is refused | `cli/discard_confirmation.cc` does not know the catalog's size | Report in the version listing whether a restore fits | `test_catalog_writes.py -k deletion` |
 | [VU2](bug-vu2-suffix-records-fill-catalog.md) | independent tester (model), part `user and catalog fixes` | About 20,000 appends in a day, or fewer in a nearly full catalog | Writes fail with "the catalog is full" until versions expire | `catalog/suffix_records.cc` keeps about 12 KB per append | Combine a dataset's suffix records | `test_appends_fill_catalog.py` |
+| [VN4](bug-vn4-restore-on-full-disks.md) | independent tester (model), part `collection and source fixes` | A restore without a node's copy, after a version expired, while all nodes' disks are full | The cluster stays `degraded`; no data is lost | `catalog/catalog_cache.cc` continues without saving the previous catalog, which the reconciliation needs | Pass the previous copy in memory | `test_restore_on_full_disks.py` |
 
 ## Queries
 

@@ -82,6 +82,12 @@ def test_time_bounds_have_their_own_calendar(
             [20, 12.5],
             [20, 12.5],
         ),
+        make_failing_case(
+            "TK2: an interpolation that overshoots the extreme flags makes them sentinels",
+            np.arange(6, dtype="i1"),
+            [5, 5.25, 4],
+            [5, 5.25, 4],
+        ),
     ],
 )
 def test_averaged_flag_variable_keeps_its_values(archive, flag_values, values, expected):
