@@ -45,6 +45,12 @@ def has_exited(pid: int) -> bool:
         return True
 
 
+def has_stopped(pid: int) -> bool:
+    """Once the main thread has stopped, every other thread has the stop pending."""
+    states = (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP, psutil.STATUS_ZOMBIE)
+    return psutil.Process(pid).status() in states
+
+
 def get_peak_resident_bytes(pid: int) -> int:
     status = Path(f"/proc/{pid}/status").read_text()
     return int(status.split("VmHWM:")[1].split()[0]) * 1024
@@ -139,6 +145,8 @@ class Cluster:
     def pause_node(self, node: JsonObject) -> Iterator[None]:
         os.kill(node["pid"], signal.SIGSTOP)
         try:
+            # Until one thread has been scheduled to take the signal, the others keep serving.
+            wait_until(lambda: has_stopped(node["pid"]), f"process {node['pid']} has stopped")
             yield
         finally:
             os.kill(node["pid"], signal.SIGCONT)

@@ -7,8 +7,8 @@
 **Cause.** Both used the version's own record, whose tail shards had been collected. Queries used its successor.
 
 **Fix.** Queries and `dataset restore` use the successor as long as the record has the restore's tag
-(`may_lack_tail_shards`). A further tag retains that successor. Removing the restore's tag then turns the record into a
-prefix. Doing so at once was rejected, because a discarded write may need the record's own files.
+(`may_lack_tail_shards`). A further tag retains that successor. Turning the record into a prefix
+[could lose its own files](bug-vz7-untag-after-restore.md).
 
 **Cost and limits.** The successor's later steps stay until `catalog-restore-N` is untagged. See also
 [VB4](bug-vb4-intact-version-after-restore.md).

@@ -31,7 +31,7 @@ expected failures in `tests/test_converted_operands.py`.
 The file `bug-ID-*.md` of each states what remains.
 C8, C14, O1, O2, VB4, O6, U16, S2, S5, U1, U6, VR6, VW2, TH2, TK2, TK5, TK6, TK7, TK8, TK10, VK6, VK8, TP9, H8 and H13 have an expected failure
 beside their other tests.
-The remainder of TO2 has none. The original case of TO3 was not confirmed as fixed.
+So have VZ6 and VZ7. The remainders of TO2, LQ3, TM1, TM8, TM9, VB3, VC3 and VC4 have none. The original case of TO3 was not confirmed as fixed.
 [K23](bug-k23-storage-link-shares.md) has an expected failure: many small queries get several shares of a very slow storage link.
 
 ## Leads
@@ -52,6 +52,8 @@ These come from reading or from a single run, and have no test.
 - Part `user and catalog fixes`: a gateway of an earlier release answers `/ready` with 200. After an interrupted `user delete`,
   `user add` removes a restriction that was made in between.
 - Part `collection and source fixes`: a peer that drops large packets can use up each pass's time for blob confirmations.
+- Part `last fixes`: `--update` with float32 seconds can insert a step instead of replacing it.
+- In `faults/test_garbage_collection.py`, the drained node can have no blob, so its checks of blobs may verify nothing.
 - The case `row_chunks` of I15 ends once all files are open, because its ingest takes minutes under load.
 - Part `late fixes`: `(t + 40) * 1.8 - 40` needs `difference`.
 - Part `write fixes`: a restart beside an open ingest of 162,000 segments took 23 s to become `healthy`.

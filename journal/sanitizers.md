@@ -124,3 +124,19 @@ sharing about one core. There was no finding in 49,000 to 1.5 million inputs per
 
 The query fuzzer's dataset has no levels and is too short for the radix selection of percentiles. These
 runs are short; the query target is the one that would gain most from hours.
+
+## Version 0.2.0
+
+At 07960b1, `./run fuzz 600` had no finding in 90,000 to 5.6 million inputs per target.
+
+At 0547dc9, `./run asan` and `./run tsan` ran side by side on 32 cores, at a load average near 100 and with
+the memory nearly full. All unit tests passed, but **neither command passed as a whole**, and neither was repeated.
+
+| Command | Reports | Failed cluster tests |
+|---|---|---|
+| `asan` | None | Six, and it was stopped at 99%: a wrong key in a test, a race with a removed etcd member's exit, three that preload a library, and one that never ended under `strace`. The causes are inferred, and these tests were corrected. |
+| `tsan` | Two in the cache of `std::ctype::narrow`, now suppressed like those in OpenSSL | Seven of 2,328: the same wrong key, four timeouts or 503s, a killed ingest, and a full test disk. The last six were not examined further. |
+
+The reproductions of all bugs of 2c3af03 also ran at 07960b1: 530 passed, 26 failed and 3 were skipped. Of those 26,
+16 passed on a machine with free memory and disk space, four of them after an update of a file name; one of the 16 showed a
+remainder of C12. Eight, with their controls, no longer reach their fault. The others were W18 and the remainder of H13.

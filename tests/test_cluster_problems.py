@@ -13,7 +13,9 @@ def test_rolling_restart_completes_after_a_member_has_moved():
         member = cluster.get_nodes("metadata")[2]
         config = ["--config", cluster.get_nodes("compute")[0]["config_path"]]
         cluster.run("catalog", "remove-member", member["id"], *config)
-        cluster.kill_node(member)
+        # A removed member exits by itself.
+        with contextlib.suppress(ProcessLookupError):
+            cluster.kill_node(member)
         shutil.rmtree(member["data_dir"])
         path = cluster.directory / "local_inventory.toml"
         old_host = get_ip_address(member)

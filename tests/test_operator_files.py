@@ -39,6 +39,20 @@ def test_missing_authority_certificate_does_not_replace_its_key(tmp_path):
     assert (tmp_path / "credentials/ca.key").read_bytes() == expected
 
 
+@pytest.mark.xfail(reason="VZ6: only the first certificate is checked", raises=AssertionError)
+def test_truncated_second_certificate_stops_no_node():
+    with start_cluster(1, 1) as cluster:
+        nodes = cluster.get_nodes()
+        path = cluster.directory / "credentials" / "ca.pem"
+        original_text = path.read_text()
+        path.write_text(original_text + original_text[:200])
+
+        cluster.run("cluster", "up", "--dir", cluster.directory, check=False)
+
+        path.write_text(original_text)
+        assert [node["id"] for node in nodes if has_exited(node["pid"])] == []
+
+
 def test_invalid_authority_stops_no_node():
     with start_cluster(2, 1) as cluster:
         nodes = cluster.get_nodes()

@@ -71,7 +71,9 @@ def run_killed_query(cluster, system_call, call_index, *arguments):
     injection = f"inject={system_call}:signal=KILL:when={call_index}"
     tracer = ["strace", "-f", "-o", "/dev/null", "-e", f"trace={system_call}", "-e", injection]
     command = [*tracer, NEARCUT_BINARY, "query", *arguments]
-    return subprocess.run(command, env=cluster.environment, check=False).returncode
+    # LeakSanitizer fails every process that is traced.
+    environment = cluster.environment | {"LSAN_OPTIONS": "detect_leaks=0"}
+    return subprocess.run(command, env=environment, check=False).returncode
 
 
 @pytest.mark.parametrize("flags", [[], ["--compress"]])

@@ -215,11 +215,17 @@ Result<Transaction> build_untag_transaction(const DataSnapshot& snapshot, std::s
   const std::vector<std::string> names(tags.begin(), tags.end());
   tags.DeleteSubrange(static_cast<int>(*find_name(names, tag)), 1);
   // The files of a version that a catalog restore has tagged may have been deleted before.
+  const bool uses_successor =
+      select_intact_version(snapshot, readable).stored_record != readable.stored_record;
   if (tag == format_restore_tag(version)) {
-    if (!tags.empty()) {
-      readable = select_intact_version(snapshot, readable);
+    if (uses_successor && !tags.empty()) {
+      return make_error(ErrorCode::failed_precondition,
+                        "tag '{0}' needs tag '{1}', because the restored catalog does not show "
+                        "whether version {2} or its successor has the last steps; untag '{0}' "
+                        "first, and set it again once replication is healthy",
+                        tags[0], tag, version);
     }
-  } else if (select_intact_version(snapshot, readable).stored_record == readable.stored_record) {
+  } else if (!uses_successor) {
     readable.record.set_retirement_time(now);
     readable.record.clear_is_extended();
   }

@@ -183,6 +183,16 @@ def test_version_with_intact_files_is_readable_without_any_snapshot(cluster):
     assert read_values(cluster, version=1) == [*range(5)]
 
 
+@pytest.mark.xfail(reason="VZ7: the restore uses the expired successor", raises=RuntimeError)
+def test_version_with_intact_files_can_be_restored_without_any_snapshot(cluster):
+    back_up_before_expired_undo(cluster)
+    restore_without_snapshots(cluster)
+
+    cluster.run("dataset", "restore", "feed", "--version", 1)
+
+    assert read_values(cluster) == [*range(5)]
+
+
 def test_repeated_restore_uses_the_copy_from_before_the_first_one(cluster):
     back_up_catalog(cluster)
     ingest_days(cluster, range(5, 8), "--append")
@@ -239,8 +249,9 @@ def test_version_that_the_backup_extends_stays_readable_after_tags_and_restores(
     run_catalog_command(cluster, "resume-gc")
     expire_versions(cluster, kept_versions=[1, 2], should_collect_blobs=False)
     assert read_values(cluster, version="paper") == [*range(5)]
-    cluster.run("dataset", "untag", "feed", "catalog-restore-1")
-    expire_versions(cluster, kept_versions=[1])
+    with pytest.raises(RuntimeError, match="tag 'paper' needs tag 'catalog-restore-1'"):
+        cluster.run("dataset", "untag", "feed", "catalog-restore-1")
+    expire_versions(cluster, kept_versions=[1, 2], should_collect_blobs=False)
     assert read_values(cluster, version="paper") == [*range(5)]
 
 
