@@ -41,7 +41,7 @@ def test_missing_authority_certificate_does_not_replace_its_key(tmp_path):
 
 @pytest.mark.xfail(reason="VZ6: only the first certificate is checked", raises=AssertionError)
 def test_truncated_second_certificate_stops_no_node():
-    with start_cluster(1, 1) as cluster:
+    with start_cluster(2, 1) as cluster:
         nodes = cluster.get_nodes()
         path = cluster.directory / "credentials" / "ca.pem"
         original_text = path.read_text()
