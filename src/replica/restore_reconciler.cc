@@ -61,13 +61,14 @@ Status RestoreReconciler::reconcile_records(const std::stop_token& stop_token) {
   if (!versions_) {
     // A restore writes the identity last.
     const CatalogCache::Entry identity = node_.cache.find_entry(kCatalogIdentityKey);
-    versions_ = {{}, identity ? identity->mod_revision : 0, node_.load_version};
+    versions_ = {{}, {}, identity ? identity->mod_revision : 0, node_.load_version};
     const auto current = node_.catalog.get_snapshot();
     bool has_copy = false;
     visit_previous_catalogs(node_.disks, node_.cache.copy_snapshot(), [&](DataSnapshot copy) {
       if (std::exchange(has_copy, true)) {
         versions_->merge_older_copy(*current, copy);
       } else {
+        versions_->latest_copy = copy;
         versions_->previous = std::move(copy);
       }
     });
@@ -89,6 +90,7 @@ Status RestoreReconciler::reconcile_records(const std::stop_token& stop_token) {
   }
   if (pending_uuids_.empty()) {
     versions_->previous = {};
+    versions_->latest_copy = {};
     ready_time_ = Clock::time_point::min();
   }
   return last_failure;

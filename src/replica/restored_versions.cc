@@ -178,6 +178,12 @@ Result<bool> keeps_previous_files(const RestoredVersions& restore, const DataSna
       }
     }
   }
+  for (const auto& [key, record] : list_records_by_key(restore.latest_copy, uuid)) {
+    NEARCUT_ASSIGN_OR_RETURN(const auto dataset, load_unless_lost(restore.load_version, record));
+    if (dataset) {
+      add_segment_times(*dataset, needed_times);
+    }
+  }
   return std::ranges::all_of(kept_times, [&](const auto& entry) {
     return std::ranges::includes(entry.second, needed_times[entry.first]);
   });

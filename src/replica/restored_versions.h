@@ -24,6 +24,8 @@ struct RestoredVersions {
 
   /// The records of a state that followed the backup.
   DataSnapshot previous;
+  /// `previous` without any older copy. Undoing the restore needs its files too.
+  DataSnapshot latest_copy;
   /// The revision of the restore's last transaction.
   std::int64_t restore_revision = 0;
   VersionLoader load_version;
