@@ -8,7 +8,9 @@ instead of 30.35. `t - cooling` (both without units) is 299.5 instead of 26.35.
 **Cause.** `infer_result_scale_kind` infers a difference: a known difference sets `has_known_kind`, and two operands
 without units both count as temperatures.
 
-**Fix.** Open; none was tried. Suggested: return `ambiguous` if `first_shift` is finite and not 0, or if it is 0 only
-because operands without units cancel. Until then, state `difference` in `convert_units`.
+**Fix.** The result is ambiguous unless it is a difference under both readings of the unknown operands, and some operand
+is known to be a temperature or a difference. `convert_units` then asks for `difference`.
 
-**Test.** `test_converted_operands.py -k keeps_its_offset` (expected failure)
+**Cost and limits.** A true difference of two variables without units needs `difference` too.
+
+**Test.** `test_converted_operands.py -k keeps_its_offset`

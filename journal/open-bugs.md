@@ -23,8 +23,8 @@ trigger, which passed. [H13](bug-h13-regional-anomaly.md) has its own entry.
 
 ## Unit conversion
 
-[VZ2](bug-vz2-temperature-without-units.md) (a wrong result) and [VZ1](bug-vz1-separate-masks.md) (a refusal) have
-expected failures in `tests/test_converted_operands.py`.
+[VZ1](bug-vz1-separate-masks.md) (a refusal) has an
+expected failure in `tests/test_converted_operands.py`.
 
 ## Partly fixed
 

@@ -37,3 +37,8 @@ one, so the manual gives the remedy instead. A disk should accept no file before
 Commit 4e2a22b, in a minimal Debian 12 root from debootstrap, with no compiler cache: `./run demo` passed. `./run test`
 passed the linters, the C++ tests and 1,535 Python tests. Eight deployment tests failed in their set-up, because
 entering a mount namespace leaves a `chroot`. With `pivot_root` instead, their file passed in the same root.
+
+## Version 0.2.0
+
+No run of 100,000 seeds was completed. 3,000 seeds at 96d19c7 had no violation, and 12,773 at 5d03226 had one,
+[SM3](bug-sm3-copy-of-discarded-fork.md).

@@ -204,7 +204,6 @@ def test_percentile_of_count_is_not_converted(cluster, dataset):
     np.testing.assert_allclose(result["ice_count_p50"], 4)
 
 
-@pytest.mark.xfail(reason="VZ2: the result is inferred to be a difference", raises=AssertionError)
 @pytest.mark.parametrize(
     ("expression", "expected"), [("t * 1.01 + bias", 30.35), ("t - cooling", 26.35)]
 )
