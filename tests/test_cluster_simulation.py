@@ -44,6 +44,14 @@ def test_copy_of_a_discarded_fork_ends_no_file_of_the_latest_catalog():
     assert "violation" not in report, report["message"]
 
 
+@pytest.mark.xfail(reason="SM4: three seeds have unexplained violations", raises=AssertionError)
+@pytest.mark.parametrize("seed", [16412, 22862, 201421])
+def test_seed_has_no_violation(seed):
+    (report,) = run_seeds(seed, 1)
+
+    assert "violation" not in report, report["message"]
+
+
 def test_seeds_exercise_the_operations_and_faults(reports):
     event_counts = collections.Counter()
     for report in reports:
