@@ -42,4 +42,4 @@ entering a mount namespace leaves a `chroot`. With `pivot_root` instead, their f
 
 No run of 100,000 seeds was completed. 3,000 seeds at 96d19c7 had no violation, and 12,773 at 5d03226 had one,
 [SM3](bug-sm3-copy-of-discarded-fork.md).
-18,128 further seeds at 7a078fc had three, [SM4](bug-sm4-unexplained-seeds.md).
+20,082 further seeds at 7a078fc had three, [SM4](bug-sm4-unexplained-seeds.md).

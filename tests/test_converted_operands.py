@@ -213,6 +213,20 @@ def test_temperature_without_units_keeps_its_offset(cluster, expression, expecte
     assert_correct_or_refused(cluster, variables, filters, expected)
 
 
+def test_temperature_less_a_bias_without_units_keeps_its_offset(cluster):
+    variables = {"t": (300.0, {}), "model": (292.0, {}), "observed": (290.0, {})}
+    bias = make_derive("y", "model - observed", output=False)
+    filters = [bias, make_derive("x", "t - y", units="K"), TO_CELSIUS]
+    assert_correct_or_refused(cluster, variables, filters, 24.85)
+
+
+@pytest.mark.xfail(reason="VY5: a known difference decides the kind", raises=AssertionError)
+def test_temperature_without_units_beside_a_bias_keeps_its_offset(cluster):
+    variables = {"t": (300.0, {}), "bias": (0.5, KELVIN), "cooling": (0.5, {})}
+    filters = [make_derive("x", "t - cooling + bias", units="K"), TO_CELSIUS]
+    assert_correct_or_refused(cluster, variables, filters, 26.85)
+
+
 @pytest.mark.xfail(reason="VZ1: later filters are checked together", raises=InvalidQueryError)
 def test_separate_masks_need_no_variables(cluster):
     dataset = ingest_fields(cluster, {"sst": (300.0, KELVIN), "cloud": (0.1, {})})

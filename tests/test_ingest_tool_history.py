@@ -16,7 +16,9 @@ archive = test_ingest_processed_sources.archive
 def test_combination_of_displaced_climatologies_is_refused(archive, operator):
     write_cdo_result(archive, xr.date_range("2017-01-01", "2020-12-31"), "ymonmean", "../mean.nc")
     path = archive.directory.parent / "mean.nc"
-    subprocess.run(["cdo", "-s", operator, path, path, archive.directory / "a.nc"], check=True)
+    subprocess.run(["cdo", "-s", operator, path, path, "runoff.nc"], cwd=path.parent, check=True)
+    command = ["cdo", "-s", "copy", "runoff.nc", archive.directory / "a.nc"]
+    subprocess.run(command, cwd=path.parent, check=True)
 
     with pytest.raises(RuntimeError, match="names a climatology"):
         archive.load_values()
@@ -80,3 +82,11 @@ def test_remedy_for_a_repacked_integer_range_works(archive):
     options = str(refusal.value).partition("; pass ")[2].partition(" if they")[0].split()
 
     assert_allclose(archive.load_values(*options), values, atol=0.01)
+
+
+def test_unpacked_range_below_the_type_maximum_keeps_bytes_signed(archive):
+    attributes = {"valid_range": np.float32([0, 250]), "scale_factor": 0.5, "add_offset": 100.0}
+    stored = np.int8(RAMP * 200 - 100)
+    archive.write_values(stored, attributes)
+
+    assert_allclose(archive.load_values("--valid-range", "v=unpacked"), stored * 0.5 + 100)

@@ -222,7 +222,7 @@ Result<Transaction> build_untag_transaction(const DataSnapshot& snapshot, std::s
       return make_error(ErrorCode::failed_precondition,
                         "tag '{0}' needs tag '{1}', because the restored catalog does not show "
                         "whether version {2} or its successor has the last steps; untag '{0}' "
-                        "first, and set it again once replication is healthy",
+                        "first only if the version may expire at once",
                         tags[0], tag, version);
     }
   } else if (!uses_successor) {

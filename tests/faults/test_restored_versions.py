@@ -249,7 +249,7 @@ def test_version_that_the_backup_extends_stays_readable_after_tags_and_restores(
     run_catalog_command(cluster, "resume-gc")
     expire_versions(cluster, kept_versions=[1, 2], should_collect_blobs=False)
     assert read_values(cluster, version="paper") == [*range(5)]
-    with pytest.raises(RuntimeError, match="tag 'paper' needs tag 'catalog-restore-1'"):
+    with pytest.raises(RuntimeError, match="tag 'paper' needs tag .* may expire at once"):
         cluster.run("dataset", "untag", "feed", "catalog-restore-1")
     expire_versions(cluster, kept_versions=[1, 2], should_collect_blobs=False)
     assert read_values(cluster, version="paper") == [*range(5)]

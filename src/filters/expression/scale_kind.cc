@@ -211,10 +211,8 @@ std::optional<ScaleKind> infer_result_scale_kind(const ExpressionProgram& progra
     return std::abs(first_shift - shift) < 1e-9 || std::abs(second_shift - shift) < 1e-9;
   };
   if (may_have_temperature && allows_shift(0)) {
-    // `x * 1.8 + 32` is as ambiguous as `x`, and so is `x - y` if neither has units.
-    const bool inherits_ambiguity =
-        !has_temperature ||
-        (std::isnan(first_shift) ? !has_known_kind : std::abs(first_shift) >= 1e-9);
+    // `x * 1.8 + 32` is as ambiguous as `x`, and so is `x - y` if neither kind is known.
+    const bool inherits_ambiguity = !has_known_kind || std::abs(first_shift) >= 1e-9;
     return allows_shift(1) || inherits_ambiguity ? ScaleKind::ambiguous : ScaleKind::difference;
   }
   if (!has_temperature) {

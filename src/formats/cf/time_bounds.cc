@@ -85,7 +85,8 @@ bool has_climatology_history(const SourceAttributes& global_attributes) {
   static const std::regex kOperatorPattern(
       " -?y(?:hour|day|drun|mon|seas)(?:mean|avg|sum|min|max|range|std1?|var1?|pctl)[ ,]");
   static const std::regex kAnomalyPattern(" -?y(?:hour|day|mon|seas)(?:add|sub|mul|div)");
-  static const std::regex kWindowPattern(" -?(?:run|tim)[a-z]+");
+  static const std::regex kWindowPattern(
+      " -?(?:run|tim|timsel)(?:mean|avg|sum|min|max|range|std1?|var1?|pctl)[ ,]");
   // CDO prepends each command, and a chain starts with its last operator.
   const std::string history(get_attribute_text(global_attributes, "history"));
   std::smatch match;

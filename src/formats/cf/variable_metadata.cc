@@ -640,8 +640,7 @@ bool has_unsigned_attributes(const SourceArray& array, const DecodingOptions& op
     return false;
   }
   // A floating-point range in unpacked units implies a type only if it is that type's whole range.
-  if (mode == ValidRangeMode::unpacked && !options.valid_range &&
-      valid_max + RangeEffect::kMaxSentinelCount < unsigned_max &&
+  if (mode == ValidRangeMode::unpacked && !options.valid_range && valid_max + 1 < unsigned_max &&
       array.attributes.contains("scale_factor") &&
       has_range_attribute(array, &SourceAttribute::is_floating_point)) {
     return false;
