@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(nearcut VERSION 0.2.0 LANGUAGES C CXX)
+project(nearcut VERSION 0.3.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -26,8 +26,8 @@ include(cmake/EmbedFiles.cmake)
 include(cmake/NearcutModule.cmake)
 
 # A module depends only on the modules before it.
-foreach(module base grid stream filters disk storage formats net catalog plan schedule service replica
-               ingest worker gateway node client cli)
+foreach(module base memory grid stream filters disk storage scan sources result output net etcd
+               catalog plan schedule service replica ingest executor gateway node client cli)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tests/simulation EXCLUDE_FROM_ALL)

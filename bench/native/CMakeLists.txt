@@ -1,9 +1,9 @@
 # Single-process benchmarks of one stage. They are built on request.
 add_executable(filter_kernels_benchmark EXCLUDE_FROM_ALL filter_kernels.cc)
-target_link_libraries(filter_kernels_benchmark PRIVATE nearcut_plan nearcut_storage)
+target_link_libraries(filter_kernels_benchmark PRIVATE nearcut_plan)
 
 add_executable(storage_benchmark EXCLUDE_FROM_ALL storage.cc)
-target_link_libraries(storage_benchmark PRIVATE nearcut_storage)
+target_link_libraries(storage_benchmark PRIVATE nearcut_scan)
 
 add_executable(stream_benchmark EXCLUDE_FROM_ALL stream.cc)
 target_link_libraries(stream_benchmark PRIVATE nearcut_client)

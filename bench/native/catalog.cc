@@ -8,10 +8,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/hash.h"
-#include "catalog/data_transactions.h"
-#include "catalog/dataset_codec.h"
-#include "catalog/placement_balancer.h"
-#include "catalog/record_removal.h"
+#include "catalog/records/data_transactions.h"
+#include "catalog/records/dataset_codec.h"
+#include "catalog/records/placement_balancer.h"
+#include "catalog/records/record_removal.h"
 #include "schedule/test_support.h"
 #include "service/config.h"
 #include "storage/synthetic_dataset.h"

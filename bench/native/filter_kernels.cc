@@ -6,11 +6,11 @@
 
 #include "base/simd_target.h"
 #include "base/text.h"
+#include "memory/mapping_pool.h"
 #include "plan/query_plan.h"
 #include "plan/work_regions.h"
 #include "storage/synthetic_dataset.h"
 #include "stream/buffer_storage.h"
-#include "stream/mapping_pool.h"
 
 namespace nearcut {
 namespace {

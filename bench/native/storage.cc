@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "scan/segment_reader.h"
 #include "storage/codec/chunk_codec.h"
-#include "storage/segment_reader.h"
 #include "storage/segment_store.h"
 #include "storage/synthetic_dataset.h"
 #include "stream/buffer_storage.h"

@@ -85,7 +85,7 @@ def convert_with_dask(paths: list[Path], store: Path, layout: JsonObject, is_sha
 
 
 def time_peer(paths: list[Path], layout: JsonObject, is_sharded: bool) -> np.ndarray:
-    """Uses processes, because Dask's threads take four times as long (journal/ingest.md)."""
+    """Uses processes, because Dask's threads take four times as long (journal/design/ingest.md)."""
     with (
         distributed.Client(n_workers=CORE_COUNT, threads_per_worker=1, dashboard_address=None),
         tempfile.TemporaryDirectory(dir=paths[0].parent) as directory,

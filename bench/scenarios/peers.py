@@ -37,7 +37,7 @@ from harness.reference import assert_values_match, compute_reference, read_field
 # A prepare function of bench.peers with its options.
 Variant = partial[Any]
 
-# Without --tune, each peer uses its first variant. journal/peer-comparison.md has their times.
+# Without --tune, each peer uses its first variant. journal/measurements/peer-comparison.md has their times.
 VARIANTS: dict[str, list[Variant]] = {
     "numba": [
         partial(prepare_numba, codec=codec, target_row_count=row_count)

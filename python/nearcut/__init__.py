@@ -20,7 +20,7 @@ from nearcut.frames import ResultBuffer
 from nearcut.query import Query
 from nearcut.stream import Progress, ResultStream
 
-__version__ = "0.2.0"
+__version__ = "0.3.0"
 
 __all__ = [
     "AuthenticationError",

@@ -1,6 +1,6 @@
 """Decompresses the buffers of one response, in worker processes once that is its bottleneck.
 
-Threads would not help, because they contend for the GIL (journal/large-results.md).
+Threads would not help, because they contend for the GIL (journal/design/large-results.md).
 """
 
 import contextlib

@@ -10,7 +10,7 @@ enum class WaitCause : std::uint8_t { local_disk, other };
 class BlockingObserver {
  public:
   virtual ~BlockingObserver() = default;
-  /// May return on another thread (storage/shared_scan.h).
+  /// May return on another thread (scan/shared_scan.h).
   virtual void begin_blocking(WaitCause cause) = 0;
   /// May itself wait.
   virtual void end_blocking() = 0;

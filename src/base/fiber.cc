@@ -27,7 +27,7 @@ constexpr std::size_t kGuardBytes = 64 * kKibibyte;
 /// The top of a free stack stays resident, as the stack of an idle thread does.
 constexpr std::size_t kResidentStackBytes = 32 * kKibibyte;
 
-/// Mapping a stack for each fiber stalls the event loop (journal/small-query-latency.md).
+/// Mapping a stack for each fiber stalls the event loop (journal/design/small-query-latency.md).
 class StackPool {
  public:
   std::byte* take_stack() {

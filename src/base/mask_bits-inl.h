@@ -22,7 +22,7 @@ HWY_INLINE std::uint64_t convert_mask_to_bits(Tag tag, hwy::HWY_NAMESPACE::Mask<
 #if HWY_TARGET <= HWY_AVX3
   // GCC 12 may fuse a comparison with the widening of its mask, and then spill only the narrow
   // mask, leaving the upper bits undefined. This barrier prevents the fusion
-  // (journal/sanitizers.md).
+  // (journal/measurements/sanitizers.md).
   asm("" : "+k"(mask.raw));
 #endif
   std::conditional_t<hwy::HWY_NAMESPACE::MaxLanes(Tag()) <= 8, std::uint8_t, std::uint64_t> bits =

@@ -1,3 +1,3 @@
-add_nearcut_module(catalog nearcut_net nearcut_storage)
-add_protobuf_sources(catalog data_records.proto dataset.proto etcd_log.proto publication.proto
-                     removal.proto snapshot.proto)
+add_nearcut_module(catalog nearcut_etcd nearcut_storage)
+add_protobuf_sources(catalog records/data_records.proto records/dataset.proto records/removal.proto
+                     replication/lease.proto replication/publication.proto)

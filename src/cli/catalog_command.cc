@@ -1,12 +1,12 @@
 #include <nlohmann/json.hpp>
 
-#include "catalog/backup.h"
-#include "catalog/etcd_members.h"
-#include "catalog/member_admission.h"
-#include "catalog/record_removal.h"
+#include "catalog/records/record_removal.h"
+#include "catalog/replication/backup.h"
 #include "cli/commands.h"
-#include "cli/deploy/member_guard.h"
 #include "cli/output.h"
+#include "etcd/etcd_members.h"
+#include "etcd/member_admission.h"
+#include "etcd/member_guard.h"
 #include "service/config.h"
 
 namespace nearcut {

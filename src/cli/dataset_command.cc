@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
-#include "catalog/dataset_versions.h"
+#include "catalog/records/dataset_versions.h"
 #include "cli/commands.h"
 #include "cli/discard_confirmation.h"
 #include "cli/output.h"

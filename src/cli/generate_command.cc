@@ -1,4 +1,4 @@
-#include "catalog/placement_map.h"
+#include "catalog/records/placement_map.h"
 #include "cli/commands.h"
 #include "cli/discard_confirmation.h"
 #include "cli/progress_line.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "formats/cf/cf_file.h"
+#include "sources/cf/cf_file.h"
 
 namespace nearcut {
 

@@ -6,7 +6,7 @@
 
 #include "base/file.h"
 #include "base/text.h"
-#include "catalog/users.h"
+#include "catalog/records/users.h"
 #include "cli/argument_text.h"
 #include "cli/commands.h"
 #include "cli/output.h"

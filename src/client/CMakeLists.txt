@@ -1,1 +1,1 @@
-add_nearcut_module(client nearcut_catalog nearcut_formats)
+add_nearcut_module(client nearcut_catalog nearcut_output)

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/write_log.h"
+#include "catalog/replication/write_log.h"
 #include "client/retry.h"
 
 namespace nearcut {

@@ -1,1 +1,1 @@
-add_nearcut_module(disk nearcut_stream)
+add_nearcut_module(disk nearcut_grid nearcut_memory)

@@ -9,7 +9,7 @@ namespace nearcut {
 
 /// Measures a disk, and limits bulk operations so that they saturate it without building a queue
 /// in the kernel, where an interactive read cannot overtake them. A state machine without I/O.
-/// journal/io-scheduler.md explains the constants.
+/// journal/design/io-scheduler.md explains the constants.
 class CongestionControl {
  public:
   using Clock = std::chrono::steady_clock;

@@ -17,7 +17,7 @@ namespace nearcut {
 /// The size of the buffer that one request owns.
 inline constexpr std::size_t kDiskPieceBytes = 256 * kKibibyte;
 
-/// journal/disk-owner.md explains the defaults.
+/// journal/design/disk-owner.md explains the defaults.
 struct DiskOptions {
   /// The reads that run at once, and likewise the writes.
   std::size_t max_running_count = 8;

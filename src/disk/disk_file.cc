@@ -8,7 +8,7 @@
 #include <cstdio>
 
 #include "disk/disk_usage.h"
-#include "stream/block_pool.h"
+#include "memory/block_pool.h"
 
 namespace nearcut {
 namespace {

@@ -1,6 +1,7 @@
 #pragma once
 
-// Explicit control of the kernel's page cache. journal/io-scheduler.md compares the system calls.
+// Explicit control of the kernel's page cache. journal/design/io-scheduler.md compares the system
+// calls.
 
 #include <sys/types.h>
 

@@ -1,9 +1,9 @@
 #include "gateway/admission_service.h"
 
 #include "base/hash.h"
-#include "worker/capacity.h"
-#include "worker/message_types.h"
-#include "worker/query.pb.h"
+#include "executor/capacity.h"
+#include "executor/message_types.h"
+#include "executor/query.pb.h"
 
 namespace nearcut {
 namespace {

@@ -1,8 +1,8 @@
 #include "gateway/client_link_service.h"
 
-#include "worker/capacity.h"
-#include "worker/message_types.h"
-#include "worker/query.pb.h"
+#include "executor/capacity.h"
+#include "executor/message_types.h"
+#include "executor/query.pb.h"
 
 namespace nearcut {
 namespace {

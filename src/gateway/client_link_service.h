@@ -6,8 +6,8 @@
 #include <set>
 #include <string>
 
-#include "formats/result/compression_offer.h"
 #include "gateway/link_bottlenecks.h"
+#include "result/compression_offer.h"
 #include "schedule/client_link_allocator.h"
 #include "service/context.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/membership.h"
+#include "catalog/records/membership.h"
 #include "net/http_server.h"
 #include "replica/version_resolver.h"
 

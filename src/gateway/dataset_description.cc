@@ -2,11 +2,11 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/data_transactions.h"
-#include "catalog/dataset_changes.h"
-#include "catalog/dataset_versions.h"
-#include "formats/result/description.h"
+#include "catalog/records/data_transactions.h"
+#include "catalog/records/dataset_changes.h"
+#include "catalog/records/dataset_versions.h"
 #include "grid/time_segments.h"
+#include "result/description.h"
 #include "storage/segment_store.h"
 
 namespace nearcut {

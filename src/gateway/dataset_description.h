@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/json.h"
-#include "catalog/data_catalog.h"
+#include "catalog/records/data_catalog.h"
 
 // The JSON documents of the dataset routes.
 

@@ -1,13 +1,13 @@
 #include <nlohmann/json.hpp>
 
-#include "catalog/dataset_codec.h"
+#include "catalog/records/dataset_codec.h"
+#include "catalog/replication/catalog_lease.h"
+#include "executor/capacity.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_description.h"
 #include "gateway/reserved_version.h"
 #include "grid/tag_name.h"
-#include "service/catalog_lease.h"
 #include "service/path_parameters.h"
-#include "worker/capacity.h"
 
 namespace nearcut {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "catalog/dataset_changes.h"
+#include "catalog/records/dataset_changes.h"
+#include "catalog/replication/catalog_lease.h"
 #include "net/http_server.h"
 #include "replica/version_resolver.h"
-#include "service/catalog_lease.h"
 #include "service/catalog_memory.h"
 
 namespace nearcut {

@@ -5,12 +5,12 @@
 #include "base/file.h"
 #include "base/text.h"
 #include "disk/disk_usage.h"
-#include "formats/output/result_writer.h"
-#include "formats/plot/plot_file.h"
+#include "executor/capacity.h"
 #include "gateway/routes.h"
 #include "gateway/stored_body.h"
 #include "net/spool.h"
-#include "worker/capacity.h"
+#include "output/plot/plot_file.h"
+#include "output/result_writer.h"
 
 namespace nearcut {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "base/log.h"
 #include "base/text.h"
-#include "catalog/user_rights.h"
-#include "service/catalog_lease.h"
+#include "catalog/records/user_rights.h"
+#include "catalog/replication/catalog_lease.h"
 #include "service/catalog_memory.h"
 #include "service/write_requests.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/periodic_task.h"
-#include "catalog/write_log.h"
+#include "catalog/replication/write_log.h"
 #include "filters/sandbox/registered_filter.h"
 #include "replica/data_service.h"
 

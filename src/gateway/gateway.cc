@@ -2,18 +2,18 @@
 
 #include "base/hash.h"
 #include "base/log.h"
-#include "catalog/users.h"
-#include "formats/result/compressed_buffer.h"
-#include "formats/result/output_attributes.h"
+#include "catalog/records/users.h"
+#include "executor/capacity.h"
+#include "executor/exceptions.h"
+#include "executor/message_types.h"
+#include "executor/node_scheduler.h"
+#include "executor/query.pb.h"
+#include "executor/unreadable_segments.h"
 #include "gateway/query_reports.h"
 #include "gateway/request_planner.h"
 #include "gateway/stored_sizes.h"
-#include "worker/capacity.h"
-#include "worker/exceptions.h"
-#include "worker/message_types.h"
-#include "worker/node_scheduler.h"
-#include "worker/query.pb.h"
-#include "worker/unreadable_segments.h"
+#include "result/compressed_buffer.h"
+#include "result/output_attributes.h"
 
 namespace nearcut {
 namespace {

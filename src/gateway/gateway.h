@@ -4,12 +4,12 @@
 #include <functional>
 #include <string>
 
-#include "formats/result/description.h"
-#include "formats/result/messages.h"
 #include "gateway/admission_service.h"
 #include "gateway/client_link_service.h"
 #include "gateway/job_registry.h"
 #include "gateway/memory_checker.h"
+#include "result/description.h"
+#include "result/messages.h"
 
 namespace nearcut {
 
@@ -32,7 +32,7 @@ class ResultSink {
   /// Receives all frames (stream/result_buffer.h) of each result segment that the cursor does not
   /// list as complete, in order within the segment.
   [[nodiscard]] virtual Status accept_frame(ByteSpan frame) = 0;
-  /// With an offer, any frame may be compressed (formats/result/compressed_buffer.h).
+  /// With an offer, any frame may be compressed (result/compressed_buffer.h).
   [[nodiscard]] virtual std::optional<CompressionOffer> find_compression_offer() const {
     return std::nullopt;
   }

@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "formats/result/messages.h"
-#include "worker/job_channel.h"
+#include "executor/job_channel.h"
+#include "result/messages.h"
 
 namespace nearcut {
 

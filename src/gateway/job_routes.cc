@@ -2,12 +2,12 @@
 #include <set>
 
 #include "base/text.h"
-#include "catalog/users.h"
+#include "catalog/records/users.h"
+#include "executor/capacity.h"
+#include "executor/message_types.h"
+#include "executor/query.pb.h"
 #include "gateway/routes.h"
 #include "service/path_parameters.h"
-#include "worker/capacity.h"
-#include "worker/message_types.h"
-#include "worker/query.pb.h"
 
 namespace nearcut {
 namespace {

@@ -7,7 +7,7 @@
 namespace nearcut {
 namespace {
 
-// journal/result-compression.md explains these values.
+// journal/design/result-compression.md explains these values.
 
 /// Decompressing at this rate costs a client little, and behind a tunnel or a proxy a slow link
 /// looks like a slow receiver.

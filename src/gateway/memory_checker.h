@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "executor/capacity.h"
+#include "executor/plan_service.h"
 #include "net/http_exchange.h"
-#include "worker/capacity.h"
-#include "worker/plan_service.h"
 
 namespace nearcut {
 

@@ -4,7 +4,7 @@
 #include <random>
 #include <set>
 
-#include "worker/capacity.h"
+#include "executor/capacity.h"
 
 namespace nearcut {
 namespace {

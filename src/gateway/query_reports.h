@@ -4,9 +4,9 @@
 
 #include <string>
 
-#include "catalog/membership.h"
+#include "catalog/records/membership.h"
+#include "executor/capacity.h"
 #include "schedule/scheduler.h"
-#include "worker/capacity.h"
 
 namespace nearcut {
 

@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
-#include "formats/result/stream_encoder.h"
+#include "executor/node_scheduler.h"
 #include "gateway/file_response.h"
 #include "gateway/query_reports.h"
 #include "gateway/request_planner.h"
@@ -10,7 +10,7 @@
 #include "gateway/stored_sizes.h"
 #include "net/http.h"
 #include "plan/query.h"
-#include "worker/node_scheduler.h"
+#include "result/stream_encoder.h"
 
 namespace nearcut {
 namespace {

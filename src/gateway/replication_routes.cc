@@ -2,10 +2,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
-#include "catalog/placement_transactions.h"
+#include "catalog/records/placement_transactions.h"
+#include "catalog/replication/catalog_lease.h"
 #include "gateway/data_routes.h"
 #include "replica/data_messages.h"
-#include "service/catalog_lease.h"
 #include "service/write_requests.h"
 
 namespace nearcut {

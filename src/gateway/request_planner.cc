@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "worker/capacity.h"
+#include "executor/capacity.h"
 
 namespace nearcut {
 

@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "executor/plan_service.h"
 #include "net/spool.h"
-#include "worker/plan_service.h"
 
 namespace nearcut {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "worker/capacity.h"
+#include "executor/capacity.h"
 
 namespace nearcut {
 namespace {

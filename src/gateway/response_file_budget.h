@@ -5,8 +5,8 @@
 #include <mutex>
 #include <string>
 
+#include "memory/memory_budget.h"
 #include "net/http_exchange.h"
-#include "stream/memory_budget.h"
 
 namespace nearcut {
 

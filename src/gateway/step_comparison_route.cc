@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
-#include "formats/result/buffer_view.h"
-#include "formats/series/step_digests.h"
 #include "gateway/routes.h"
+#include "result/buffer_view.h"
+#include "sources/series/step_digests.h"
 
 namespace nearcut {
 namespace {

@@ -3,15 +3,15 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
-#include "catalog/dataset_codec.h"
-#include "catalog/dataset_validation.h"
+#include "catalog/records/dataset_codec.h"
+#include "catalog/records/dataset_validation.h"
+#include "executor/capacity.h"
 #include "filters/time/time_axis.h"
 #include "gateway/reserved_version.h"
 #include "grid/box.h"
 #include "ingest/ingest_attempt.h"
 #include "service/path_parameters.h"
 #include "service/write_requests.h"
-#include "worker/capacity.h"
 
 namespace nearcut {
 namespace {

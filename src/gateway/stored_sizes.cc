@@ -3,8 +3,8 @@
 #include <future>
 #include <numeric>
 
+#include "executor/capacity.h"
 #include "replica/data_messages.h"
-#include "worker/capacity.h"
 
 namespace nearcut {
 namespace {

@@ -1,8 +1,8 @@
 #include "ingest/ingest_attempt.h"
 
-#include "catalog/data_transactions.h"
-#include "catalog/dataset_changes.h"
-#include "catalog/dataset_versions.h"
+#include "catalog/records/data_transactions.h"
+#include "catalog/records/dataset_changes.h"
+#include "catalog/records/dataset_versions.h"
 
 namespace nearcut {
 

@@ -1,8 +1,8 @@
 #include "ingest/ingest_commit.h"
 
 #include "base/log.h"
-#include "catalog/data_transactions.h"
-#include "catalog/ingest_parts.h"
+#include "catalog/records/data_transactions.h"
+#include "catalog/records/ingest_parts.h"
 #include "ingest/ingest_attempt.h"
 #include "replica/data_messages.h"
 #include "service/path_parameters.h"

@@ -2,9 +2,9 @@
 
 #include <string>
 
+#include "catalog/replication/catalog_lease.h"
 #include "ingest/job_poller.h"
 #include "net/user.h"
-#include "service/catalog_lease.h"
 
 namespace nearcut {
 

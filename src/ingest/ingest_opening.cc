@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "catalog/data_transactions.h"
-#include "catalog/dataset_changes.h"
-#include "catalog/dataset_codec.h"
-#include "catalog/dataset_validation.h"
-#include "catalog/placement_transactions.h"
+#include "catalog/records/data_transactions.h"
+#include "catalog/records/dataset_changes.h"
+#include "catalog/records/dataset_codec.h"
+#include "catalog/records/dataset_validation.h"
+#include "catalog/records/placement_transactions.h"
 #include "grid/appended_attributes.h"
 #include "ingest/ingest_attempt.h"
 

@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-#include "catalog/data_transactions.h"
+#include "catalog/records/data_transactions.h"
 #include "replica/blob_service.h"
 #include "replica/version_resolver.h"
 #include "service/catalog_memory.h"

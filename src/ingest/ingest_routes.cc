@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "catalog/dataset_validation.h"
-#include "catalog/ingest_parts.h"
-#include "catalog/placement_transactions.h"
-#include "catalog/upload_format.h"
+#include "catalog/records/dataset_validation.h"
+#include "catalog/records/ingest_parts.h"
+#include "catalog/records/placement_transactions.h"
+#include "catalog/records/upload_format.h"
 #include "ingest/ingest_attempt.h"
 #include "replica/data_messages.h"
 #include "service/path_parameters.h"

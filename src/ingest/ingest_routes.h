@@ -6,7 +6,8 @@
 
 namespace nearcut {
 
-/// /v1/ingests: begins, renews and commits attempts. The bodies are in catalog/data_records.proto.
+/// /v1/ingests: begins, renews and commits attempts. The bodies are in
+/// catalog/records/data_records.proto.
 struct IngestRoutes {
   /// The handlers hold copies of this object.
   void add_routes(HttpServer& server) const;

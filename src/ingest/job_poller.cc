@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
-#include "catalog/placement_transactions.h"
+#include "catalog/records/placement_transactions.h"
 #include "replica/data_messages.h"
 
 namespace nearcut {

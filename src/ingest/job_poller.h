@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "catalog/data_catalog.h"
-#include "catalog/membership.h"
+#include "catalog/records/data_catalog.h"
+#include "catalog/records/membership.h"
 #include "net/rpc.h"
 
 namespace nearcut {

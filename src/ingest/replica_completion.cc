@@ -1,6 +1,6 @@
 #include "ingest/replica_completion.h"
 
-#include "catalog/data_transactions.h"
+#include "catalog/records/data_transactions.h"
 #include "ingest/shard_rewriter.h"
 #include "replica/data_messages.h"
 

@@ -4,10 +4,10 @@
 #include <cstring>
 #include <map>
 
-#include "catalog/dataset_splice.h"
+#include "catalog/records/dataset_splice.h"
 #include "grid/step_copying.h"
 #include "grid/time_segments.h"
-#include "storage/segment_reader.h"
+#include "scan/segment_reader.h"
 #include "stream/buffer.h"
 
 namespace nearcut {

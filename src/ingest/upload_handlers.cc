@@ -1,6 +1,6 @@
 #include "ingest/upload_handlers.h"
 
-#include "catalog/upload_format.h"
+#include "catalog/records/upload_format.h"
 #include "grid/time_segments.h"
 #include "ingest/ingest_attempt.h"
 #include "replica/data_messages.h"

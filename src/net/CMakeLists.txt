@@ -1,5 +1,5 @@
 find_package(Boost 1.81 REQUIRED)
-add_nearcut_module(net nearcut_stream)
+add_nearcut_module(net nearcut_memory)
 target_link_libraries(nearcut_net PRIVATE Boost::headers)
 link_pkg_config_packages(net libssl libcrypto libisal libzstd)
 add_protobuf_sources(net handshake.proto)

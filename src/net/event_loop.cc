@@ -15,7 +15,7 @@ namespace nearcut {
 namespace asio = boost::asio;
 
 /// A reply passes through several posted functions. Polling between them would put bulk transfers
-/// ahead of each one (journal/small-query-latency.md).
+/// ahead of each one (journal/design/small-query-latency.md).
 constexpr int kMaxBatchesPerTurn = 4;
 
 /// Posted functions have their own queue, because asio::post() wakes the loop while it holds the

@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "memory/memory_budget.h"
 #include "net/http_exchange.h"
 #include "net/http_server.h"
 #include "net/socket.h"
-#include "stream/memory_budget.h"
 
 namespace nearcut {
 

@@ -4,10 +4,10 @@
 #include <future>
 #include <thread>
 
+#include "memory/memory_budget.h"
 #include "net/http_client.h"
 #include "net/http_server.h"
 #include "net/server_connection.h"
-#include "stream/memory_budget.h"
 
 namespace nearcut {
 namespace {

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "stream/block_pool.h"
+#include "memory/block_pool.h"
 
 namespace nearcut {
 

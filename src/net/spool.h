@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/file.h"
-#include "stream/memory_budget.h"
+#include "memory/memory_budget.h"
 
 namespace nearcut {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "catalog/users.h"
+#include "catalog/records/users.h"
 
 namespace nearcut {
 

@@ -6,9 +6,9 @@
 #include <string>
 #include <string_view>
 
-#include "catalog/catalog_cache.h"
+#include "catalog/replication/catalog_cache.h"
+#include "catalog/replication/catalog_lease.h"
 #include "net/user.h"
-#include "service/catalog_lease.h"
 #include "service/config.h"
 
 namespace nearcut {

@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/catalog_files.h"
-#include "catalog/catalog_summary.h"
-#include "catalog/data_catalog.h"
+#include "catalog/records/data_catalog.h"
+#include "catalog/replication/catalog_files.h"
+#include "catalog/replication/catalog_summary.h"
 #include "disk/disk_file.h"
 
 namespace nearcut {

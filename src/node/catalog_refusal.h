@@ -7,7 +7,7 @@
 #include <functional>
 
 #include "base/periodic_task.h"
-#include "catalog/membership.h"
+#include "catalog/records/membership.h"
 #include "disk/disk_set.h"
 
 namespace nearcut {

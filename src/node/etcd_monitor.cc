@@ -7,8 +7,8 @@
 #include <set>
 
 #include "base/thread.h"
-#include "catalog/etcd_members.h"
-#include "catalog/member_admission.h"
+#include "etcd/etcd_members.h"
+#include "etcd/member_admission.h"
 
 namespace nearcut {
 namespace {

@@ -1,7 +1,7 @@
 #include "node/node_data_service.h"
 
 #include "base/periodic_task.h"
-#include "catalog/backup.h"
+#include "catalog/replication/backup.h"
 #include "gateway/data_routes.h"
 #include "gateway/dataset_write_routes.h"
 #include "gateway/step_removal_route.h"

@@ -6,12 +6,12 @@
 #include <set>
 
 #include "base/text.h"
-#include "catalog/data_catalog.h"
-#include "catalog/placement_transactions.h"
+#include "catalog/records/data_catalog.h"
+#include "catalog/records/placement_transactions.h"
+#include "catalog/replication/catalog_lease.h"
+#include "catalog/replication/lease_protocol.h"
 #include "net/certificate_expiry.h"
 #include "node/etcd_monitor.h"
-#include "service/catalog_lease.h"
-#include "service/lease_protocol.h"
 
 namespace nearcut {
 namespace {

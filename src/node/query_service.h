@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "executor/node_scheduler.h"
 #include "gateway/gateway.h"
-#include "worker/node_scheduler.h"
 
 namespace nearcut {
 

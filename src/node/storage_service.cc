@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/registration.h"
+#include "catalog/records/registration.h"
 #include "disk/disk_usage.h"
 #include "ingest/replica_completion.h"
 #include "ingest/segment_synthesis.h"

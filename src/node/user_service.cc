@@ -4,9 +4,9 @@
 
 #include "base/hash.h"
 #include "base/log.h"
-#include "catalog/user_rights.h"
-#include "catalog/users.h"
-#include "service/catalog_lease.h"
+#include "catalog/records/user_rights.h"
+#include "catalog/records/users.h"
+#include "catalog/replication/catalog_lease.h"
 #include "service/catalog_memory.h"
 #include "service/write_requests.h"
 

@@ -1,1 +1,1 @@
-add_nearcut_module(plan nearcut_filters nearcut_storage)
+add_nearcut_module(plan nearcut_filters nearcut_scan)

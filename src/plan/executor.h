@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "memory/block_pool.h"
 #include "plan/query_plan.h"
-#include "stream/block_pool.h"
 #include "stream/region_reader.h"
 
 namespace nearcut {

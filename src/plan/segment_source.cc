@@ -1,7 +1,7 @@
 #include "plan/segment_source.h"
 
 #include "plan/sources.h"
-#include "storage/shared_prefix.h"
+#include "scan/shared_prefix.h"
 #include "stream/column_window.h"
 
 namespace nearcut {

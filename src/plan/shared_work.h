@@ -1,7 +1,7 @@
 #pragma once
 
 #include "plan/executor.h"
-#include "storage/shared_scan.h"
+#include "scan/shared_scan.h"
 
 namespace nearcut {
 

@@ -11,7 +11,7 @@ namespace nearcut {
 ///
 /// A task has a position on each axis. Positions are equivalent if their regions have the same
 /// extents, scratch memory and alignment with segments, so the time is proportional to the sum of
-/// the axes' position counts, not to their product (journal/memory-bound.md).
+/// the axes' position counts, not to their product (journal/design/memory-bound.md).
 ///
 /// Returns the error of `check_interruption` or check_task_region_count().
 [[nodiscard]] Status visit_representative_tasks(const QueryPlan& plan,

@@ -1,2 +1,2 @@
-add_nearcut_module(replica nearcut_service)
+add_nearcut_module(replica nearcut_scan nearcut_service)
 add_protobuf_sources(replica data_messages.proto)

@@ -7,8 +7,8 @@
 #include <string>
 
 #include "base/single_flight.h"
-#include "stream/block_pool.h"
-#include "stream/memory_budget.h"
+#include "memory/block_pool.h"
+#include "memory/memory_budget.h"
 
 namespace nearcut {
 

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "base/hash.h"
-#include "catalog/placement_transactions.h"
+#include "catalog/records/placement_transactions.h"
 #include "replica/data_messages.h"
 #include "replica/data_service.h"
 #include "service/blocking_handler.h"

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/thread.h"
-#include "catalog/data_catalog.h"
+#include "catalog/records/data_catalog.h"
 #include "replica/blob_responses.h"
 #include "replica/blob_store.h"
 #include "replica/hedged_caller.h"

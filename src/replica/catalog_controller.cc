@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "catalog/backup.h"
-#include "catalog/dataset_changes.h"
-#include "catalog/dataset_versions.h"
-#include "catalog/record_removal.h"
-#include "catalog/suffix_records.h"
+#include "catalog/records/dataset_changes.h"
+#include "catalog/records/dataset_versions.h"
+#include "catalog/records/record_removal.h"
+#include "catalog/records/suffix_records.h"
+#include "catalog/replication/backup.h"
 #include "service/catalog_memory.h"
 
 namespace nearcut {

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/periodic_task.h"
-#include "catalog/placement_transactions.h"
-#include "catalog/record_removal.h"
+#include "catalog/records/placement_transactions.h"
+#include "catalog/records/record_removal.h"
 #include "replica/expiry_timers.h"
 #include "service/config.h"
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/placement_map.h"
+#include "catalog/records/placement_map.h"
 
 namespace nearcut {
 

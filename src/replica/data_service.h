@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "catalog/placement_map.h"
+#include "catalog/records/placement_map.h"
 #include "service/context.h"
 #include "storage/read_statistics.h"
 #include "stream/region_reader.h"

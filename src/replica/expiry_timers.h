@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "catalog/etcd_client.h"
+#include "etcd/etcd_client.h"
 
 namespace nearcut {
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "catalog/record_removal.h"
+#include "catalog/records/record_removal.h"
 
 namespace nearcut {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "catalog/placement_transactions.h"
+#include "catalog/records/placement_transactions.h"
 
 namespace nearcut {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <chrono>
 
-#include "catalog/data_catalog.h"
-#include "catalog/membership.h"
+#include "catalog/records/data_catalog.h"
+#include "catalog/records/membership.h"
 #include "disk/disk_set.h"
 
 namespace nearcut {

@@ -4,8 +4,8 @@
 #include <future>
 
 #include "base/log.h"
-#include "catalog/backup.h"
-#include "catalog/suffix_records.h"
+#include "catalog/records/suffix_records.h"
+#include "catalog/replication/backup.h"
 #include "replica/data_messages.h"
 
 namespace nearcut {

@@ -9,12 +9,12 @@
 #include <string>
 #include <vector>
 
-#include "catalog/record_removal.h"
+#include "catalog/records/record_removal.h"
+#include "catalog/replication/catalog_lease.h"
 #include "net/rpc.h"
 #include "replica/blob_store.h"
 #include "replica/removal_index.h"
 #include "replica/segment_times.h"
-#include "service/catalog_lease.h"
 #include "storage/segment_store.h"
 
 namespace nearcut {

@@ -9,7 +9,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// journal/tail-latency.md explains these values.
+// journal/design/tail-latency.md explains these values.
 
 /// A read is hedged after this multiple of the 90th percentile of recent reads, if the budget
 /// permits. The minimum is also the polling interval.

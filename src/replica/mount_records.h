@@ -5,8 +5,8 @@
 #include <set>
 #include <string>
 
-#include "catalog/etcd_client.h"
 #include "disk/disk_set.h"
+#include "etcd/etcd_client.h"
 
 namespace nearcut {
 

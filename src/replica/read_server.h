@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/thread.h"
+#include "scan/read_service.h"
 #include "service/context.h"
-#include "storage/read_service.h"
 #include "storage/segment_store.h"
 
 namespace nearcut {

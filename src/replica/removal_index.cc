@@ -1,6 +1,6 @@
 #include "replica/removal_index.h"
 
-#include "catalog/record_removal.h"
+#include "catalog/records/record_removal.h"
 
 namespace nearcut {
 

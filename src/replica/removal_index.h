@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/etcd_client.h"
+#include "etcd/etcd_client.h"
 
 namespace nearcut {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "catalog/placement_transactions.h"
-#include "catalog/registration.h"
+#include "catalog/records/placement_transactions.h"
+#include "catalog/records/registration.h"
 #include "grid/time_segments.h"
 #include "replica/extent_visitor.h"
 

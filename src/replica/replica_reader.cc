@@ -4,7 +4,7 @@
 
 #include "replica/data_messages.h"
 #include "replica/read_server.h"
-#include "storage/segment_reader.h"
+#include "scan/segment_reader.h"
 
 namespace nearcut {
 namespace {

@@ -3,10 +3,10 @@
 #include <memory>
 #include <set>
 
-#include "catalog/data_catalog.h"
+#include "catalog/records/data_catalog.h"
 #include "replica/data_service.h"
 #include "replica/hedged_caller.h"
-#include "storage/read_service.h"
+#include "scan/read_service.h"
 
 namespace nearcut {
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <memory>
 
-#include "catalog/data_records.pb.h"
-#include "catalog/placement_map.h"
+#include "catalog/records/data_records.pb.h"
+#include "catalog/records/placement_map.h"
 
 namespace nearcut {
 

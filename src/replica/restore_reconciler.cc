@@ -4,9 +4,9 @@
 #include <map>
 
 #include "base/log.h"
-#include "catalog/backup.h"
-#include "catalog/catalog_files.h"
-#include "catalog/catalog_summary.h"
+#include "catalog/replication/backup.h"
+#include "catalog/replication/catalog_files.h"
+#include "catalog/replication/catalog_summary.h"
 #include "disk/disk_file.h"
 
 namespace nearcut {

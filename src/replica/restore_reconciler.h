@@ -7,8 +7,8 @@
 #include <string>
 
 #include "base/periodic_task.h"
+#include "catalog/replication/catalog_lease.h"
 #include "replica/restored_versions.h"
-#include "service/catalog_lease.h"
 
 namespace nearcut {
 

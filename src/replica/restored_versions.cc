@@ -5,9 +5,9 @@
 #include <optional>
 #include <set>
 
-#include "catalog/backup.h"
-#include "catalog/dataset_changes.h"
-#include "catalog/dataset_versions.h"
+#include "catalog/records/dataset_changes.h"
+#include "catalog/records/dataset_versions.h"
+#include "catalog/replication/backup.h"
 #include "replica/segment_times.h"
 
 namespace nearcut {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "catalog/record_removal.h"
+#include "catalog/records/record_removal.h"
 
 // A backup can name files that were collected after it. The catalog that a node had before the
 // restore tells which versions these are, and which later files still hold their values.

@@ -10,11 +10,11 @@
 #include <stop_token>
 #include <vector>
 
-#include "catalog/data_catalog.h"
+#include "catalog/records/data_catalog.h"
+#include "memory/memory_budget.h"
 #include "net/rpc.h"
 #include "replica/shard_batch.h"
 #include "storage/read_meter.h"
-#include "stream/memory_budget.h"
 
 namespace nearcut {
 

@@ -50,7 +50,7 @@ RpcResponse read_shard_sizes(SegmentStore& store, const ShardRequest& request,
 }
 
 /// Submits the reads of all files together, so that a busy disk delays the piece once, and not once
-/// per file (journal/repair-syncs.md).
+/// per file (journal/design/repair-syncs.md).
 Result<RpcResponse> read_shard_piece(SegmentStore& store, const ShardRequest& request,
                                      const BadShardKeyHandler& report_bad_shard) {
   ShardResponse response;

@@ -4,9 +4,9 @@
 
 #include "base/log.h"
 #include "base/thread.h"
-#include "catalog/checked_file.h"
-#include "catalog/placement_transactions.h"
+#include "catalog/records/placement_transactions.h"
 #include "disk/state_file.h"
+#include "etcd/checked_file.h"
 #include "grid/time_segments.h"
 #include "replica/data_messages.h"
 

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/periodic_task.h"
-#include "catalog/membership.h"
-#include "catalog/record_removal.h"
+#include "catalog/records/membership.h"
+#include "catalog/records/record_removal.h"
 #include "replica/corrupt_shards.h"
 #include "replica/replica_report.h"
 #include "replica/shard_copier.h"

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "catalog/dataset_codec.h"
-#include "catalog/dataset_splice.h"
-#include "catalog/dataset_validation.h"
-#include "catalog/dataset_versions.h"
+#include "catalog/records/dataset_codec.h"
+#include "catalog/records/dataset_splice.h"
+#include "catalog/records/dataset_validation.h"
+#include "catalog/records/dataset_versions.h"
 
 namespace nearcut {
 namespace {

@@ -7,9 +7,9 @@
 #include <string>
 
 #include "base/single_flight.h"
-#include "catalog/record_removal.h"
+#include "catalog/records/record_removal.h"
+#include "catalog/replication/catalog_lease.h"
 #include "replica/blob_service.h"
-#include "service/catalog_lease.h"
 
 namespace nearcut {
 

@@ -5,7 +5,7 @@
 namespace nearcut {
 namespace {
 
-// journal/client-link.md explains these values.
+// journal/design/client-link.md explains these values.
 
 constexpr std::chrono::microseconds kMinCongestedDelay{500};
 constexpr auto kReportLifetime = 3 * kTrafficReportInterval;

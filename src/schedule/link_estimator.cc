@@ -6,7 +6,7 @@
 namespace nearcut::schedule {
 namespace {
 
-// journal/placement.md explains these values.
+// journal/design/placement.md explains these values.
 
 constexpr double kLoadSampleWeight = 0.2;
 constexpr double kRateSampleWeight = 0.1;

@@ -14,7 +14,8 @@ enum class Urgency : std::uint8_t {
 };
 
 /// The unsent content from one end of a session to the other, in its original order. A coordinator
-/// spends most of its time per message, not per command or event (journal/message-batching.md).
+/// spends most of its time per message, not per command or event
+/// (journal/design/message-batching.md).
 template <typename Message>
 class MessageBatch {
  public:

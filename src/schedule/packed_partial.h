@@ -2,12 +2,12 @@
 
 // The form in which partials travel between nodes. It omits each 64-bit word that repeats the
 // previous one, such as the state of land cells, and narrows small counts. This costs far less than
-// sending those bytes (journal/large-results.md).
+// sending those bytes (journal/design/large-results.md).
 
 #include <cstddef>
 
 #include "base/result.h"
-#include "stream/block_pool.h"
+#include "memory/block_pool.h"
 
 namespace nearcut {
 

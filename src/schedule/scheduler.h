@@ -14,10 +14,10 @@
 
 #include "base/peer_status.h"
 #include "base/result.h"
+#include "memory/block_pool.h"
 #include "schedule/job_description.h"
 #include "schedule/link_estimator.h"
 #include "schedule/tuning.h"
-#include "stream/block_pool.h"
 #include "stream/result_compression.h"
 
 namespace nearcut {

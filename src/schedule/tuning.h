@@ -7,8 +7,8 @@
 namespace nearcut {
 
 /// The scheduler's timeouts and thresholds. They affect only speed: the simulation draws them at
-/// random and expects the same results. journal/tail-latency.md and journal/dispatch.md explain the
-/// defaults.
+/// random and expects the same results. journal/design/tail-latency.md and
+/// journal/design/dispatch.md explain the defaults.
 struct SchedulerTuning {
   using Milliseconds = std::chrono::milliseconds;
 

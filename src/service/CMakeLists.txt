@@ -1,3 +1,2 @@
 add_nearcut_module(service nearcut_catalog nearcut_filters)
 link_pkg_config_packages(service tomlplusplus prometheus-cpp-core)
-add_protobuf_sources(service lease.proto)

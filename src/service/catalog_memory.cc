@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "stream/mapping_pool.h"
+#include "memory/mapping_pool.h"
 
 namespace nearcut {
 namespace {
 
-// Measured; see journal/catalog-cache.md.
+// Measured; see journal/design/catalog-cache.md.
 constexpr std::size_t kBytesPerEntry = 4 * kKibibyte;
 constexpr std::size_t kBytesPerStoredByte = 24;
 /// The catalog may take this fraction of a node's memory.

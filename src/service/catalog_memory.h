@@ -3,8 +3,8 @@
 #include <cstddef>
 #include <vector>
 
-#include "catalog/catalog_cache.h"
-#include "catalog/membership.h"
+#include "catalog/records/membership.h"
+#include "catalog/replication/catalog_cache.h"
 
 namespace nearcut {
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
-#include "stream/mapping_pool.h"
+#include "memory/mapping_pool.h"
 
 namespace nearcut {
 namespace {

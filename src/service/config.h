@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "catalog/membership.h"
+#include "catalog/records/membership.h"
 #include "net/address.h"
 #include "net/tls.h"
 

@@ -2,9 +2,9 @@
 
 #include "base/json.h"
 #include "base/result.h"
-#include "catalog/catalog_cache.h"
-#include "catalog/etcd_client.h"
-#include "catalog/membership.h"
+#include "catalog/records/membership.h"
+#include "catalog/replication/catalog_cache.h"
+#include "etcd/etcd_client.h"
 #include "net/event_loop.h"
 #include "net/http_server.h"
 #include "net/rpc.h"

@@ -9,7 +9,7 @@
 #include "base/file.h"
 #include "base/thread.h"
 #include "filters/sandbox/process.h"
-#include "stream/mapping_pool.h"
+#include "memory/mapping_pool.h"
 
 namespace nearcut {
 namespace {
@@ -39,7 +39,7 @@ constexpr PoolShares kStorageShares{.block_cache = 7,
                                     .ingest = 13,
                                     .request = 1};
 /// Beyond this size, ingest and remote reads need little more. The combine pool limits how many
-/// tasks are queued, and thus how many share a scan (journal/shared-scans.md).
+/// tasks are queued, and thus how many share a scan (journal/design/shared-scans.md).
 constexpr std::size_t kBasePoolBytes = 192 * kMebibyte;
 constexpr PoolShares kExtraStorageShares{.block_cache = 7,
                                          .work = 36,

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "catalog/membership.h"
-#include "stream/memory_budget.h"
+#include "catalog/records/membership.h"
+#include "memory/memory_budget.h"
 
 namespace nearcut {
 

@@ -4,11 +4,11 @@
 #include <ctime>
 #include <future>
 
-#include "catalog/backup.h"
-#include "catalog/data_catalog.h"
-#include "catalog/snapshot.h"
+#include "catalog/records/data_catalog.h"
+#include "catalog/replication/backup.h"
+#include "catalog/replication/lease_configuration.h"
+#include "etcd/snapshot.h"
 #include "service/blocking_handler.h"
-#include "service/lease_configuration.h"
 
 namespace nearcut {
 namespace {

@@ -6,11 +6,11 @@
 
 #include "base/periodic_task.h"
 #include "base/thread.h"
-#include "catalog/membership.h"
+#include "catalog/records/membership.h"
+#include "catalog/replication/catalog_lease.h"
+#include "catalog/replication/lease_protocol.h"
+#include "etcd/etcd_session.h"
 #include "net/rpc.h"
-#include "service/catalog_lease.h"
-#include "service/etcd_session.h"
-#include "service/lease_protocol.h"
 
 namespace nearcut {
 

@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 #include "base/text.h"
-#include "service/lease_protocol.h"
+#include "catalog/replication/lease_protocol.h"
 
 namespace nearcut {
 namespace {

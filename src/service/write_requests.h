@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "catalog/write_log.h"
+#include "catalog/replication/write_log.h"
 #include "net/http_server.h"
 
 namespace nearcut {

@@ -1,4 +1,4 @@
-add_nearcut_module(storage nearcut_disk)
+add_nearcut_module(storage nearcut_disk nearcut_stream)
 target_compile_options(nearcut_storage PRIVATE -fopenmp-simd)
 # Tests check the codec against the reference implementation of Blosc.
 pkg_check_modules(blosc REQUIRED QUIET IMPORTED_TARGET blosc)

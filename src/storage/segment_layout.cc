@@ -16,7 +16,7 @@ namespace nearcut {
 namespace {
 
 /// A halo costs whole chunks and a request along each edge of a tile, so its share of a query
-/// depends on the tile's cells and not on its bytes (journal/query-shapes.md).
+/// depends on the tile's cells and not on its bytes (journal/measurements/query-shapes.md).
 constexpr double kTargetTileCellCount = 1024 * 1024;
 /// A shard is uploaded, verified and repaired as a whole.
 constexpr double kMaxShardBytes = 256 * kMebibyte;

@@ -5,10 +5,10 @@
 #include <limits>
 
 #include "base/hash.h"
+#include "memory/block_pool.h"
 #include "storage/binary_encoding.h"
 #include "storage/chunk_grid.h"
 #include "storage/codec/chunk_codec.h"
-#include "stream/block_pool.h"
 
 namespace nearcut {
 namespace {

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "memory/block_pool.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/staged_shard.h"
-#include "stream/block_pool.h"
 
 namespace nearcut {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "stream/block_pool.h"
+#include "memory/block_pool.h"
 
 namespace nearcut {
 namespace {

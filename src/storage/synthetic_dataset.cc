@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "grid/axis_factory.h"
+#include "memory/block_pool.h"
 #include "storage/segment_layout.h"
-#include "stream/block_pool.h"
 
 namespace nearcut {
 namespace {

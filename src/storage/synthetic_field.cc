@@ -16,7 +16,8 @@
 #include <hwy/highway.h>
 
 // All arithmetic is on integers, so the values do not depend on the processor. Benchmarks compare
-// versions on these values: do not change them. journal/synthetic-data.md has the calibration.
+// versions on these values: do not change them. journal/design/synthetic-data.md has the
+// calibration.
 
 HWY_BEFORE_NAMESPACE();
 namespace nearcut::HWY_NAMESPACE {

@@ -1,1 +1,1 @@
-add_nearcut_module(stream nearcut_grid)
+add_nearcut_module(stream nearcut_grid nearcut_memory)

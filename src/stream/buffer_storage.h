@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "stream/arena.h"
-#include "stream/block_pool.h"
+#include "memory/arena.h"
+#include "memory/block_pool.h"
 #include "stream/buffer.h"
 #include "stream/schema.h"
 

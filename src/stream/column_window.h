@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <span>
 
-#include "stream/arena.h"
+#include "memory/arena.h"
 #include "stream/buffer.h"
 
 namespace nearcut {

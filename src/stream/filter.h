@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "grid/region.h"
-#include "stream/arena.h"
+#include "memory/arena.h"
 #include "stream/buffer.h"
 #include "stream/schema.h"
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "stream/block_pool.h"
+#include "memory/block_pool.h"
 #include "stream/filter.h"
 
 namespace nearcut {

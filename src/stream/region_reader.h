@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 #include "grid/dataset.h"
-#include "stream/block_pool.h"
+#include "memory/block_pool.h"
 #include "stream/schema.h"
 
 namespace nearcut {

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "grid/region.h"
-#include "stream/block_pool.h"
+#include "memory/block_pool.h"
 
 namespace nearcut {
 

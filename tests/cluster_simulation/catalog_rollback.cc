@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "catalog/backup.h"
-#include "catalog/catalog_files.h"
+#include "catalog/replication/backup.h"
+#include "catalog/replication/catalog_files.h"
 #include "cluster_simulation/os/network.h"
 #include "cluster_simulation/os/random.h"
 #include "cluster_simulation/report.h"

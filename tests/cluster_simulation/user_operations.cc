@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/users.h"
+#include "catalog/records/users.h"
 #include "client/catalog_write.h"
 #include "cluster_simulation/os/random.h"
 #include "cluster_simulation/report.h"

@@ -4,12 +4,12 @@
 
 #include "base/hash.h"
 #include "base/log.h"
-#include "catalog/write_log.h"
+#include "catalog/replication/lease_protocol.h"
+#include "catalog/replication/write_log.h"
 #include "cluster_simulation/report.h"
 #include "disk/disk_set.h"
+#include "executor/capacity.h"
 #include "replica/removal_index.h"
-#include "service/lease_protocol.h"
-#include "worker/capacity.h"
 
 /// Declares call_NAME(), which is the product's function, and wrap_NAME(), which replaces it.
 #define DECLARE_WRAPPER(name, Type, symbol)                     \

@@ -3,10 +3,10 @@
 #include <atomic>
 #include <cstdlib>
 
-#include "formats/result/stream_encoder.h"
 #include "ingest/replica_completion.h"
 #include "plan/executor.h"
 #include "replica/replica_auditor.h"
+#include "result/stream_encoder.h"
 
 namespace nearcut {
 

@@ -7,12 +7,12 @@ import shutil
 from pathlib import Path
 
 import pytest
-from test_late_writes import run_through_proxy
 
 from harness.cluster import has_exited, start_cluster, wait_until
 from harness.etcd import call_etcd_member
 from harness.gateway import GatewayClient, list_gateway_clients
 from harness.replicas import count_replicas, flip_middle_byte, read_shards
+from tests.catalog.test_late_writes import run_through_proxy
 
 from .test_catalog_rollback import (
     QUERY,

@@ -1,10 +1,10 @@
 """A node that rewrites corrected segments cannot reach the holders of the uploaded steps."""
 
 import numpy as np
-from ingest_support import assert_dataset_equals, make_source, write_netcdf
 
 from harness.cluster import start_cluster
 from harness.faults import enter_network_namespace, partition_node
+from harness.testing.ingest import assert_dataset_equals, make_source, write_netcdf
 
 from .scenario import requires_partitions
 

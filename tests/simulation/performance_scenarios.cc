@@ -3,7 +3,7 @@
 #include <cmath>
 #include <limits>
 
-#include "catalog/placement_balancer.h"
+#include "catalog/records/placement_balancer.h"
 #include "simulation/archive_scenario.h"
 #include "simulation/fault_scenario.h"
 #include "simulation/tail_scenarios.h"
@@ -21,7 +21,7 @@ constexpr std::uint64_t kRunBytes = 256'000'000;
 /// A daily series of 30 years has this many runs per tile, and 20 TB have this many tiles.
 constexpr std::int64_t kRunsPerTile = 43;
 constexpr std::int64_t kLargeQueryTileCount = 1817;
-/// Calibrated with a real coordinator of 400 storage nodes (journal/message-batching.md).
+/// Calibrated with a real coordinator of 400 storage nodes (journal/design/message-batching.md).
 constexpr Time kPacketTime = 8500ns;
 constexpr Time kMessageByteTime = 49ns;
 
@@ -204,7 +204,7 @@ Result<Figures> run_faults(const ScenarioSize& size) {
 Result<Figures> run_full_load(const ScenarioSize& size) {
   constexpr double kSmallJobsPerSecond = 20;
   constexpr double kUncompressedFrameBytes = 960'000;
-  // Measured on float32 time means (journal/result-compression.md).
+  // Measured on float32 time means (journal/design/result-compression.md).
   constexpr double kCompressionRatio = 3.3;
   constexpr double kCompressionNanosecondsPerByte = 0.6;
   ClusterShape cluster = make_cluster(size);

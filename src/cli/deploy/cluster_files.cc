@@ -7,9 +7,9 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/text.h"
-#include "catalog/users.h"
-#include "cli/deploy/member_guard.h"
+#include "catalog/records/users.h"
 #include "cli/deploy/systemd_unit.h"
+#include "etcd/member_guard.h"
 #include "service/config.h"
 
 namespace nearcut {

@@ -7,10 +7,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
-#include "catalog/etcd_members.h"
 #include "cli/deploy/cluster_files.h"
 #include "cli/deploy/daemon.h"
 #include "client/retry.h"
+#include "etcd/etcd_members.h"
 
 namespace nearcut {
 namespace {

@@ -73,7 +73,7 @@ Status add_nodes(std::string_view role, std::optional<std::int64_t> requested_co
 }
 
 /// The nodes share this host. Two thirds of the storage nodes can still use all its processors.
-/// More threads delay small queries (journal/small-query-latency.md).
+/// More threads delay small queries (journal/design/small-query-latency.md).
 std::int64_t choose_thread_count(const Inventory& inventory) {
   const std::int64_t storage_count =
       std::ranges::count(inventory.nodes, kStorageRole, &InventoryNode::role);

@@ -3,8 +3,8 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
-#include "catalog/etcd_members.h"
 #include "client/retry.h"
+#include "etcd/etcd_members.h"
 #include "net/handshake.h"
 
 namespace nearcut {

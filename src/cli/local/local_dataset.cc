@@ -3,8 +3,8 @@
 #include <cstring>
 
 #include "base/log.h"
-#include "formats/series/chunk_traversal.h"
-#include "formats/series/source_paths.h"
+#include "sources/series/chunk_traversal.h"
+#include "sources/series/source_paths.h"
 #include "storage/segment_layout.h"
 #include "stream/buffer.h"
 

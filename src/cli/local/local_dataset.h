@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "formats/cf/cf_file.h"
+#include "sources/cf/cf_file.h"
 #include "stream/region_reader.h"
 
 namespace nearcut {

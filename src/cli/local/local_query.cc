@@ -3,8 +3,8 @@
 #include <bit>
 
 #include "client/query/destination.h"
-#include "formats/result/output_attributes.h"
 #include "plan/executor.h"
+#include "result/output_attributes.h"
 
 namespace nearcut {
 namespace {

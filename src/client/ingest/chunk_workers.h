@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/ingest/resource_plan.h"
-#include "formats/series/chunk_traversal.h"
+#include "sources/series/chunk_traversal.h"
 
 namespace nearcut {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "formats/series/source_series.h"
+#include "sources/series/source_series.h"
 
 namespace nearcut {
 

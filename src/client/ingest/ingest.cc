@@ -4,15 +4,15 @@
 
 #include "base/processors.h"
 #include "base/text.h"
-#include "catalog/data_transactions.h"
-#include "catalog/dataset_validation.h"
-#include "catalog/ingest_parts.h"
+#include "catalog/records/data_transactions.h"
+#include "catalog/records/dataset_validation.h"
+#include "catalog/records/ingest_parts.h"
 #include "client/ingest/fingerprint.h"
 #include "client/ingest/overlap_check.h"
 #include "client/ingest/segment_upload.h"
-#include "formats/series/source_paths.h"
-#include "formats/series/step_selection.h"
 #include "grid/step_copying.h"
+#include "sources/series/source_paths.h"
+#include "sources/series/step_selection.h"
 #include "storage/segment_layout.h"
 
 namespace nearcut {

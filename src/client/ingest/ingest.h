@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "client/connection.h"
-#include "formats/cf/cf_file.h"
+#include "sources/cf/cf_file.h"
 
 namespace nearcut {
 

@@ -5,9 +5,9 @@
 
 #include "base/hash.h"
 #include "base/thread.h"
-#include "catalog/dataset_codec.h"
-#include "catalog/upload_format.h"
-#include "catalog/write_log.h"
+#include "catalog/records/dataset_codec.h"
+#include "catalog/records/upload_format.h"
+#include "catalog/replication/write_log.h"
 #include "client/catalog_write.h"
 #include "client/ingest/shard_uploader.h"
 #include "client/retry.h"

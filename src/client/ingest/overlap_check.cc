@@ -5,10 +5,10 @@
 #include "client/ingest/chunk_workers.h"
 #include "client/query/query_stream.h"
 #include "client/retry.h"
-#include "formats/series/step_digests.h"
 #include "grid/date_text.h"
 #include "grid/step_copying.h"
 #include "plan/query.h"
+#include "sources/series/step_digests.h"
 
 namespace nearcut {
 namespace {

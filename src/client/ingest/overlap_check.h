@@ -5,7 +5,7 @@
 
 #include "client/connection.h"
 #include "client/ingest/resource_plan.h"
-#include "formats/series/source_series.h"
+#include "sources/series/source_series.h"
 
 namespace nearcut {
 

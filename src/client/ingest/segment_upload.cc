@@ -6,7 +6,7 @@
 
 #include "client/ingest/chunk_workers.h"
 #include "client/ingest/shard_assembler.h"
-#include "stream/memory_budget.h"
+#include "memory/memory_budget.h"
 
 namespace nearcut {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "client/ingest/ingest_session.h"
 #include "client/ingest/resource_plan.h"
-#include "formats/series/chunk_traversal.h"
+#include "sources/series/chunk_traversal.h"
 
 namespace nearcut {
 

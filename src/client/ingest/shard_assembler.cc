@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "formats/series/chunk_task.h"
+#include "sources/series/chunk_task.h"
 
 namespace nearcut {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "formats/series/chunk_task.h"
+#include "sources/series/chunk_task.h"
 #include "storage/test_shard_output.h"
 
 namespace nearcut {

@@ -5,7 +5,7 @@
 #include <future>
 #include <utility>
 
-#include "catalog/upload_format.h"
+#include "catalog/records/upload_format.h"
 #include "client/ingest/ingest_session.h"
 #include "client/retry.h"
 #include "client/stall_detector.h"

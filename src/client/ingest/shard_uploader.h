@@ -7,8 +7,8 @@
 #include <mutex>
 #include <string>
 
-#include "catalog/data_records.pb.h"
-#include "catalog/placement_map.h"
+#include "catalog/records/data_records.pb.h"
+#include "catalog/records/placement_map.h"
 #include "client/connection.h"
 #include "storage/shard_format.h"
 

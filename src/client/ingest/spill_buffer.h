@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/file.h"
-#include "stream/block_pool.h"
+#include "memory/block_pool.h"
 
 namespace nearcut {
 

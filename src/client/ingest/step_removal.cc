@@ -1,6 +1,6 @@
 #include "client/ingest/step_removal.h"
 
-#include "catalog/data_transactions.h"
+#include "catalog/records/data_transactions.h"
 #include "client/ingest/ingest_session.h"
 #include "grid/box.h"
 

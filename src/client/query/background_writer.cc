@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "formats/result/direct_write.h"
+#include "result/direct_write.h"
 
 namespace nearcut {
 namespace {
@@ -14,7 +14,7 @@ constexpr std::size_t kMaxWriteThreadCount = 8;
 constexpr std::chrono::milliseconds kCheckpointInterval{250};
 
 /// Returns memory of the calling thread. A direct write from a huge page is one segment for the
-/// disk instead of hundreds (journal/large-results.md).
+/// disk instead of hundreds (journal/design/large-results.md).
 MutableByteSpan get_thread_huge_page() {
   struct alignas(2 * kMebibyte) HugePage {
     HugePage() { ::madvise(this, sizeof(HugePage), MADV_HUGEPAGE); }

@@ -8,8 +8,8 @@
 #include <set>
 
 #include "base/thread.h"
-#include "formats/output/result_writer.h"
-#include "formats/result/compressed_buffer.h"
+#include "output/result_writer.h"
+#include "result/compressed_buffer.h"
 
 namespace nearcut {
 

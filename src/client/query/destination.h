@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "client/query/partial_output.h"
-#include "formats/output/result_writer.h"
+#include "output/result_writer.h"
 
 namespace nearcut {
 

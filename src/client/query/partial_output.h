@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/file.h"
-#include "formats/result/messages.h"
+#include "result/messages.h"
 
 namespace nearcut {
 

@@ -9,7 +9,7 @@
 #include "base/text.h"
 #include "client/query/reconnect_policy.h"
 #include "client/stall_detector.h"
-#include "formats/result/compression_offer.h"
+#include "result/compression_offer.h"
 
 namespace nearcut {
 namespace {

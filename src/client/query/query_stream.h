@@ -4,7 +4,7 @@
 #include <string>
 
 #include "client/connection.h"
-#include "formats/result/stream_decoder.h"
+#include "result/stream_decoder.h"
 
 namespace nearcut {
 

@@ -5,7 +5,7 @@
 #include <limits>
 #include <span>
 
-#include "stream/arena.h"
+#include "memory/arena.h"
 #include "stream/buffer_storage.h"
 
 namespace nearcut {

@@ -9,8 +9,8 @@
 namespace nearcut {
 namespace {
 
-/// With fewer taps, summing the rows first is faster (journal/integer-regrid.md). With more, four
-/// cells may exceed a validity window.
+/// With fewer taps, summing the rows first is faster (journal/design/integer-regrid.md). With more,
+/// four cells may exceed a validity window.
 constexpr IndexRange kTapCounts{5, 31};
 constexpr int kMaxMultiplier = 100;
 /// The relative change of a weight that counts as rounding noise of the coordinates. It changes a

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "filters/common/axis_mapping.h"
-#include "stream/arena.h"
+#include "memory/arena.h"
 
 namespace nearcut {
 

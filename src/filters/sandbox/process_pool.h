@@ -7,7 +7,7 @@
 
 #include "base/single_flight.h"
 #include "filters/sandbox/process.h"
-#include "stream/memory_budget.h"
+#include "memory/memory_budget.h"
 
 namespace nearcut::sandbox {
 

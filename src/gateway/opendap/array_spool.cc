@@ -5,8 +5,8 @@
 #include <functional>
 #include <limits>
 
-#include "formats/result/buffer_view.h"
 #include "gateway/opendap/xdr.h"
+#include "result/buffer_view.h"
 
 namespace nearcut {
 namespace {

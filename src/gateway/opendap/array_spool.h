@@ -3,8 +3,8 @@
 #include <cstdint>
 
 #include "base/file.h"
-#include "formats/result/description.h"
 #include "net/content_encoding.h"
+#include "result/description.h"
 
 namespace nearcut {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "formats/result/description.h"
+#include "result/description.h"
 
 namespace nearcut {
 

@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "base/text.h"
-#include "formats/output/attribute_type.h"
 #include "net/http.h"
+#include "output/attribute_type.h"
 
 namespace nearcut {
 namespace {

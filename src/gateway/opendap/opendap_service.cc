@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "disk/disk_usage.h"
+#include "executor/capacity.h"
 #include "gateway/opendap/client_session.h"
 #include "gateway/opendap/data_response.h"
 #include "gateway/opendap/documents.h"
@@ -13,7 +14,6 @@
 #include "gateway/stored_body.h"
 #include "plan/query.h"
 #include "service/path_parameters.h"
-#include "worker/capacity.h"
 
 namespace nearcut {
 namespace {

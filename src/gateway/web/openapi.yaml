@@ -328,7 +328,7 @@ paths:
     get:
       operationId: getDatasetMetadata
       tags: [Ingest]
-      summary: Return the metadata that an append extends (src/catalog/dataset.proto)
+      summary: Return the metadata that an append extends (src/catalog/records/dataset.proto)
       x-role: ingest
       parameters:
         - *dataset
@@ -378,7 +378,7 @@ paths:
     post:
       operationId: uploadShards
       tags: [Ingest]
-      summary: Upload shards to a storage node, each after a header (src/catalog/upload_format.h)
+      summary: Upload shards to a storage node, each after a header (src/catalog/records/upload_format.h)
       x-role: ingest
       parameters: [*generation]
       requestBody: *binary_body

@@ -9,11 +9,11 @@
 namespace nearcut::schedule {
 namespace {
 
-// journal/dispatch.md explains these values.
+// journal/design/dispatch.md explains these values.
 
 constexpr std::int64_t kWaitingTasksPerNode = 8;
 /// Consecutive tasks share a replica pair, and select_waiting_task() needs several runs per pair to
-/// balance the pairs before a node fails (journal/fault-cost.md).
+/// balance the pairs before a node fails (journal/measurements/fault-cost.md).
 constexpr std::int64_t kMinWaitingTaskCount = 64;
 /// Short tasks need a longer queue to cover a round trip to the coordinator.
 constexpr std::uint64_t kMinQueuedBytes = 4 * kMebibyte;
@@ -22,7 +22,8 @@ constexpr double kShortQueueNanoseconds = 15e6;
 /// Queued tasks of this duration cover any round trip, and a partitioned node would run further
 /// ones redundantly.
 constexpr double kLongQueueNanoseconds = 1e9;
-/// The queue in which a node looks for tasks that can share a scan (journal/shared-scans.md).
+/// The queue in which a node looks for tasks that can share a scan
+/// (journal/design/shared-scans.md).
 constexpr std::size_t kMaxSharedQueuedCount = 128;
 constexpr std::int64_t kUnofferedTasksOfAllJobs = 64;
 constexpr std::int64_t kMinUnofferedTasksPerNode = 2;

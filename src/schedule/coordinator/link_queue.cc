@@ -9,7 +9,7 @@
 namespace nearcut::schedule {
 namespace {
 
-// journal/client-link.md explains these values.
+// journal/design/client-link.md explains these values.
 
 /// The windows of all gateways together cover this much transfer time.
 constexpr double kWindowSeconds = 0.25;

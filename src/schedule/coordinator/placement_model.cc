@@ -7,7 +7,7 @@
 namespace nearcut::schedule {
 namespace {
 
-// journal/placement.md explains these values.
+// journal/design/placement.md explains these values.
 
 constexpr double kSizeDecay = 0.7;
 /// CPU times are noisy, so they are averaged over more tasks.
@@ -27,7 +27,8 @@ constexpr double kMinHeavyFilterCostOverReadCost = 8;
 /// A heavy filter prefers compute nodes if this part of the saved time remains after the link's
 /// cost.
 constexpr double kMinBenefitFraction = 0.5;
-/// Until the first measurement. Typical of float32 temperatures (journal/result-compression.md).
+/// Until the first measurement. Typical of float32 temperatures
+/// (journal/design/result-compression.md).
 constexpr double kAssumedResultCompressionRatio = 3;
 
 }  // namespace

@@ -8,7 +8,7 @@
 namespace nearcut::schedule {
 namespace {
 
-// journal/cooperative-scans.md explains these values.
+// journal/design/cooperative-scans.md explains these values.
 
 constexpr std::int64_t kTileStepCount = 2048;
 /// Covers the round trips to a coordinator and from there to a combiner.
@@ -18,7 +18,7 @@ constexpr std::size_t kMaxDeferralsPerSlot = 4;
 /// Jobs that arrive together get the same weights on all nodes, whichever came first.
 constexpr std::chrono::duration<double> kInitialJobAge{1};
 constexpr double kMinPreemptingScoreRatio = 4;
-// journal/scan-prefetch.md explains these values.
+// journal/design/scan-prefetch.md explains these values.
 constexpr std::size_t kRunningPrefetchesPerDisk = 2;
 constexpr std::size_t kPrefetchedScansPerDisk = 32;
 constexpr std::size_t kHighBacklogPercent = 75;

@@ -11,8 +11,8 @@
 namespace nearcut::schedule {
 
 /// Merges the partials of sibling tasks on the node that computed them, so that a combiner of many
-/// nodes receives fewer (journal/start-and-tail.md). The merges are those of the segment's tree,
-/// and to the executions a partial in this class is one in the transport's queue.
+/// nodes receives fewer (journal/measurements/start-and-tail.md). The merges are those of the
+/// segment's tree, and to the executions a partial in this class is one in the transport's queue.
 class SiblingMerger {
  public:
   /// Returns true if the node will soon finish the partial of the job's task.

@@ -11,7 +11,7 @@ constexpr double kMinDiskBoundFraction = 0.25;
 constexpr Time kColdReadDuration = std::chrono::seconds(2);
 constexpr Time kScanStallTimeout = std::chrono::seconds(5);
 /// Large work beyond what keeps the disks busy would only delay the other work, and could no longer
-/// gain members or move to another replica (journal/fault-cost.md).
+/// gain members or move to another replica (journal/measurements/fault-cost.md).
 constexpr std::size_t kMaxWaitersPerDisk = 3;
 /// Work is overdue once it has held its slot for this long. A typical task takes 25 ms.
 constexpr Time kMaxSmallSlotTime = std::chrono::milliseconds(250);

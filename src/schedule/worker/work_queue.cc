@@ -8,7 +8,7 @@ namespace {
 /// A job starts no further result work on a node while this much of its output lacks credit.
 constexpr std::size_t kMaxBacklogBytes = 2 * kMaxFrameBytes;
 
-// journal/shared-scans.md and journal/cooperative-scans.md explain these values.
+// journal/design/shared-scans.md and journal/design/cooperative-scans.md explain these values.
 constexpr std::size_t kMaxScanMemberCount = 64;
 constexpr double kMaxSimilarUsageRatio = 1.1;
 constexpr double kSimilarUsageAllowance = 0.02;

@@ -5,10 +5,10 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "grid/data_type.h"
+#include "memory/block_pool.h"
 #include "storage/codec/blosc_decoder.h"
 #include "storage/codec/chunk_values.h"
 #include "storage/codec/lz4.h"
-#include "stream/block_pool.h"
 
 namespace nearcut {
 

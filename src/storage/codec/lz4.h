@@ -6,7 +6,8 @@
 #include "base/bytes.h"
 
 // A decoder of the LZ4 block format. A typical sequence of shard format 1 decodes with two
-// fixed-width copies and no unpredictable branch. journal/chunk-codec.md has the measurements.
+// fixed-width copies and no unpredictable branch. journal/design/chunk-codec.md has the
+// measurements.
 
 namespace nearcut {
 

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "base/simd_target.h"
+#include "memory/block_pool.h"
 #include "storage/codec/chunk_codec.h"
 #include "storage/codec/strip_format.h"
-#include "stream/block_pool.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "storage/codec/strip_encoder.cc"

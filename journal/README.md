@@ -1,0 +1,91 @@
+# Journal
+
+Each entry records one decision, measurement or bug, with the options that failed. An entry names files as they were
+when it was written. [status.md](status.md) lists the targets of the open issues.
+
+## Design
+
+- [Admission without a central process](design/admission.md)
+- [The cached catalog](design/catalog-cache.md)
+- [One lease for the freshness of the whole catalog](design/catalog-freshness.md)
+- [Detecting a foreign or older catalog](design/catalog-rollback.md)
+- [Chunk codec](design/chunk-codec.md)
+- [Sharing links between users](design/client-link.md)
+- [Simulating whole clusters](design/cluster-simulation.md)
+- [Start-up of a command](design/command-start.md)
+- [Metadata that contradicts the data](design/contradictory-metadata.md)
+- [Cooperative scans](design/cooperative-scans.md)
+- [Corrections, and versions that stay readable](design/corrections.md)
+- [CPU permits and thread priorities](design/cpu-permits.md)
+- [Differential fuzzing after the fixes](design/differential-fuzzing.md)
+- [One owner per disk](design/disk-owner.md)
+- [Dispatch and hedging](design/dispatch.md)
+- [When an etcd member may vote](design/etcd-start-guard.md)
+- [Exact percentiles in bounded memory](design/exact-percentiles.md)
+- [One implementation of fair sharing](design/fair-sharing.md)
+- [The independent check of the promises](design/fault-tests.md)
+- [Filter kernels](design/filter-kernels.md)
+- [Garbage collection deletes only what a record has ended](design/garbage-collection.md)
+- [Hedging remote reads](design/hedged-reads.md)
+- [Committing a version](design/ingest-commit.md)
+- [Ingest: from daily files to time-deep segments](design/ingest.md)
+- [Integer sums along longitude](design/integer-regrid.md)
+- [Chunk order and the I/O scheduler](design/io-scheduler.md)
+- [Large results](design/large-results.md)
+- [The memory bound of a query](design/memory-bound.md)
+- [Message batching](design/message-batching.md)
+- [OPeNDAP: failed reads and speed](design/opendap.md)
+- [CSV and PNG beside NetCDF](design/output-formats.md)
+- [Layout of output files](design/output-layout.md)
+- [Tasks are defined in output space](design/output-space-tasks.md)
+- [Packed groups, and the stored bitmaps in the filters](design/packed-groups.md)
+- [Placement groups and repair](design/placement-groups.md)
+- [Adaptive placement](design/placement.md)
+- [Plans within the memory budget](design/plan-memory.md)
+- [Intended values in queries](design/query-semantics.md)
+- [Recovery of running queries](design/recovery.md)
+- [Registered filters](design/registered-filters.md)
+- [The syncs of a repair](design/repair-syncs.md)
+- [Memory of HTTP requests and responses](design/request-memory.md)
+- [Compressing results](design/result-compression.md)
+- [The result stream and the cursor](design/result-stream.md)
+- [Revocation without a dependency on etcd](design/revocation.md)
+- [Prefetching queued scans](design/scan-prefetch.md)
+- [Shard files and their reads](design/segment-reads.md)
+- [Sharing filters between the members of a scan](design/shared-prefixes.md)
+- [Shared scans](design/shared-scans.md)
+- [Small queries on 32 cores](design/small-query-latency.md)
+- [The strip codec and the reader of format 2](design/strip-codec.md)
+- [Synthetic data](design/synthetic-data.md)
+- [Slow and silent nodes](design/tail-latency.md)
+- [Planning reductions over periods](design/time-reductions.md)
+- [Long tracks](design/track-queries.md)
+- [Transport and HTTP](design/transport.md)
+- [Conditional writes, ownership and restore](design/write-tokens.md)
+
+## Measurements
+
+- [Baseline](measurements/baseline.md)
+- [The cold archive on separate machines](measurements/cold-archive.md)
+- [Compilers, link-time and profile-guided optimization](measurements/compilers.md)
+- [Independent review of the durability and freshness changes](measurements/durability-review.md)
+- [The cost of a failed node on real processes](measurements/fault-cost.md)
+- [The final independent check](measurements/final-check.md)
+- [Trying the manual as a new user](measurements/first-use.md)
+- [Overload and faults with 104 to 240 nodes](measurements/overload-on-one-machine.md)
+- [Comparison with other tools](measurements/peer-comparison.md)
+- [Forms of the main job](measurements/query-shapes.md)
+- [Commit 6f07657 against release 0.1.0](measurements/regression-runs.md)
+- [Detailed benchmarks of release 0.1.0](measurements/release-0.1.0-benchmarks.md)
+- [Runs of release 0.1.0](measurements/release-0.1.0-runs.md)
+- [Large clusters with release 0.1.0](measurements/release-0.1.0-scale-runs.md)
+- [The independent check of corrections, format 2 and disk faults](measurements/round-2-check.md)
+- [Sanitizers and fuzzers](measurements/sanitizers.md)
+- [Scaling to 600 nodes](measurements/scaling.md)
+- [Figures after the second round of speed work](measurements/second-round-figures.md)
+- [Large runs of the cluster simulation](measurements/simulation-runs.md)
+- [The start and the tail of a query over many nodes](measurements/start-and-tail.md)
+
+## Bugs
+
+[Open bugs](bugs/open-bugs.md) lists those that are not fixed. [The index](bugs/README.md) lists all entries.

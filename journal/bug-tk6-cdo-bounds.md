@@ -1,17 +1,0 @@
-# TK6: CDO's means were shorter than their periods
-
-**Found by.** Independent tester (model), part `clients`.
-
-**Symptom.** The duration-weighted annual sum of 1 per day was 353 after `monmean`, 273.75 after `daymean` and 334 after
-`yearmean`.
-
-**Cause.** For input without bounds, CDO writes the first and last input times as bounds.
-
-**Fix.** Open. An attempt extended bounds that lacked at most 6 hours of a day, 1 day of a month or 31 days of a year.
-It replaced exact bounds ([VK3](bug-vk3-exact-cdo-bounds.md)) and gave appended steps more weight than stored ones
-([VK4](bug-vk4-mixed-bounds.md)), so it was reverted. The file does not state the step of CDO's input, and a refusal
-would stop ordinary feeds.
-
-**Cost and limits.** Ingest warns. A dataset that is created with `--attribute time:bounds=` has correct durations.
-
-**Test.** `test_ingest_processed_sources.py -k "cdo_mean"`

@@ -1,0 +1,16 @@
+# TK10: rows that a source lacks counted as area
+
+**Found by.** Independent tester (model), part `clients`.
+
+**Symptom.** After `where(abs(lat) > 60, drop=True)`, the area was 5.10e8 km2 instead of 6.83e7.
+
+**Cause.** Without bounds, the two rows beside the gap reached to its midpoint.
+
+**Fix.** Open. An attempt treated a distance of twice the adjacent spacings as a gap. Rounded coordinates have such
+distances too ([VK1](vk1-quantized-spacing.md)), so it was reverted. Without bounds, the file does not state whether
+cells are absent, and a refusal would exclude ordinary irregular grids.
+
+**Cost and limits.** Ingest warns. A source with bounds, or with missing values instead of dropped rows, has the correct
+area.
+
+**Test.** `test_ingest_processed_sources.py -k dropped_cells`

@@ -1,0 +1,1 @@
+# Status of the targets of 0.3

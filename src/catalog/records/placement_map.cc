@@ -1,0 +1,191 @@
+#include "catalog/records/placement_map.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/hash.h"
+#include "catalog/records/data_records.pb.h"
+#include "grid/time_segments.h"
+
+namespace nearcut {
+namespace {
+
+/// Assigns the runs of a dataset to groups round-robin, which balances even a few runs where
+/// hashing would not. The stride between time ranges is coprime to the group count, so the runs of
+/// one tile visit every group. Doubling an even group count does not change the stride.
+class RunDistribution {
+ public:
+  RunDistribution(const Dataset& dataset, std::int64_t group_count)
+      : group_count_(group_count),
+        offset_(compute_crc32c(as_byte_span(dataset.uuid))),
+        stride_(get_tile_count(dataset)),
+        run_length_(dataset.layout.run_length) {
+    while (std::gcd(stride_, group_count_) != 1) {
+      ++stride_;
+    }
+  }
+
+  [[nodiscard]] std::int64_t get_group_index(std::int64_t segment_time,
+                                             std::int64_t tile_index) const {
+    return (offset_ + segment_time / run_length_ * stride_ + tile_index) % group_count_;
+  }
+
+ private:
+  std::int64_t group_count_;
+  std::int64_t offset_;
+  std::int64_t stride_;
+  std::int64_t run_length_;
+};
+
+Result<PlacementGroup> decode_group(const PlacementRecord& record,
+                                    const PlacementRecord::Group& encoded) {
+  std::vector<std::string> node_ids;
+  for (const std::uint32_t index : encoded.node_indices()) {
+    if (std::cmp_greater_equal(index, record.node_ids_size())) {
+      return make_error(ErrorCode::data_loss, "placement map has unknown node_index={}", index);
+    }
+    node_ids.push_back(record.node_ids(static_cast<int>(index)));
+  }
+  if (node_ids.size() < kReplicaCount) {
+    return make_error(ErrorCode::data_loss, "placement group has node_count={}", node_ids.size());
+  }
+  return PlacementGroup{{node_ids[0], node_ids[1]},
+                        {node_ids.begin() + kReplicaCount, node_ids.end()},
+                        encoded.epoch()};
+}
+
+}  // namespace
+
+bool PlacementGroup::has_replica(std::string_view node_id) const {
+  return std::ranges::find(replicas, node_id) != replicas.end();
+}
+
+bool PlacementGroup::has_holder(std::string_view node_id) const {
+  return has_replica(node_id) || std::ranges::count(former_replicas, node_id) > 0;
+}
+
+std::vector<std::string> PlacementGroup::get_holders() const {
+  std::vector<std::string> holders = former_replicas;
+  std::ranges::stable_partition(holders, [this](const auto& id) { return has_replica(id); });
+  for (const std::string& id : replicas) {
+    if (std::ranges::find(holders, id) == holders.end()) {
+      holders.push_back(id);
+    }
+  }
+  return holders;
+}
+
+std::size_t PlacementMap::get_group_index(const Dataset& dataset,
+                                          const SegmentPosition& position) const {
+  const std::int64_t tile_index =
+      get_segment_id(dataset, {0, position.level, position.lat, position.lon});
+  return RunDistribution(dataset, std::ssize(groups)).get_group_index(position.time, tile_index);
+}
+
+std::size_t PlacementMap::get_group_index(std::string_view blob_id) const {
+  return compute_crc32c(as_byte_span(blob_id)) % groups.size();
+}
+
+std::vector<std::string> PlacementMap::get_segment_holders(const Dataset& dataset,
+                                                           const SegmentPosition& position) const {
+  return groups[get_group_index(dataset, position)].get_holders();
+}
+
+std::vector<std::size_t> PlacementMap::list_node_groups(std::string_view node_id) const {
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    if (groups[index].has_replica(node_id)) {
+      indices.push_back(index);
+    }
+  }
+  return indices;
+}
+
+Status PlacementMap::visit_group_segments(
+    std::size_t group_index, const Dataset& dataset, const TimeExtent& extent,
+    const std::function<Status(const SegmentPosition&)>& visitor) const {
+  const std::int64_t group_count = std::ssize(groups);
+  const std::int64_t tile_count = get_tile_count(dataset);
+  const RunDistribution distribution(dataset, group_count);
+  const IndexRange times = get_segment_times(dataset, extent);
+  for (std::int64_t segment_time = times.begin; segment_time < times.end; ++segment_time) {
+    const std::int64_t first_tile = wrap_index(
+        static_cast<std::int64_t>(group_index) - distribution.get_group_index(segment_time, 0),
+        group_count);
+    for (std::int64_t tile = first_tile; tile < tile_count; tile += group_count) {
+      NEARCUT_RETURN_IF_ERROR(
+          visitor(get_segment_position(dataset, segment_time * tile_count + tile)));
+    }
+  }
+  return {};
+}
+
+Status PlacementMap::visit_group_shards(
+    std::size_t group_index, const Dataset& dataset, const TimeExtent& extent,
+    const std::function<Status(const ShardDescriptor&)>& visitor) const {
+  return visit_group_segments(
+      group_index, dataset, extent, [&](const SegmentPosition& position) -> Status {
+        for (std::size_t index = 0; index < dataset.variables.size(); ++index) {
+          if (find_stored_type(dataset, extent, index)) {
+            NEARCUT_RETURN_IF_ERROR(visitor(describe_shard(dataset, index, position, extent)));
+          }
+        }
+        return {};
+      });
+}
+
+std::string compute_replica_digest(const PlacementMap& map) {
+  PlacementMap replicas;
+  for (const PlacementGroup& group : map.groups) {
+    replicas.groups.push_back({group.replicas});
+  }
+  return compute_sha256(as_byte_span(serialize_placement_map(replicas)));
+}
+
+std::string serialize_placement_map(const PlacementMap& map) {
+  PlacementRecord record;
+  record.set_epoch(map.epoch);
+  std::map<std::string_view, std::uint32_t> node_indices;
+  for (const PlacementGroup& group : map.groups) {
+    PlacementRecord::Group& encoded = *record.add_groups();
+    encoded.set_epoch(group.epoch);
+    const auto add_node = [&](const std::string& id) {
+      const auto [entry, is_new] = node_indices.try_emplace(id, record.node_ids_size());
+      if (is_new) {
+        record.add_node_ids(id);
+      }
+      encoded.add_node_indices(entry->second);
+    };
+    std::ranges::for_each(group.replicas, add_node);
+    std::ranges::for_each(group.former_replicas, add_node);
+  }
+  for (const auto& [id, epoch] : map.excluded_nodes) {
+    PlacementRecord::Exclusion& exclusion = *record.add_exclusions();
+    exclusion.set_node_id(id);
+    exclusion.set_epoch(epoch);
+  }
+  record.mutable_draining_node_ids()->Add(map.draining_nodes.begin(), map.draining_nodes.end());
+  record.mutable_full_node_ids()->Add(map.full_nodes.begin(), map.full_nodes.end());
+  return record.SerializeAsString();
+}
+
+Result<PlacementMap> parse_placement_map(std::string_view bytes) {
+  PlacementRecord record;
+  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      record.groups().empty()) {
+    return make_error(ErrorCode::data_loss, "malformed placement map of {} bytes", bytes.size());
+  }
+  PlacementMap map{.epoch = record.epoch()};
+  map.groups.reserve(record.groups_size());
+  for (const PlacementRecord::Group& encoded : record.groups()) {
+    NEARCUT_ASSIGN_OR_RETURN(map.groups.emplace_back(), decode_group(record, encoded));
+  }
+  for (const PlacementRecord::Exclusion& exclusion : record.exclusions()) {
+    map.excluded_nodes[exclusion.node_id()] = exclusion.epoch();
+  }
+  map.draining_nodes.insert(record.draining_node_ids().begin(), record.draining_node_ids().end());
+  map.full_nodes.insert(record.full_node_ids().begin(), record.full_node_ids().end());
+  return map;
+}
+
+}  // namespace nearcut

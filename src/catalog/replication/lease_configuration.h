@@ -1,0 +1,22 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "catalog/records/membership.h"
+#include "catalog/replication/lease.pb.h"
+
+namespace nearcut {
+
+inline constexpr int kMaxWitnessCount = 5;
+/// The fewest witnesses of which a majority survives a failure.
+inline constexpr std::size_t kMinFaultTolerantWitnessCount = 3;
+
+/// Returns the configuration that should follow `current`. Its holders are the live compute nodes.
+/// Its witnesses are storage nodes, by preference live ones, then those in distinct racks, then
+/// those of `current`. Live draining nodes only fill up to kMinFaultTolerantWitnessCount.
+[[nodiscard]] LeaseConfiguration select_lease_configuration(const LeaseConfiguration& current,
+                                                            const std::vector<Member>& members,
+                                                            const std::set<NodeId>& draining_ids);
+
+}  // namespace nearcut

@@ -1,0 +1,39 @@
+#include "catalog/replication/publication.h"
+
+#include <gtest/gtest.h>
+
+#include "catalog/replication/catalog_cache.h"
+
+namespace nearcut {
+namespace {
+
+CatalogSnapshot append_publication(const CatalogSnapshot& snapshot, std::int64_t revision) {
+  const auto put = PublicationChain::find_in_entries(snapshot.entries).append_publication().puts[0];
+  return {revision, {{put.key, put.value, revision}}};
+}
+
+TEST(PublicationTest, TransactionThatIsRepeatedAfterARollbackIsAnotherPublication) {
+  KeyValue entry = append_publication({}, 5).entries.front();
+  const Publication lost = PublicationChain::parse_entry(&entry).get_last();
+  EXPECT_TRUE(PublicationChain::parse_entry(&entry).covers_publication(lost));
+
+  entry.mod_revision = 7;
+
+  EXPECT_FALSE(PublicationChain::parse_entry(&entry).covers_publication(lost));
+}
+
+TEST(PublicationTest, CacheAdoptsNoCopyOfAnotherBranch) {
+  // The cache is not started, so it sends etcd no request.
+  EtcdClient etcd({.endpoints = {""}});
+  CatalogCache cache(etcd, {});
+  const CatalogSnapshot ancestor = append_publication({}, 1);
+  const CatalogSnapshot known = append_publication(ancestor, 2);
+  ASSERT_TRUE(cache.adopt_snapshot(known));
+
+  EXPECT_FALSE(cache.adopt_snapshot(append_publication(ancestor, 9)));
+  EXPECT_TRUE(cache.adopt_snapshot(append_publication(known, 3)));
+  EXPECT_EQ(cache.get_revision(), 3);
+}
+
+}  // namespace
+}  // namespace nearcut

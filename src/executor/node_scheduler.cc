@@ -1,0 +1,216 @@
+#include "executor/node_scheduler.h"
+
+#include "base/log.h"
+#include "disk/disk_set.h"
+#include "executor/capacity.h"
+#include "executor/message_types.h"
+#include "memory/block_statistics.h"
+#include "replica/peer_status_table.h"
+
+namespace nearcut {
+namespace {
+
+/// Work beyond the CPU permits, which waits for input while other work computes.
+constexpr std::size_t kWorkSlotsPerDisk = 2;
+
+SchedulerOptions make_scheduler_options(const NodeContext& context) {
+  const QueryPools pools = compute_query_pools(context.self);
+  const std::size_t disk_count = context.config.data_directories.size();
+  return {.node_id = context.self.id,
+          .cpu_permit_count = static_cast<std::size_t>(context.config.worker_threads),
+          .work_slot_count = context.config.worker_threads + kWorkSlotsPerDisk * disk_count,
+          .disk_count = disk_count,
+          .work_pool_bytes = pools.work_bytes,
+          .combine_pool_bytes = pools.combine_bytes,
+          .checkpoint_pool_bytes = pools.checkpoint_bytes,
+          .result_pool_bytes = pools.result_bytes,
+          .max_large_job_count = static_cast<std::size_t>(
+              compute_large_query_capacity(context.config, /*gateway_count=*/1).slot_count),
+          .unreadable_timeout = context.config.unreadable_timeout};
+}
+
+}  // namespace
+
+NodeScheduler::NodeScheduler(NodeContext& context, DataService& data, PlanService& plans)
+    : context_(context),
+      plans_(plans),
+      peer_statuses_(data.get_peer_statuses()),
+      scheduler_(context.loop, make_scheduler_options(context), *this),
+      executor_(context.config, scheduler_, data),
+      prefetcher_(scheduler_, data),
+      tick_timer_(context.loop) {
+  context.transport.set_handler(kSchedulerMessage, [this](IncomingMessage message) {
+    scheduler_.apply_input([&](Scheduler& scheduler) {
+      scheduler.handle_message(message.sender, message.header, std::move(message.payload));
+    });
+  });
+  context.transport.set_handler(kDiscardJob, std::bind_front(&NodeScheduler::handle_discard, this));
+  context.transport.add_connection_lost_handler([this](const NodeId& node_id) {
+    scheduler_.apply_input([&](Scheduler& scheduler) { scheduler.handle_disconnect(node_id); });
+  });
+}
+
+void NodeScheduler::start_ticks() {
+  tick_timer_.run_every(SchedulerOptions().tick_interval, [this] { handle_tick(); });
+}
+
+void NodeScheduler::stop_work() {
+  tick_timer_.cancel();
+  context_.loop.run_and_wait([this] { executor_.cancel_all_work(); });
+  executor_.join_threads();
+  prefetcher_.stop_prefetches();
+}
+
+void NodeScheduler::start_job(JobRequest request, std::shared_ptr<JobChannel> channel) {
+  scheduler_.post_input([this, request = std::move(request),
+                         channel = std::move(channel)](Scheduler& scheduler) mutable {
+    channels_[request.coordinator_id] = std::move(channel);
+    storage_connections_.record_query();
+    scheduler.start_job(std::move(request));
+  });
+}
+
+void NodeScheduler::release_result_frame(CoordinatorId coordinator_id) {
+  scheduler_.post_input([coordinator_id](Scheduler& scheduler) {
+    scheduler.handle_result_frame_released(coordinator_id);
+  });
+}
+
+JobStatistics NodeScheduler::get_job_statistics(CoordinatorId coordinator_id) const {
+  std::optional<JobStatistics> statistics;
+  context_.loop.run_and_wait(
+      [&] { statistics = scheduler_.get_scheduler().get_job_statistics(coordinator_id); });
+  return std::move(statistics).value_or(JobStatistics{});
+}
+
+void NodeScheduler::stop_job(CoordinatorId coordinator_id, StopMode mode) {
+  scheduler_.post_input([this, coordinator_id, mode](Scheduler& scheduler) {
+    channels_.extract(coordinator_id).mapped()->discard_events();
+    scheduler.stop_job(coordinator_id, mode);
+  });
+}
+
+void NodeScheduler::broadcast_discard(const std::string& user_name, const std::string& job_id) {
+  context_.loop.post([this, header = encode_job_selector(user_name, job_id)] {
+    const auto members = context_.membership.get_members();
+    for (const Member& member : *members) {
+      context_.transport.send(member.id, {kDiscardJob, header});
+    }
+  });
+}
+
+void NodeScheduler::handle_discard(const IncomingMessage& message) {
+  scheduler_.apply_input(
+      [&](Scheduler& scheduler) { scheduler.discard_jobs(decode_job_selector(message)); });
+}
+
+SchedulerMetrics NodeScheduler::get_metrics() const {
+  const std::scoped_lock lock(metrics_mutex_);
+  return metrics_;
+}
+
+void NodeScheduler::handle_tick() {
+  executor_.get_cpu_scheduler().end_time_slice();
+  storage_connections_.handle_tick();
+  scheduler_.apply_input([this](Scheduler& scheduler) {
+    for (const NodeId& node_id : context_.transport.take_transferring_peers()) {
+      scheduler.handle_transfer_progress(node_id);
+    }
+    scheduler.handle_tick();
+    peer_statuses_.exchange_with_detector(std::bind_front(&Scheduler::observe_peer, &scheduler));
+  });
+  const std::scoped_lock lock(metrics_mutex_);
+  metrics_ = scheduler_.get_scheduler().get_metrics();
+  const std::size_t block_bytes = take_peak_block_bytes();
+  if (metrics_.participating_job_count + metrics_.coordinated_job_count > 0) {
+    peak_block_bytes_ = std::max(peak_block_bytes_.load(), block_bytes);
+  }
+}
+
+std::chrono::nanoseconds NodeScheduler::get_time() {
+  return std::chrono::steady_clock::now().time_since_epoch();
+}
+
+bool NodeScheduler::is_cpu_saturated() { return executor_.get_cpu_scheduler().is_saturated(); }
+
+std::size_t NodeScheduler::get_disk_waiter_count() {
+  return executor_.get_cpu_scheduler().get_disk_waiter_count();
+}
+
+bool NodeScheduler::has_stalled_disk() {
+  return context_.self.role == NodeRole::storage && context_.disks.has_stalled_reads();
+}
+
+std::optional<LinkSample> NodeScheduler::sample_link() {
+  if (context_.self.role != NodeRole::storage) {
+    return std::nullopt;
+  }
+  LinkSample link;
+  for (const auto& [node_id, sample] : context_.transport.sample_connections()) {
+    const auto member = context_.membership.find_member(node_id);
+    if (member && member->role == NodeRole::compute) {
+      link.sent_bytes += static_cast<double>(sample.acknowledged_bytes);
+      // A paused or unreachable receiver says nothing about the link's rate.
+      link.is_busy |= (sample.has_unsent_bytes || sample.has_bytes_in_flight) &&
+                      sample.acknowledged_bytes > 0 && !sample.is_receiver_limited;
+    }
+  }
+  return link;
+}
+
+void NodeScheduler::send_message(const std::string& node_id, std::string message) {
+  context_.transport.send(node_id, {kSchedulerMessage, std::move(message)});
+}
+
+void NodeScheduler::send_payload(const std::string& node_id, std::string message,
+                                 std::shared_ptr<const Block> payload, SendToken token) {
+  const auto on_sent = [this, token](const Status&) {
+    scheduler_.apply_input([&](Scheduler& scheduler) { scheduler.handle_payload_sent(token); });
+  };
+  context_.transport.send(node_id,
+                          {kSchedulerMessage, std::move(message), std::move(payload),
+                           token.is_small ? Lane::interactive : Lane::bulk},
+                          on_sent);
+}
+
+void NodeScheduler::prepare_job(std::shared_ptr<const JobIdentity> identity,
+                                const std::string& coordinator_node_id) {
+  const auto on_planned = [this, job_id = identity->job_id](const PlanService::RebuildResult& job) {
+    if (!job) {
+      log_warning("job_id={}: cannot derive the plan: {}", job_id, job.error().message);
+    }
+    context_.loop.run_and_wait([&] {
+      scheduler_.apply_input(
+          [&](Scheduler& scheduler) { scheduler.handle_job_prepared(job_id, job); });
+    });
+  };
+  plans_.rebuild_plan(identity, coordinator_node_id, on_planned);
+}
+
+void NodeScheduler::cancel_work(WorkId work_id) {
+  if (RunningWork* work = executor_.find_work(work_id)) {
+    work->cancel_work();
+  }
+}
+
+void NodeScheduler::push_input_frame(WorkId work_id, Block frame) {
+  if (RunningWork* work = executor_.find_work(work_id)) {
+    work->push_input_frame(std::move(frame));
+  }
+}
+
+void NodeScheduler::resume_work(WorkId work_id) {
+  if (RunningWork* work = executor_.find_work(work_id)) {
+    work->permit_output_frame();
+  }
+}
+
+void NodeScheduler::deliver_result_frame(CoordinatorId coordinator_id, Block frame) {
+  channels_.at(coordinator_id)->push_event(std::move(frame));
+}
+
+void NodeScheduler::finish_job(CoordinatorId coordinator_id, JobOutcome outcome) {
+  channels_.at(coordinator_id)->push_event(std::move(outcome));
+}
+
+}  // namespace nearcut

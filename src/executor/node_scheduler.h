@@ -1,0 +1,88 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+
+#include "executor/job_channel.h"
+#include "executor/job_retention.h"
+#include "executor/plan_service.h"
+#include "executor/scan_prefetcher.h"
+#include "executor/scheduler_loop.h"
+#include "executor/storage_connections.h"
+#include "executor/work_executor.h"
+#include "service/context.h"
+
+namespace nearcut {
+
+/// Connects this node's Scheduler to the transport, the clock, plans and threads. The public
+/// methods are thread-safe.
+class NodeScheduler final : private SchedulerHost {
+ public:
+  NodeScheduler(NodeContext& context, DataService& data, PlanService& plans);
+
+  void start_ticks();
+  /// Cancels all work and joins its threads.
+  void stop_work();
+
+  /// Sends the job's frames and then its outcome to `channel`.
+  void start_job(JobRequest request, std::shared_ptr<JobChannel> channel);
+  /// Reports that the oldest unreleased frame has been freed.
+  void release_result_frame(CoordinatorId coordinator_id);
+  [[nodiscard]] JobStatistics get_job_statistics(CoordinatorId coordinator_id) const;
+  /// Must follow each start_job(). Frees the frames that are still in the channel.
+  void stop_job(CoordinatorId coordinator_id, StopMode mode);
+  /// Makes every node free the work that it keeps for a reconnection of the job. `job_id` is the
+  /// client's, which is JobIdentity::job_id up to its last dot.
+  void broadcast_discard(const std::string& user_name, const std::string& job_id);
+  [[nodiscard]] JobRetention& get_retention() { return retention_; }
+
+  /// Returns the values of the last tick.
+  [[nodiscard]] SchedulerMetrics get_metrics() const;
+  /// Returns the most memory that Blocks held while the node had a job.
+  [[nodiscard]] std::size_t get_peak_block_bytes() const { return peak_block_bytes_; }
+
+ private:
+  void handle_tick();
+  void handle_discard(const IncomingMessage& message);
+
+  std::chrono::nanoseconds get_time() override;
+  bool is_cpu_saturated() override;
+  std::size_t get_disk_waiter_count() override;
+  bool has_stalled_disk() override;
+  std::optional<LinkSample> sample_link() override;
+  void send_message(const std::string& node_id, std::string message) override;
+  void send_payload(const std::string& node_id, std::string message,
+                    std::shared_ptr<const Block> payload, SendToken token) override;
+  void prepare_job(std::shared_ptr<const JobIdentity> identity,
+                   const std::string& coordinator_node_id) override;
+  void start_work(WorkRequest request) override { executor_.start_work(std::move(request)); }
+  void start_shared_scan(std::vector<WorkRequest> requests) override {
+    executor_.start_shared_scan(std::move(requests));
+  }
+  void prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests) override {
+    prefetcher_.prefetch_scan(key, requests);
+  }
+  void cancel_work(WorkId work_id) override;
+  void push_input_frame(WorkId work_id, Block frame) override;
+  void resume_work(WorkId work_id) override;
+  void start_merge(MergeRequest request) override { executor_.start_merge(std::move(request)); }
+  void deliver_result_frame(CoordinatorId coordinator_id, Block frame) override;
+  void finish_job(CoordinatorId coordinator_id, JobOutcome outcome) override;
+
+  NodeContext& context_;
+  PlanService& plans_;
+  PeerStatusTable& peer_statuses_;
+  SchedulerLoop scheduler_;
+  WorkExecutor executor_;
+  ScanPrefetcher prefetcher_;
+  StorageConnections storage_connections_{context_};
+  JobRetention retention_{context_, scheduler_};
+  std::map<CoordinatorId, std::shared_ptr<JobChannel>> channels_;
+  mutable std::mutex metrics_mutex_;
+  SchedulerMetrics metrics_;
+  std::atomic<std::size_t> peak_block_bytes_ = 0;
+  Timer tick_timer_;
+};
+
+}  // namespace nearcut

@@ -1,0 +1,405 @@
+#include "executor/plan_service.h"
+
+#include <future>
+
+#include "base/hash.h"
+#include "catalog/records/dataset_codec.h"
+#include "executor/capacity.h"
+#include "executor/exceptions.h"
+#include "executor/message_types.h"
+#include "executor/query.pb.h"
+#include "executor/unpinned_job.h"
+
+namespace nearcut {
+namespace {
+
+/// A query's size is unknown until it is planned. With a thread for nearly every request, a small
+/// query does not queue behind long derivations or loads of metadata. Threads start on demand.
+constexpr std::size_t kNodeBytesPerPlanningThread = 16 * kMebibyte;
+constexpr std::size_t kMinPlanningThreadCount = 4;
+constexpr std::size_t kMaxPlanningThreadCount = 64;
+constexpr std::size_t kRebuildingThreadCount = 5;
+constexpr std::size_t kServingThreadCount = 2;
+constexpr std::size_t kMaxInlineQueryBytes = 4 * kKibibyte;
+/// Whole texts for all nodes at once would fill the queue of a slow link, and delay the pings.
+constexpr std::size_t kTextPartBytes = 32 * kKibibyte;
+/// All nodes fetch an input at once over one link, and a repetition only adds to its load. The call
+/// ends early if the coordinator is silent or its connection is lost.
+constexpr std::chrono::hours kFetchTimeout{24};
+constexpr std::chrono::milliseconds kRequestMemoryTimeout{2000};
+constexpr std::chrono::milliseconds kInterruptionCheckInterval{20};
+/// The serialized and the parsed form of a fetched dataset exist together.
+constexpr std::size_t kDatasetCopyCount = 2;
+
+/// Returns a check that fails once `requester` has no owner.
+InterruptionCheck make_expiry_check(std::weak_ptr<const void> requester) {
+  return [requester = std::move(requester)]() -> Status {
+    if (requester.expired()) {
+      return make_error(ErrorCode::unavailable, "the query ended while it was being planned");
+    }
+    return {};
+  };
+}
+
+/// With this code, the coordinator has waited kRequestMemoryTimeout for other transfers.
+bool lacks_request_memory(const auto& fetch_result) {
+  return !fetch_result && fetch_result.error().code == ErrorCode::resource_exhausted;
+}
+
+/// Repeats `fetch` until the coordinator has the memory for its response.
+auto retry_fetch(const auto& fetch) {
+  while (true) {
+    if (auto result = fetch(); !lacks_request_memory(result)) {
+      return result;
+    }
+  }
+}
+
+query_wire::PlanSpecification make_specification(const QueryPlan& plan) {
+  query_wire::PlanSpecification specification;
+  // The computation id ignores placement, which the text includes.
+  specification.set_plan_key(
+      compute_sha256(as_byte_span(format_plan_identity(plan) + plan.query_text)));
+  specification.set_computation_id(plan.computation_id);
+  if (plan.query_text.size() <= kMaxInlineQueryBytes) {
+    specification.set_query_text(plan.query_text);
+  }
+  specification.mutable_pinned_versions()->insert(plan.pinned_versions.begin(),
+                                                  plan.pinned_versions.end());
+  for (const auto& dataset : plan.datasets) {
+    auto& reference = (*specification.mutable_datasets())[dataset->name];
+    reference.set_uuid(dataset->uuid);
+    reference.set_version(dataset->version);
+    reference.set_last_generation(get_last_generation(*dataset));
+    reference.set_memory_bytes(estimate_metadata_memory_bytes(*dataset));
+  }
+  specification.set_memory_bytes(estimate_plan_memory_bytes(plan));
+  return specification;
+}
+
+}  // namespace
+
+PlanService::PlanService(NodeContext& context, DataService& data, FilterResolver resolve_filter)
+    : context_(context),
+      data_(data),
+      resolve_filter_(std::move(resolve_filter)),
+      cache_(compute_query_pools(context.self).plan_bytes),
+      planning_memory_(context.self),
+      planning_threads_(
+          "plan", std::clamp<std::size_t>(context.config.memory_bytes / kNodeBytesPerPlanningThread,
+                                          kMinPlanningThreadCount, kMaxPlanningThreadCount)),
+      small_rebuilding_threads_("small-plan", kRebuildingThreadCount),
+      large_rebuilding_threads_("large-plan", kRebuildingThreadCount, ThreadPriority::background),
+      serving_threads_("plan-serve", kServingThreadCount) {
+  context.rpc.set_handler(kFetchPlanInput, [this](IncomingMessage request, Rpc::Responder respond) {
+    serving_threads_.post([this, request = std::move(request), respond = std::move(respond)] {
+      respond(serve_plan_input(request));
+    });
+  });
+}
+
+PlanService::PlanResult PlanService::create_plan(const User& user, std::string query_text,
+                                                 const PinnedVersions& pinned_versions,
+                                                 const InterruptionCheck& check_interruption) {
+  const auto caller_token = std::make_shared<char>();
+  auto promise = std::make_shared<std::promise<PlanResult>>();
+  std::future<PlanResult> future = promise->get_future();
+  const auto function_id = planning_threads_.post_function(
+      user.name, [this, user, text = std::move(query_text), pinned_versions,
+                  check_caller = make_expiry_check(caller_token), promise = std::move(promise)] {
+        promise->set_value(convert_exceptions(
+            [&] { return plan_from_catalog(user, text, pinned_versions, check_caller); }));
+      });
+  while (future.wait_for(kInterruptionCheckInterval) != std::future_status::ready) {
+    if (const Status status = check_interruption(); !status) {
+      planning_threads_.discard_function(function_id);
+      return tl::make_unexpected(status.error());
+    }
+  }
+  return future.get();
+}
+
+void PlanService::rebuild_plan(const std::shared_ptr<const JobIdentity>& identity,
+                               NodeId coordinator_node_id,
+                               std::function<void(RebuildResult)> on_planned) {
+  UserThreadPool& threads =
+      identity->is_small ? small_rebuilding_threads_ : large_rebuilding_threads_;
+  auto derive_job = [this, remote_job = RemoteJob{*identity, std::move(coordinator_node_id)},
+                     check_job = make_expiry_check(identity), on_planned = std::move(on_planned)] {
+    const PlanResult job = convert_exceptions([&] {
+      return check_job().and_then([&] { return plan_from_specification(remote_job, check_job); });
+    });
+    if (job && (*job)->is_temporary) {
+      // A later derivation finds the pinned datasets in the cache.
+      on_planned(std::make_shared<UnpinnedJob>(
+          *job, (*job)->unpinned_dataset_bytes,
+          [this, remote_job, datasets = (*job)->pinned_datasets] {
+            return plan_from_specification(remote_job, /*check_interruption=*/{});
+          }));
+    } else {
+      on_planned(job);
+    }
+  };
+  threads.post_function(identity->user, std::move(derive_job));
+}
+
+bool PlanService::has_room_for_plan(std::size_t plan_bytes, bool is_small) {
+  return cache_.try_reserve_plan(plan_bytes, is_small).has_value();
+}
+
+bool PlanService::has_outdated_extents(const QueryPlan& plan) {
+  return std::ranges::any_of(plan.datasets, [this](const auto& dataset) {
+    const auto current = data_.resolve_dataset(dataset->name, dataset->version);
+    return current && get_last_generation(**current) != get_last_generation(*dataset);
+  });
+}
+
+void PlanService::join_threads() {
+  planning_threads_.join_threads();
+  small_rebuilding_threads_.join_threads();
+  large_rebuilding_threads_.join_threads();
+  serving_threads_.stop();
+}
+
+PlanService::PlanResult PlanService::plan_from_catalog(
+    const User& user, const std::string& query_text, const PinnedVersions& pinned_versions,
+    const InterruptionCheck& check_interruption) {
+  const auto resolve_dataset =
+      [&](const std::string& name,
+          std::optional<std::int64_t> version) -> Result<std::shared_ptr<const Dataset>> {
+    // The error of a restricted dataset must not list its versions.
+    auto dataset = data_.resolve_dataset(name, version);
+    NEARCUT_RETURN_IF_ERROR(data_.check_dataset_access(name, user));
+    return dataset;
+  };
+  NEARCUT_ASSIGN_OR_RETURN(
+      auto plan,
+      planning_memory_.run_planner(query_text,
+                                   {resolve_dataset, resolve_filter_,
+                                    std::bind_front(&DataService::resolve_tag, &data_, user)},
+                                   pinned_versions, {user.name, check_interruption}));
+  const Specification specification = make_specification(*plan);
+  if (auto job = cache_.find_plan(specification.plan_key())) {
+    return job;
+  }
+  return make_job(plan, specification, /*datasets=*/{});
+}
+
+PlanService::PlanResult PlanService::plan_from_specification(
+    const RemoteJob& remote_job, const InterruptionCheck& check_interruption) {
+  Specification specification;
+  if (!specification.ParseFromString(remote_job.identity.specification)) {
+    return make_error(ErrorCode::data_loss, "node '{}' sent a malformed plan specification",
+                      remote_job.coordinator_node_id);
+  }
+  if (auto job = cache_.find_plan(specification.plan_key())) {
+    return job;
+  }
+  NEARCUT_ASSIGN_OR_RETURN(JobDatasets datasets,
+                           pin_datasets(specification, remote_job.coordinator_node_id));
+  NEARCUT_ASSIGN_OR_RETURN(const auto plan,
+                           derive_plan(specification, remote_job, datasets, check_interruption));
+  const std::shared_ptr<PreparedJob> job = make_job(plan, specification, std::move(datasets));
+  if (job->is_temporary) {
+    cache_.keep_last_unpinned_plan(job);
+  }
+  return job;
+}
+
+Result<std::shared_ptr<const QueryPlan>> PlanService::derive_plan(
+    const Specification& specification, const RemoteJob& remote_job, const JobDatasets& datasets,
+    const InterruptionCheck& check_interruption) {
+  const NodeId& coordinator_node_id = remote_job.coordinator_node_id;
+  std::string query_text = specification.query_text();
+  if (query_text.empty()) {
+    NEARCUT_ASSIGN_OR_RETURN(query_text, fetch_query_text(specification, coordinator_node_id));
+  }
+  bool is_coordinator_busy = false;
+  const auto resolve_dataset =
+      [&](const std::string& name,
+          std::optional<std::int64_t>) -> Result<std::shared_ptr<const Dataset>> {
+    if (const auto dataset = datasets.pinned_datasets.find(name);
+        dataset != datasets.pinned_datasets.end()) {
+      return dataset->second;
+    }
+    Result<Dataset> dataset = fetch_dataset(specification, coordinator_node_id, name);
+    is_coordinator_busy = lacks_request_memory(dataset);
+    return std::move(dataset).map(
+        [](Dataset value) { return std::make_shared<const Dataset>(std::move(value)); });
+  };
+  const PlanCatalog catalog{resolve_dataset, resolve_filter_};
+  const PinnedVersions versions(specification.pinned_versions().begin(),
+                                specification.pinned_versions().end());
+  // In its margin of the plan pool, a small query does not queue behind large ones for memory.
+  const std::optional<Reservation> reservation =
+      remote_job.identity.is_small && datasets.unpinned_bytes == 0
+          ? cache_.try_reserve_plan(2 * specification.memory_bytes(), /*is_small=*/true)
+          : std::nullopt;
+  const PlanningOptions options{remote_job.identity.user, check_interruption,
+                                kDatasetCopyCount * datasets.unpinned_bytes};
+  Result<std::shared_ptr<const QueryPlan>> outcome;
+  // The coordinator's memory may depend on this node's planning memory, which a retry releases.
+  do {
+    outcome = reservation ? plan_query(query_text, catalog, versions)
+                          : planning_memory_.run_planner(query_text, catalog, versions, options);
+  } while (std::exchange(is_coordinator_busy, false));
+  NEARCUT_ASSIGN_OR_RETURN(auto plan, std::move(outcome));
+  if (plan->computation_id != specification.computation_id()) {
+    // During a rolling upgrade, the tasks go to nodes of the coordinator's version.
+    return make_error(ErrorCode::unavailable,
+                      "node '{}' derived computation_id={}, but coordinator '{}' has {}: their "
+                      "kernel versions differ",
+                      context_.self.id, plan->computation_id, coordinator_node_id,
+                      specification.computation_id());
+  }
+  return plan;
+}
+
+std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPlan> plan,
+                                                   const Specification& specification,
+                                                   JobDatasets datasets) {
+  const auto locate_replicas =
+      [this, dataset = plan->sources.front().scan.dataset](const SegmentPosition& position) {
+        auto holders = data_.get_placement_map()->get_segment_holders(*dataset, position);
+        if (holders.size() >= kReplicaCount) {
+          std::swap(holders.front(), holders[choose_replica_index(position)]);
+        }
+        return holders;
+      };
+  auto job = std::make_shared<PreparedJob>(std::move(plan), locate_replicas);
+  if (needs_storage_node_memory(job->get_plan(), context_.membership)) {
+    job->restrict_to_storage_nodes();
+  }
+  job->specification = specification.SerializeAsString();
+  job->pinned_datasets = std::move(datasets.pinned_datasets);
+  job->unpinned_dataset_bytes = datasets.unpinned_bytes;
+  if (auto reservation =
+          datasets.unpinned_bytes == 0 ? cache_.try_pin_plan(job->get_plan()) : std::nullopt) {
+    job->reservation = *std::move(reservation);
+    cache_.add_plan(specification.plan_key(), job);
+  } else {
+    job->is_temporary = true;
+  }
+  return job;
+}
+
+Result<PlanService::JobDatasets> PlanService::pin_datasets(const Specification& specification,
+                                                           const NodeId& coordinator_node_id) {
+  JobDatasets datasets;
+  for (const auto& [name, reference] : specification.datasets()) {
+    if (auto cached = cache_.find_dataset(reference.uuid(), reference.version(),
+                                          reference.last_generation())) {
+      datasets.pinned_datasets.emplace(name, std::move(cached));
+    } else if (auto reservation =
+                   cache_.reserve_bytes(kDatasetCopyCount * reference.memory_bytes())) {
+      NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, retry_fetch([&] {
+                                 return fetch_dataset(specification, coordinator_node_id, name);
+                               }));
+      reservation->shrink_to(reference.memory_bytes());
+      datasets.pinned_datasets.emplace(
+          name, cache_.add_dataset(std::move(dataset), *std::move(reservation)));
+    } else {
+      datasets.unpinned_bytes += reference.memory_bytes();
+    }
+  }
+  return datasets;
+}
+
+Result<Dataset> PlanService::fetch_dataset(const Specification& specification,
+                                           const NodeId& coordinator_node_id,
+                                           const std::string& name) {
+  if (!specification.datasets().contains(name)) {
+    return make_error(ErrorCode::internal, "the plan of node '{}' has no dataset '{}'",
+                      coordinator_node_id, name);
+  }
+  query_wire::PlanInputRequest request;
+  request.set_plan_key(specification.plan_key());
+  request.set_dataset_name(name);
+  NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response,
+                           fetch_plan_input(request, coordinator_node_id));
+  return parse_dataset(as_string_view(response.payload.get_bytes()));
+}
+
+Result<std::string> PlanService::fetch_query_text(const Specification& specification,
+                                                  const NodeId& coordinator_node_id) {
+  query_wire::PlanInputRequest request;
+  request.set_plan_key(specification.plan_key());
+  std::string text;
+  while (true) {
+    request.set_text_offset(text.size());
+    NEARCUT_ASSIGN_OR_RETURN(const IncomingMessage response, retry_fetch([&] {
+                               return fetch_plan_input(request, coordinator_node_id);
+                             }));
+    NEARCUT_ASSIGN_OR_RETURN(const auto header,
+                             parse_header<query_wire::PlanInputResponse>(response));
+    text += as_string_view(response.payload.get_bytes());
+    if (!header.has_more_text()) {
+      return text;
+    }
+  }
+}
+
+Result<IncomingMessage> PlanService::fetch_plan_input(const query_wire::PlanInputRequest& request,
+                                                      const NodeId& coordinator_node_id) {
+  return context_.rpc.call_and_wait(coordinator_node_id,
+                                    {kFetchPlanInput, request.SerializeAsString()}, kFetchTimeout);
+}
+
+Result<RpcResponse> PlanService::serve_plan_input(const IncomingMessage& message) {
+  NEARCUT_ASSIGN_OR_RETURN(const auto request, parse_header<query_wire::PlanInputRequest>(message));
+  const auto job = cache_.find_plan(request.plan_key());
+  if (!job) {
+    return make_error(ErrorCode::unavailable, "node '{}' no longer has plan_key={}",
+                      context_.self.id, request.plan_key());
+  }
+  const QueryPlan& plan = job->get_plan();
+  query_wire::PlanInputResponse header;
+  std::shared_ptr<const PlanInput> input;
+  if (const auto dataset = std::ranges::find(plan.datasets, request.dataset_name(), &Dataset::name);
+      dataset != plan.datasets.end()) {
+    NEARCUT_ASSIGN_OR_RETURN(input, share_dataset(request.plan_key(), **dataset));
+  } else {
+    std::string_view text = plan.query_text;
+    text.remove_prefix(std::min<std::size_t>(request.text_offset(), text.size()));
+    if (request.has_text_offset() && text.size() > kTextPartBytes) {
+      header.set_has_more_text(true);
+      text = text.substr(0, kTextPartBytes);
+    }
+    NEARCUT_ASSIGN_OR_RETURN(Reservation reservation, reserve_request_memory(text.size()));
+    input = std::make_shared<const PlanInput>(
+        PlanInput{std::move(reservation), copy_to_block(as_byte_span(text))});
+  }
+  return RpcResponse{.header = header.SerializeAsString(),
+                     .payload = std::shared_ptr<const Block>(input, &input->bytes),
+                     .lane = Lane::interactive};
+}
+
+Result<std::shared_ptr<const PlanService::PlanInput>> PlanService::share_dataset(
+    const std::string& plan_key, const Dataset& dataset) {
+  const std::pair key(plan_key, dataset.name);
+  {
+    const std::scoped_lock lock(sent_datasets_mutex_);
+    if (auto input = sent_datasets_[key].lock()) {
+      return input;
+    }
+    std::erase_if(sent_datasets_, [](const auto& entry) { return entry.second.expired(); });
+  }
+  NEARCUT_ASSIGN_OR_RETURN(Reservation reservation,
+                           reserve_request_memory(estimate_metadata_memory_bytes(dataset)));
+  auto input = std::make_shared<const PlanInput>(
+      PlanInput{std::move(reservation), copy_to_block(as_byte_span(serialize_dataset(dataset)))});
+  const std::scoped_lock lock(sent_datasets_mutex_);
+  sent_datasets_[key] = input;
+  return input;
+}
+
+Result<Reservation> PlanService::reserve_request_memory(std::size_t byte_count) {
+  MemoryBudget& budget = context_.memory.request;
+  Result<Reservation> reservation = budget.reserve_bytes(byte_count, kRequestMemoryTimeout);
+  if (!reservation && byte_count > budget.get_limit_bytes()) {
+    reservation.error().code = ErrorCode::unavailable;
+  }
+  return reservation;
+}
+
+}  // namespace nearcut

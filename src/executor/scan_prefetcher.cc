@@ -1,0 +1,55 @@
+#include "executor/scan_prefetcher.h"
+
+#include <limits>
+
+#include "disk/disk_client.h"
+#include "plan/sources.h"
+#include "plan/work_regions.h"
+#include "scan/segment_load.h"
+
+namespace nearcut {
+namespace {
+
+void add_task_input(const QueryPlan& plan, TaskId task, SegmentLoad& load) {
+  const Source& source = plan.sources.front();
+  const SegmentPosition position = plan.describe_task(task).primary_segment;
+  get_task_pipeline(plan, task).visit_source_regions([&](const Region& region) {
+    load.add_region(source.scan, position, to_dataset_region(source, region));
+  });
+}
+
+}  // namespace
+
+// The scheduler bounds the number of prefetches, and thus that of threads.
+ScanPrefetcher::ScanPrefetcher(SchedulerLoop& scheduler, DataService& data)
+    : scheduler_(scheduler),
+      data_(data),
+      threads_("scan-prefetch", std::numeric_limits<std::size_t>::max()) {}
+
+void ScanPrefetcher::prefetch_scan(const ScanKey& key, const std::vector<WorkRequest>& requests) {
+  threads_.post([this, key, requests = requests]() mutable {
+    const DiskClientScope disk_client(
+        make_query_client(requests.front().identity->user, /*is_small=*/false));
+    SegmentLoad load;
+    // No plan is kept during the waits, since its job may end.
+    for (const WorkRequest& request : std::exchange(requests, {})) {
+      // Only running work has memory for the plan of an UnpinnedJob.
+      if (const auto* job = dynamic_cast<const PlannedJob*>(request.description.get())) {
+        add_task_input(job->get_plan(), request.work.task, load);
+      }
+    }
+    exchange_thread_observer(this);
+    SegmentStore* store = data_.find_local_store();
+    const std::int64_t loaded_bytes = store != nullptr ? load.load_chunks(*store) : 0;
+    scheduler_.post_input([key, loaded_bytes](Scheduler& scheduler) {
+      scheduler.handle_scan_prefetched(key, loaded_bytes);
+    });
+  });
+}
+
+void ScanPrefetcher::stop_prefetches() {
+  is_stopping_ = true;
+  threads_.stop();
+}
+
+}  // namespace nearcut

@@ -1,0 +1,175 @@
+#include "executor/work_executor.h"
+
+#include <limits>
+
+#include "disk/disk_client.h"
+#include "executor/exceptions.h"
+#include "executor/unpinned_job.h"
+
+namespace nearcut {
+namespace {
+
+/// The scheduler's memory pools bound the number of threads.
+constexpr std::size_t kMaxThreadCount = std::numeric_limits<std::size_t>::max();
+constexpr std::size_t kMaxInlinePartialBytes = 16 * kKibibyte;
+
+bool has_external_reducer(const QueryPlan& plan) {
+  return plan.stages[*plan.merge_stage_index].plan->get_external_memory_bytes() > 0;
+}
+
+}  // namespace
+
+WorkExecutor::WorkExecutor(const NodeConfig& config, SchedulerLoop& scheduler, DataService& data)
+    : cpu_scheduler_(config.worker_threads),
+      resources_{scheduler, cpu_scheduler_, data,
+                 static_cast<double>(config.worker_cpu_percent) / 100},
+      small_query_threads_("small-query", kMaxThreadCount),
+      large_query_threads_("large-query", kMaxThreadCount, ThreadPriority::background),
+      large_merge_threads_("large-merge", config.worker_threads, ThreadPriority::background),
+      filter_merge_threads_("filter-merge", config.worker_threads, ThreadPriority::background) {}
+
+void WorkExecutor::start_work(WorkRequest request) {
+  ThreadPool& threads = request.identity->is_small ? small_query_threads_
+                                                   : get_large_work_threads(request.is_link_bound);
+  const WorkId work_id = request.work_id;
+  RunningWork& work = add_work(work_id, *request.identity,
+                               /*is_urgent=*/request.work.input == WorkInput::root_partial);
+  // The two ends of a cut stream could deadlock if either waited for the thread of other work.
+  if (!threads.try_post([this, &work, request = std::move(request)] {
+        const DiskClientScope disk_client(
+            make_query_client(request.identity->user, request.identity->is_small));
+        report_outcome(request.work_id, work.run_request(request));
+      })) {
+    report_outcome(work_id, {make_error(ErrorCode::unavailable,
+                                        "the kernel refused a thread for work_id={}", work_id)});
+  }
+}
+
+void WorkExecutor::start_shared_scan(std::vector<WorkRequest> requests) {
+  const JobIdentity& identity = *requests.front().identity;
+  auto permit =
+      std::make_unique<CpuPermit>(cpu_scheduler_, WorkOwner{identity.user, identity.job_id});
+  const DiskClient client = make_query_client(identity.user, /*is_small=*/false);
+  ThreadPool& threads =
+      get_large_work_threads(std::ranges::all_of(requests, &WorkRequest::is_link_bound));
+  std::vector<ScanWork> members;
+  for (WorkRequest& request : requests) {
+    const WorkId work_id = request.work_id;
+    RunningWork& work = add_work(work_id, *request.identity, /*is_urgent=*/false);
+    members.push_back(
+        work.make_scan_work(std::move(request), *permit,
+                            std::bind_front(&WorkExecutor::report_outcome, this, work_id)));
+  }
+  threads.post(
+      [&threads, client, permit = std::move(permit), members = std::move(members)]() mutable {
+        const DiskClientScope disk_client(client);
+        const auto start_thread = [&threads, client](std::function<void()> function) {
+          threads.post([client, function = std::move(function)] {
+            const DiskClientScope detached_client(client);
+            function();
+          });
+        };
+        SharedScan scan({.start_thread = start_thread}, *permit);
+        for (ScanWork& member : members) {
+          scan.add_member(std::move(member));
+        }
+        scan.run_members();
+      });
+}
+
+ThreadPool& WorkExecutor::get_large_work_threads(bool is_link_bound) {
+  return is_link_bound ? small_query_threads_ : large_query_threads_;
+}
+
+void WorkExecutor::report_outcome(WorkId work_id, WorkOutcome outcome) {
+  resources_.scheduler.post_input(
+      [this, work_id, outcome = std::move(outcome)](Scheduler& scheduler) mutable {
+        running_work_.erase(work_id);
+        scheduler.handle_work_finished(work_id, std::move(outcome));
+      });
+}
+
+bool WorkExecutor::merges_in_filter_process(
+    const std::shared_ptr<const JobDescription>& description) {
+  const auto job = acquire_planned_job(description);
+  return job && has_external_reducer((*job)->get_plan());
+}
+
+bool WorkExecutor::try_merge_inline(MergeRequest& request) {
+  const auto* job = dynamic_cast<const PlannedJob*>(request.description.get());
+  if (request.left.size() > kMaxInlinePartialBytes || job == nullptr ||
+      has_external_reducer(job->get_plan())) {
+    return false;
+  }
+  Result<Block> parent = convert_exceptions([&] {
+    return merge_partials(job->get_plan(), request.segment_id, request.left.get_bytes(),
+                          request.right.get_bytes())
+        .map([&] { return std::move(request.left); });
+  });
+  report_merge(request.work_id, std::move(parent));
+  return true;
+}
+
+void WorkExecutor::report_merge(WorkId work_id, Result<Block> parent) {
+  resources_.scheduler.post_input(
+      [this, work_id, parent = std::move(parent)](Scheduler& scheduler) mutable {
+        running_work_.erase(work_id);
+        scheduler.handle_merge_finished(work_id, std::move(parent));
+      });
+}
+
+void WorkExecutor::start_merge(MergeRequest request) {
+  if (try_merge_inline(request)) {
+    return;
+  }
+  const bool is_small = request.identity->is_small;
+  const WorkId work_id = request.work_id;
+  RunningWork& work = add_work(work_id, *request.identity, /*is_urgent=*/true);
+  auto description = request.description;
+  auto run_merge = [this, &work, work_id, request = std::move(request)]() mutable {
+    Result<Block> parent = work.run_merge(std::move(request));
+    report_merge(work_id, std::move(parent));
+  };
+  if (is_small) {
+    small_query_threads_.post(std::move(run_merge));
+    return;
+  }
+  large_merge_threads_.post(
+      [this, description = std::move(description), run_merge = std::move(run_merge)]() mutable {
+        if (merges_in_filter_process(std::exchange(description, nullptr))) {
+          filter_merge_threads_.post(std::move(run_merge));
+        } else {
+          run_merge();
+        }
+      });
+}
+
+RunningWork* WorkExecutor::find_work(WorkId work_id) {
+  const auto entry = running_work_.find(work_id);
+  return entry == running_work_.end() ? nullptr : &entry->second;
+}
+
+void WorkExecutor::cancel_all_work() {
+  is_stopping_ = true;
+  for (auto& [work_id, work] : running_work_) {
+    work.cancel_work();
+  }
+}
+
+void WorkExecutor::join_threads() {
+  small_query_threads_.stop();
+  large_query_threads_.stop();
+  large_merge_threads_.stop();
+  filter_merge_threads_.stop();
+}
+
+RunningWork& WorkExecutor::add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent) {
+  RunningWork& work =
+      running_work_.try_emplace(work_id, resources_, work_id, identity, is_urgent).first->second;
+  if (is_stopping_) {
+    work.cancel_work();
+  }
+  return work;
+}
+
+}  // namespace nearcut

@@ -1,0 +1,1 @@
+add_nearcut_module(memory nearcut_base)

@@ -1,0 +1,170 @@
+#include "output/csv_file.h"
+
+#include <fcntl.h>
+#include <fmt/compile.h>
+
+#include <cmath>
+#include <cstring>
+#include <deque>
+#include <future>
+
+#include "memory/block_pool.h"
+
+namespace nearcut {
+namespace {
+
+/// Batches grow with the thread count, which amortizes starting a thread for each.
+constexpr std::int64_t kBatchFieldCountPerThread = 8 * 1024;
+/// More threads would format faster than one can write.
+constexpr std::int64_t kMaxFormattingThreadCount = 8;
+/// Exceeds the length of any number or time with its separator.
+constexpr std::size_t kMaxFieldBytes = 56;
+
+/// Quotes `text` as RFC 4180 requires. A leading apostrophe stops spreadsheets from evaluating it.
+std::string escape_text(std::string_view text) {
+  std::string field = text.find_first_of("=+-@ \t\r\n") == 0 ? "'" : "";
+  for (const char character : text) {
+    field.append(character == '"' ? 2 : 1, character);
+  }
+  return field.find_first_of("\",;\t\r\n") == std::string::npos ? field : '"' + field + '"';
+}
+
+/// Writes the shortest text that reads back as `value`, or nothing for NaN. Returns its end.
+char* format_number(long double value, DataType type, char* output) {
+  if (std::isnan(value)) {
+    return output;
+  }
+  if (type == DataType::int64 && value == std::trunc(value)) {
+    return fmt::format_to(output, FMT_COMPILE("{}"), static_cast<std::int64_t>(value));
+  }
+  return type == DataType::float32
+             ? fmt::format_to(output, FMT_COMPILE("{}"), static_cast<float>(value))
+             : fmt::format_to(output, FMT_COMPILE("{}"), static_cast<double>(value));
+}
+
+/// The fields of one coordinate in consecutive rows. Each distinct one is formatted once.
+class CoordinateColumn {
+ public:
+  CoordinateColumn(const ResultCoordinate& coordinate, const ResultDescription& description,
+                   IndexRange cells) {
+    for (std::size_t axis = coordinate.axis_index + 1; axis < kResultAxisCount; ++axis) {
+      rows_per_field_ *= description.axes[axis].size();
+    }
+    row_index_ = cells.begin % rows_per_field_;
+    const std::int64_t axis_size = std::ssize(coordinate.values);
+    fields_.resize(
+        std::min(axis_size, divide_rounding_up(row_index_ + cells.size(), rows_per_field_)));
+    for (std::int64_t index = cells.begin / rows_per_field_; Field & field : fields_) {
+      const double value = coordinate.values[index++ % axis_size];
+      char* text = field.text.data();
+      field.size =
+          coordinate.variable.name == "time"
+              ? format_time_value(description.calendar, value).copy(text, kMaxFieldBytes - 1)
+              : format_number(value, coordinate.variable.type, text) - text;
+    }
+  }
+
+  /// Writes the field of the next row, and returns its end. May overwrite kMaxFieldBytes.
+  char* write_next_field(char* output) {
+    const Field& field = fields_[field_index_];
+    if (++row_index_ == rows_per_field_) {
+      row_index_ = 0;
+      field_index_ = field_index_ + 1 == fields_.size() ? 0 : field_index_ + 1;
+    }
+    std::memcpy(output, field.text.data(), kMaxFieldBytes);
+    return output + field.size;
+  }
+
+ private:
+  struct Field {
+    std::array<char, kMaxFieldBytes> text{};
+    std::size_t size = 0;
+  };
+
+  std::vector<Field> fields_;
+  std::size_t field_index_ = 0;
+  std::int64_t rows_per_field_ = 1;
+  /// Counts the rows of the current field.
+  std::int64_t row_index_ = 0;
+};
+
+bool has_column(const ResultDescription& description, const ResultCoordinate& coordinate) {
+  return !coordinate.is_bounds && description.axes[coordinate.axis_index].is_dimension;
+}
+
+Result<Block> format_rows(const ResultSpool& spool, IndexRange cells) {
+  const ResultDescription& description = spool.get_description();
+  std::vector<CoordinateColumn> columns;
+  for (const ResultCoordinate& coordinate : description.coordinates) {
+    if (has_column(description, coordinate)) {
+      columns.emplace_back(coordinate, description, cells);
+    }
+  }
+  static_assert(std::numeric_limits<long double>::digits >= 64, "it must hold every int64");
+  std::vector<std::vector<long double>> values(description.variables.size());
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    NEARCUT_ASSIGN_OR_RETURN(values[index], spool.read_values<long double>(index, cells));
+  }
+  Block text(cells.size() * (columns.size() + values.size()) * kMaxFieldBytes);
+  char* const begin = reinterpret_cast<char*>(text.data());
+  char* end = begin;
+  for (std::int64_t row = 0; row < cells.size(); ++row) {
+    const char* const row_begin = end;
+    for (CoordinateColumn& column : columns) {
+      end = column.write_next_field(end);
+      *end++ = ',';
+    }
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      end = format_number(values[index][row], description.variables[index].type, end);
+      *end++ = ',';
+    }
+    // Readers skip blank lines.
+    if (--end == row_begin) {
+      end = std::fill_n(end, 2, '"');
+    }
+    *end++ = '\n';
+  }
+  text.truncate(end - begin);
+  return text;
+}
+
+}  // namespace
+
+Status write_csv_file(const ResultSpool& spool, const File& file, std::int64_t max_thread_count) {
+  const ResultDescription& description = spool.get_description();
+  std::vector<std::string> headings;
+  for (const ResultCoordinate& coordinate : description.coordinates) {
+    if (has_column(description, coordinate)) {
+      headings.push_back(escape_text(coordinate.variable.name));
+    }
+  }
+  for (const ResultVariable& variable : description.variables) {
+    headings.push_back(escape_text(variable.name));
+  }
+  const std::string header = fmt::format("{}\n", fmt::join(headings, ","));
+  NEARCUT_RETURN_IF_ERROR(file.write_at(0, as_byte_span(header)));
+
+  const std::int64_t thread_count = std::min(max_thread_count, kMaxFormattingThreadCount);
+  const std::int64_t rows_per_batch =
+      divide_rounding_up(kBatchFieldCountPerThread * thread_count, std::ssize(headings));
+  std::deque<std::future<Result<Block>>> batches;
+  IndexRange remaining{0, description.get_cell_count()};
+  for (std::uint64_t offset = header.size(); !remaining.empty() || !batches.empty();
+       batches.pop_front()) {
+    for (; !remaining.empty() && std::ssize(batches) < thread_count;
+         remaining.begin += rows_per_batch) {
+      batches.push_back(std::async(
+          thread_count > 1 ? std::launch::async : std::launch::deferred, format_rows,
+          std::cref(spool), intersect_ranges(remaining, {0, remaining.begin + rows_per_batch})));
+    }
+    NEARCUT_ASSIGN_OR_RETURN(const Block text, batches.front().get());
+    NEARCUT_RETURN_IF_ERROR(file.write_at(offset, text.get_bytes()));
+    // The disk writes while later batches are formatted.
+    ::sync_file_range(file.get_descriptor(), static_cast<off_t>(offset),
+                      static_cast<off_t>(text.size()), SYNC_FILE_RANGE_WRITE);
+    offset += text.size();
+  }
+  return {};
+}
+
+}  // namespace nearcut

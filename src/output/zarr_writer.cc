@@ -1,0 +1,213 @@
+#include "output/zarr_writer.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "output/output_chunks.h"
+
+namespace nearcut {
+namespace {
+
+constexpr int kZarrFormat = 2;
+constexpr const char* kConsolidatedMetadataKey = ".zmetadata";
+
+using Shape = std::vector<std::int64_t>;
+
+std::string get_type_string(DataType type) {
+  return visit_data_type(type, []<typename T>(T) {
+    const char kind = std::is_floating_point_v<T> ? 'f' : (std::is_signed_v<T> ? 'i' : 'u');
+    return fmt::format("{}{}{}", sizeof(T) == 1 ? '|' : '<', kind, sizeof(T));
+  });
+}
+
+std::string get_chunk_key(const ResultVariable& variable, const Shape& position) {
+  std::string key = fmt::format("{}/{}", variable.name, position.empty() ? 0 : position.front());
+  for (std::size_t index = 1; index < position.size(); ++index) {
+    key += fmt::format(".{}", position[index]);
+  }
+  return key;
+}
+
+class ZarrWriter final : public ResultWriter {
+ public:
+  ZarrWriter(ResultDescription description, std::filesystem::path root)
+      : description_(std::move(description)), root_(std::move(root)) {}
+
+  Status create_store(bool is_compressed) {
+    Json metadata = {{".zgroup", {{"zarr_format", kZarrFormat}}},
+                     {".zattrs", convert_attributes_to_json(description_.attributes)}};
+    NEARCUT_RETURN_IF_ERROR(create_directory(""));
+    for (const ResultCoordinate& coordinate : description_.coordinates) {
+      NEARCUT_RETURN_IF_ERROR(add_coordinate(coordinate, metadata));
+    }
+    for (std::size_t index = 0; index < description_.variables.size(); ++index) {
+      NEARCUT_RETURN_IF_ERROR(add_data_variable(index, metadata));
+      if (is_compressed) {
+        const ResultVariable& variable = description_.variables[index];
+        Json& array = metadata[variable.name + "/.zarray"];
+        array["compressor"] = {{"id", "zlib"}, {"level", kOutputCompressionLevel}};
+        array["filters"][0] = {{"id", "shuffle"},
+                               {"elementsize", get_element_bytes(variable.type)}};
+      }
+    }
+    for (const auto& [key, document] : metadata.items()) {
+      NEARCUT_RETURN_IF_ERROR(write_key(key, as_byte_span(format_json(document, 2))));
+    }
+    const Json consolidated = {{"zarr_consolidated_format", 1}, {"metadata", std::move(metadata)}};
+    return write_key(kConsolidatedMetadataKey, as_byte_span(format_json(consolidated, 2)));
+  }
+
+  Status write_chunk(const CompressedChunk& chunk) {
+    return write_key(get_chunk_key(description_.variables[chunk.variable_index],
+                                   select_dimensions(chunk.position)),
+                     chunk.bytes.get_bytes());
+  }
+
+  Status write_buffer(const ResultBufferView& buffer) override {
+    const ResultVariable& variable = description_.variables[buffer.header.variable_index];
+    const OutputChunks chunks = get_output_chunks(description_, buffer.header.variable_index);
+    return visit_output_chunks(
+        chunks, buffer,
+        [&](const ResultIndices& position, std::span<const FileExtent> extents) -> Status {
+          const std::string key = get_chunk_key(variable, select_dimensions(position));
+          const std::lock_guard lock(
+              chunk_mutexes_[std::hash<std::string>()(key) % chunk_mutexes_.size()]);
+          NEARCUT_ASSIGN_OR_RETURN(const ArrayFile file,
+                                   ArrayFile::open(root_ / key, chunks.get_chunk_bytes(),
+                                                   description_.get_result_bytes()));
+          NEARCUT_RETURN_IF_ERROR(file.write_extents(0, extents));
+          NEARCUT_RETURN_IF_ERROR(file.flush());
+          mark_unsynced(key);
+          mark_unsynced(variable.name);
+          return {};
+        });
+  }
+
+  [[nodiscard]] std::uint64_t get_file_offset(const ResultBufferView& buffer) const override {
+    return get_output_chunks(description_, buffer.header.variable_index)
+        .locate_first_cell(buffer.header.region)
+        .second;
+  }
+
+  Status sync() override {
+    std::set<std::string> keys;
+    {
+      const std::lock_guard lock(mutex_);
+      keys.swap(unsynced_keys_);
+    }
+    // Starting all write-back first lets one journal commit serve all files.
+    for (const std::string& key : keys) {
+      NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_RDONLY));
+      ::sync_file_range(file.get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    }
+    for (const std::string& key : keys) {
+      NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_RDONLY));
+      NEARCUT_RETURN_IF_ERROR(file.sync());
+    }
+    return {};
+  }
+
+ private:
+  Shape select_dimensions(const ResultIndices& indices) const {
+    Shape selected;
+    for (std::size_t axis = 0; axis < kResultAxisCount; ++axis) {
+      if (description_.axes[axis].is_dimension) {
+        selected.push_back(indices[axis]);
+      }
+    }
+    return selected;
+  }
+
+  Status add_array(const ResultVariable& variable, const Shape& shape, const Shape& chunk_shape,
+                   const Json& fill_value, Json& metadata) {
+    metadata[variable.name + "/.zarray"] = {
+        {"zarr_format", kZarrFormat}, {"shape", shape},
+        {"chunks", chunk_shape},      {"dtype", get_type_string(variable.type)},
+        {"fill_value", fill_value},   {"order", "C"},
+        {"compressor", nullptr},      {"filters", nullptr}};
+    Json attributes = convert_attributes_to_json(variable.attributes);
+    attributes["_ARRAY_DIMENSIONS"] = variable.dimensions;
+    metadata[variable.name + "/.zattrs"] = std::move(attributes);
+    return create_directory(variable.name);
+  }
+
+  Status add_coordinate(const ResultCoordinate& coordinate, Json& metadata) {
+    const Shape shape = description_.get_coordinate_shape(coordinate);
+    NEARCUT_RETURN_IF_ERROR(add_array(coordinate.variable, shape, shape, nullptr, metadata));
+    const std::string key = get_chunk_key(coordinate.variable, Shape(shape.size(), 0));
+    return visit_data_type(coordinate.variable.type, [&]<typename T>(T) {
+      const std::vector<T> values(coordinate.values.begin(), coordinate.values.end());
+      return write_key(key, std::as_bytes(std::span(values)));
+    });
+  }
+
+  Status add_data_variable(std::size_t variable_index, Json& metadata) {
+    const ResultVariable& variable = description_.variables[variable_index];
+    const OutputChunks chunks = get_output_chunks(description_, variable_index);
+    Json fill_value;
+    if (is_floating_point(variable.type)) {
+      fill_value = "NaN";
+    } else if (variable.fill_value) {
+      fill_value = *variable.fill_value;
+    }
+    return add_array(variable, select_dimensions(chunks.array_shape),
+                     select_dimensions(chunks.chunk_shape), fill_value, metadata);
+  }
+
+  Status create_directory(const std::string& key) {
+    if (::mkdir((root_ / key).c_str(), ACCESSPERMS) != 0) {
+      return make_errno_error("create", root_ / key);
+    }
+    mark_unsynced(key);
+    return {};
+  }
+
+  Status write_key(const std::string& key, ByteSpan bytes) {
+    NEARCUT_ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_WRONLY | O_CREAT | O_EXCL));
+    mark_unsynced(key);
+    return file.write_at(0, bytes);
+  }
+
+  void mark_unsynced(const std::string& key) {
+    const std::lock_guard lock(mutex_);
+    unsynced_keys_.insert(key);
+  }
+
+  const ResultDescription description_;
+  const std::filesystem::path root_;
+  /// Each write opens its own ArrayFile, so these serialize the writes to one chunk.
+  std::array<std::mutex, 64> chunk_mutexes_;
+  std::mutex mutex_;
+  /// The files and directories that changed since the last sync.
+  std::set<std::string> unsynced_keys_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ResultWriter>> open_zarr_writer(const ResultDescription& description,
+                                                       const std::filesystem::path& path,
+                                                       WriterMode mode) {
+  auto writer = std::make_unique<ZarrWriter>(description, path);
+  if (mode == WriterMode::create) {
+    NEARCUT_RETURN_IF_ERROR(writer->create_store(/*is_compressed=*/false));
+  } else {
+    NEARCUT_RETURN_IF_ERROR(File::open(path / kConsolidatedMetadataKey, O_RDONLY));
+  }
+  return writer;
+}
+
+Status write_compressed_zarr(const ResultDescription& description,
+                             const std::filesystem::path& path,
+                             const CompressedChunkSource& produce_chunks) {
+  ZarrWriter writer(description, path);
+  NEARCUT_RETURN_IF_ERROR(writer.create_store(/*is_compressed=*/true));
+  NEARCUT_RETURN_IF_ERROR(produce_chunks(std::bind_front(&ZarrWriter::write_chunk, &writer)));
+  return writer.sync();
+}
+
+}  // namespace nearcut

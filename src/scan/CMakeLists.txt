@@ -1,0 +1,2 @@
+add_nearcut_module(scan nearcut_storage)
+target_compile_options(nearcut_scan PRIVATE -fopenmp-simd)

@@ -1,0 +1,244 @@
+#include "scan/chunk_slot.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "memory/arena.h"
+#include "storage/chunk_grid.h"
+#include "storage/codec/chunk_codec.h"
+#include "storage/codec/strip_selection.h"
+
+namespace nearcut {
+namespace {
+
+bool contains_range(IndexRange outer, IndexRange inner) {
+  return outer.begin <= inner.begin && inner.end <= outer.end;
+}
+
+bool contains_window(const strips::Window& outer, const strips::Window& inner) {
+  return contains_range(outer.rows, inner.rows) && contains_range(outer.columns, inner.columns);
+}
+
+std::size_t get_bitmap_offset(std::size_t chunk_bytes) {
+  return round_up(chunk_bytes + kCodecPaddingBytes, Arena::kAlignment);
+}
+
+double load_value(DataType type, const void* bytes) {
+  return visit_data_type(type, [&](auto value) {
+    std::memcpy(&value, bytes, sizeof(value));
+    return static_cast<double>(value);
+  });
+}
+
+bool is_range_valid(const Packing& packing, double minimum, double maximum) {
+  return packing.valid_min <= minimum && minimum <= maximum && maximum <= packing.valid_max &&
+         std::ranges::none_of(packing.missing_values,
+                              [&](double value) { return minimum <= value && value <= maximum; });
+}
+
+}  // namespace
+
+std::size_t ChunkSlot::get_memory_bytes(const BlockShape& chunk_shape, std::size_t element_bytes) {
+  const std::size_t word_count =
+      chunk_shape.time * chunk_shape.lat * ((chunk_shape.lon - 1) / strips::kStripWidth + 1);
+  return get_bitmap_offset(get_cell_count(chunk_shape) * element_bytes) +
+         round_up(strips::get_bitmap_bytes(std::min(word_count, strips::kMaxWordCount)),
+                  Arena::kAlignment);
+}
+
+bool ChunkSlot::has_cells(const Region& cells) const {
+  return contains_range(loaded_cells_.lon, cells.lon) &&
+         contains_range(loaded_cells_.lat, cells.lat) &&
+         contains_range(loaded_cells_.time, cells.time) &&
+         loaded_cells_.level_index == cells.level_index;
+}
+
+Status ChunkSlot::load_chunk(const EncodedChunk& chunk, const ChunkUse& use,
+                             ReadStatistics& statistics) {
+  const bool is_cropped = chunk.form == ChunkForm::cropped;
+  const bool is_repeated = region_ == use.chunk_region;
+  *this = ChunkSlot(storage_);
+  region_ = is_cropped ? use.requested_cells : use.chunk_region;
+  values_ = {ValueLayout::plain, use.element_bytes, storage_};
+  if (chunk.form != ChunkForm::compressed) {
+    const std::size_t expected_bytes =
+        (is_cropped ? region_.get_cell_count() : 1) * use.element_bytes;
+    if (chunk.bytes.size() != expected_bytes) {
+      return make_error(ErrorCode::data_loss, "received a chunk of {} bytes, expected {}",
+                        chunk.bytes.size(), expected_bytes);
+    }
+    std::memcpy(storage_.data(), chunk.bytes.data(), expected_bytes);
+    values_ = {is_cropped ? ValueLayout::plain : ValueLayout::constant, use.element_bytes,
+               storage_.first(expected_bytes)};
+    loaded_cells_ = is_cropped ? use.requested_cells : use.stored_cells;
+    return {};
+  }
+  origin_ = Origin::stored;
+  Region cells = use.stored_cells;
+  const std::optional<strips::FrameHeader> header = strips::read_header(chunk.bytes);
+  if (!header || header->element_bytes != use.element_bytes ||
+      header->get_cell_count() * use.element_bytes != storage_.size() ||
+      header->last_column + 1 != region_.lon.size()) {
+    // A Blosc frame, or one with joined rows, is decompressed whole.
+    NEARCUT_ASSIGN_OR_RETURN(
+        values_, decode_chunk(chunk.bytes, use.element_bytes, storage_, use.is_selected));
+    statistics.decompressed_bytes += storage_.size();
+  } else if ((use.is_selected ? header->kind == strips::FrameKind::levels : use.is_copied_once) &&
+             chunk.bytes.size() <= storage_.size()) {
+    // Only a later region in the same chunk would need the frame again.
+    if (use.is_copied_once && use.needed_cells == use.stored_cells) {
+      origin_ = Origin::unowned_frame;
+      frame_ = chunk.bytes;
+    } else {
+      store_frame(chunk.bytes);
+    }
+    selection_.window = get_window(use.needed_cells);
+  } else {
+    // A chunk that is loaded twice probably serves many small regions.
+    cells = is_repeated ? use.stored_cells : use.needed_cells;
+    NEARCUT_RETURN_IF_ERROR(
+        decode_cells(chunk.bytes, cells,
+                     storage_.data() + get_first_cell_index(region_, cells) * use.element_bytes,
+                     region_.lon.size(), statistics));
+  }
+  loaded_cells_ = cells;
+  return {};
+}
+
+void ChunkSlot::release_frame() {
+  if (origin_ == Origin::unowned_frame) {
+    frame_ = {};
+    loaded_cells_ = {};
+  }
+}
+
+bool ChunkSlot::borrow_chunk(const ChunkSlot& lender, const ChunkUse& use,
+                             ReadStatistics& statistics) {
+  if (lender.values_.layout == ValueLayout::bit_planes && !use.is_selected) {
+    return false;
+  }
+  if (lender.is_compressed() && !(use.is_selected && lender.selection_.words != nullptr)) {
+    // Nothing calls release_frame() before `lender` changes, so the frame is copied or decoded now.
+    ChunkUse owning_use = use;
+    owning_use.is_copied_once = false;
+    return load_chunk({ChunkForm::compressed, lender.frame_}, owning_use, statistics).has_value();
+  }
+  const MutableByteSpan storage = storage_;
+  *this = lender;
+  storage_ = storage;
+  origin_ = Origin::borrowed;
+  statistics.shared_bytes += use.requested_cells.get_cell_count() * use.element_bytes;
+  return true;
+}
+
+void ChunkSlot::discard_borrowed_chunk() {
+  if (origin_ == Origin::borrowed) {
+    loaded_cells_ = {};
+    validity_.words = nullptr;
+  }
+}
+
+Status ChunkSlot::copy_cells(const Region& cells, std::byte* destination, std::int64_t row_stride,
+                             ReadStatistics& statistics) {
+  if (is_compressed()) {
+    return decode_cells(frame_, cells, destination, row_stride, statistics);
+  }
+  nearcut::copy_cells(values_, region_, cells, destination, row_stride);
+  return {};
+}
+
+bool ChunkSlot::copy_validity(DataType type, const Packing& packing, const Region& cells,
+                              BitmapRows destination) const {
+  if (type == DataType::int64) {
+    return false;  // A conversion to float64 could round the values.
+  }
+  if (values_.layout == ValueLayout::constant && has_cells(cells)) {
+    fill_bit_rows(!packing.is_missing_value(load_value(type, values_.bytes.data())), cells,
+                  destination);
+    return true;
+  }
+  const auto& [extremes, fill] = validity_.summary;
+  if (validity_.words == nullptr || !contains_region(region_, cells) ||
+      !contains_window(validity_.window, get_window(cells)) ||
+      !is_range_valid(packing, load_value(type, &extremes.minimum),
+                      load_value(type, &extremes.maximum))) {
+    return false;
+  }
+  if (fill && packing.is_missing_value(load_value(type, &*fill))) {
+    copy_bits(validity_.words, cells, destination);
+  } else {
+    fill_bit_rows(true, cells, destination);
+  }
+  return true;
+}
+
+Status ChunkSlot::select_cells(CellSelector& selector, const Region& cells, BitmapRows destination,
+                               ReadStatistics& statistics) {
+  if (!is_compressed()) {
+    selector.select_cells(values_, region_, cells, destination);
+    return {};
+  }
+  if (!contains_window(selection_.window, get_window(cells))) {
+    selection_ = {get_window(loaded_cells_)};
+  }
+  const ByteSet& selected_bytes = selector.get_selected_bytes(cells.time.begin);
+  if (selection_.words == nullptr || selection_.selected_bytes != selected_bytes) {
+    if (origin_ == Origin::borrowed) {
+      store_frame(frame_);  // Readers with the same constraint can then borrow this selection.
+    }
+    strips::Word* const words = get_bitmap();
+    if (!strips::select_levels(frame_, selection_.window, selected_bytes, words)) {
+      return make_malformed_frame_error(frame_, storage_.size());
+    }
+    selection_ = {selection_.window, selected_bytes, words};
+    statistics.decompressed_bytes += get_decoded_bytes(selection_.window);
+  }
+  copy_bits(selection_.words, cells, destination);
+  return {};
+}
+
+strips::Word* ChunkSlot::get_bitmap() const {
+  return reinterpret_cast<strips::Word*>(storage_.data() + get_bitmap_offset(storage_.size()));
+}
+
+void ChunkSlot::store_frame(ByteSpan frame) {
+  std::memcpy(storage_.data(), frame.data(), frame.size());
+  frame_ = storage_.first(frame.size());
+  origin_ = Origin::stored;
+}
+
+void ChunkSlot::copy_bits(const strips::Word* words, const Region& cells,
+                          BitmapRows destination) const {
+  const std::size_t row_count = region_.time.size() * region_.lat.size();
+  strips::copy_window_bits({words, row_count}, get_window(cells), destination);
+}
+
+strips::Window ChunkSlot::get_window(const Region& cells) const {
+  const auto get_row = [&](std::int64_t time_index, std::int64_t lat_index) {
+    return (time_index - region_.time.begin) * region_.lat.size() + lat_index - region_.lat.begin;
+  };
+  return {{get_row(cells.time.begin, cells.lat.begin), get_row(cells.time.end - 1, cells.lat.end)},
+          shift_range(cells.lon, -region_.lon.begin)};
+}
+
+std::uint64_t ChunkSlot::get_decoded_bytes(const strips::Window& window) const {
+  const std::size_t end_column =
+      std::min<std::size_t>(window.get_end_strip() * strips::kStripWidth, region_.lon.size());
+  return window.rows.end * (end_column - window.get_first_strip() * strips::kStripWidth) *
+         values_.element_bytes;
+}
+
+Status ChunkSlot::decode_cells(ByteSpan frame, const Region& cells, std::byte* destination,
+                               std::int64_t row_stride, ReadStatistics& statistics) {
+  const strips::Window window = get_window(cells);
+  if (!strips::decode_window(frame, window, destination, row_stride, get_bitmap())) {
+    return make_malformed_frame_error(frame, storage_.size());
+  }
+  if (const std::optional<strips::ValueSummary> summary = strips::read_value_summary(frame)) {
+    validity_ = {window, *summary, get_bitmap()};
+  }
+  statistics.decompressed_bytes += get_decoded_bytes(window);
+  return {};
+}
+
+}  // namespace nearcut

@@ -1,0 +1,118 @@
+#include "scan/segment_load.h"
+
+#include <algorithm>
+#include <map>
+
+#include "scan/local_segment.h"
+#include "scan/read_layout.h"
+#include "storage/segment_store.h"
+
+namespace nearcut {
+namespace {
+
+/// The readers load any further parts themselves.
+constexpr std::size_t kMaxMemoryBytes = 128 * kKibibyte;
+/// With the default layout, such a fraction of a shard costs as much as a request for its header.
+constexpr std::int64_t kChunksPerUnneededChunk = 16;
+
+}  // namespace
+
+bool needs_first_column(const ShardDescriptor& shard, const Region& cells) {
+  const Region& stored = shard.region;
+  return cells.lat.begin - stored.lat.begin < shard.chunk_shape.lat &&
+         cells.lon.begin - stored.lon.begin < shard.chunk_shape.lon &&
+         2 * cells.time.size() > stored.time.size();
+}
+
+void SegmentLoad::add_region(const ScanRequest& scan, const SegmentPosition& position,
+                             const Region& region) {
+  const Dataset& dataset = *scan.dataset;
+  const IndexRange time = intersect_ranges(get_segment_region(dataset, position).time, region.time);
+  if (time.empty() || has_translated_extents(dataset) || memory_bytes_ > kMaxMemoryBytes) {
+    return;
+  }
+  const SegmentScan segment =
+      describe_segment_scan(scan, position, find_extents(dataset, time).front());
+  for (const TileSpan& span : compute_read_layout(scan, region, {}).spans) {
+    const Region cells = intersect_regions(segment.shards.front().region,
+                                           {time, region.level_index, region.lat, span.lon});
+    if (!cells.empty()) {
+      parts_.push_back({segment, cells});
+      memory_bytes_ += estimate_segment_scan_bytes(scan);
+    }
+  }
+}
+
+std::int64_t SegmentLoad::load_chunks(SegmentStore& store) const {
+  std::int64_t byte_count = load_files(store);
+  ShardRanges ranges;
+  for (const Part& part : parts_) {
+    if (auto segment = LocalSegment::open(store, part.scan, [](const auto&, const auto&) {})) {
+      segment->set_prefetch_region(part.cells);
+      segment->add_load_ranges(part.cells.time.begin, ranges);
+    }
+  }
+  for (const auto& [shard, shard_ranges] : ranges) {
+    for (const IndexRange range : shard_ranges) {
+      byte_count += shard->get_file().is_cached(range) ? 0 : range.size();
+    }
+  }
+  std::ignore = load_shard_ranges(ranges);
+  for (auto& [shard, shard_ranges] : ranges) {
+    shard->get_file().activate_ranges(std::move(shard_ranges));
+  }
+  return byte_count;
+}
+
+bool SegmentLoad::needs_whole_shard(const ShardDescriptor& shard) const {
+  const ChunkGrid grid(shard.region, shard.chunk_shape);
+  std::vector<bool> is_needed(grid.get_chunk_count());
+  for (const Part& part : parts_) {
+    if (std::ranges::count(part.scan.shards, shard.key, &ShardDescriptor::key) > 0) {
+      const ChunkGrid chunks(part.cells, shard.chunk_shape);
+      if (chunks.get_chunk_count() == grid.get_chunk_count()) {
+        return true;
+      }
+      for (std::int64_t index = 0; index < chunks.get_chunk_count(); ++index) {
+        is_needed[grid.get_index(chunks.get_position(index))] = true;
+      }
+    }
+  }
+  return std::ranges::count(is_needed, false) * kChunksPerUnneededChunk <= grid.get_chunk_count();
+}
+
+std::int64_t SegmentLoad::load_files(SegmentStore& store) const {
+  struct Shard {
+    const ShardDescriptor* descriptor = nullptr;
+    bool needs_first_column = false;
+  };
+  std::map<ShardKey, Shard> shards;
+  for (const Part& part : parts_) {
+    for (const ShardDescriptor& descriptor : part.scan.shards) {
+      Shard& shard = shards[descriptor.key];
+      shard.descriptor = &descriptor;
+      shard.needs_first_column |= needs_first_column(descriptor, part.cells);
+    }
+  }
+  std::vector<std::pair<DiskFile, IndexRange>> loads;
+  for (const auto& [key, shard] : shards) {
+    if (!needs_whole_shard(*shard.descriptor)) {
+      store.prefetch_shard_header(key, shard.needs_first_column);
+    } else if (Result<DiskFile> file = store.open_raw_shard(key)) {
+      if (const IndexRange range{0, static_cast<std::int64_t>(file->get_size())};
+          !file->is_cached(range)) {
+        file->prefetch_ranges({range});
+        loads.emplace_back(*std::move(file), range);
+      }
+    }
+  }
+  std::int64_t byte_count = 0;
+  for (const auto& [file, range] : loads) {
+    std::ignore = file.load_ranges({range});
+    file.activate_ranges({range});
+    byte_count += range.size();
+  }
+  return byte_count;
+}
+
+}  // namespace nearcut

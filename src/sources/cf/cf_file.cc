@@ -1,0 +1,107 @@
+#include "sources/cf/cf_file.h"
+
+#include "base/text.h"
+#include "sources/array/netcdf_source.h"
+#include "sources/array/zarr_source.h"
+#include "sources/cf/axes.h"
+#include "sources/cf/dimensions.h"
+#include "sources/cf/overrides.h"
+#include "sources/cf/rectilinear_grid.h"
+#include "sources/cf/time_axis.h"
+#include "sources/cf/variable_metadata.h"
+
+namespace nearcut {
+namespace {
+
+/// The time axis of a dataset is named `time`, whatever its name in the file.
+void rename_time_in_cell_methods(const std::string& dimension_name, Attributes& attributes) {
+  std::string text = " " + get_attribute<std::string>(attributes, "cell_methods");
+  const std::string word = " " + dimension_name + ":";
+  for (std::size_t offset = text.find(word); offset != std::string::npos;
+       offset = text.find(word, offset + 1)) {
+    attributes["cell_methods"] = text.replace(offset, word.size(), " time:").substr(1);
+  }
+}
+
+Result<CfVariable> read_variable(const ArraySource& source, const GriddedArray& gridded,
+                                 const CfOptions& options, std::vector<std::string>& warnings) {
+  SourceArray array = *gridded.array;
+  if (!array.chunk_reader) {
+    return make_error(array.chunk_reader.error().code,
+                      "{}; select other variables with --variables",
+                      array.chunk_reader.error().message);
+  }
+  const DecodingOptions decoding = get_decoding_options(options, array.name);
+  NEARCUT_RETURN_IF_ERROR(infer_signedness(source.attributes, decoding, array));
+  NEARCUT_ASSIGN_OR_RETURN(DatasetVariable metadata,
+                           read_variable_metadata(array, decoding, warnings));
+  if (decoding.valid_range_mode == ValidRangeMode::automatic && !decoding.valid_range) {
+    NEARCUT_RETURN_IF_ERROR(
+        check_range_of_repacked_values(source.attributes, array, metadata.packings.front()));
+  }
+  metadata.attributes.merge(describe_scalar_coordinates(source, array));
+  NEARCUT_ASSIGN_OR_RETURN(SourceChunkReader read_chunk,
+                           make_variable_reader(array, decoding, metadata.packings.front()));
+  if (const std::optional<std::size_t> index = gridded.dimension_indices.time) {
+    rename_time_in_cell_methods(array.dimensions[*index], metadata.attributes);
+  }
+  return CfVariable{std::move(metadata), std::move(read_chunk), array.chunk_shape,
+                    gridded.dimension_indices};
+}
+
+/// Results have coordinates and a dimension with these names.
+Status check_variable_name(const std::string& name, const CfFile& file) {
+  constexpr std::string_view kReservedNames[] = {"time",     "lat",      "lon", "time_bnds",
+                                                 "lat_bnds", "lon_bnds", "bnds"};
+  if (std::ranges::count(kReservedNames, name) != 0 ||
+      (name == "level" && file.axes.level.axis.is_dimension)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "variable '{0}' has the name of a coordinate of the dataset; pass --rename "
+                      "{0}=NEW, or select other variables with --variables",
+                      name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<CfFile> open_cf_file(const std::filesystem::path& path, const CfOptions& options) {
+  NEARCUT_ASSIGN_OR_RETURN(ArraySource source,
+                           is_zarr_store(path) ? open_zarr_source(path) : open_netcdf_source(path));
+  NEARCUT_RETURN_IF_ERROR(apply_overrides(options, source));
+  NEARCUT_ASSIGN_OR_RETURN(const GriddedArrays gridded, select_gridded_arrays(source, options));
+  NEARCUT_RETURN_IF_ERROR(check_grid_is_rectilinear(source, gridded));
+  const PerAxis<SourceDimension>& dimensions = gridded.dimensions;
+
+  CfFile file{.attributes = select_descriptive_attributes(source.attributes),
+              .unselected_names = gridded.unselected_names};
+  for (const SourceArray& array : source.arrays) {
+    file.array_names.push_back(array.name);
+  }
+  if (const std::vector<std::string> arrays = list_arrays_without_grid(source, dimensions);
+      !arrays.empty()) {
+    file.warnings.push_back(
+        fmt::format("these variables are not loaded, because they lack a dimension with a latitude "
+                    "or a longitude coordinate: {}",
+                    join_names(arrays)));
+  }
+  NEARCUT_ASSIGN_OR_RETURN(CfTimeAxis time,
+                           read_time_axis(source, dimensions.time, path.filename().string(),
+                                          options.time_pattern, file.warnings));
+  file.calendar = time.calendar;
+  file.axes.time = std::move(time.axis);
+  NEARCUT_ASSIGN_OR_RETURN(file.axes.level,
+                           read_level_axis(source, dimensions.level, file.warnings));
+  NEARCUT_ASSIGN_OR_RETURN(file.axes.lat,
+                           read_latitude_axis(source, *dimensions.lat.coordinate, file.warnings));
+  NEARCUT_ASSIGN_OR_RETURN(file.axes.lon,
+                           read_longitude_axis(source, *dimensions.lon.coordinate, file.warnings));
+  for (const GriddedArray& array : gridded.arrays) {
+    NEARCUT_RETURN_IF_ERROR(check_variable_name(array.array->name, file));
+    NEARCUT_ASSIGN_OR_RETURN(file.variables.emplace_back(),
+                             read_variable(source, array, options, file.warnings));
+  }
+  return file;
+}
+
+}  // namespace nearcut

@@ -1,2 +1,0 @@
-add_nearcut_module(worker nearcut_replica nearcut_schedule nearcut_formats)
-add_protobuf_sources(worker query.proto)
