@@ -37,7 +37,8 @@ from harness.reference import assert_values_match, compute_reference, read_field
 # A prepare function of bench.peers with its options.
 Variant = partial[Any]
 
-# Without --tune, each peer uses its first variant. journal/measurements/peer-comparison.md has their times.
+# Without --tune, each peer uses its first variant. Their times are in
+# journal/measurements/peer-comparison.md.
 VARIANTS: dict[str, list[Variant]] = {
     "numba": [
         partial(prepare_numba, codec=codec, target_row_count=row_count)

@@ -1,6 +1,6 @@
 """Writes the cluster directory that test_upgrade.py opens, with the binary of an earlier release.
 
-Usage: PYTHONPATH=. python harness/testing/make_release_fixture.py BINARY tests/fixtures/cluster-v1.tar.xz
+Usage: python -m harness.testing.make_release_fixture BINARY tests/fixtures/cluster-v1.tar.xz
 """
 
 import json
