@@ -1,5 +1,7 @@
 """Builds directories of minimal source files, and ingests them."""
 
+import subprocess
+
 import numpy as np
 import zarr
 
@@ -75,3 +77,16 @@ def make_series(times, values=None, bounds=None, **time_attributes):
         source["edges"] = (("time", "side"), np.array(bounds, float))
         source.time.attrs["bounds"] = "edges"
     return source
+
+
+RAMP = np.linspace(0, 1, 300)
+
+
+def write_cdo_result(archive, times, operators, name="a.nc"):
+    """Each input value is the number of its month."""
+    source = make_series(np.arange(times.size), times.month.values).assign_coords(time=times)
+    input_path = archive.directory.parent / "input.nc"
+    source.to_netcdf(input_path)
+    subprocess.run(
+        ["cdo", "-s", *operators.split(), input_path, archive.directory / name], check=True
+    )

@@ -8,8 +8,8 @@ import pytest
 from harness.disk_faults import create_disk_faults
 from harness.gateway import list_gateway_clients
 from harness.source_files import write_random_series, write_source_file
+from harness.testing.catalog_faults import empty_etcd
 from harness.testing.small_clusters import generate_dataset, start_small_cluster
-from tests.faults.test_restore import empty_etcd
 
 
 @pytest.mark.xfail(reason="VB7: the first write saves the catalog", raises=AssertionError)

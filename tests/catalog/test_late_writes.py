@@ -2,9 +2,7 @@
 
 import http.client
 import json
-import threading
 from dataclasses import dataclass
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
 import pytest
@@ -13,57 +11,14 @@ from harness.cluster import start_cluster
 from harness.gateway import list_gateway_clients
 from harness.registered_filters import EXAMPLE_SOURCES, compile_filter
 from harness.replicas import get_node_states, get_replication
-from harness.testing.ingest import make_source, run_with_config, write_netcdf
+from harness.testing.ingest import make_source, write_netcdf
+from harness.testing.proxies import run_through_proxy
 
 
 @pytest.fixture(scope="module")
 def cluster():
     with start_cluster(compute_count=3) as running_cluster:
         yield running_cluster
-
-
-class ProxyHandler(BaseHTTPRequestHandler):
-    """Forwards requests to a gateway. Of a selected write, it loses the request or the response."""
-
-    protocol_version = "HTTP/1.1"
-
-    def forward_request(self):
-        proxy = self.server
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        headers = {name: value for name, value in self.headers.items() if name != "Expect"}
-        request = (self.command, self.path, body, headers)
-        is_selected = self.command != "GET" and proxy.selected_path in self.path
-        if is_selected and proxy.fault == "delayed_request":
-            proxy.saved_requests.append(request)
-            self.send_error(400)
-            return
-        response = proxy.gateway.send_request(*request)
-        payload = response.read()
-        if is_selected and request not in proxy.saved_requests:
-            proxy.saved_requests.append(request)
-            self.send_error(503)
-            return
-        self.send_response(response.status)
-        self.send_header("Content-Length", str(len(payload)))
-        self.end_headers()
-        self.wfile.write(payload)
-
-    do_GET = do_PUT = do_POST = do_PATCH = do_DELETE = forward_request  # noqa: N815
-
-
-def run_through_proxy(cluster, fault, arguments, selected_path=""):
-    """Returns the process, and the write requests that the proxy has delayed or duplicated."""
-    with ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as proxy:
-        proxy.gateway = list_gateway_clients(cluster)[0]
-        proxy.fault, proxy.selected_path, proxy.saved_requests = fault, selected_path, []
-        config_path = cluster.directory / "proxy.json"
-        endpoints = [f"http://127.0.0.1:{proxy.server_port}"] * 2
-        config_path.write_text(json.dumps({"endpoints": endpoints, "token": proxy.gateway.token}))
-        threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
-        try:
-            return run_with_config(cluster, config_path, *arguments), proxy.saved_requests
-        finally:
-            proxy.shutdown()
 
 
 @dataclass

@@ -1,6 +1,6 @@
 import pytest
 
-from .workload import Sources
+from harness.testing.scenarios.workload import Sources
 
 
 @pytest.fixture(scope="session")

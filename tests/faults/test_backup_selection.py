@@ -1,8 +1,6 @@
 """Neither a backup nor a restore drops a write that another copy of the catalog has."""
 
-import base64
 import os
-import re
 import shutil
 from pathlib import Path
 
@@ -11,25 +9,16 @@ import pytest
 from harness.cluster import start_cluster, wait_until
 from harness.etcd import call_etcd_member
 from harness.replicas import list_shards
-
-from .test_catalog_rollback import assert_start_is_refused, roll_back_etcd, save_etcd_disks
-from .test_etcd_members import run_node_behind_proxy
-from .test_restore import empty_etcd
-from .workload import APPENDED_QUERY
-
-
-def run_catalog_command(cluster, *arguments, check=True):
-    """Runs the command as on an operator's host, which has no node's data directory."""
-    node = cluster.get_nodes("compute")[0]
-    path = Path(node["config_path"]).with_name("operator.toml")
-    text = Path(node["config_path"]).read_text()
-    path.write_text(re.sub("data_directories.*", 'data_directories = ["absent"]', text))
-    return cluster.run("catalog", *arguments, "--config", path, check=check)
-
-
-def read_key(cluster, key):
-    response = call_etcd_member(cluster.get_nodes("metadata")[0], "kv/range", key=key)
-    return base64.b64decode(response["kvs"][0]["value"]) if "kvs" in response else None
+from harness.testing.catalog_faults import (
+    assert_start_is_refused,
+    empty_etcd,
+    read_key,
+    roll_back_etcd,
+    run_catalog_command,
+    save_etcd_disks,
+)
+from harness.testing.proxies import run_node_behind_proxy
+from harness.testing.scenarios.workload import APPENDED_QUERY
 
 
 def test_late_requests_of_a_restore_undo_no_later_write(tmp_path):

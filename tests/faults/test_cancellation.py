@@ -3,8 +3,7 @@
 from harness.cluster import wait_until
 from harness.faults import get_node_status
 from harness.gateway import list_gateway_clients
-
-from .workload import make_scan_query, start_workload
+from harness.testing.scenarios.workload import make_scan_query, start_workload
 
 
 def test_cancellation_frees_the_work_of_a_disconnected_job_and_of_no_other(sources):

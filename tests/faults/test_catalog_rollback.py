@@ -4,7 +4,6 @@ import base64
 import contextlib
 import json
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -13,9 +12,13 @@ from harness.cluster import has_exited, start_cluster, wait_until
 from harness.etcd import call_etcd_member
 from harness.gateway import GatewayClient, add_user, list_gateway_clients
 from harness.replicas import count_replicas
-
-QUERY = {"dataset": "sst", "variables": ["sst"], "filters": []}
-CONFLICT_MESSAGE = "etcd does not hold the catalog"
+from harness.testing.catalog_faults import (
+    assert_start_is_refused,
+    restore_from_snapshots,
+    roll_back_etcd,
+    save_etcd_disks,
+)
+from harness.testing.small_dataset import QUERY, generate_dataset
 
 
 @pytest.fixture
@@ -24,36 +27,6 @@ def cluster():
         2, 1, settings={"garbage_collection_interval_seconds": 1}
     ) as running_cluster:
         yield running_cluster
-
-
-def generate_dataset(cluster, *options):
-    cluster.run("generate", "sst", "--days", 3, "--resolution", 5, *options)
-    return cluster.query(QUERY), count_replicas(cluster.get_nodes("storage"))
-
-
-def save_etcd_disks(cluster):
-    for member in cluster.get_nodes("metadata"):
-        cluster.kill_node(member)
-        subprocess.run(["cp", "-a", member["data_dir"], member["data_dir"] + ".old"], check=True)
-    cluster.start()
-
-
-def roll_back_etcd(cluster):
-    for member in cluster.get_nodes("metadata"):
-        if not has_exited(member["pid"]):
-            cluster.kill_node(member)
-        shutil.rmtree(member["data_dir"])
-        subprocess.run(["cp", "-a", member["data_dir"] + ".old", member["data_dir"]], check=True)
-
-
-def assert_start_is_refused(cluster):
-    with pytest.raises(RuntimeError, match=CONFLICT_MESSAGE):
-        cluster.start()
-
-
-def restore_from_snapshots(cluster, nodes):
-    paths = [Path(node["data_dir"], "catalog.snapshot") for node in nodes]
-    cluster.run("catalog", "restore", *paths, "--replace", "--config", nodes[0]["config_path"])
 
 
 def test_running_nodes_refuse_a_rollback_and_their_snapshots_undo_it(cluster):

@@ -2,8 +2,8 @@
 
 import pytest
 
-from .checker import find_violations
-from .history import ChangeRecord, History
+from harness.testing.scenarios.checker import find_violations
+from harness.testing.scenarios.history import ChangeRecord, History
 
 
 @pytest.mark.parametrize(

@@ -9,15 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import NEARCUT_BINARY
+from harness.testing.marks import requires_cluster_simulation
 
 SIMULATION_BINARY = NEARCUT_BINARY.with_name("simulate_cluster")
 SEED_COUNT = 200
 MAX_MUTATION_SEED_COUNT = 2000
 
-pytestmark = pytest.mark.skipif(
-    NEARCUT_BINARY.parent.parent.name in ("asan", "tsan"),
-    reason="the simulation and the sanitizers replace the same library functions",
-)
+pytestmark = requires_cluster_simulation
 
 
 def run_seeds(*arguments):

@@ -15,10 +15,9 @@ from harness.partial_output import wait_until_checkpointed
 from harness.reference import assert_bit_identical, assert_matches_reference
 from harness.replicas import damage_shards, list_shards
 from harness.stream_proxy import start_stream_proxy
-
-from .checker import assert_no_violations, find_violations
-from .history import QueryRecord, run_recorded_query
-from .workload import make_scan_query, start_workload
+from harness.testing.scenarios.checker import assert_no_violations, find_violations
+from harness.testing.scenarios.history import QueryRecord, run_recorded_query
+from harness.testing.scenarios.workload import make_scan_query, start_workload
 
 
 def check_workload(workload):

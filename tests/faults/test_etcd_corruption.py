@@ -13,11 +13,9 @@ from harness.cluster import start_cluster, wait_until
 from harness.etcd import call_etcd_member
 from harness.faults import enter_network_namespace, partition_node
 from harness.gateway import list_gateway_clients
-
-from .scenario import requires_partitions
-from .test_backup_selection import run_catalog_command
-from .test_etcd_founding import request_datasets, spawn_node
-from .test_etcd_members import run_node_behind_proxy
+from harness.testing.catalog_faults import request_datasets, run_catalog_command, spawn_node
+from harness.testing.proxies import run_node_behind_proxy
+from harness.testing.scenarios.scenario import requires_partitions
 
 USER_KEY = b"catalog/users/alice"
 INTACT_LIMIT, CORRUPT_LIMIT = 123456789, 123456788

@@ -12,42 +12,17 @@ import pytest
 
 from harness.cluster import has_exited, start_cluster, wait_until
 from harness.etcd import call_etcd_member
-from harness.gateway import list_gateway_clients
-
-from .test_backup_selection import read_key, run_catalog_command
-from .test_catalog_rollback import roll_back_etcd, save_etcd_disks
-from .test_etcd_members import run_node_behind_proxy
-from .test_restore import empty_etcd
-
-
-def spawn_node(cluster, node, cleanup, stderr=None):
-    """Starts one process, whereas `cluster up` starts all."""
-    command = ["catalog", "run-member"] if node["role"] == "metadata" else ["node"]
-    process = cleanup.enter_context(
-        subprocess.Popen(
-            [cluster.binary, *command, "--config", node["config_path"]],
-            cwd=Path(node["config_path"]).parent,
-            stderr=stderr,
-        )
-    )
-    cleanup.callback(process.kill)
-
-
-def wait_for_member_status(member):
-    def read_status():
-        with contextlib.suppress(OSError):
-            status = call_etcd_member(member, "maintenance/status")
-            return "leader" in status and status
-
-    return wait_until(read_status, f"{member['id']} has a leader")
-
-
-def request_datasets(cluster):
-    def send_request():
-        with contextlib.suppress(ConnectionError):
-            return list_gateway_clients(cluster)[0].send_request("GET", "/v1/datasets")
-
-    return wait_until(send_request, "the gateway answers")
+from harness.testing.catalog_faults import (
+    empty_etcd,
+    read_key,
+    request_datasets,
+    roll_back_etcd,
+    run_catalog_command,
+    save_etcd_disks,
+    spawn_node,
+    wait_for_member_status,
+)
+from harness.testing.proxies import run_node_behind_proxy
 
 
 @pytest.mark.parametrize("do_others_run", [True, False])

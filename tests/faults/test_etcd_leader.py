@@ -1,7 +1,7 @@
 """Faults of the leader of etcd."""
 
-from .checker import assert_no_violations
-from .scenario import parametrize_faults, run_scenario
+from harness.testing.scenarios.checker import assert_no_violations
+from harness.testing.scenarios.scenario import parametrize_faults, run_scenario
 
 
 @parametrize_faults

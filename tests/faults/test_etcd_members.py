@@ -2,10 +2,8 @@
 
 import base64
 import contextlib
-import http.server
 import json
 import os
-import re
 import shutil
 import ssl
 import subprocess
@@ -22,8 +20,8 @@ from harness.deployment import start_networked_cluster
 from harness.etcd import call_etcd_member
 from harness.faults import find_etcd_leader
 from harness.gateway import add_user, list_gateway_clients
-
-from .scenario import requires_partitions
+from harness.testing.proxies import run_node_behind_proxy
+from harness.testing.scenarios.scenario import requires_partitions
 
 pytestmark = requires_partitions
 MEBIBYTE = 2**20
@@ -312,42 +310,6 @@ def test_corrupt_member_is_reported_and_replaced(cluster):
     )
     cluster.wait_until_healthy()
     cluster.run("user", "add", "alice")
-
-
-@contextlib.contextmanager
-def run_node_behind_proxy(
-    cluster, node, handle_call, handle_watch=lambda request: (503, {}), command=("node",)
-):
-    """Yields the process. `handle_call` takes an etcd method and request, and returns a status and
-    a response."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            method = self.path.removeprefix("/v3/")
-            status, response = (
-                handle_watch(request) if method == "watch" else handle_call(method, request)
-            )
-            messages = response if isinstance(response, list) else [response]
-            body = "".join(json.dumps(message) + "\n" for message in messages).encode()
-            self.send_response(status)
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            self.wfile.write(body)
-
-    config_path = Path(node["config_path"])
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(config_path.with_name("node.pem"), config_path.with_name("node.key"))
-    with contextlib.ExitStack() as cleanup:
-        server = cleanup.enter_context(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
-        server.socket = context.wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever).start()
-        cleanup.callback(server.shutdown)
-        setting = f'etcd_endpoints = ["https://127.0.0.1:{server.server_port}"]'
-        config_path.write_text(re.sub("etcd_endpoints.*", setting, config_path.read_text()))
-        process = cleanup.enter_context(cluster.spawn(*command, "--config", config_path))
-        cleanup.callback(process.kill)
-        yield process
 
 
 def test_late_registration_does_not_replace_that_of_a_restarted_node():

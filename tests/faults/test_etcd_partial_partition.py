@@ -6,8 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import start_cluster
 from harness.faults import enter_network_namespace, partition_node
-
-from .scenario import requires_partitions
+from harness.testing.scenarios.scenario import requires_partitions
 
 WRITER_COUNT = 16
 

@@ -10,29 +10,22 @@ import pytest
 
 from harness.cluster import has_exited, start_cluster, wait_until
 from harness.etcd import call_etcd_member
-from harness.gateway import GatewayClient, list_gateway_clients
+from harness.gateway import list_gateway_clients
 from harness.replicas import count_replicas, flip_middle_byte, read_shards
-from tests.catalog.test_late_writes import run_through_proxy
-
-from .test_catalog_rollback import (
-    QUERY,
+from harness.testing.catalog_faults import (
     assert_start_is_refused,
-    generate_dataset,
+    read_metric,
     restore_from_snapshots,
     roll_back_etcd,
     save_etcd_disks,
 )
+from harness.testing.proxies import run_through_proxy
+from harness.testing.small_dataset import QUERY, generate_dataset
 
 SETTINGS = {"garbage_collection_interval_seconds": 1, "repair_delay_seconds": 600}
 # Gives every placement group a shard. A node without files has no collection that could fail.
 SMALL_SEGMENTS = ("--segment-shape", "1,9,18")
 LOSS_MESSAGE = "etcd has lost the catalog"
-
-
-def read_metric(cluster, node, name):
-    client = GatewayClient(node["http_url"], cluster.read_config()["token"])
-    text = client.send_request("GET", "/metrics").read().decode()
-    return float(re.search(rf"^{name} (\S+)$", text, re.MULTILINE)[1])
 
 
 def get_node_statuses(cluster):

@@ -19,8 +19,7 @@ from harness.replicas import (
     wait_until_replicated,
 )
 from harness.source_files import write_source_file
-
-from .scenario import requires_partitions
+from harness.testing.scenarios.scenario import requires_partitions
 
 SHORT_INTERVALS = {"repair_delay_seconds": 1, "garbage_collection_interval_seconds": 1}
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from .scenario import run_scenario
-from .sync_hooks import MUTANT_BINARY
+from harness.testing.scenarios.scenario import run_scenario
+from harness.testing.scenarios.sync_hooks import MUTANT_BINARY
 
 
 @pytest.mark.parametrize(

@@ -10,10 +10,13 @@ import pytest
 import nearcut
 from harness.disk_faults import create_disk_faults
 from harness.faults import isolate_nodes, partition_node
-
-from .checker import AVAILABILITY_GUARANTEES, assert_no_violations, find_violations
-from .scenario import read_after_second_failure, requires_partitions
-from .workload import start_workload
+from harness.testing.scenarios.checker import (
+    AVAILABILITY_GUARANTEES,
+    assert_no_violations,
+    find_violations,
+)
+from harness.testing.scenarios.scenario import read_after_second_failure, requires_partitions
+from harness.testing.scenarios.workload import start_workload
 
 # Longer than a node's etcd lease, so that the placement map and the witnesses change too.
 FAULT_SECONDS = 7

@@ -5,8 +5,7 @@ import numpy as np
 from harness.cluster import start_cluster
 from harness.faults import enter_network_namespace, partition_node
 from harness.testing.ingest import assert_dataset_equals, make_source, write_netcdf
-
-from .scenario import requires_partitions
+from harness.testing.scenarios.scenario import requires_partitions
 
 
 @requires_partitions

@@ -3,9 +3,8 @@
 import pytest
 
 from harness.disk_faults import create_disk_faults
-
-from .checker import assert_no_violations
-from .scenario import parametrize_faults, run_scenario
+from harness.testing.scenarios.checker import assert_no_violations
+from harness.testing.scenarios.scenario import parametrize_faults, run_scenario
 
 
 @parametrize_faults

@@ -5,9 +5,8 @@ import json
 
 from harness.cluster import start_cluster, wait_until
 from harness.etcd import call_etcd_member
-
-from .test_etcd_founding import spawn_node
-from .test_etcd_members import run_node_behind_proxy
+from harness.testing.catalog_faults import spawn_node
+from harness.testing.proxies import run_node_behind_proxy
 
 FORMAT_KEYS = {"key": b"catalog/data/v1/format/", "range_end": b"catalog/data/v1/format0"}
 LIVENESS_PREFIX = b"catalog/members/live/"

@@ -1,6 +1,5 @@
 """What nodes keep and free after a catalog restore."""
 
-import shutil
 from pathlib import Path
 
 import numpy as np
@@ -10,16 +9,8 @@ import nearcut
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import count_replicas, wait_until_stored_twice
 from harness.source_files import write_random_series
-
-from .workload import APPENDED_QUERY
-
-
-def empty_etcd(cluster):
-    cluster.stop()
-    for member in cluster.get_nodes("metadata"):
-        shutil.rmtree(member["data_dir"])
-    with pytest.raises(RuntimeError, match="etcd does not hold the catalog"):
-        cluster.start()
+from harness.testing.catalog_faults import empty_etcd
+from harness.testing.scenarios.workload import APPENDED_QUERY
 
 
 def restore_lost_catalog(cluster, backup_path, config):

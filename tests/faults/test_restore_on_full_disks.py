@@ -7,11 +7,11 @@ import pytest
 
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import count_replicas, wait_until_replicated
-from tests.faults.test_backup_selection import run_catalog_command
-from tests.faults.test_restore import empty_etcd
-from tests.faults.test_restored_versions import back_up_catalog, ingest_days
-from tests.faults.test_suffix_records import (
+from harness.testing.catalog_faults import empty_etcd, run_catalog_command
+from harness.testing.retention import (
     SETTINGS,
+    back_up_catalog,
+    ingest_days,
     list_retired_versions,
     restart_with_short_retention,
 )

@@ -10,12 +10,11 @@ import pytest
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import count_replicas, get_replication, wait_until_replicated
 from harness.source_files import write_source_file
-
-from .test_backup_selection import read_key, run_catalog_command
-from .test_etcd_founding import spawn_node
-from .test_restore import empty_etcd
-from .test_suffix_records import (
+from harness.testing.catalog_faults import empty_etcd, read_key, run_catalog_command, spawn_node
+from harness.testing.retention import (
     SETTINGS,
+    back_up_catalog,
+    ingest_days,
     list_retired_versions,
     restart_with_short_retention,
     wait_for_collection,
@@ -29,18 +28,8 @@ def cluster():
         yield running_cluster
 
 
-def ingest_days(cluster, days, *options, offset=0):
-    variables = {"x": (np.float32(days).reshape(-1, 1, 1) + offset, {})}
-    path = write_source_file(cluster.directory / "source.nc", variables, [0], [0], days)
-    cluster.run("ingest", "feed", path, *options)
-
-
 def read_values(cluster, **query):
     return cluster.query({"dataset": "feed", **query})["x"].values.ravel().tolist()
-
-
-def back_up_catalog(cluster, name="backup"):
-    run_catalog_command(cluster, "backup", cluster.directory / name)
 
 
 def expire_versions(cluster, kept_versions=(), should_collect_blobs=True):

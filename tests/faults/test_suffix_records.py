@@ -1,6 +1,5 @@
 """A half-full catalog shortens the records of extended versions, but keeps their files."""
 
-import base64
 from pathlib import Path
 
 import numpy as np
@@ -10,12 +9,14 @@ from harness.cluster import start_cluster, wait_until
 from harness.etcd import call_etcd_member
 from harness.replicas import count_replicas, wait_until_replicated, wait_until_stored_twice
 from harness.source_files import write_source_file
+from harness.testing.catalog_faults import empty_etcd, run_catalog_command
+from harness.testing.retention import (
+    SETTINGS,
+    list_retired_versions,
+    restart_with_short_retention,
+    wait_for_collection,
+)
 
-from .test_backup_selection import run_catalog_command
-from .test_restore import empty_etcd
-
-SETTINGS = {"garbage_collection_interval_seconds": 1, "unreadable_timeout_seconds": 1}
-RETIRED_PREFIX = b"catalog/data/v1/retired/feed/"
 # A page has 512 steps. The last segment of version 1 begins in page 1, and ends in page 2.
 STEP_COUNTS = [1022, 1026, 1028, 1030]
 
@@ -36,30 +37,6 @@ def ingest_version(cluster, version):
     path = write_source_file(cluster.directory / f"{version}.nc", variables, [0], [0], days)
     options = ["--append"] if version > 1 else ["--segment-shape", "10,1,1"]
     cluster.run("ingest", "feed", path, *options)
-
-
-def list_retired_versions(cluster):
-    member, range_end = cluster.get_nodes("metadata")[0], RETIRED_PREFIX + b"\xff"
-    response = call_etcd_member(member, "kv/range", key=RETIRED_PREFIX, range_end=range_end)
-    keys = [base64.b64decode(entry["key"]) for entry in response.get("kvs", [])]
-    return [int(key.removeprefix(RETIRED_PREFIX)) for key in keys]
-
-
-def wait_for_collection(cluster):
-    """Returns once each node has completed a garbage collection that began after the call."""
-    for _ in range(2):
-        cluster.run("generate", "marker", "--days", 1, "--resolution", 10)
-        uuid = cluster.run_json("dataset", "show", "marker")["uuid"]
-        cluster.run("dataset", "delete", "marker", "--purge", "--yes")
-        pattern = f"data/storage-*/shards/{uuid}"
-        wait_until(lambda: not any(cluster.directory.glob(pattern)), "garbage is collected")  # noqa: B023
-
-
-def restart_with_short_retention(cluster):
-    cluster.stop()
-    settings = [*SETTINGS.items(), ("version_retention_seconds", 1)]
-    options = [text for key, value in settings for text in ("--set", f"{key}={value}")]
-    cluster.run("cluster", "up", "--dir", cluster.directory, *options)
 
 
 def merge_tails(cluster):

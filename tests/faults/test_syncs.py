@@ -9,9 +9,8 @@ import pytest
 from harness.cluster import start_cluster, wait_until
 from harness.reference import assert_matches_reference
 from harness.replicas import read_shards, wait_until_replicated, wait_until_stored_twice
-
-from .sync_hooks import HookedNode
-from .workload import APPENDED_QUERY
+from harness.testing.scenarios.sync_hooks import HookedNode
+from harness.testing.scenarios.workload import APPENDED_QUERY
 
 ONE_TILE_OPTIONS = ("--variables", "sst", "--segment-shape", "2,12,24")
 

@@ -22,7 +22,7 @@ from harness.testing.ingest import (
     run_with_config,
     write_netcdf,
 )
-from tests.catalog.test_late_writes import ProxyHandler, run_through_proxy
+from harness.testing.proxies import ProxyHandler, run_through_proxy
 
 SEGMENT_SHAPE = ["--segment-shape", "1,13,18"]
 

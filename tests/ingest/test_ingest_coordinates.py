@@ -5,16 +5,11 @@ import pytest
 import xarray as xr
 from numpy.testing import assert_array_equal
 
-from harness.testing.archives import Archive, make_series
+from harness.testing.archives import make_series
 from harness.testing.ingest import TIME_UNITS, make_source
 
 NORTH, EAST = {"units": "degrees_north"}, {"units": "degrees_east"}
 DAYS = {"units": TIME_UNITS}
-
-
-@pytest.fixture
-def archive(cluster, dataset_name, tmp_path):
-    return Archive(cluster, dataset_name, tmp_path)
 
 
 def make_field():

@@ -6,7 +6,7 @@ import xarray as xr
 from numpy.testing import assert_allclose, assert_array_equal
 
 from harness.source_files import write_source_file
-from harness.testing.archives import Archive, make_series
+from harness.testing.archives import make_series
 from harness.testing.ingest import (
     TIME_UNITS,
     assert_dataset_equals,
@@ -14,11 +14,6 @@ from harness.testing.ingest import (
     make_source,
     query_subset,
 )
-
-
-@pytest.fixture
-def archive(cluster, dataset_name, tmp_path):
-    return Archive(cluster, dataset_name, tmp_path)
 
 
 def assign_flags(source, meanings):

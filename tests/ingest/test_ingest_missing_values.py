@@ -5,15 +5,10 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
-from harness.testing.archives import Archive, make_series
+from harness.testing.archives import make_series
 
 NAN = np.nan
 DEFAULT_FILL = netCDF4.default_fillvals
-
-
-@pytest.fixture
-def archive(cluster, dataset_name, tmp_path):
-    return Archive(cluster, dataset_name, tmp_path)
 
 
 DECODING_CASES = {

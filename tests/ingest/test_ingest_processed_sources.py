@@ -7,11 +7,10 @@ import pytest
 import xarray as xr
 from numpy.testing import assert_allclose, assert_array_equal
 
-from harness.testing.archives import Archive, make_series
+from harness.testing.archives import RAMP, make_series, write_cdo_result
 from harness.testing.ingest import make_source
 
 DIMENSIONS = ("time", "lat", "lon")
-RAMP = np.linspace(0, 1, 300)
 DURATION_SUM = {"name": "reduce_time", "statistics": ["sum"], "weights": "duration"}
 SHORT_CDO_MEANS = [
     ("2001-01-01 12:00", "D", "monmean"),
@@ -24,25 +23,9 @@ SHORT_CDO_MEANS = [
 ]
 
 
-@pytest.fixture
-def archive(cluster, dataset_name, tmp_path):
-    (tmp_path / "archive").mkdir()
-    return Archive(cluster, dataset_name, tmp_path / "archive")
-
-
 def make_failing_case(reason, *values):
     mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
     return pytest.param(*values, marks=mark)
-
-
-def write_cdo_result(archive, times, operators, name="a.nc"):
-    """Each input value is the number of its month."""
-    source = make_series(np.arange(times.size), times.month.values).assign_coords(time=times)
-    input_path = archive.directory.parent / "input.nc"
-    source.to_netcdf(input_path)
-    subprocess.run(
-        ["cdo", "-s", *operators.split(), input_path, archive.directory / name], check=True
-    )
 
 
 @pytest.mark.parametrize(

@@ -6,16 +6,11 @@ import pytest
 import xarray as xr
 
 from harness.gateway import list_gateway_clients
-from harness.testing.archives import Archive, make_series
+from harness.testing.archives import make_series
 from harness.testing.ingest import assert_dataset_equals, write_netcdf
 from nearcut.xarray_backend import NearcutBackend
 
 SECOND = 1 / 86400
-
-
-@pytest.fixture
-def archive(cluster, dataset_name, tmp_path):
-    return Archive(cluster, dataset_name, tmp_path)
 
 
 def write_steps(archive, times):

@@ -11,7 +11,6 @@ import pytest
 import zarr
 from numpy.testing import assert_allclose, assert_array_equal
 
-from harness.testing.archives import Archive
 from harness.testing.ingest import make_source
 
 NAN = np.nan
@@ -19,11 +18,6 @@ DIMENSIONS = ("time", "lat", "lon")
 INT64_FILL = netCDF4.default_fillvals["i8"]
 VALUES = np.arange(24.0).reshape(2, 3, 4)
 GRID = make_source([0, 1], lat=np.arange(3.0), lon=np.arange(4.0)).coords.to_dataset()
-
-
-@pytest.fixture
-def archive(cluster, dataset_name, tmp_path):
-    return Archive(cluster, dataset_name, tmp_path)
 
 
 def write_first_record(archive, dtype, fill_value=None):

@@ -7,10 +7,7 @@ import pytest
 import xarray as xr
 from numpy.testing import assert_allclose
 
-from tests.ingest import test_ingest_processed_sources
-from tests.ingest.test_ingest_processed_sources import RAMP, write_cdo_result
-
-archive = test_ingest_processed_sources.archive
+from harness.testing.archives import RAMP, write_cdo_result
 
 
 @pytest.mark.parametrize("operator", ["ymonsub", "ymonadd"])

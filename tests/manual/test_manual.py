@@ -1,12 +1,13 @@
 """Checks that the manual is complete and consistent with the command line."""
 
+import ast
 import functools
 import re
 import subprocess
 
 import pytest
 
-from harness.cluster import NEARCUT_BINARY
+from harness.cluster import NEARCUT_BINARY, REPOSITORY_DIRECTORY
 from harness.testing.manual import (
     BLOCKS,
     DIAGRAMS,
@@ -16,8 +17,6 @@ from harness.testing.manual import (
     Examples,
     parse_blocks,
 )
-from tests.manual import test_manual_examples
-from tests.operations import test_deployment
 
 parametrize_by_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 
@@ -26,13 +25,11 @@ def test_every_example_block_has_a_test():
     """The fixture `examples` fails a test that leaves one of its blocks unused."""
     tested_blocks = {
         block
-        for module in (test_manual_examples, test_deployment)
-        for function in vars(module).values()
-        for mark in getattr(function, "pytestmark", [])
-        if mark.name == "examples"
-        for block in Examples(*mark.args).remaining_blocks
+        for path in REPOSITORY_DIRECTORY.glob("tests/**/test_*.py")
+        for arguments in re.findall(r"^@pytest.mark.examples\(([^)]*)\)", path.read_text(), re.M)
+        for block in Examples(*ast.literal_eval(f"[{arguments}]")).remaining_blocks
     }
-    untested_blocks = set(BLOCKS) - tested_blocks - set(test_manual_examples.QUERY_BLOCKS)
+    untested_blocks = {block for block in BLOCKS if not block.is_query()} - tested_blocks
 
     assert sorted((block.page, block.heading) for block in untested_blocks) == sorted(DIAGRAMS)
 

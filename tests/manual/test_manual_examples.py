@@ -18,7 +18,7 @@ from harness.python_package import install_python_client
 from harness.reference import assert_matches_reference, compute_reference
 from harness.source_files import write_source_file
 from harness.testing.manual import BLOCKS, Shell, open_client_shell
-from tests.faults.test_cluster_simulation import pytestmark as skip_with_sanitizers
+from harness.testing.marks import requires_cluster_simulation
 
 LAT, LON = np.arange(-4, 13, 4), np.arange(160, 241, 10)
 DATES = pd.date_range("1991-01-01", "2024-12-31")
@@ -226,7 +226,7 @@ def test_local_cluster_serves(examples, checkout_shell):
     assert checkout_shell.run_bash(examples.pop_script("sh")).count(" ready ") == 4 + 3 + 3
 
 
-@skip_with_sanitizers
+@requires_cluster_simulation
 @pytest.mark.examples("simulation", "Whole clusters")
 def test_cluster_simulator_runs_and_replays_seeds(examples, checkout_shell):
     output = checkout_shell.run_bash(examples.pop_script("sh"))

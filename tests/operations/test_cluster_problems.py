@@ -4,7 +4,7 @@ import contextlib
 import shutil
 
 from harness.cluster import get_ip_address, start_cluster, wait_until
-from tests.faults.test_etcd_founding import spawn_node, wait_for_member_status
+from harness.testing.catalog_faults import spawn_node, wait_for_member_status
 
 
 def test_rolling_restart_completes_after_a_member_has_moved():

@@ -8,7 +8,7 @@ from pathlib import Path
 from harness.cluster import start_cluster, wait_until
 from harness.gateway import GatewayClient, list_gateway_clients
 from harness.replicas import get_node_states, wait_until_replicated
-from tests.faults.test_etcd_founding import spawn_node
+from harness.testing.catalog_faults import spawn_node
 
 
 def generate_dataset(cluster, name):

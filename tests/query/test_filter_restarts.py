@@ -4,8 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.testing.filter_variants import make_query, register_variant
 from harness.testing.small_clusters import generate_dataset, start_small_cluster
-from tests.query.test_registered_filters import make_query, register_variant
 
 pytestmark = pytest.mark.opt_in
 

@@ -14,35 +14,21 @@ import xarray as xr
 import nearcut
 from harness.cluster import (
     NEARCUT_BINARY,
-    REPOSITORY_DIRECTORY,
     has_exited,
     start_cluster,
     wait_until,
 )
 from harness.gateway import add_user, list_gateway_clients
 from harness.reference import assert_bit_identical
-from harness.registered_filters import EXAMPLE_SOURCES, compile_filter, register_filter
+from harness.registered_filters import EXAMPLE_SOURCES, register_filter
 from harness.source_files import write_source_file
 from harness.testing.analysis import ingest_random_values
+from harness.testing.filter_variants import build_library, make_query, register_variant
 
 LAT, LON = np.arange(-29.5, 30, 0.5), np.arange(0.25, 360, 0.5)
 SEGMENT_SHAPE = "2,100,500"
 INFINITE_LOOP = "for (volatile int is_running = 1; is_running;) {}"
 BLOCKING_READ = f"char byte; read(0, &byte, 1); {INFINITE_LOOP}"
-
-
-def build_library(directory, name, **macros):
-    options = [f"-D{key}={value}" for key, value in (macros | {"NAME": f'"{name}"'}).items()]
-    source = REPOSITORY_DIRECTORY / "tests/filters/configurable.c"
-    return compile_filter(source, directory / f"{name}.so", *options)
-
-
-def register_variant(cluster, name, **macros):
-    return cluster.run_json("filter", "register", build_library(cluster.directory, name, **macros))
-
-
-def make_query(name, dataset="sst", **parameters):
-    return {"dataset": dataset, "variables": ["sst"], "filters": [{"name": name, **parameters}]}
 
 
 def list_filter_processes(cluster):

@@ -13,8 +13,7 @@ import pytest
 from harness.cluster import start_cluster, wait_until
 from harness.replicas import get_node_states, get_replication, list_shards, wait_until_replicated
 from harness.source_files import write_source_file
-from tests.faults.test_etcd_founding import spawn_node
-from tests.faults.test_forked_catalog import read_metric
+from harness.testing.catalog_faults import read_metric, spawn_node
 
 MEBIBYTE = 1 << 20
 FREQUENT_COLLECTION = {"garbage_collection_interval_seconds": 1}

@@ -16,7 +16,7 @@ from harness.replicas import (
     wait_until_replicated,
     wait_until_stored_twice,
 )
-from tests.faults.test_restore import empty_etcd
+from harness.testing.catalog_faults import empty_etcd
 
 DISK_BYTES = 4 << 20
 

@@ -14,7 +14,7 @@ from harness.replicas import (
     read_shards,
     wait_until_replicated,
 )
-from tests.faults.test_etcd_founding import spawn_node
+from harness.testing.catalog_faults import spawn_node
 
 
 def generate_dataset(cluster, name, day_count):

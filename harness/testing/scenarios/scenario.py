@@ -12,9 +12,8 @@ import pytest
 from harness.faults import find_busiest_node, find_etcd_leader, partition_node
 from harness.network import can_create_namespaces
 from harness.replicas import wait_until_replicated
-
-from .checker import find_violations
-from .workload import GATEWAY_COUNT, start_workload
+from harness.testing.scenarios.checker import find_violations
+from harness.testing.scenarios.workload import GATEWAY_COUNT, start_workload
 
 requires_partitions = pytest.mark.skipif(
     not can_create_namespaces(), reason="partitions need the right to create a network namespace"

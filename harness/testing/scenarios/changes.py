@@ -7,8 +7,7 @@ import numpy as np
 
 import nearcut
 from harness.reference import compute_reference
-
-from .history import ChangeRecord, describe_failure
+from harness.testing.scenarios.history import ChangeRecord, describe_failure
 
 REPLACED_QUERY = {"dataset": "replaced", "variables": ["sst"], "dtype": "float64"}
 ABSENT, ACCEPTED, REFUSED = "absent", "accepted", "refused"

@@ -18,10 +18,9 @@ from harness.reference import compute_reference
 from harness.registered_filters import compile_filter
 from harness.replicas import list_shards
 from harness.source_files import write_random_series, write_source_file
-
-from .changes import ChangeClient
-from .checker import MEMORY_BUDGET_BYTES, Answer
-from .history import (
+from harness.testing.scenarios.changes import ChangeClient
+from harness.testing.scenarios.checker import MEMORY_BUDGET_BYTES, Answer
+from harness.testing.scenarios.history import (
     History,
     IngestRecord,
     QueryRecord,
