@@ -23,6 +23,23 @@ std::string_view trim_whitespace(std::string_view text) {
   return text.substr(begin, text.find_last_not_of(kWhitespace) + 1 - begin);
 }
 
+std::string split_name_into_words(std::string_view name) {
+  constexpr std::size_t kMaxLength = 256;
+  std::string words = " ";
+  bool follows_lower_case = false;
+  for (const unsigned char code : name.substr(0, kMaxLength)) {
+    if ((std::isalpha(code) == 0 || (follows_lower_case && std::isupper(code) != 0)) &&
+        words.back() != ' ') {
+      words += ' ';
+    }
+    if (std::isalpha(code) != 0) {
+      words += static_cast<char>(std::tolower(code));
+    }
+    follows_lower_case = std::islower(code) != 0;
+  }
+  return words + ' ';
+}
+
 std::optional<std::size_t> find_name(const std::vector<std::string>& names, std::string_view name) {
   if (const auto match = std::ranges::find(names, name); match != names.end()) {
     return match - names.begin();

@@ -13,6 +13,10 @@ namespace nearcut {
 
 [[nodiscard]] std::string_view trim_whitespace(std::string_view text);
 
+/// Returns the words in the first 256 characters of a name in snake case or camel case, in lower
+/// case and between spaces.
+[[nodiscard]] std::string split_name_into_words(std::string_view name);
+
 /// Returns the index of `name`, or else of the only element that differs from it in letter case.
 [[nodiscard]] std::optional<std::size_t> find_name(const std::vector<std::string>& names,
                                                    std::string_view name);

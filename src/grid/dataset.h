@@ -9,6 +9,7 @@
 
 #include "grid/grid.h"
 #include "grid/region.h"
+#include "grid/variable_meaning.h"
 
 namespace nearcut {
 
@@ -35,6 +36,8 @@ struct DatasetVariable {
   Attributes attributes;
   /// Sorted by time_begin; the first starts at 0.
   std::vector<Packing> packings;
+  VariableKind kind = VariableKind::quantity;
+  VariableScale scale = VariableScale::unknown;
 
   [[nodiscard]] const Packing& get_packing(std::int64_t time_index) const;
 };
@@ -113,6 +116,10 @@ struct Dataset {
   std::int64_t free_segment_time = 0;
   /// Sorted by `step_count`. Empty until the dataset is changed. A suffix has only its own steps'.
   std::vector<VersionStamp> version_stamps;
+  /// How appends and updates read their files, as TOML; see sources/profile/source_profile.h.
+  std::string source_profile;
+  /// The variable by which the values of the others are stored in layers, or empty.
+  std::string quality_variable_name;
 };
 
 [[nodiscard]] inline bool has_translated_extents(const Dataset& dataset) {

@@ -55,6 +55,9 @@ struct Axis {
   bool is_periodic = false;
   Attributes attributes;
   std::vector<AuxiliaryCoordinate> auxiliary_coordinates;
+  /// True for the time axis of a dataset whose bounds may be either the periods of its steps, or
+  /// the first and last samples within longer periods. Weights by duration must be refused.
+  bool has_ambiguous_durations = false;
 
   [[nodiscard]] std::int64_t size() const { return static_cast<std::int64_t>(values.size()); }
 };

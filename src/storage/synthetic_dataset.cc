@@ -44,7 +44,8 @@ std::vector<DatasetVariable> describe_variables() {
       .attributes = {{"long_name", "synthetic sea surface temperature"},
                      {"standard_name", "sea_surface_temperature"},
                      {"units", "K"}},
-      .packings = {{.scale = 0.01, .offset = 273.15, .missing_values = {kSyntheticSstFill}}}};
+      .packings = {{.scale = 0.01, .offset = 273.15, .missing_values = {kSyntheticSstFill}}},
+      .scale = VariableScale::absolute};
   const DatasetVariable quality_level{
       .name = "quality_level",
       .stored_type = DataType::int8,
@@ -54,7 +55,8 @@ std::vector<DatasetVariable> describe_variables() {
            {"flag_values", std::vector<double>{0, 1, 2, 3, 4, 5}},
            {"flag_meanings",
             "no_data bad_data worst_quality low_quality acceptable_quality best_quality"}},
-      .packings = {{.missing_values = {kSyntheticQualityFill}}}};
+      .packings = {{.missing_values = {kSyntheticQualityFill}}},
+      .kind = VariableKind::flag};
   return {sst, quality_level};
 }
 

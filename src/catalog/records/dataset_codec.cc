@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "catalog/records/dataset.pb.h"
+#include "catalog/records/dataset_migration.h"
 #include "catalog/records/dataset_validation.h"
 #include "grid/metadata_corrections.h"
 #include "storage/shard_descriptor.h"
@@ -13,8 +14,9 @@ namespace stored = dataset_proto;
 using StoredAttributes = google::protobuf::RepeatedPtrField<stored::Attribute>;
 using StoredNumbers = google::protobuf::RepeatedField<double>;
 
-/// Version 2 adds the translation of extents.
-constexpr std::uint32_t kFormatVersion = 2;
+/// Version 2 adds the translation of extents, and version 3 the meaning of variables.
+constexpr std::uint32_t kFormatVersion = 3;
+constexpr std::uint32_t kFirstVersionWithMeaning = 3;
 constexpr std::uint32_t kCorrectionVersion = 1;
 /// Keeps time indices far from overflow.
 constexpr std::int64_t kMaxPageTimeBegin = std::int64_t{1} << 40;
@@ -72,6 +74,7 @@ void encode_axis(const Axis& axis, std::int64_t cell_count, stored::Axis& output
   output.set_stored_type(std::string(get_data_type_name(axis.stored_type)));
   output.set_overlap_tolerance(axis.overlap_tolerance);
   output.set_is_periodic(axis.is_periodic);
+  output.set_has_ambiguous_durations(axis.has_ambiguous_durations);
   encode_attributes(axis.attributes, *output.mutable_attributes());
   for (const AuxiliaryCoordinate& coordinate : axis.auxiliary_coordinates) {
     stored::AuxiliaryCoordinate& encoded = *output.add_auxiliary_coordinates();
@@ -89,6 +92,7 @@ Result<std::shared_ptr<Axis>> decode_axis(const stored::Axis& input) {
   NEARCUT_ASSIGN_OR_RETURN(axis->stored_type, parse_data_type(input.stored_type()));
   axis->overlap_tolerance = input.overlap_tolerance();
   axis->is_periodic = input.is_periodic();
+  axis->has_ambiguous_durations = input.has_ambiguous_durations();
   axis->attributes = decode_attributes(input.attributes());
   for (const stored::AuxiliaryCoordinate& coordinate : input.auxiliary_coordinates()) {
     axis->auxiliary_coordinates.push_back({coordinate.name(), decode_numbers(coordinate.values()),
@@ -122,6 +126,8 @@ std::string encode_header(const Dataset& dataset) {
     encoded.set_name(variable.name);
     encoded.set_stored_type(std::string(get_data_type_name(variable.stored_type)));
     encoded.set_is_flag(variable.is_flag);
+    encoded.set_kind(std::string(get_kind_name(variable.kind)));
+    encoded.set_scale(std::string(get_scale_name(variable.scale)));
     encode_attributes(variable.attributes, *encoded.mutable_attributes());
   }
   encode_attributes(dataset.attributes, *header.mutable_attributes());
@@ -129,10 +135,12 @@ std::string encode_header(const Dataset& dataset) {
   encode_shape(dataset.layout.chunk_shape, *header.mutable_chunk_shape());
   header.set_run_length(dataset.layout.run_length);
   header.set_free_segment_time(dataset.free_segment_time);
+  header.set_source_profile(dataset.source_profile);
+  header.set_quality_variable_name(dataset.quality_variable_name);
   return header.SerializeAsString();
 }
 
-Result<Dataset> decode_header(const std::string& blob) {
+Result<stored::Header> parse_header(const std::string& blob) {
   stored::Header header;
   if (!header.ParseFromString(blob) || header.format_version() < 1 ||
       header.format_version() > kFormatVersion) {
@@ -141,6 +149,10 @@ Result<Dataset> decode_header(const std::string& blob) {
         "dataset header is malformed or unsupported: format_version={}, expected 1 to {}",
         header.format_version(), kFormatVersion);
   }
+  return header;
+}
+
+Result<Dataset> decode_header(const stored::Header& header) {
   Dataset dataset;
   dataset.uuid = header.uuid();
   NEARCUT_ASSIGN_OR_RETURN(dataset.grid.calendar, parse_calendar(header.calendar()));
@@ -154,12 +166,18 @@ Result<Dataset> decode_header(const std::string& blob) {
     NEARCUT_ASSIGN_OR_RETURN(variable.stored_type, parse_data_type(encoded.stored_type()));
     variable.is_flag = encoded.is_flag();
     variable.attributes = decode_attributes(encoded.attributes());
+    if (header.format_version() >= kFirstVersionWithMeaning) {
+      NEARCUT_ASSIGN_OR_RETURN(variable.kind, parse_variable_kind(encoded.kind()));
+      NEARCUT_ASSIGN_OR_RETURN(variable.scale, parse_variable_scale(encoded.scale()));
+    }
   }
   dataset.attributes = decode_attributes(header.attributes());
   dataset.layout.segment_shape = decode_shape(header.segment_shape());
   dataset.layout.chunk_shape = decode_shape(header.chunk_shape());
   dataset.layout.run_length = header.run_length();
   dataset.free_segment_time = header.free_segment_time();
+  dataset.source_profile = header.source_profile();
+  dataset.quality_variable_name = header.quality_variable_name();
   return dataset;
 }
 
@@ -297,7 +315,8 @@ Result<std::vector<std::string>> load_suffix_blobs(
   NEARCUT_ASSIGN_OR_RETURN(blobs.emplace_back(), load_blob(0));
   std::int64_t next_index = 1;
   if (time_index >= kTimeStepsPerPage) {
-    NEARCUT_ASSIGN_OR_RETURN(const Dataset header, decode_header(blobs.front()));
+    NEARCUT_ASSIGN_OR_RETURN(const Dataset header,
+                             parse_header(blobs.front()).and_then(decode_header));
     const std::int64_t depth = header.layout.segment_shape.time;
     const std::int64_t segment_begin = has_translated_extents(header)
                                            ? std::max<std::int64_t>(time_index - 2 * depth, 0)
@@ -315,7 +334,8 @@ Result<Dataset> assemble_dataset_from_blobs(const std::string& name, std::int64_
   if (blobs.empty()) {
     return make_error(ErrorCode::invalid_argument, "dataset '{}' has no header", name);
   }
-  NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, decode_header(blobs.front()));
+  NEARCUT_ASSIGN_OR_RETURN(const stored::Header header, parse_header(blobs.front()));
+  NEARCUT_ASSIGN_OR_RETURN(Dataset dataset, decode_header(header));
   dataset.name = name;
   dataset.version = version;
   auto time = std::make_shared<Axis>(*dataset.grid.time);
@@ -335,6 +355,9 @@ Result<Dataset> assemble_dataset_from_blobs(const std::string& name, std::int64_
   NEARCUT_RETURN_IF_ERROR(validate_dataset(dataset));
   if (needs_correction) {
     correct_time_axis(dataset.grid.calendar, *time);
+  }
+  if (header.format_version() < kFirstVersionWithMeaning) {
+    std::ranges::for_each(dataset.variables, migrate_variable_meaning);
   }
   return dataset;
 }

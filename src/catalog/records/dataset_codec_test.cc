@@ -62,5 +62,40 @@ TEST(DatasetCorrectionTest, RemovesTimeNoiseAndCompletesMonths) {
   EXPECT_THAT(time.upper_bounds, ElementsAre(31 * kDay, 59 * kDay));
 }
 
+TEST(DatasetMeaningTest, KeepsTheStoredMeaningWhateverTheNamesSuggest) {
+  Dataset dataset = make_daily_dataset(2);
+  dataset.variables[0].name = "sst_anomaly";
+  dataset.variables[0].kind = VariableKind::direction;
+  dataset.variables[0].scale = VariableScale::absolute;
+  dataset.source_profile = "time_pattern = 'none'";
+  dataset.quality_variable_name = "sst_anomaly";
+
+  const Dataset parsed = parse_dataset(serialize_dataset(dataset)).value();
+
+  EXPECT_EQ(parsed.variables[0].kind, VariableKind::direction);
+  EXPECT_EQ(parsed.variables[0].scale, VariableScale::absolute);
+  EXPECT_EQ(parsed.source_profile, dataset.source_profile);
+  EXPECT_EQ(parsed.quality_variable_name, "sst_anomaly");
+}
+
+TEST(DatasetMeaningTest, InfersTheMeaningOfAHeaderOfFormatVersion2) {
+  const auto load_variable = [](std::string name, bool is_flag, Attributes attributes) {
+    Dataset dataset = make_daily_dataset(2);
+    dataset.variables[0] = {std::move(name), DataType::int16, is_flag, std::move(attributes), {{}}};
+    std::vector<std::string> blobs = split_dataset_into_blobs(dataset);
+    dataset_proto::Header header;
+    header.ParseFromString(blobs[0]);
+    header.set_format_version(2);
+    blobs[0] = header.SerializeAsString();
+    return assemble_dataset_from_blobs(dataset.name, dataset.version, blobs).value().variables[0];
+  };
+
+  EXPECT_EQ(load_variable("v", false, {{"units", "K"}}).scale, VariableScale::absolute);
+  EXPECT_EQ(load_variable("sses_bias", false, {{"units", "K"}}).scale, VariableScale::difference);
+  EXPECT_EQ(load_variable("qual_sst", true, {}).kind, VariableKind::flag);
+  EXPECT_EQ(load_variable("d", false, {{"standard_name", "wind_from_direction"}}).kind,
+            VariableKind::direction);
+}
+
 }  // namespace
 }  // namespace nearcut

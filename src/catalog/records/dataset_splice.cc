@@ -297,6 +297,7 @@ class Splicer {
     dataset = base_;
     truncate_dataset(dataset, result_.first_time_index);
     const auto time = std::make_shared<Axis>(*dataset.grid.time);
+    time->has_ambiguous_durations |= source_.grid.time->has_ambiguous_durations;
     dataset.grid.time = time;
     for (const Segment& segment : segments_) {
       add_segment_extents(segment,
@@ -370,6 +371,7 @@ SplicedDataset splice_dataset(Dataset base, const DatasetChange& change,
                               const std::string& generation) {
   if (change.source) {
     adopt_variables(base, change.source->variables);
+    base.source_profile = change.source->source_profile;
   }
   return Splicer(base, change, generation).splice_steps();
 }

@@ -85,6 +85,10 @@ Status validate_variables(const Dataset& dataset) {
           variable.name, get_step_count(dataset));
     }
   }
+  if (!dataset.quality_variable_name.empty() && !names.contains(dataset.quality_variable_name)) {
+    return make_error(ErrorCode::invalid_argument, "dataset '{}' lacks its quality variable '{}'",
+                      dataset.name, dataset.quality_variable_name);
+  }
   if (names.empty()) {
     return make_error(ErrorCode::invalid_argument, "dataset '{}' has no variables", dataset.name);
   }

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/log.h"
+#include "catalog/records/dataset_migration.h"
 #include "sources/series/chunk_traversal.h"
 #include "sources/series/source_paths.h"
 #include "storage/segment_layout.h"
@@ -109,6 +110,7 @@ Result<LocalDataset> read_local_dataset(const std::string& name,
   Dataset& dataset = series.dataset;
   dataset.name = name;
   dataset.version = 1;
+  std::ranges::for_each(dataset.variables, migrate_variable_meaning);
   NEARCUT_ASSIGN_OR_RETURN(dataset.layout,
                            choose_segment_layout(dataset.grid, dataset.variables, segment_shape));
   LocalDataset local{std::make_shared<Dataset>(dataset)};

@@ -5,6 +5,7 @@
 #include "base/processors.h"
 #include "base/text.h"
 #include "catalog/records/data_transactions.h"
+#include "catalog/records/dataset_migration.h"
 #include "catalog/records/dataset_validation.h"
 #include "catalog/records/ingest_parts.h"
 #include "client/ingest/fingerprint.h"
@@ -232,7 +233,9 @@ class SourceIngest {
     for (const DatasetVariable& variable : series_.dataset.variables) {
       summary_.variable_names.push_back(variable.name);
     }
-    return replace_standard_names();
+    NEARCUT_RETURN_IF_ERROR(replace_standard_names());
+    std::ranges::for_each(series_.dataset.variables, migrate_variable_meaning);
+    return {};
   }
 
   Status replace_standard_names() {
