@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "etcd/etcd_members.h"
+#include "etcd/etcd_version.h"
 #include "etcd/member_admission.h"
 #include "net/http_server.h"
 
@@ -466,6 +467,7 @@ class MemberGuard {
 Status run_etcd_member(const fs::path& config_path, const std::string& etcd_program) {
   std::signal(SIGPIPE, SIG_IGN);
   NEARCUT_ASSIGN_OR_RETURN(MemberConfig config, load_member_config(config_path));
+  NEARCUT_RETURN_IF_ERROR(check_etcd_version(etcd_program));
   NEARCUT_RETURN_IF_ERROR(create_private_directories(config.data_directory));
   if (!config.document.value("force-new-cluster", false)) {
     NEARCUT_ASSIGN_OR_RETURN(const Json settings, MemberGuard(config).wait_for_admission());

@@ -303,3 +303,20 @@ def test_new_catalog_is_neither_backed_up_nor_restored_beside_the_lost_one(tmp_p
 
         assert "etcd lacks writes" in backup.stderr and not (tmp_path / "backup").exists()
         assert "holds a new catalog" in restore.stderr
+
+
+@pytest.mark.parametrize("version_line", ["etcd Version: 3.5.9", "etcd Version: 3.40.1", ""])
+def test_member_refuses_an_untested_etcd_version(cluster, tmp_path, version_line):
+    config = json.loads(Path(cluster.get_nodes("metadata")[0]["config_path"]).read_text())
+    config["data-dir"] = str(tmp_path / "data")
+    (config_path := tmp_path / "etcd.yml").write_text(json.dumps(config))
+    (program := tmp_path / "etcd").write_text(f"#!/bin/sh\necho '{version_line}'\n")
+    program.chmod(0o755)
+
+    process = cluster.run(
+        "catalog", "run-member", "--etcd", program, "--config", config_path, check=False
+    )
+
+    assert f"prints '{version_line}'" in process.stderr
+    assert "supports only etcd 3.4" in process.stderr
+    assert not (tmp_path / "data").exists()
