@@ -11,9 +11,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::string_view kAllocatorKey = "client link";
 constexpr std::chrono::milliseconds kReportTimeout{500};
-constexpr double kRateSampleWeight = 0.2;
-/// Below 1 because the kernel counts TcpSample::transfer_time in ticks of up to 10 ms.
-constexpr double kMinContinuousFraction = 0.9;
 
 std::string serialize_traffic(const TrafficByUser& users) {
   query_wire::TrafficReport report;
@@ -45,8 +42,7 @@ void ClientLinkService::start_ticks() {
 
 std::optional<double> ClientLinkService::find_measured_rate(const std::string& user_name) const {
   const std::scoped_lock lock(mutex_);
-  const auto entry = measured_rates_by_user_.find(user_name);
-  return entry == measured_rates_by_user_.end() ? std::nullopt : std::optional(entry->second);
+  return bottlenecks_.find_measured_rate(user_name);
 }
 
 ClientLinkState ClientLinkService::get_link_state(const std::string& user_name) const {
@@ -87,9 +83,6 @@ ClientLinkService::TrafficSample ClientLinkService::sample_traffic() {
     }
     const double bytes_per_second =
         static_cast<double>(sample.acknowledged_bytes) / interval.count();
-    if (sample.transfer_time >= kMinContinuousFraction * interval) {
-      traffic.continuous_user_names.insert(user_name);
-    }
     traffic.link_samples_by_user[user_name].add_connection(sample, interval);
     traffic.users[user_name].add_traffic(
         sample.has_unsent_bytes && !sample.is_receiver_limited
@@ -103,13 +96,6 @@ ClientLinkService::TrafficSample ClientLinkService::sample_traffic() {
 void ClientLinkService::record_measured_rates(const TrafficSample& sample) {
   const std::scoped_lock lock(mutex_);
   bottlenecks_.record_samples(sample.link_samples_by_user);
-  for (const auto& [name, traffic] : sample.users) {
-    if (traffic.is_congested() && sample.continuous_user_names.contains(name)) {
-      double& rate =
-          measured_rates_by_user_.try_emplace(name, traffic.bytes_per_second).first->second;
-      rate += kRateSampleWeight * (traffic.bytes_per_second - rate);
-    }
-  }
 }
 
 void ClientLinkService::apply_limits(const Result<IncomingMessage>& response) {

@@ -3,7 +3,6 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "gateway/link_bottlenecks.h"
@@ -23,8 +22,7 @@ class ClientLinkService {
   void start_ticks();
   void stop_ticks() { timer_.cancel(); }
 
-  /// Returns the bytes per second that the user received from this gateway when the network last
-  /// limited them.
+  /// See LinkBottlenecks.
   [[nodiscard]] std::optional<double> find_measured_rate(const std::string& user_name) const;
 
   [[nodiscard]] ClientLinkState get_link_state(const std::string& user_name) const;
@@ -37,9 +35,6 @@ class ClientLinkService {
  private:
   struct TrafficSample {
     TrafficByUser users;
-    /// The users with a connection that was transferring for the whole interval. The rate of the
-    /// others is that of their queries, however congested the link is during each burst.
-    std::set<std::string> continuous_user_names;
     std::map<std::string, UserLinkSample> link_samples_by_user;
   };
 
@@ -56,7 +51,6 @@ class ClientLinkService {
   bool has_limits_ = false;
 
   mutable std::mutex mutex_;
-  std::map<std::string, double> measured_rates_by_user_;
   LinkBottlenecks bottlenecks_;
   Timer timer_;
 };

@@ -12,7 +12,11 @@ namespace {
 /// Decompressing at this rate costs a client little, and behind a tunnel or a proxy a slow link
 /// looks like a slow receiver.
 constexpr double kSlowBytesPerSecond = 100e6;
+/// Below 1 because the kernel counts in ticks of up to 10 ms.
 constexpr double kMinBusyFraction = 0.9;
+constexpr double kRateSampleWeight = 0.2;
+/// A link cannot deliver this multiple of its rate.
+constexpr double kRefutingRateFactor = 2;
 /// Fewer consecutive samples may be a burst, or a client that syncs its file.
 constexpr int kMinLimitedSampleCount = 3;
 /// Compression may remove the bottleneck, so the evidence must last much longer than it takes to
@@ -47,6 +51,7 @@ void LinkBottlenecks::record_samples(const std::map<std::string, UserLinkSample>
   using enum ClientLinkState;
   for (const auto& [user_name, sample] : samples_by_user) {
     histories_by_user_.try_emplace(user_name);
+    update_measured_rate(user_name, sample);
   }
   for (auto& [user_name, history] : histories_by_user_) {
     const auto sample = samples_by_user.find(user_name);
@@ -63,6 +68,24 @@ void LinkBottlenecks::record_samples(const std::map<std::string, UserLinkSample>
     }
   }
   std::erase_if(histories_by_user_, [](const auto& entry) { return entry.second.age > kMaxAge; });
+}
+
+void LinkBottlenecks::update_measured_rate(const std::string& user_name,
+                                           const UserLinkSample& sample) {
+  if (const auto rate = find_measured_rate(user_name);
+      rate && sample.bytes_per_second > kRefutingRateFactor * *rate) {
+    measured_rates_by_user_.erase(user_name);
+  }
+  if (sample.is_congested) {
+    double& rate =
+        measured_rates_by_user_.try_emplace(user_name, sample.bytes_per_second).first->second;
+    rate += kRateSampleWeight * (sample.bytes_per_second - rate);
+  }
+}
+
+std::optional<double> LinkBottlenecks::find_measured_rate(const std::string& user_name) const {
+  const auto entry = measured_rates_by_user_.find(user_name);
+  return entry == measured_rates_by_user_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 ClientLinkState LinkBottlenecks::get_link_state(const std::string& user_name) const {

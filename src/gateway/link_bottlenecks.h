@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "net/tcp_flow.h"
@@ -42,7 +43,13 @@ class LinkBottlenecks {
 
   [[nodiscard]] ClientLinkState get_link_state(const std::string& user_name) const;
 
+  /// Returns the bytes per second that the user received when the network last limited them, unless
+  /// they have since received much more.
+  [[nodiscard]] std::optional<double> find_measured_rate(const std::string& user_name) const;
+
  private:
+  void update_measured_rate(const std::string& user_name, const UserLinkSample& sample);
+
   struct History {
     ClientLinkState state = ClientLinkState::unknown;
     /// The samples since `state` was last confirmed.
@@ -53,6 +60,7 @@ class LinkBottlenecks {
   };
 
   std::map<std::string, History> histories_by_user_;
+  std::map<std::string, double> measured_rates_by_user_;
 };
 
 /// A local client, which runs on the gateway's host, has no link unless it is a tunnel or a proxy.

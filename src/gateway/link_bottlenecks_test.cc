@@ -44,6 +44,17 @@ TEST(LinkBottlenecksTest, DistinguishesFastCongestedLinkFromFastReceiver) {
   EXPECT_EQ(classify_connections({sample}), fast);
 }
 
+TEST(LinkBottlenecksTest, ForgetsMeasuredRateThatFasterTransferRefutes) {
+  LinkBottlenecks bottlenecks;
+  record_samples(bottlenecks, {.bytes_per_second = 5e6, .is_congested = true}, 1);
+  record_samples(bottlenecks, kSlowSample, 1);
+  EXPECT_EQ(bottlenecks.find_measured_rate("ada"), 5e6);
+
+  record_samples(bottlenecks, kFastSample, 1);
+
+  EXPECT_EQ(bottlenecks.find_measured_rate("ada"), std::nullopt);
+}
+
 TEST(LinkBottlenecksTest, CountsSlowReceiverButNotSlowQueryOrStalledClient) {
   EXPECT_EQ(classify_connections({kSlowConnection}), slow);
   EXPECT_EQ(classify_connections(

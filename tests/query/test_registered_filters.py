@@ -468,17 +468,20 @@ def test_registration_survives_the_loss_of_any_node_and_queries_need_no_etcd():
 
 def test_query_survives_killed_filter_processes(cluster, source):
     register_variant(cluster, "slow_copy", ON_BLOCK="for (volatile int i = 0; i < 1 << 22; ++i) {}")
-    killed_count = 0
+    query = source.select().filter("slow_copy")
 
-    with ThreadPoolExecutor(1) as executor:
-        query = source.select().filter("slow_copy")
-        future = executor.submit(source.assert_matches, query, copy=source.values)
-        while killed_count < 2 and not future.done():
-            for process in list_filter_processes(cluster):
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    if is_confined(process) and process.status() == psutil.STATUS_RUNNING:
-                        process.kill()
-                        killed_count += 1
-        future.result()
+    def kill_processes_during_query():
+        """Returns their number, which is 0 if the query ends before one is seen to run."""
+        killed_count = 0
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(source.assert_matches, query, copy=source.values)
+            while killed_count < 2 and not future.done():
+                for process in list_filter_processes(cluster):
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        if is_confined(process) and process.status() == psutil.STATUS_RUNNING:
+                            process.kill()
+                            killed_count += 1
+            future.result()
+        return killed_count
 
-    assert killed_count > 0
+    wait_until(kill_processes_during_query, "a running filter process was killed")

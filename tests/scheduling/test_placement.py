@@ -16,7 +16,6 @@ from bench.users import add_user, add_users, connect_user
 from harness.cluster import IS_SANITIZER_BUILD, wait_until
 from harness.deployment import CLIENT_ADDRESS, STORAGE_ADDRESS, start_networked_cluster
 from harness.network import can_create_namespaces
-from nearcut.config import load_config
 
 
 @pytest.fixture(scope="module")
@@ -92,7 +91,7 @@ def test_placement_follows_ratio_that_changes_during_query(cluster, monkeypatch)
 
 
 def test_explanation_uses_measured_link_rates(cluster):
-    client = connect_user(load_config(cluster.config_path), gateway_index=0)
+    client = connect_user(add_user(cluster, "explaining-user"), gateway_index=0)
     query = make_main_job(range(50)) | {"filters": [], "dtype": "float32"}
     link_bound_query = place_filters(make_main_job(range(10), resolution=2), cut_index=0)
     client_bound_query = query | {"box": make_main_job(range(1))["box"]}

@@ -32,6 +32,11 @@ def mount_small_disks(directory, count):
         yield directory
 
 
+def resize_disks(directory, size_bytes):
+    for disk in directory.glob("data/storage-*"):
+        subprocess.run(["mount", "-o", f"remount,size={size_bytes}", disk], check=True)
+
+
 def write_days(path, days, width):
     """Writes `width` x `width` incompressible int32 values for each of `days`."""
     values = np.random.default_rng(0).integers(0, 2**31, (len(days), width, width), np.int32)
@@ -49,7 +54,10 @@ def fail_ingest_and_add_nodes(directory, stored_day_count, day_count):
         options = "--segment-shape", "1,80,200"
         if stored_day_count:
             path = write_days(directory / "old.nc", range(stored_day_count), 400)
+            # The random UUID decides a node's share, which can reach into its disk's reserve.
+            resize_disks(root, 20 * MEBIBYTE)
             cluster.run("ingest", "old", path, *options)
+            resize_disks(root, 16 * MEBIBYTE)
         path = write_days(directory / "new.nc", range(day_count), 400)
         arguments = ["ingest", "new", path, *options]
         if cluster.run(*arguments, check=False).returncode == 0:

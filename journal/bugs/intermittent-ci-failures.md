@@ -1,0 +1,12 @@
+# Three tests that failed now and then
+
+Each was repeated on a 32-core machine at a load average of 50 to 80.
+
+| Test | Failures | Cause | Fix |
+|---|---|---|---|
+| `test_repeating_an_ingest_does_not_prevent_moves` | 2 of 16 | The set-up. The dataset's random UUID decides which groups get its 90 runs, so a node got 216 to 240 shards, and 239 reach into the disk's reserve. | The disks are larger while the set-up ingests, and have their former size afterwards. The data, the tested steps and their timeouts are unchanged. |
+| `test_query_survives_killed_filter_processes` | 1 of 60 | The test. Listing child processes scans all of `/proc`, and the query ended before one was seen to run: `killed_count` was 0. | The test repeats the query, checking each result, until it has killed a process. |
+| `test_explanation_uses_measured_link_rates` | 6 of 6 on a cluster whose client link was slow earlier; 0 of 2 otherwise | The product. One congested sample of 100 ms set a user's client link rate for ever, and `explain` named that link as the bottleneck. | A transfer at twice the measured rate removes it. The test has its own user, so that earlier tests leave no rate. |
+
+The third failure was not reproduced in the order of CI. That a stall of an earlier test's connection left the rate there
+is an inference. Demanding three consecutive samples was rejected: a result of 1.3 MB at 5 MB/s gives only two.
