@@ -1,5 +1,7 @@
+#include "base/log.h"
 #include "cli/commands.h"
 #include "node/node.h"
+#include "service/memory.h"
 
 namespace nearcut {
 
@@ -12,7 +14,13 @@ Command make_node_command() {
                           .value_name = "FILE",
                           .is_required = true}},
           .run = [](const Arguments& arguments) {
-            return load_node_config(arguments.get_text("--config")).and_then(run_node);
+            return load_node_config(arguments.get_text("--config"))
+                .and_then([](const NodeConfig& config) {
+                  if (const Status status = lock_program_pages(config.memory_bytes); !status) {
+                    log_warning("{}", status.error().message);
+                  }
+                  return run_node(config);
+                });
           }};
 }
 

@@ -210,6 +210,9 @@ void NodeScheduler::deliver_result_frame(CoordinatorId coordinator_id, Block fra
 }
 
 void NodeScheduler::finish_job(CoordinatorId coordinator_id, JobOutcome outcome) {
+  if (!outcome.status && outcome.status.error().code == ErrorCode::unavailable) {
+    log_info("a client must reconnect: {}", outcome.status.error().message);
+  }
   channels_.at(coordinator_id)->push_event(std::move(outcome));
 }
 

@@ -260,11 +260,7 @@ std::shared_ptr<PreparedJob> PlanService::make_job(std::shared_ptr<const QueryPl
                                                    JobDatasets datasets) {
   const auto locate_replicas =
       [this, dataset = plan->sources.front().scan.dataset](const SegmentPosition& position) {
-        auto holders = data_.get_placement_map()->get_segment_holders(*dataset, position);
-        if (holders.size() >= kReplicaCount) {
-          std::swap(holders.front(), holders[choose_replica_index(position)]);
-        }
-        return holders;
+        return data_.get_placement_map()->get_complete_holders(*dataset, position);
       };
   auto job = std::make_shared<PreparedJob>(std::move(plan), locate_replicas);
   if (needs_storage_node_memory(job->get_plan(), context_.membership)) {

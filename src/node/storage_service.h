@@ -53,8 +53,14 @@ class StorageService final : public Service {
   const ShardCopier::Dependencies copying_{node_.self.id,       node_.rpc, catalog_,
                                            node_.memory.ingest, *store_,   node_.memory.read};
   const VersionLoader load_version_ = resolver_.get_loader();
-  ShardRepairer repairer_{copying_, node_.membership, load_version_, repair_meter_,
-                          std::bind_front(&StorageService::handle_defect, this)};
+  ShardRepairer repairer_{copying_,
+                          node_.membership,
+                          load_version_,
+                          repair_meter_,
+                          std::bind_front(&StorageService::handle_defect, this),
+                          [this](const PlacementMap& map, std::size_t group_index) {
+                            return maintainer_.is_group_complete(map, group_index);
+                          }};
   Scrubber scrubber_{{node_.config, catalog_, load_version_, blobs_, *store_, repairer_,
                       [this] { maintainer_.request_full_check(); }}};
   const ReplicaMaintainer::UploadCopier copy_uploads_ =

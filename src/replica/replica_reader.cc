@@ -31,10 +31,6 @@ class ClusterReplicas final : public ReplicaAccess {
     std::vector<NodeId> peers = list_holders(position);
     std::erase(peers, sources_.node_id);
     const std::int64_t segment_id = get_segment_id(*dataset_, position);
-    // Both replicas share the load, while each segment stays in one page cache.
-    if (peers.size() == kReplicaCount) {
-      std::swap(peers.front(), peers[choose_replica_index(position)]);
-    }
     Result<IncomingMessage> response =
         sources_.caller.call_any(std::move(peers), kReadChunks, encode_read_header(request),
                                  context_.is_cancelled, sources_.unreachable_nodes);
@@ -51,10 +47,19 @@ class ClusterReplicas final : public ReplicaAccess {
   }
 
  private:
+  /// The complete holders are first. The others may have the files that were written during a move.
   [[nodiscard]] std::vector<NodeId> list_holders(const SegmentPosition& position) const {
     const auto map = sources_.catalog.get_snapshot()->placement;
-    return map->groups.empty() ? std::vector<NodeId>{}
-                               : map->get_segment_holders(*dataset_, position);
+    if (map->groups.empty()) {
+      return {};
+    }
+    std::vector<NodeId> holders = map->get_complete_holders(*dataset_, position);
+    for (NodeId& id : map->get_segment_holders(*dataset_, position)) {
+      if (std::ranges::count(holders, id) == 0) {
+        holders.push_back(std::move(id));
+      }
+    }
+    return holders;
   }
 
   const ReplicaSources sources_;

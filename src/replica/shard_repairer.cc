@@ -167,8 +167,12 @@ Result<std::optional<CorruptShard>> ShardRepairer::examine_shard(
   // Also on a node that is no replica, because the replicas may have no other source.
   NEARCUT_RETURN_IF_ERROR(verify_duplicates(node_.store, shard, meter_.bytes, stop_token));
   const PlacementMap& map = *snapshot.placement;
-  if (!map.groups[map.get_group_index(*candidate->dataset, key.position)].has_replica(
-          node_.node_id)) {
+  const std::size_t group_index = map.get_group_index(*candidate->dataset, key.position);
+  const PlacementGroup& group = map.groups[group_index];
+  // The copy of a moving group brings its absent shards.
+  if (!group.has_replica(node_.node_id) ||
+      (group.is_new_holder(node_.node_id) && !node_.store.contains_shard(key) &&
+       !is_group_complete_(map, group_index))) {
     return std::nullopt;
   }
   const Status verification = verify_local_shard(node_.store, shard, meter_.bytes, stop_token);

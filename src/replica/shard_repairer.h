@@ -23,15 +23,19 @@ namespace nearcut {
 /// new one waits, also after a restart. Thread-safe.
 class ShardRepairer {
  public:
+  /// Returns true if this node has confirmed that it stores all files of a group.
+  using GroupPredicate = std::function<bool(const PlacementMap&, std::size_t group_index)>;
+
   /// `on_defect` is called once for each shard whose defect is confirmed.
   ShardRepairer(ShardCopier::Dependencies dependencies, const Membership& membership,
                 VersionLoader load_version, WriteMeter& meter,
-                std::function<void(ShardDefect)> on_defect)
+                std::function<void(ShardDefect)> on_defect, GroupPredicate is_group_complete)
       : node_(std::move(dependencies)),
         membership_(membership),
         load_version_(std::move(load_version)),
         meter_(meter),
-        on_defect_(std::move(on_defect)) {}
+        on_defect_(std::move(on_defect)),
+        is_group_complete_(std::move(is_group_complete)) {}
 
   void start();
   void stop() { task_.stop(); }
@@ -75,6 +79,7 @@ class ShardRepairer {
   const VersionLoader load_version_;
   WriteMeter& meter_;
   const std::function<void(ShardDefect)> on_defect_;
+  const GroupPredicate is_group_complete_;
   mutable std::mutex mutex_;
   /// A shard stays here until its first repair has ended.
   std::set<ShardKey> new_shards_;

@@ -73,6 +73,12 @@ class FailureDetector {
   [[nodiscard]] std::vector<std::string> handle_tick(Time now);
 
   [[nodiscard]] std::size_t get_suspected_count() const { return suspected_count_; }
+  /// Returns the suspected part of the peers that any job or read of this node depends on.
+  [[nodiscard]] double get_suspected_fraction() const {
+    return static_cast<double>(suspected_count_) /
+           static_cast<double>(std::max<std::size_t>(monitored_peers_.size(), 1));
+  }
+
   /// Grows with the number of monitored peers.
   [[nodiscard]] Time get_ping_interval() const;
 

@@ -71,6 +71,9 @@ struct JobIdentity {
   bool is_small = false;
   /// Opaque input of SchedulerHost::prepare_job(), sent once to each participating node.
   std::string specification;
+  /// The partitions of one query have equal values, and different `job_id`s. On every node they
+  /// have one fair share, and are not concurrent jobs. Empty for a job without partitions.
+  std::string group_id;
 };
 
 /// An admitted job that this node is to coordinate.

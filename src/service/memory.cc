@@ -1,10 +1,14 @@
 #include "service/memory.h"
 
+#include <link.h>
 #include <malloc.h>
 #include <pthread.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <span>
+#include <system_error>
 
 #include "base/file.h"
 #include "base/thread.h"
@@ -25,6 +29,8 @@ constexpr std::size_t kFullFilterBytes = 26 * kMebibyte;
 /// `work` and `combine` provide it in equal parts.
 constexpr std::size_t kMaxExtraRequestBytes = 32 * kMebibyte;
 constexpr std::size_t kThreadStackBytes = kMebibyte;
+/// A smaller budget has no slack for the unused half of the program's 30 MB.
+constexpr std::uint64_t kMinPreloadingMemoryBytes = kGibibyte;
 
 /// Percentages of the memory that remains after the overhead and the pool `filter`.
 struct PoolShares {
@@ -126,6 +132,29 @@ void configure_allocators(const MemoryLayout& layout) {
   pthread_attr_setstacksize(&attributes, kThreadStackBytes);
   pthread_setattr_default_np(&attributes);
   pthread_attr_destroy(&attributes);
+}
+
+Status lock_program_pages(std::uint64_t memory_bytes) {
+  unsigned flags = memory_bytes < kMinPreloadingMemoryBytes ? MLOCK_ONFAULT : 0;
+  const auto lock_object = [](dl_phdr_info* object, std::size_t /*size*/, void* data) {
+    for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader reports addresses as integers.
+      const auto* address = reinterpret_cast<const void*>(object->dlpi_addr + segment.p_vaddr);
+      // The bytes beyond p_filesz are anonymous memory.
+      if (segment.p_type == PT_LOAD &&
+          mlock2(address, segment.p_filesz, *static_cast<unsigned*>(data)) != 0) {
+        return errno;
+      }
+    }
+    return 0;
+  };
+  if (const int error_number = dl_iterate_phdr(lock_object, &flags); error_number != 0) {
+    return make_error(ErrorCode::resource_exhausted,
+                      "cannot lock the program in memory ({}), so a busy disk can stall this node; "
+                      "raise RLIMIT_MEMLOCK (`ulimit -l`, or LimitMEMLOCK of systemd) to 128 MiB",
+                      std::generic_category().message(error_number));
+  }
+  return {};
 }
 
 void trim_heap_periodically(const std::stop_token& stop_token, std::uint64_t memory_bytes) {

@@ -64,6 +64,11 @@ struct NodeMemory {
 /// before starting threads.
 void configure_allocators(const MemoryLayout& layout);
 
+/// Keeps the code and constants of the program and its libraries resident. Scans would otherwise
+/// evict them from the page cache, and every thread would wait behind the reads of a busy disk.
+/// Returns ErrorCode::resource_exhausted if RLIMIT_MEMLOCK is too low.
+[[nodiscard]] Status lock_program_pages(std::uint64_t memory_bytes);
+
 /// Returns the heap's free pages to the operating system whenever resident memory nears
 /// `memory_bytes`, until a stop is requested.
 void trim_heap_periodically(const std::stop_token& stop_token, std::uint64_t memory_bytes);

@@ -82,7 +82,8 @@ void Client::run_while_connected(Time time, EventQueue::Action action) {
 JobRequest Client::make_request() {
   JobRequest request{.coordinator_id = connection_->coordinator_id,
                      .identity = {fmt::format("job-{}", job_index_), job_->get_shape().user,
-                                  job_->get_shape().is_small, std::to_string(job_index_)},
+                                  job_->get_shape().is_small, std::to_string(job_index_),
+                                  job_->get_shape().group_id},
                      .description = job_,
                      .stored_ratios = job_->list_stored_ratios(),
                      .is_resumed = connection_count_ > 1};

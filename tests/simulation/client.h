@@ -41,6 +41,7 @@ class Client {
   /// Empty until the job has ended, and if it was cancelled.
   [[nodiscard]] const std::optional<JobOutcome>& get_outcome() const { return outcome_; }
   [[nodiscard]] Time get_elapsed_time() const { return end_time_ - behavior_.start_time; }
+  [[nodiscard]] std::size_t get_reconnect_count() const { return connection_count_ - 1; }
 
  private:
   struct Connection {

@@ -260,6 +260,40 @@ TEST(SchedulerTest, ReadsThroughThirdNodeIfGatewayReachesNoReplica) {
   EXPECT_EQ(world.get_violation(), std::nullopt);
 }
 
+TEST(SchedulerTest, KeepsItsClientWhileAFewOfManyNodesArePaused) {
+  World world({.storage_node_count = 60, .storage_thread_count = 1}, kSeed);
+  const Client& client = world.add_client(make_time_mean(1500));
+  for (const std::size_t index : {3, 17, 40}) {
+    Node& node = *world.nodes[index];
+    world.events.schedule_at(1s, [&node] { node.pause_process(); });
+    world.events.schedule_at(3s, [&node] { node.resume_process(); });
+  }
+
+  world.run_clients(kDeadline);
+
+  EXPECT_EQ(world.get_violation(), std::nullopt);
+  EXPECT_GT(client.get_elapsed_time(), 3s);
+  EXPECT_EQ(client.get_reconnect_count(), 0);
+}
+
+TEST(SchedulerTest, PartitionsOfAQueryHaveOneShare) {
+  World world({}, kSeed);
+  const Client& whole = world.add_client(make_time_mean(600));
+  JobShape partition = make_time_mean(200);
+  partition.group_id = "partitioned";
+  for (int index = 0; index < 3; ++index) {
+    world.add_client(partition);
+  }
+
+  world.run_clients(kDeadline);
+
+  EXPECT_EQ(world.get_violation(), std::nullopt);
+  // With a share each, the partitions would need two thirds of the time.
+  for (const auto& client : world.clients) {
+    EXPECT_GT(to_seconds(client->get_elapsed_time()), 0.85 * to_seconds(whole.get_elapsed_time()));
+  }
+}
+
 TEST(SchedulerTest, KeepsTheWorkOfACombinerThatCannotReachItsCheckpointNode) {
   ClusterShape shape{.storage_thread_count = 1, .disk_bytes_per_second = 1e7};
   // An overloaded host extends the timeout.

@@ -68,6 +68,8 @@ struct JobShape {
   std::set<std::int64_t> corrupt_input_ids;
   /// If set, tasks read the chunks of this box through the page cache.
   std::optional<ArchiveBox> box;
+  /// As in JobIdentity.
+  std::string group_id;
 
   [[nodiscard]] double get_input_bytes() const {
     return static_cast<double>(segment_count * tasks_per_segment * task_input_bytes);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "base/hash.h"
 #include "catalog/records/data_records.pb.h"
@@ -64,6 +65,11 @@ bool PlacementGroup::has_holder(std::string_view node_id) const {
   return has_replica(node_id) || std::ranges::count(former_replicas, node_id) > 0;
 }
 
+bool PlacementGroup::is_new_holder(std::string_view node_id) const {
+  return is_moving() &&
+         std::ranges::count(former_replicas | std::views::take(kReplicaCount), node_id) == 0;
+}
+
 std::vector<std::string> PlacementGroup::get_holders() const {
   std::vector<std::string> holders = former_replicas;
   std::ranges::stable_partition(holders, [this](const auto& id) { return has_replica(id); });
@@ -89,6 +95,21 @@ std::size_t PlacementMap::get_group_index(std::string_view blob_id) const {
 std::vector<std::string> PlacementMap::get_segment_holders(const Dataset& dataset,
                                                            const SegmentPosition& position) const {
   return groups[get_group_index(dataset, position)].get_holders();
+}
+
+std::vector<std::string> PlacementMap::get_complete_holders(const Dataset& dataset,
+                                                            const SegmentPosition& position) const {
+  const PlacementGroup& group = groups[get_group_index(dataset, position)];
+  std::vector<std::string> holders = group.get_holders();
+  std::erase_if(holders, [&](const std::string& id) {
+    return group.is_new_holder(id) || (group.is_moving() && excluded_nodes.contains(id));
+  });
+  if (holders.empty()) {
+    holders = group.get_holders();
+  } else if (holders.size() == kReplicaCount) {
+    std::swap(holders.front(), holders[choose_replica_index(position)]);
+  }
+  return holders;
 }
 
 std::vector<std::size_t> PlacementMap::list_node_groups(std::string_view node_id) const {

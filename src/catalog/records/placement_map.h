@@ -22,7 +22,7 @@ struct PlacementGroup {
   /// The ids of the nodes that must store all of the group's files. Writes go to both.
   std::array<std::string, kReplicaCount> replicas;
   /// The nodes that were the replicas when the group was last known to be complete, and any that
-  /// were replicas since. Empty unless `replicas` are still copying files from them.
+  /// were replicas since, in that order. Empty unless `replicas` are still copying files from them.
   std::vector<std::string> former_replicas;
   /// The map epoch at which `replicas` last changed.
   std::int64_t epoch = 0;
@@ -31,6 +31,9 @@ struct PlacementGroup {
   /// A holder is a replica or a former replica.
   [[nodiscard]] bool has_holder(std::string_view node_id) const;
   [[nodiscard]] bool is_moving() const { return !former_replicas.empty(); }
+
+  /// Returns true if the node has joined the group since it was last complete.
+  [[nodiscard]] bool is_new_holder(std::string_view node_id) const;
 
   /// Returns every node that may store files of the group, the most complete first.
   [[nodiscard]] std::vector<std::string> get_holders() const;
@@ -60,6 +63,12 @@ struct PlacementMap {
   /// while its group is being moved. Nodes that are down are included.
   [[nodiscard]] std::vector<std::string> get_segment_holders(const Dataset& dataset,
                                                              const SegmentPosition& position) const;
+
+  /// Returns the holders that should run the segment's tasks. While its group is being moved, these
+  /// are the replicas of its last complete state, unless both are excluded. The first alternates
+  /// between segments, so that the nodes share the load and each segment stays in one page cache.
+  [[nodiscard]] std::vector<std::string> get_complete_holders(
+      const Dataset& dataset, const SegmentPosition& position) const;
 
   /// Returns the indices of the groups of which `node_id` is a replica.
   [[nodiscard]] std::vector<std::size_t> list_node_groups(std::string_view node_id) const;

@@ -135,6 +135,22 @@ TEST(PlacementTest, KeepsEverySegmentsHoldersWhenGroupsSplit) {
   EXPECT_EQ(parse_placement_map(serialize_placement_map(map)).value(), map);
 }
 
+TEST(PlacementTest, CompleteHoldersHadTheSegmentBeforeAllMoves) {
+  const Dataset dataset = make_daily_dataset(2000);
+  const PlacementMap original = balance_map({}, make_nodes(6));
+  PlacementMap map = balance_map(original, make_nodes(9));
+  ASSERT_TRUE(exclude_nodes(map, {"node-3"}));
+  map = balance_map(map, make_nodes(11));
+
+  for (std::int64_t id = 0; id < get_segment_count(dataset); ++id) {
+    const SegmentPosition position = get_segment_position(dataset, id);
+    std::vector<NodeId> expected_ids = original.get_segment_holders(dataset, position);
+    std::erase(expected_ids, "node-3");
+    ASSERT_THAT(map.get_complete_holders(dataset, position),
+                ::testing::UnorderedElementsAreArray(expected_ids));
+  }
+}
+
 TEST(PlacementTest, VisitsEachSegmentInItsOwnGroup) {
   const Dataset dataset = make_daily_dataset(1000, {16, 2, 3});
   const PlacementMap map = balance_map({}, make_nodes(4));

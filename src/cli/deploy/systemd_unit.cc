@@ -30,6 +30,8 @@ RestartSec=1
 # SIGTERM must not reach the processes of registered filters, whose exit counts as a crash.
 KillMode=mixed
 LimitNOFILE=65536
+# A node locks its program in memory, where scans cannot evict it.
+LimitMEMLOCK=128M
 UMask=0077
 NoNewPrivileges=yes
 CapabilityBoundingSet=

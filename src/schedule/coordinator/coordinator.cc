@@ -10,6 +10,11 @@ namespace {
 
 constexpr int kMaxExclusionDoublings = 7;
 constexpr int kMaxRelayedPingCount = 8;
+/// A gateway that suspects this fraction of its peers is probably cut off. Among hundreds of busy
+/// nodes, a few are always late (journal/design/false-suspicion.md).
+constexpr double kMinIsolatedFraction = 1.0 / 4;
+/// The other replicas take the work of a smaller fraction, which costs less than a reconnection.
+constexpr double kMinProbedFraction = 1.0 / 16;
 
 bool is_retriable(ErrorCode code) {
   return code == ErrorCode::unavailable || code == ErrorCode::data_loss ||
@@ -111,8 +116,9 @@ void Coordinator::handle_tick() {
   if (phase_ == Phase::checking_readability) {
     readability_check_->get_dispatcher().handle_tick();
   } else if (phase_ == Phase::running && check_isolation()) {
-    finish_job({make_error(ErrorCode::unavailable, "gateway '{}' cannot reach several other nodes",
-                           job_.node.options.node_id)});
+    finish_job({make_error(ErrorCode::unavailable,
+                           "gateway '{}' cannot reach several other nodes: suspected_node_count={}",
+                           job_.node.options.node_id, job_.node.peers.get_suspected_count())});
   } else if (phase_ == Phase::running) {
     segments_.handle_tick();
     replace_lagging_combiner();
@@ -365,8 +371,11 @@ bool Coordinator::check_isolation() {
   }
   // Two lost nodes may be a combiner and its checkpoint node. If both have really failed, the next
   // coordinator never had a session with them, and continues.
-  if (lost_count >= 2 || reachable_counts[0] > 0) {
-    return lost_count >= 2;
+  if (lost_count >= 2 && job_.node.peers.get_suspected_fraction() >= kMinIsolatedFraction) {
+    return true;
+  }
+  if (reachable_counts[0] > 0) {
+    return false;
   }
   // If another gateway answers, the storage nodes have failed, and this node has not.
   const std::size_t session_count = job_.sessions.get_sessions().size();
@@ -380,7 +389,8 @@ void Coordinator::probe_suspected_nodes() {
   const Time now = job_.node.now;
   const Time interval = job_.node.options.tuning.heartbeat_timeout;
   if (job_.request.identity.is_small || !job_.request.can_reconnect ||
-      now - probe_time_ < interval) {
+      now - probe_time_ < interval ||
+      job_.node.peers.get_suspected_fraction() < kMinProbedFraction) {
     return;
   }
   for (const auto& [node_id, session] : job_.sessions.get_sessions()) {

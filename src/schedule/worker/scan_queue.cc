@@ -43,7 +43,7 @@ bool will_need_tile(const WorkerJob& job, const ScanKey& tile_key) {
 }
 
 void charge_job(WorkerJob& job, double slot_count, Time now) {
-  job.usage.slots.add_slots(slot_count, now);
+  job.group->slots.add_slots(slot_count, now);
   job.user_usage->slots.add_slots(slot_count, now);
 }
 
@@ -111,6 +111,7 @@ void ScanQueue::remove_job(WorkerJob& job) {
   if (!std::exchange(job.first_scan_time, std::nullopt)) {
     return;
   }
+  --job.group->scanning_job_count;
   std::erase(jobs_, &job);
   std::erase(new_jobs_, &job);
   ineligible_jobs_.erase(&job);
@@ -268,6 +269,7 @@ const std::vector<WorkerExecution*>& ScanQueue::get_members(
 
 void ScanQueue::add_job(WorkerJob& job) {
   job.first_scan_time = context_.now;
+  ++job.group->scanning_job_count;
   jobs_.push_back(&job);
   new_jobs_.push_back(&job);
   for (auto& [tile_key, tile] : tiles_) {
@@ -304,7 +306,7 @@ std::vector<ScanQueue::Tile*> ScanQueue::sort_tiles() {
     double score = 0;
     for (const WorkerJob* job : tile.jobs) {
       score += (kInitialJobAge + context_.now - *job->first_scan_time).count() /
-               job->get_profile().input_bytes;
+               job->get_profile().input_bytes / static_cast<double>(job->group->scanning_job_count);
     }
     entries.emplace_back(std::pair(tile.first_offer_time, -score), &tile);
     max_offered_score = std::max(max_offered_score, tile.is_offered() ? score : 0);
@@ -385,8 +387,9 @@ void ScanQueue::offer_scan(Scan& scan, const std::vector<WorkerJob*>& jobs) cons
   scan.is_offered = true;
   for (WorkerJob* job : jobs) {
     if (!job->get_profile().scan_box.contains_key(scan.key) ||
-        std::ranges::any_of(scan.members,
-                            [&](const auto* member) { return &member->get_job() == job; })) {
+        std::ranges::any_of(scan.members, [&](const auto* member) {
+          return member->get_job().group == job->group;
+        })) {
       continue;
     }
     scan.close_offer(*job);

@@ -28,7 +28,8 @@ void add_count(std::map<Key, int>& counts, const std::type_identity_t<Key>& key,
 }  // namespace
 
 void SlotTable::count_execution(const WorkerExecution& execution, int change) {
-  add_count(scan_counts_by_job_, &execution.get_job(), execution.get_scan_key() ? change : 0);
+  add_count(scan_counts_by_job_, execution.get_job().group.get(),
+            execution.get_scan_key() ? change : 0);
 }
 
 void SlotTable::update_usage(const WorkerExecution& execution, const ExecutionUsage& previous,
@@ -54,7 +55,7 @@ void SlotTable::update_usage(const WorkerExecution& execution, const ExecutionUs
   if (const int change = int{current.is_running} - int{previous.is_running}; change != 0) {
     running_count_ += change;
     job.running_count += change;
-    job.usage.slots.add_slots(change * execution.get_slot_charge(), context_.now);
+    job.group->slots.add_slots(change * execution.get_slot_charge(), context_.now);
     job.user_usage->slots.add_slots(change * execution.get_slot_charge(), context_.now);
   }
 }

@@ -59,7 +59,7 @@ class SlotTable {
 
   const SchedulerContext& context_;
   /// The executions that have a scan key.
-  std::map<const WorkerJob*, int> scan_counts_by_job_;
+  std::map<const JobGroup*, int> scan_counts_by_job_;
   /// The executions that use each slot, by WorkerExecution::get_scan_id().
   /// Indexed by JobIdentity::is_small.
   std::array<std::map<WorkId, int>, 2> used_slots_;

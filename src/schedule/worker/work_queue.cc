@@ -80,7 +80,7 @@ WorkerExecution* WorkQueue::select_execution() {
         job,
         {.has_low_priority = !job->is_small(),
          .user_usage = job->user_usage->slots.get_priority_value(context_.now),
-         .job_usage = job->usage.slots.get_priority_value(context_.now)}};
+         .job_usage = job->group->slots.get_priority_value(context_.now)}};
     if (job->queued_executions.front()->get_scan_key() && slots_.has_concurrent_scans()) {
       scan_candidates.push_back(candidate);
     } else if (!next || candidate.rank < next->rank) {
@@ -116,7 +116,7 @@ std::vector<WorkerExecution*> WorkQueue::select_scan_members(WorkerExecution& fi
   });
   // Tasks of one job need different chunks, so they gain nothing from each other.
   if (std::ranges::all_of(candidates, [&](const WorkerExecution* candidate) {
-        return &candidate->get_job() == &first.get_job();
+        return candidate->get_job().group == first.get_job().group;
       })) {
     return members;
   }
@@ -187,7 +187,7 @@ void WorkQueue::keep_eligible_candidates(std::vector<Candidate>& candidates) con
     const WorkerJob& next_job =
         *next_jobs_by_user.try_emplace(job.user_usage.get(), &job).first->second;
     return !is_within_share(job.user_usage->slots, next_user_usage) ||
-           !is_within_share(job.usage.slots, next_job.usage.slots);
+           !is_within_share(job.group->slots, next_job.group->slots);
   });
 }
 

@@ -29,7 +29,8 @@ bool is_valid_command(const JobDescription& job, const wire::Command& command) {
 
 std::shared_ptr<const JobIdentity> make_job_identity(const wire::OpenSession& request) {
   return std::make_shared<const JobIdentity>(
-      JobIdentity{request.job_id(), request.user(), request.is_small(), request.specification()});
+      JobIdentity{request.job_id(), request.user(), request.is_small(), request.specification(),
+                  request.group_id()});
 }
 
 bool has_current_description(const WorkerJob& job) {
@@ -176,6 +177,7 @@ void Worker::handle_tick() {
       }
     }
   }
+  std::erase_if(groups_, [](const auto& entry) { return entry.second.use_count() == 1; });
   std::erase_if(usage_by_user_, [&](const auto& entry) {
     return entry.second.use_count() == 1 &&
            entry.second->slots.get_priority_value(context_.now) < kNegligibleUsage;
@@ -247,6 +249,11 @@ Worker::JobPointer Worker::find_or_add_job(const wire::OpenSession& request) {
     job->identity = make_job_identity(request);
     std::shared_ptr<ResourceUsage>& usage = usage_by_user_[request.user()];
     job->user_usage = usage = usage ? usage : std::make_shared<ResourceUsage>();
+    job->group = std::make_shared<JobGroup>();
+    if (!request.group_id().empty()) {
+      job->group =
+          groups_.try_emplace({request.user(), request.group_id()}, job->group).first->second;
+    }
   }
   return job;
 }

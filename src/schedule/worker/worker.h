@@ -79,6 +79,8 @@ class Worker {
   std::map<CoordinatorId, JobPointer> jobs_by_coordinator_;
   std::vector<CoordinatorId> reporting_coordinator_ids_;
   std::map<std::string, std::shared_ptr<ResourceUsage>> usage_by_user_;
+  /// By user and JobIdentity::group_id.
+  std::map<std::pair<std::string, std::string>, std::shared_ptr<JobGroup>> groups_;
   std::map<std::string, Time> ping_deadlines_by_node_;
   /// The recent fraction of ticks at which every CPU permit was taken.
   double saturated_fraction_ = 0;

@@ -17,10 +17,17 @@ namespace nearcut::schedule {
 
 class WorkerExecution;
 
-/// What a user or a job holds on one node.
+/// What a user holds on one node.
 struct ResourceUsage {
   SlotUsage slots;
   std::size_t combine_bytes = 0;
+};
+
+/// The partitions of one query, or a job without partitions.
+struct JobGroup {
+  SlotUsage slots;
+  /// The members that have a WorkerJob::first_scan_time.
+  std::size_t scanning_job_count = 0;
 };
 
 /// A result segment that a node combines.
@@ -51,7 +58,11 @@ struct WorkerJob {
   /// The specification has changed since the running preparation began.
   bool is_preparation_outdated = false;
   std::shared_ptr<ResourceUsage> user_usage;
-  ResourceUsage usage;
+  std::shared_ptr<JobGroup> group;
+  /// Not shared in the group, since the client may read its partitions at different rates.
+  struct {
+    std::size_t combine_bytes = 0;
+  } usage;
 
   CoordinatorId coordinator_id = 0;
   std::string coordinator_node_id;
