@@ -27,7 +27,7 @@ include(cmake/NearcutModule.cmake)
 
 # A module depends only on the modules before it.
 foreach(module base memory grid stream filters disk storage scan sources result output net etcd
-               catalog plan schedule service replica ingest executor gateway node client cli)
+               catalog plan schedule service replica ingest executor job gateway node client cli)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tests/simulation EXCLUDE_FROM_ALL)

@@ -1,2 +1,2 @@
-add_nearcut_module(gateway nearcut_executor nearcut_ingest nearcut_output)
+add_nearcut_module(gateway nearcut_job nearcut_ingest nearcut_output)
 embed_files(gateway ${CMAKE_CURRENT_SOURCE_DIR}/web gateway/web/static_files.h)

@@ -27,14 +27,14 @@ JobRecord make_job_record(const JobReport& report, const NodeId& gateway_id, boo
   const auto seconds =
       static_cast<double>(duration_cast<std::chrono::seconds>(since_epoch).count());
   JobRecord record;
-  record.set_user_name(report.user_name);
+  record.set_user_name(report.key.user_name);
   record.set_user_id(report.user_id);
-  record.set_job_id(report.job_id);
+  record.set_job_id(report.key.job_id);
   record.set_is_active(report.is_active());
   record.set_submit_time(duration_cast<std::chrono::microseconds>(since_epoch).count());
   record.set_summary(
-      format_json({{"job_id", report.job_id},
-                   {"user", report.user_name},
+      format_json({{"job_id", report.key.job_id},
+                   {"user", report.key.user_name},
                    {"state", get_job_state_name(report.state)},
                    {"gateway", gateway_id},
                    {"submitted_at", format_time_value(Calendar::standard, seconds) + "Z"},
@@ -65,18 +65,18 @@ Result<RpcResponse> list_local_jobs(Gateway& gateway, const IncomingMessage& mes
 
 Result<RpcResponse> cancel_local_job(Gateway& gateway, const IncomingMessage& message) {
   NEARCUT_ASSIGN_OR_RETURN(const auto selector, parse_header<JobSelector>(message));
-  gateway.cancel_job(selector.user_name(), selector.job_id());
+  gateway.cancel_job({selector.user_name(), selector.job_id()});
   return RpcResponse{};
 }
 
 Result<RpcResponse> list_local_cancellations(Gateway& gateway, const IncomingMessage&) {
   query_wire::CancellationList list;
   const auto now = std::chrono::steady_clock::now();
-  for (const auto& [user_name, job_id, expiry_time] : gateway.jobs.list_cancellations()) {
+  for (const auto& [key, expiry_time] : gateway.jobs.list_cancellations()) {
     if (expiry_time > now) {
       auto& entry = *list.add_cancellations();
-      entry.set_user_name(user_name);
-      entry.set_job_id(job_id);
+      entry.set_user_name(key.user_name);
+      entry.set_job_id(key.job_id);
       entry.set_remaining_milliseconds((expiry_time - now) / std::chrono::milliseconds(1));
     }
   }
@@ -116,10 +116,10 @@ ClusterJobs collect_jobs(Gateway& gateway, const User& user, const std::string& 
   std::ranges::sort(jobs.records, std::greater(), [](const JobRecord& record) {
     return std::pair(record.is_active(), record.submit_time());
   });
-  std::set<std::pair<std::string, std::string>> seen_jobs;
+  std::set<JobKey> seen_jobs;
   std::size_t finished_count = 0;
   for (JobRecord& record : std::exchange(jobs.records, {})) {
-    if (seen_jobs.emplace(record.user_name(), record.job_id()).second &&
+    if (seen_jobs.insert({record.user_name(), record.job_id()}).second &&
         (record.is_active() || finished_count++ < max_finished_count)) {
       jobs.records.push_back(std::move(record));
     }
@@ -219,7 +219,7 @@ void fetch_cancellations(Gateway& gateway) {
     const auto now = std::chrono::steady_clock::now();
     std::deque<JobRegistry::Cancellation> cancellations;
     for (const auto& entry : list->cancellations()) {
-      cancellations.push_back({entry.user_name(), entry.job_id(),
+      cancellations.push_back({{entry.user_name(), entry.job_id()},
                                now + std::chrono::milliseconds(entry.remaining_milliseconds())});
     }
     gateway.jobs.adopt_cancellations(cancellations);

@@ -4,10 +4,10 @@
 
 #include "executor/node_scheduler.h"
 #include "gateway/file_response.h"
-#include "gateway/query_reports.h"
-#include "gateway/request_planner.h"
 #include "gateway/routes.h"
-#include "gateway/stored_sizes.h"
+#include "job/query_reports.h"
+#include "job/request_planner.h"
+#include "job/stored_sizes.h"
 #include "net/http.h"
 #include "plan/query.h"
 #include "result/stream_encoder.h"
@@ -22,8 +22,9 @@ constexpr std::size_t kMaxRequestBytes = kMaxQueryBytes + kMebibyte;
 /// still be an HTTP error.
 class StreamSink final : public ResultSink {
  public:
-  StreamSink(HttpExchange& exchange, std::optional<Cursor> cursor)
-      : exchange_(exchange), cursor_(std::move(cursor)) {}
+  StreamSink(HttpExchange& exchange, const ClientLinkService& client_links,
+             std::optional<Cursor> cursor)
+      : exchange_(exchange), client_links_(client_links), cursor_(std::move(cursor)) {}
 
   Status accept_plan(const QueryPlan& /*plan*/,
                      std::function<Status()> check_interruption) override {
@@ -37,8 +38,14 @@ class StreamSink final : public ResultSink {
     return encoder_.write_progress(progress);
   }
   Status accept_frame(ByteSpan frame) override { return encoder_.write_buffer(frame); }
-  [[nodiscard]] std::optional<CompressionOffer> find_compression_offer() const override {
-    return parse_compression_offer(exchange_.find_header(kResultCompressionHeader).value_or(""));
+  [[nodiscard]] std::function<ResultCompression()> make_compression_selector() const override {
+    const auto offer =
+        parse_compression_offer(exchange_.find_header(kResultCompressionHeader).value_or(""));
+    if (!offer) {
+      return {};
+    }
+    return std::bind_front(&ClientLinkService::select_compression, &client_links_,
+                           exchange_.get_user().name, *offer, exchange_.is_client_local());
   }
 
   [[nodiscard]] bool has_started() const { return has_started_; }
@@ -60,6 +67,7 @@ class StreamSink final : public ResultSink {
   }
 
   HttpExchange& exchange_;
+  const ClientLinkService& client_links_;
   std::optional<Cursor> cursor_;
   bool has_started_ = false;
   ResultStreamEncoder encoder_{std::bind_front(&StreamSink::write_bytes, this)};
@@ -89,7 +97,7 @@ Status serve_query(Gateway& gateway, const std::shared_ptr<FileResponder>& files
   if (const auto format_name = exchange.find_query_parameter("format")) {
     return files->serve_query(std::move(request), *format_name, exchange);
   }
-  StreamSink sink(exchange, request.cursor);
+  StreamSink sink(exchange, gateway.client_links, request.cursor);
   const QueryOutcome outcome = run_query(gateway, exchange, std::move(request), sink);
   return outcome || sink.has_started() ? sink.end_stream(outcome)
                                        : send_failure(exchange, outcome.error());
@@ -97,8 +105,9 @@ Status serve_query(Gateway& gateway, const std::shared_ptr<FileResponder>& files
 
 Status serve_explanation(Gateway& gateway, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(QueryRequest request, read_query_request(exchange));
+  HttpJobClient client(exchange);
   NEARCUT_ASSIGN_OR_RETURN(
-      auto planner, RequestPlanner::create(gateway.plans, exchange, std::move(request.query_text)));
+      auto planner, RequestPlanner::create(gateway.plans, client, std::move(request.query_text)));
   request = {};
   const InterruptionCheck check_client = [&] { return check_client_connection(exchange); };
   const auto create_plan = [&]() -> PlanService::PlanResult {
@@ -108,7 +117,7 @@ Status serve_explanation(Gateway& gateway, HttpExchange& exchange) {
     return make_plan_pool_error(gateway.context.self.id);
   };
   NEARCUT_ASSIGN_OR_RETURN(const CheckedJob checked, gateway.memory_checker.create_checked_job(
-                                                         exchange, create_plan, check_client));
+                                                         client, create_plan, check_client));
   const PlanMeasurements measurements{
       gateway.scheduler.get_metrics().link,
       gateway.client_links.find_measured_rate(exchange.get_user().name),

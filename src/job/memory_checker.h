@@ -8,7 +8,7 @@
 
 #include "executor/capacity.h"
 #include "executor/plan_service.h"
-#include "net/http_exchange.h"
+#include "job/job_client.h"
 
 namespace nearcut {
 
@@ -24,10 +24,10 @@ class MemoryChecker {
  public:
   explicit MemoryChecker(const NodeContext& context);
 
-  /// A slow check beyond the share of the user of `exchange` frees its plan and the exchange's
+  /// A slow check beyond the share of the user of `client` frees its plan and the client's
   /// reservation, waits, and calls `create_plan` again.
   [[nodiscard]] Result<CheckedJob> create_checked_job(
-      HttpExchange& exchange, const std::function<PlanService::PlanResult()>& create_plan,
+      JobClient& client, const std::function<PlanService::PlanResult()>& create_plan,
       const InterruptionCheck& check_interruption);
 
  private:

@@ -1,4 +1,4 @@
-#include "gateway/admission_service.h"
+#include "job/admission_service.h"
 
 #include "base/hash.h"
 #include "executor/capacity.h"

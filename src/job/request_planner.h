@@ -5,19 +5,19 @@
 #include <string>
 
 #include "executor/plan_service.h"
-#include "net/spool.h"
+#include "job/job_client.h"
 
 namespace nearcut {
 
-/// Plans the query of one HTTP request, any number of times. In between, its text is in a spool and
+/// Plans the query of one job, any number of times. In between, its text is in a spool and
 /// needs no reservation.
 class RequestPlanner {
  public:
-  /// `plans` and `exchange` must outlive the planner.
-  [[nodiscard]] static Result<RequestPlanner> create(PlanService& plans, HttpExchange& exchange,
+  /// `plans` and `client` must outlive the planner.
+  [[nodiscard]] static Result<RequestPlanner> create(PlanService& plans, JobClient& client,
                                                      std::string query_text);
 
-  /// Returns a job that the plan pool or, if it is temporary, the exchange's reservation covers.
+  /// Returns a job that the plan pool or, if it is temporary, the client's reservation covers.
   /// A plan that exceeds the request pool waits for the plan pool. While it
   /// waits, it calls `check_interruption`, whose error it returns.
   [[nodiscard]] PlanService::PlanResult create_plan(
@@ -31,18 +31,18 @@ class RequestPlanner {
   [[nodiscard]] PlanService::PlanResult try_create_pooled_plan(
       const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption);
 
-  /// Sets the exchange's reservation without waiting. After an error it may hold nothing.
+  /// Sets the client's reservation without waiting. After an error it may hold nothing.
   [[nodiscard]] Status try_reserve_memory(std::size_t byte_count);
 
  private:
-  RequestPlanner(PlanService& plans, HttpExchange& exchange, Spool query_text)
-      : plans_(&plans), exchange_(&exchange), query_text_(std::move(query_text)) {}
+  RequestPlanner(PlanService& plans, JobClient& client, Spool query_text)
+      : plans_(&plans), client_(&client), query_text_(std::move(query_text)) {}
 
   [[nodiscard]] PlanService::PlanResult run_planner(
       const PinnedVersions& pinned_versions, const std::function<Status()>& check_interruption);
 
   PlanService* plans_;
-  HttpExchange* exchange_;
+  JobClient* client_;
   Spool query_text_;
   /// The size of the plan for which try_create_plan() last returned a null job.
   std::size_t dropped_plan_bytes_ = 0;

@@ -1,17 +1,15 @@
-#include "gateway/gateway.h"
+#include "job/job_runner.h"
 
 #include "base/hash.h"
 #include "base/log.h"
 #include "catalog/records/users.h"
 #include "executor/capacity.h"
 #include "executor/exceptions.h"
-#include "executor/message_types.h"
 #include "executor/node_scheduler.h"
-#include "executor/query.pb.h"
 #include "executor/unreadable_segments.h"
-#include "gateway/query_reports.h"
-#include "gateway/request_planner.h"
-#include "gateway/stored_sizes.h"
+#include "job/query_reports.h"
+#include "job/request_planner.h"
+#include "job/stored_sizes.h"
 #include "result/compressed_buffer.h"
 #include "result/output_attributes.h"
 
@@ -20,7 +18,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::size_t kNodeBytesPerHistoryByte = 256;
 constexpr std::size_t kMaxReportedTextBytes = 4 * kKibibyte;
 constexpr std::size_t kJobIdBytes = 8;
 /// A cursor up to this size counts as part of its connection's memory, and so does an error.
@@ -56,41 +53,60 @@ JobState get_final_state(const QueryFailure& failure) {
   }
 }
 
-/// One call of run_query().
-class QueryRun {
+/// Takes one job through JobState::planning, queued and running to a final state.
+class JobRunner {
  public:
-  QueryRun(Gateway& gateway, HttpExchange& exchange, QueryRequest request, ResultSink& sink)
-      : gateway_(gateway),
-        exchange_(exchange),
-        user_(exchange.get_user()),
+  JobRunner(JobServices& services, JobClient& client, QueryRequest request, ResultSink& sink)
+      : services_(services),
+        client_(client),
         request_(std::move(request)),
         sink_(sink),
         report_{
-            .user_name = user_.name,
-            .user_id = get_user_id(gateway.context.catalog, user_.name),
-            .job_id = request_.job_id.empty() ? generate_random_hex(kJobIdBytes) : request_.job_id,
+            .key = {client.get_user().name,
+                    request_.job_id.empty() ? generate_random_hex(kJobIdBytes) : request_.job_id},
+            .user_id = get_user_id(services.context.catalog, client.get_user().name),
             .submit_time = std::chrono::system_clock::now(),
             .query_text =
                 request_.query_text.size() <= kMaxReportedTextBytes ? request_.query_text : ""},
-        handle_(gateway.jobs.add_job(report_, channel_)) {}
+        handle_(services.jobs.add_job(report_, channel_)) {}
 
   QueryOutcome run_to_end() {
-    const Status status = convert_exceptions([this] { return run_phases(); });
-    if (status) {
-      report_.state = JobState::completed;
-      gateway_.completed_selected_bytes += report_.selected_bytes;
-    } else {
-      record_error(status.error());
+    while (report_.is_active()) {
+      const Result<JobState> next_state = convert_exceptions([this] { return run_state(); });
+      report_.state = next_state ? *next_state : record_error(next_state.error());
+    }
+    finish_job();
+    return report_.state == JobState::completed ? QueryOutcome(std::move(report_.statistics_text))
+                                                : tl::make_unexpected(std::move(failure_));
+  }
+
+ private:
+  /// Does the work of the current state, and returns the next one.
+  Result<JobState> run_state() {
+    switch (report_.state) {
+      case JobState::planning:
+        return plan_job().and_then([this] { return request_admission(); });
+      case JobState::queued:
+        return wait_for_slot().map([] { return JobState::running; });
+      default:
+        return execute_job().map([] { return JobState::completed; });
+    }
+  }
+
+  void finish_job() {
+    const bool is_complete = report_.state == JobState::completed;
+    if (is_complete) {
+      services_.completed_selected_bytes += report_.selected_bytes;
     }
     if (coordinator_id_ != 0) {
-      if (!status) {
-        statistics_ = gateway_.scheduler.get_job_statistics(coordinator_id_);
+      if (!is_complete) {
+        statistics_ = services_.scheduler.get_job_statistics(coordinator_id_);
       }
-      gateway_.scheduler.stop_job(coordinator_id_, select_stop_mode());
+      services_.scheduler.stop_job(coordinator_id_, select_stop_mode());
     } else if (failure_.retry_after_seconds) {
       retain_earlier_work();
     } else if (request_.cursor && report_.is_large && report_.state == JobState::cancelled) {
-      gateway_.scheduler.broadcast_discard(user_.name, report_.job_id);
+      services_.scheduler.broadcast_discard(report_.key.user_name, report_.key.job_id);
     }
     admission_.reset();
     publish_report();
@@ -98,29 +114,29 @@ class QueryRun {
     if (const Status interruption = channel_->check_interruption();
         report_.state == JobState::disconnected && !interruption &&
         interruption.error().code == ErrorCode::cancelled) {
-      gateway_.cancel_job(user_.name, report_.job_id);
+      services_.cancel_job(report_.key);
     }
     log_info("job_id={} user={} state={} dataset={} selected_bytes={} elapsed_seconds={:.3f}{}{}",
-             report_.job_id, user_.name, get_job_state_name(report_.state), report_.dataset_name,
-             report_.selected_bytes, report_.elapsed_seconds, status ? "" : ": ",
-             report_.error_message);
-    return status ? QueryOutcome(std::move(report_.statistics_text))
-                  : tl::make_unexpected(std::move(failure_));
+             report_.key.job_id, report_.key.user_name, get_job_state_name(report_.state),
+             report_.dataset_name, report_.selected_bytes, report_.elapsed_seconds,
+             is_complete ? "" : ": ", report_.error_message);
   }
 
- private:
-  Status run_phases() {
+  Status plan_job() {
     NEARCUT_RETURN_IF_ERROR(reserve_cursor_memory());
-    NEARCUT_ASSIGN_OR_RETURN(planner_, RequestPlanner::create(gateway_.plans, exchange_,
-                                                              std::move(request_.query_text)));
     NEARCUT_ASSIGN_OR_RETURN(
-        CheckedJob checked, gateway_.memory_checker.create_checked_job(
-                                exchange_, [this] { return create_plan(); }, maintain_connection_));
+        planner_, RequestPlanner::create(services_.plans, client_, std::move(request_.query_text)));
+    NEARCUT_ASSIGN_OR_RETURN(CheckedJob checked,
+                             services_.memory_checker.create_checked_job(
+                                 client_, [this] { return create_plan(); }, maintain_connection_));
     job_ = std::move(checked.job);
     NEARCUT_RETURN_IF_ERROR(check_memory_demands(checked.demands));
-    NEARCUT_RETURN_IF_ERROR(sink_.accept_plan(
-        job_->get_plan(), [channel = channel_] { return channel->check_interruption(); }));
-    NEARCUT_RETURN_IF_ERROR(wait_for_admission());
+    return sink_.accept_plan(job_->get_plan(),
+                             [channel = channel_] { return channel->check_interruption(); });
+  }
+
+  Status execute_job() {
+    NEARCUT_RETURN_IF_ERROR(client_.release_memory());
     if (report_.is_large) {
       // Tells the client to tolerate the delays that coordinating the query causes.
       NEARCUT_RETURN_IF_ERROR(send_heartbeat());
@@ -155,22 +171,7 @@ class QueryRun {
   /// Keeps the work of the job's earlier coordinators from expiring while it has none.
   void retain_earlier_work() {
     if (request_.cursor && !request_.job_id.empty()) {
-      gateway_.scheduler.get_retention().retain_job(user_.name, report_.job_id);
-    }
-  }
-
-  /// A gateway that the client cannot reach would otherwise keep the job's slot and quota.
-  void supersede_other_connections() {
-    // A request that its client has abandoned must not interrupt a later one.
-    if (request_.job_id.empty() || !exchange_.is_client_connected()) {
-      return;
-    }
-    NodeContext& context = gateway_.context;
-    for (const NodeId& node_id : list_node_ids(context.membership, NodeRole::compute)) {
-      if (node_id != context.self.id) {
-        context.transport.send(node_id,
-                               {kSupersedeJob, encode_job_selector(user_.name, report_.job_id)});
-      }
+      services_.scheduler.get_retention().retain_job(report_.key.user_name, report_.key.job_id);
     }
   }
 
@@ -180,9 +181,9 @@ class QueryRun {
     if (byte_count <= kMaxUnreservedBytes) {
       return {};
     }
-    MemoryBudget& budget = gateway_.context.memory.spool;
+    MemoryBudget& budget = services_.context.memory.spool;
     NEARCUT_RETURN_IF_ERROR(check_memory_demand(
-        {"spool", byte_count, budget.get_limit_bytes(), gateway_.context.self.id}));
+        {"spool", byte_count, budget.get_limit_bytes(), services_.context.self.id}));
     NEARCUT_ASSIGN_OR_RETURN(cursor_reservation_,
                              budget.reserve_bytes(byte_count).map_error([](Error error) {
                                return Error{ErrorCode::unavailable, std::move(error.message)};
@@ -190,16 +191,18 @@ class QueryRun {
     return {};
   }
 
-  Status wait_for_admission() {
+  Result<JobState> request_admission() {
     const bool is_small = is_small_query(job_->get_plan());
-    admission_.emplace(is_small ? gateway_.small_admission : gateway_.large_admission, user_,
-                       /*is_reconnect=*/request_.cursor.has_value(),
-                       estimate_query_cost(job_->get_plan()),
-                       [this](AdmissionState state) { channel_->push_event(state); });
+    admission_.emplace(
+        is_small ? services_.small_admission : services_.large_admission, client_.get_user(),
+        /*is_reconnect=*/request_.cursor.has_value(), estimate_query_cost(job_->get_plan()),
+        [this](AdmissionState state) { channel_->push_event(state); });
     NEARCUT_ASSIGN_OR_RETURN(const JobEvent decision, wait_for_event());
     const AdmissionState state = std::get<AdmissionState>(decision);
-    if (!is_small && (request_.cursor || state != AdmissionState::running)) {
-      supersede_other_connections();
+    // A request that its client has abandoned must not interrupt a later one.
+    if (!is_small && (request_.cursor || state != AdmissionState::running) &&
+        !request_.job_id.empty() && client_.is_connected()) {
+      services_.supersede_job(report_.key);
     }
     if (state == AdmissionState::refused) {
       const AdmissionStatus status = admission_->get_status();
@@ -211,21 +214,17 @@ class QueryRun {
     }
     report_.is_large = !is_small;
     NEARCUT_RETURN_IF_ERROR(send_description_once());
-    if (state == AdmissionState::queued || job_->is_temporary) {
-      NEARCUT_RETURN_IF_ERROR(wait_for_slot(state));
-      NEARCUT_RETURN_IF_ERROR(send_description_once());
-    }
-    return exchange_.release_memory();
+    has_slot_ = state == AdmissionState::running;
+    return has_slot_ && !job_->is_temporary ? JobState::running : JobState::queued;
   }
 
   /// A waiting query holds no plan, so the length of the queue does not affect the plan pool.
-  Status wait_for_slot(AdmissionState state) {
+  Status wait_for_slot() {
     const PinnedVersions pinned_versions = job_->get_plan().pinned_versions;
     const std::size_t plan_bytes = estimate_plan_memory_bytes(job_->get_plan());
     job_.reset();
-    report_.state = JobState::queued;
-    NEARCUT_RETURN_IF_ERROR(exchange_.release_memory());
-    if (state == AdmissionState::queued) {
+    NEARCUT_RETURN_IF_ERROR(client_.release_memory());
+    if (!has_slot_) {
       NEARCUT_RETURN_IF_ERROR(send_heartbeat());
       NEARCUT_RETURN_IF_ERROR(wait_for_event());
     }
@@ -234,12 +233,12 @@ class QueryRun {
       NEARCUT_ASSIGN_OR_RETURN(
           job_, planner_->try_create_pooled_plan(pinned_versions, maintain_connection_));
       if (job_) {
-        return {};
+        return send_description_once();
       }
       do {
         NEARCUT_RETURN_IF_ERROR(channel_->wait_for_event(next_heartbeat_time_));
         NEARCUT_RETURN_IF_ERROR(maintain_connection_());
-      } while (!gateway_.plans.has_room_for_plan(plan_bytes, !report_.is_large));
+      } while (!services_.plans.has_room_for_plan(plan_bytes, !report_.is_large));
     }
   }
 
@@ -252,7 +251,7 @@ class QueryRun {
     const QueryPlan& plan = job_->get_plan();
     const std::size_t byte_count = estimate_description_memory_bytes(plan);
     if (!job_->is_temporary) {
-      NEARCUT_RETURN_IF_ERROR(exchange_.reserve_memory(byte_count, maintain_connection_));
+      NEARCUT_RETURN_IF_ERROR(client_.reserve_memory(byte_count, maintain_connection_));
     } else if (!planner_->try_reserve_memory(byte_count + estimate_plan_memory_bytes(plan))) {
       return {};
     }
@@ -266,8 +265,8 @@ class QueryRun {
     const Tiling& tiling = plan.result_tiling;
     NEARCUT_ASSIGN_OR_RETURN(
         ResultDescription description,
-        describe_result({report_.job_id, plan.computation_id, plan.pinned_versions, plan.query_text,
-                         dataset.name, dataset.uuid, dataset.version},
+        describe_result({report_.key.job_id, plan.computation_id, plan.pinned_versions,
+                         plan.query_text, dataset.name, dataset.uuid, dataset.version},
                         plan.result_schema, tiling.time_edges, tiling.lat_edges, tiling.lon_edges));
     for (const Source& source : plan.sources) {
       add_provenance_attributes(source.scan.dataset->attributes, description.attributes);
@@ -277,14 +276,15 @@ class QueryRun {
 
   void start_coordinator() {
     // Clients choose job ids, so the suffix keeps the partials of users and computations apart.
-    const std::string scope = job_->get_plan().computation_id + user_.name;
-    const Membership& membership = gateway_.context.membership;
+    const std::string scope = job_->get_plan().computation_id + report_.key.user_name;
+    const Membership& membership = services_.context.membership;
     JobRequest request{
         .coordinator_id = std::stoull(generate_random_hex(sizeof(CoordinatorId)), nullptr, 16) | 1U,
-        .identity = {fmt::format("{}.{:.32}", report_.job_id, compute_sha256(as_byte_span(scope))),
-                     user_.name, !report_.is_large, job_->specification},
+        .identity = {fmt::format("{}.{:.32}", report_.key.job_id,
+                                 compute_sha256(as_byte_span(scope))),
+                     report_.key.user_name, !report_.is_large, job_->specification},
         .description = job_,
-        .stored_ratios = fetch_stored_ratios(gateway_.context.rpc, *job_),
+        .stored_ratios = fetch_stored_ratios(services_.context.rpc, *job_),
         .storage_node_ids = list_node_ids(membership, NodeRole::storage),
         .compute_node_ids = list_node_ids(membership, NodeRole::compute),
         .is_resumed = request_.cursor.has_value(),
@@ -297,16 +297,11 @@ class QueryRun {
                                                       : std::optional<std::int64_t>(0);
       };
     }
-    if (const auto offer = sink_.find_compression_offer()) {
-      request.select_compression =
-          std::bind_front(&ClientLinkService::select_compression, &gateway_.client_links,
-                          user_.name, *offer, exchange_.is_client_local());
-    }
+    request.select_compression = sink_.make_compression_selector();
     coordinator_id_ = request.coordinator_id;
     run_start_time_ = Clock::now();
-    placement_check_.emplace(gateway_.context.catalog);
-    gateway_.scheduler.start_job(std::move(request), channel_);
-    report_.state = JobState::running;
+    placement_check_.emplace(services_.context.catalog);
+    services_.scheduler.start_job(std::move(request), channel_);
     publish_report();
   }
 
@@ -319,9 +314,9 @@ class QueryRun {
       Block& frame = std::get<Block>(event);
       NEARCUT_RETURN_IF_ERROR(sink_.accept_frame(frame.get_bytes()));
       result_bytes_ += get_frame_value_bytes(frame.get_bytes());
-      gateway_.delivered_bytes += frame.size();
+      services_.delivered_bytes += frame.size();
       frame = {};
-      gateway_.scheduler.release_result_frame(coordinator_id_);
+      services_.scheduler.release_result_frame(coordinator_id_);
     }
   }
 
@@ -330,7 +325,7 @@ class QueryRun {
     if (outcome.status || outcome.unreadable_segment_ids.empty()) {
       return outcome.status;
     }
-    if (gateway_.plans.has_outdated_extents(job_->get_plan())) {
+    if (services_.plans.has_outdated_extents(job_->get_plan())) {
       return make_error(ErrorCode::unavailable, "tail shards were merged while the query ran: {}",
                         outcome.status.error().message);
     }
@@ -358,7 +353,7 @@ class QueryRun {
 
   Status send_heartbeat() {
     if (coordinator_id_ != 0) {
-      statistics_ = gateway_.scheduler.get_job_statistics(coordinator_id_);
+      statistics_ = services_.scheduler.get_job_statistics(coordinator_id_);
     } else {
       retain_earlier_work();
     }
@@ -377,9 +372,9 @@ class QueryRun {
       report_.progress.completed_fraction = get_completed_fraction();
       report_.statistics_text = format_job_statistics(
           job_->get_plan(), statistics_,
-          {report_.job_id, result_bytes_, report_.elapsed_seconds, queued_seconds_});
+          {report_.key.job_id, result_bytes_, report_.elapsed_seconds, queued_seconds_});
     }
-    gateway_.jobs.update_job(handle_, report_);
+    services_.jobs.update_job(handle_, report_);
   }
 
   double get_completed_fraction() const {
@@ -393,7 +388,8 @@ class QueryRun {
                       static_cast<double>(statistics_.completed_segment_count) / segment_count));
   }
 
-  void record_error(const Error& error) {
+  /// Returns the final state.
+  JobState record_error(const Error& error) {
     const Status interruption = channel_->check_interruption();
     failure_.error = interruption ? error : interruption.error();
     // Clients do not reconnect after `cancelled`, so it must not report a lost connection.
@@ -402,8 +398,8 @@ class QueryRun {
     }
     // An error can quote a large query, and stays in memory until the client has read it.
     failure_.error.message = failure_.error.message.substr(0, kMaxUnreservedBytes);
-    report_.state = get_final_state(failure_);
     report_.error_message = failure_.error.message.substr(0, kMaxReportedTextBytes);
+    return get_final_state(failure_);
   }
 
   const Dataset& get_dataset() const { return *job_->get_plan().sources.front().scan.dataset; }
@@ -412,9 +408,8 @@ class QueryRun {
     return std::chrono::duration<double>(Clock::now() - start_time_).count();
   }
 
-  Gateway& gateway_;
-  HttpExchange& exchange_;
-  const User& user_;
+  JobServices& services_;
+  JobClient& client_;
   /// Its text moves to `planner_`.
   QueryRequest request_;
   ResultSink& sink_;
@@ -434,6 +429,7 @@ class QueryRun {
   std::shared_ptr<const PreparedJob> job_;
   bool has_sent_description_ = false;
   std::optional<AdmissionService::Registration> admission_;
+  bool has_slot_ = false;
   /// 0 until the job runs.
   CoordinatorId coordinator_id_ = 0;
   Clock::time_point run_start_time_;
@@ -446,31 +442,9 @@ class QueryRun {
 
 }  // namespace
 
-Gateway::Gateway(NodeContext& context, PlanService& plans, NodeScheduler& scheduler)
-    : context(context),
-      plans(plans),
-      scheduler(scheduler),
-      memory_checker(context),
-      small_admission(context, /*is_small=*/true),
-      large_admission(context, /*is_small=*/false),
-      client_links(context),
-      jobs(context.config.memory_bytes / kNodeBytesPerHistoryByte) {
-  context.transport.set_handler(kSupersedeJob, [this](const IncomingMessage& message) {
-    if (const auto selector = parse_header<query_wire::JobSelector>(message)) {
-      jobs.supersede_job(selector->user_name(), selector->job_id());
-    }
-  });
-}
-
-void Gateway::cancel_job(const std::string& user_name, const std::string& job_id) {
-  if (jobs.cancel_job(user_name, job_id)) {
-    scheduler.broadcast_discard(user_name, job_id);
-  }
-}
-
-QueryOutcome run_query(Gateway& gateway, HttpExchange& exchange, QueryRequest request,
-                       ResultSink& sink) {
-  return QueryRun(gateway, exchange, std::move(request), sink).run_to_end();
+QueryOutcome run_job(JobServices& services, JobClient& client, QueryRequest request,
+                     ResultSink& sink) {
+  return JobRunner(services, client, std::move(request), sink).run_to_end();
 }
 
 }  // namespace nearcut

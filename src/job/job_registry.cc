@@ -1,4 +1,4 @@
-#include "gateway/job_registry.h"
+#include "job/job_registry.h"
 
 #include <algorithm>
 #include <set>
@@ -10,13 +10,9 @@ constexpr std::chrono::minutes kCancellationLifetime{10};
 constexpr std::size_t kMaxCancellationCount = 4096;
 
 std::size_t get_memory_bytes(const JobReport& report) {
-  return sizeof(report) + report.user_name.size() + report.job_id.size() +
+  return sizeof(report) + report.key.user_name.size() + report.key.job_id.size() +
          report.query_text.size() + report.dataset_name.size() + report.statistics_text.size() +
          report.error_message.size();
-}
-
-bool is_same_job(const auto& left, const auto& right) {
-  return left.job_id == right.job_id && left.user_name == right.user_name;
 }
 
 Error make_cancellation_error(const std::string& job_id) {
@@ -43,12 +39,12 @@ JobRegistry::Handle JobRegistry::add_job(JobReport report, std::shared_ptr<JobCh
     channel->interrupt_job(make_shutdown_error());
   }
   for (const Cancellation& cancellation : cancellations_) {
-    if (is_same_job(cancellation, report) &&
+    if (cancellation.key == report.key &&
         std::chrono::steady_clock::now() < cancellation.expiry_time) {
-      channel->interrupt_job(make_cancellation_error(report.job_id));
+      channel->interrupt_job(make_cancellation_error(report.key.job_id));
     }
   }
-  interrupt_connections(report.user_name, report.job_id, make_superseded_error(report.job_id));
+  interrupt_connections(report.key, make_superseded_error(report.key.job_id));
   return active_jobs_.insert(active_jobs_.end(), {std::move(report), std::move(channel)});
 }
 
@@ -69,29 +65,30 @@ void JobRegistry::update_job(Handle handle, JobReport report) {
   }
 }
 
-bool JobRegistry::cancel_job(const std::string& user_name, const std::string& job_id) {
+bool JobRegistry::cancel_job(const JobKey& key) {
   const std::scoped_lock lock(mutex_);
   const auto now = std::chrono::steady_clock::now();
-  const Cancellation cancellation{user_name, job_id, now + kCancellationLifetime};
+  const Cancellation cancellation{key, now + kCancellationLifetime};
   std::erase_if(cancellations_, [&](const Cancellation& earlier) {
-    return earlier.expiry_time <= now || is_same_job(earlier, cancellation);
+    return earlier.expiry_time <= now || earlier.key == key;
   });
   if (cancellations_.size() == kMaxCancellationCount) {
     std::map<std::string_view, std::size_t> counts;
     for (const Cancellation& earlier : cancellations_) {
-      ++counts[earlier.user_name];
+      ++counts[earlier.key.user_name];
     }
     const auto largest =
         std::ranges::max_element(counts, {}, [](auto& entry) { return entry.second; });
-    cancellations_.erase(
-        std::ranges::find(cancellations_, largest->first, &Cancellation::user_name));
+    cancellations_.erase(std::ranges::find(
+        cancellations_, largest->first,
+        [](const Cancellation& entry) -> const std::string& { return entry.key.user_name; }));
   }
   cancellations_.push_back(cancellation);
-  interrupt_connections(user_name, job_id, make_cancellation_error(job_id));
+  interrupt_connections(key, make_cancellation_error(key.job_id));
   bool was_disconnected = false;
   for (History& history : histories_) {
     for (JobReport& report : history.reports) {
-      if (report.state == JobState::disconnected && is_same_job(report, cancellation)) {
+      if (report.state == JobState::disconnected && report.key == key) {
         report.state = JobState::cancelled;
         was_disconnected = true;
       }
@@ -107,27 +104,26 @@ std::deque<JobRegistry::Cancellation> JobRegistry::list_cancellations() const {
 
 void JobRegistry::adopt_cancellations(const std::deque<Cancellation>& cancellations) {
   const std::scoped_lock lock(mutex_);
-  std::set<std::pair<std::string, std::string>> known_jobs;
+  std::set<JobKey> known_jobs;
   for (const Cancellation& known : cancellations_) {
-    known_jobs.emplace(known.user_name, known.job_id);
+    known_jobs.insert(known.key);
   }
   for (auto entry = cancellations.rbegin();
        entry != cancellations.rend() && cancellations_.size() < kMaxCancellationCount; ++entry) {
-    if (!known_jobs.contains({entry->user_name, entry->job_id})) {
+    if (!known_jobs.contains(entry->key)) {
       cancellations_.push_front(*entry);
     }
   }
 }
 
-void JobRegistry::supersede_job(const std::string& user_name, const std::string& job_id) {
+void JobRegistry::supersede_job(const JobKey& key) {
   const std::scoped_lock lock(mutex_);
-  interrupt_connections(user_name, job_id, make_superseded_error(job_id));
+  interrupt_connections(key, make_superseded_error(key.job_id));
 }
 
-void JobRegistry::interrupt_connections(const std::string& user_name, const std::string& job_id,
-                                        const Error& error) {
+void JobRegistry::interrupt_connections(const JobKey& key, const Error& error) {
   for (const ActiveJob& job : active_jobs_) {
-    if (job.report.job_id == job_id && job.report.user_name == user_name) {
+    if (job.report.key == key) {
       job.channel->interrupt_job(error);
     }
   }
@@ -144,8 +140,8 @@ void JobRegistry::stop_jobs() {
 std::vector<JobReport> JobRegistry::list_jobs(std::string_view user_name, std::string_view job_id,
                                               std::size_t max_finished_count) const {
   const auto is_selected = [&](const JobReport& report) {
-    return (user_name.empty() || report.user_name == user_name) &&
-           (job_id.empty() || report.job_id == job_id);
+    return (user_name.empty() || report.key.user_name == user_name) &&
+           (job_id.empty() || report.key.job_id == job_id);
   };
   const std::scoped_lock lock(mutex_);
   std::vector<JobReport> reports;

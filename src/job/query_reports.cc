@@ -1,4 +1,4 @@
-#include "gateway/query_reports.h"
+#include "job/query_reports.h"
 
 #include <nlohmann/json.hpp>
 #include <random>

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "executor/job_channel.h"
+#include "executor/job_key.h"
 #include "result/messages.h"
 
 namespace nearcut {
@@ -33,12 +34,11 @@ inline constexpr std::array kFinalJobStates = {JobState::completed, JobState::fa
 
 [[nodiscard]] std::string_view get_job_state_name(JobState state);
 
-/// One connection of a job to one gateway. The user and the job id identify the job.
+/// One connection of a job to one gateway.
 struct JobReport {
-  std::string user_name;
+  JobKey key;
   /// From get_user_id(). Hides the job from a later user of the same name.
   std::string user_id;
-  std::string job_id;
   JobState state = JobState::planning;
   std::chrono::system_clock::time_point submit_time;
   double elapsed_seconds = 0;
@@ -67,8 +67,7 @@ class JobRegistry {
   using Handle = std::list<ActiveJob>::iterator;
 
   struct Cancellation {
-    std::string user_name;
-    std::string job_id;
+    JobKey key;
     std::chrono::steady_clock::time_point expiry_time;
   };
 
@@ -82,14 +81,14 @@ class JobRegistry {
 
   /// Interrupts the job and its reconnections. The job need not be on this gateway. Returns true if
   /// it was disconnected from this one, so that nodes may still keep its work.
-  [[nodiscard]] bool cancel_job(const std::string& user_name, const std::string& job_id);
+  [[nodiscard]] bool cancel_job(const JobKey& key);
   /// The oldest is first. May include expired ones.
   [[nodiscard]] std::deque<Cancellation> list_cancellations() const;
   /// Adds those of another gateway's cancellations that are unknown, the newest first, while there
   /// is room. Interrupts no job, so it must precede add_job().
   void adopt_cancellations(const std::deque<Cancellation>& cancellations);
   /// Interrupts the job's connections, because its client has a newer one to another gateway.
-  void supersede_job(const std::string& user_name, const std::string& job_id);
+  void supersede_job(const JobKey& key);
   /// Interrupts every job, including later ones, with ErrorCode::unavailable.
   void stop_jobs();
 
@@ -109,8 +108,7 @@ class JobRegistry {
   };
 
   /// Requires the mutex.
-  void interrupt_connections(const std::string& user_name, const std::string& job_id,
-                             const Error& error);
+  void interrupt_connections(const JobKey& key, const Error& error);
 
   const std::size_t history_bytes_;
   mutable std::mutex mutex_;

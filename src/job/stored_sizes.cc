@@ -1,4 +1,4 @@
-#include "gateway/stored_sizes.h"
+#include "job/stored_sizes.h"
 
 #include <future>
 #include <numeric>

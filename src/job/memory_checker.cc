@@ -1,4 +1,4 @@
-#include "gateway/memory_checker.h"
+#include "job/memory_checker.h"
 
 #include <chrono>
 #include <thread>
@@ -56,9 +56,9 @@ MemoryChecker::MemoryChecker(const NodeContext& context)
       max_user_plan_bytes_(compute_query_pools(context.self).plan_bytes / kUserShareDivisor) {}
 
 Result<CheckedJob> MemoryChecker::create_checked_job(
-    HttpExchange& exchange, const std::function<PlanService::PlanResult()>& create_plan,
+    JobClient& client, const std::function<PlanService::PlanResult()>& create_plan,
     const InterruptionCheck& check_interruption) {
-  SlowCheckPermit permit(*this, exchange.get_user().name);
+  SlowCheckPermit permit(*this, client.get_user().name);
   while (true) {
     NEARCUT_ASSIGN_OR_RETURN(auto job, create_plan());
     const std::size_t plan_bytes = estimate_plan_memory_bytes(job->get_plan());
@@ -77,7 +77,7 @@ Result<CheckedJob> MemoryChecker::create_checked_job(
       return CheckedJob{std::move(job), *std::move(demands)};
     }
     job.reset();
-    NEARCUT_RETURN_IF_ERROR(exchange.release_memory());
+    NEARCUT_RETURN_IF_ERROR(client.release_memory());
     while (!permit.try_acquire(plan_bytes)) {
       std::this_thread::sleep_for(kPollInterval);
       NEARCUT_RETURN_IF_ERROR(check_interruption());

@@ -1,0 +1,1 @@
+add_nearcut_module(job nearcut_executor)
