@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
+#include "base/argument_text.h"
 #include "base/text.h"
-#include "cli/argument_text.h"
 
 namespace nearcut {
 namespace {

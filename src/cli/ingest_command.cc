@@ -1,7 +1,7 @@
 #include <cstdio>
 
+#include "base/argument_text.h"
 #include "base/text.h"
-#include "cli/argument_text.h"
 #include "cli/commands.h"
 #include "cli/discard_confirmation.h"
 #include "cli/progress_line.h"

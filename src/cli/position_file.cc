@@ -7,8 +7,8 @@
 #include <regex>
 #include <span>
 
+#include "base/argument_text.h"
 #include "base/lines.h"
-#include "cli/argument_text.h"
 #include "filters/select/position_arrays.h"
 #include "grid/date_text.h"
 

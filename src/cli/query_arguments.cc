@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/argument_text.h"
 #include "base/file.h"
 #include "base/json.h"
 #include "base/text.h"
-#include "cli/argument_text.h"
 #include "cli/position_file.h"
 #include "grid/date_text.h"
 #include "grid/tag_name.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "cli/argument_text.h"
+#include "base/argument_text.h"
 
 namespace nearcut {
 namespace {

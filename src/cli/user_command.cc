@@ -4,10 +4,10 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "base/argument_text.h"
 #include "base/file.h"
 #include "base/text.h"
 #include "catalog/records/users.h"
-#include "cli/argument_text.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "client/catalog_write.h"

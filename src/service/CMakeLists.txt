@@ -1,2 +1,2 @@
 add_nearcut_module(service nearcut_catalog nearcut_filters)
-link_pkg_config_packages(service tomlplusplus prometheus-cpp-core)
+link_pkg_config_packages(service prometheus-cpp-core)

@@ -5,8 +5,8 @@
 #include "base/file.h"
 #include "base/processors.h"
 #include "base/text.h"
+#include "base/toml.h"
 #include "service/memory.h"
-#include "service/toml.h"
 
 namespace nearcut {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "base/file.h"
 #include "base/text.h"
+#include "base/toml.h"
 #include "service/config.h"
-#include "service/toml.h"
 
 namespace nearcut {
 namespace {
