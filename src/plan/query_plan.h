@@ -58,9 +58,8 @@ struct Tiling {
   [[nodiscard]] Region get_tile(std::int64_t tile_index) const;
 };
 
-/// Leaf `task_index` of the merge tree of result segment `segment_id`. Node (height, index) of that
-/// tree covers the leaves [index << height, (index + 1) << height) that exist, and is its left
-/// child merged with its right child, if any.
+/// Leaf `task_index` of the merge tree of result segment `segment_id`, which counts in the order of
+/// execution.
 struct TaskId {
   std::int64_t segment_id = 0;
   std::int64_t task_index = 0;
@@ -98,8 +97,12 @@ struct QueryPlan {
   Schema result_schema;
   /// For each result variable, its index among the columns of the last stage.
   std::vector<std::size_t> result_columns;
-  /// A result segment's id is its tile index.
+  /// Clients know a result segment by its tile index.
   Tiling result_tiling;
+  /// If true, the task of a result segment with a single task also computes the partials of the
+  /// periods that its input window shares with the adjacent windows. TaskId::segment_id then counts
+  /// along time first, so that those partials are soon merged.
+  bool has_edge_partials = false;
   /// Divides the input of the merge stage between tasks. Only its merge axes have edges.
   Tiling task_tiling;
 
@@ -115,6 +118,11 @@ struct QueryPlan {
   /// Returns the number of stages that tasks run.
   [[nodiscard]] std::size_t get_task_stage_count() const {
     return merge_stage_index ? *merge_stage_index + 1 : stages.size();
+  }
+  /// Returns the index in `result_tiling` of a TaskId::segment_id.
+  [[nodiscard]] std::int64_t get_tile_index(std::int64_t segment_id) const;
+  [[nodiscard]] Region get_result_region(std::int64_t segment_id) const {
+    return result_tiling.get_tile(get_tile_index(segment_id));
   }
   /// Returns at least 1.
   [[nodiscard]] std::int64_t get_task_count(std::int64_t segment_id) const;

@@ -57,13 +57,23 @@ std::vector<Boundary> make_time_boundaries(const Dataset& dataset, IndexRange ra
   return boundaries;
 }
 
+std::vector<double> list_segment_end_times(const Dataset& dataset, std::int64_t end_index) {
+  std::vector<double> end_times;
+  for (const TimeSegment& segment : list_time_segments(dataset, {0, end_index})) {
+    end_times.push_back(dataset.grid.time->values[segment.time.end - 1]);
+  }
+  return end_times;
+}
+
 Schema make_source_schema(const Dataset& dataset, const Selection& selection) {
   const auto& [segment, chunk, run_length] = dataset.layout;
   const Grid& grid = dataset.grid;
   return {.grid = selection.grid,
           .time_boundaries = make_time_boundaries(dataset, selection.time),
           .lat_boundaries = make_boundaries(selection.lat, *grid.lat, chunk.lat, segment.lat),
-          .lon_boundaries = make_boundaries(selection.lon, *grid.lon, chunk.lon, segment.lon)};
+          .lon_boundaries = make_boundaries(selection.lon, *grid.lon, chunk.lon, segment.lon),
+          .segment_end_times = std::make_shared<const std::vector<double>>(
+              list_segment_end_times(dataset, selection.time.end))};
 }
 
 Source make_source(std::shared_ptr<const Dataset> dataset, const Selection& selection) {

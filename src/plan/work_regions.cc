@@ -105,6 +105,12 @@ Region Tiling::get_tile(std::int64_t tile_index) const {
   return tile;
 }
 
+std::int64_t QueryPlan::get_tile_index(std::int64_t segment_id) const {
+  const std::int64_t time_count = has_edge_partials ? std::ssize(result_tiling.time_edges) - 1 : 1;
+  return segment_id % time_count * (result_tiling.get_tile_count() / time_count) +
+         segment_id / time_count;
+}
+
 std::int64_t QueryPlan::get_task_count(std::int64_t segment_id) const {
   if (!merge_stage_index) {
     return 1;

@@ -75,8 +75,10 @@ class FilterPlan {
   /// The plan must outlive the filter.
   [[nodiscard]] virtual std::unique_ptr<Filter> create_filter() const = 0;
 
-  /// Returns the filter that runs as a query's merge stage.
-  [[nodiscard]] virtual std::unique_ptr<Filter> create_merging_filter() const {
+  /// Returns the filter that runs as a query's merge stage, and receives only the part of its
+  /// input that lies in `input_window`.
+  [[nodiscard]] virtual std::unique_ptr<Filter> create_merging_filter(
+      const Region& /*input_window*/) const {
     return create_filter();
   }
 

@@ -37,8 +37,8 @@ std::vector<MeasuredFilter> create_filters(const Pipeline& pipeline,
   std::vector<MeasuredFilter> filters;
   for (const Stage& stage : pipeline.stages) {
     const bool is_merging = pipeline.input_window && &stage == &pipeline.stages.back();
-    filters.push_back(
-        {is_merging ? stage.plan->create_merging_filter() : stage.plan->create_filter()});
+    filters.push_back({is_merging ? stage.plan->create_merging_filter(*pipeline.input_window)
+                                  : stage.plan->create_filter()});
   }
   visit_merged_regions(pipeline, [&](std::size_t stream_index, const Region& region, double) {
     Arena arena;
@@ -291,7 +291,13 @@ std::size_t Pipeline::get_memory_bytes() const {
 }
 
 Status Pipeline::run(BufferSource& source, BufferSink& sink, const YieldFunction& yield_cpu) const {
-  return Driver(*this, &source, &sink, yield_cpu).run_stage(stages.size() - 1, output_region);
+  const std::size_t last_index = stages.size() - 1;
+  Driver driver(*this, &source, &sink, yield_cpu);
+  NEARCUT_RETURN_IF_ERROR(driver.feed_stage(last_index, output_region));
+  if (observe_partial) {
+    observe_partial(driver.get_filter(last_index).get_partial());
+  }
+  return driver.finalize_stage(last_index);
 }
 
 Result<Block> Pipeline::compute_partial(BufferSource& source,

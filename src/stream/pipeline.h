@@ -53,6 +53,8 @@ struct Pipeline {
   std::optional<Region> input_window;
   /// Empty, or one element per stage, to which runs add.
   std::span<StageStatistics> statistics;
+  /// If set, receives the state of the last stage, a mergeable reducer, before run() finalizes it.
+  std::function<void(ByteSpan partial)> observe_partial;
 
   /// Calls `visitor` for each region that a run requests from its source, in order. Planning uses
   /// stream/region_traversal.h instead.

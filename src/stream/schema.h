@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -55,6 +56,9 @@ struct Schema {
   std::vector<Boundary> time_boundaries;
   std::vector<Boundary> lat_boundaries;
   std::vector<Boundary> lon_boundaries;
+  /// The time coordinate of the last step of each of the dataset's time segments, from its first
+  /// segment on. They fix the order of sums over time. If null, all steps are in one segment.
+  std::shared_ptr<const std::vector<double>> segment_end_times;
 };
 
 /// Returns the index of variable `name`, or of the only variable that differs from it in letter

@@ -77,7 +77,7 @@ class TimeReducerPlan final : public FilterPlan {
   }
 
   std::unique_ptr<Filter> create_filter() const override;
-  std::unique_ptr<Filter> create_merging_filter() const override;
+  std::unique_ptr<Filter> create_merging_filter(const Region&) const override;
 
   double get_nanoseconds_per_input_cell() const override {
     // In the order of PercentileMethod, for one pass.
@@ -366,7 +366,7 @@ std::unique_ptr<Filter> TimeReducerPlan::create_filter() const {
       reduction.groups.is_sequential() && percentile_method != PercentileMethod::radix_selection);
 }
 
-std::unique_ptr<Filter> TimeReducerPlan::create_merging_filter() const {
+std::unique_ptr<Filter> TimeReducerPlan::create_merging_filter(const Region&) const {
   return std::make_unique<TimeReducer>(*this, /*is_streaming=*/false);
 }
 
