@@ -41,8 +41,7 @@ Status ingest_steps(const Connection& connection, DatasetModel& dataset, Dataset
   return record_write(dataset, steps, [&]() -> Status {
     NEARCUT_ASSIGN_OR_RETURN(const IngestOutcome outcome, session->commit([](std::int64_t) {}));
     if (outcome.committed_version == 0) {
-      return make_error(ErrorCode::unavailable, "{} shards are missing",
-                        outcome.missing_shard_count);
+      return make_error(ErrorCode::data_loss, "{} shards are missing", outcome.missing_shard_count);
     }
     return {};
   });

@@ -15,6 +15,7 @@ namespace {
 constexpr auto kFaultPhaseDuration = 20s;
 /// Exceeds the longest delay between a node's attempts to repair its replicas.
 constexpr auto kRecoveryTimeout = 400s;
+constexpr auto kOperatorResponseTime = 200s;
 
 class Scenario {
  public:
@@ -33,7 +34,7 @@ class Scenario {
     }
     record_log_line("all faults have ended");
     get_network_conditions().observe_request = {};
-    workload_.stop_clients();
+    stop_clients();
     wait_for_recovery();
     workload_.require_readable_datasets("lost write");
     if (rollback_.restore_old_backup_temporarily()) {
@@ -57,15 +58,16 @@ class Scenario {
   /// one.
   void inject_single_faults() {
     const auto wait_during_fault = [this] {
+      fault_check_.record_cluster_state();
       sleep_for(draw_fault_duration());
       workload_.require_readable_datasets("unavailable during a single fault");
     };
     for (const Time end_time = get_time() + kFaultPhaseDuration; get_time() < end_time;) {
-      workload_.begin_single_fault();
+      fault_check_.begin_fault();
       draw_weighted_element(fault_kinds_)
           .inject({cluster_, damage_, rollback_, wait_during_fault, /*is_single_fault=*/true});
       wait_for_recovery();
-      workload_.end_single_fault();
+      fault_check_.end_fault();
     }
     for (const Machine& machine : cluster_.machines) {
       if (!machine.last_failure) {
@@ -97,19 +99,40 @@ class Scenario {
     network.delay_period = network.reset_period = 0;
   }
 
+  /// Queued queries fail one after the other while nodes refuse the catalog, so the operator does
+  /// not wait for all of them.
+  void stop_clients() {
+    bool have_clients_stopped = false;
+    const std::jthread operator_thread([&] {
+      if (!have_clients_stopped &&
+          !wait_for_key(&have_clients_stopped, get_time() + kOperatorResponseTime)) {
+        std::ignore = check_health(cluster_.connect_client());
+      }
+    });
+    workload_.stop_clients();
+    have_clients_stopped = true;
+    wake_threads(&have_clients_stopped);
+  }
+
+  /// Restores the catalog if a node refuses it.
+  Status check_health(const Connection& connection) {
+    Status status = cluster_.check_health(connection);
+    if (!status && status.error().code == ErrorCode::failed_precondition) {
+      rollback_.resolve_conflict();
+    }
+    return status;
+  }
+
   /// Waits until the cluster reports itself as healthy.
   void wait_for_recovery() {
     damage_.wait_for_detection();
     const Connection connection = cluster_.connect_client();
     const Time deadline = get_time() + kRecoveryTimeout;
     Duration interval = 200ms;
-    for (Status status; !(status = cluster_.check_health(connection)); interval += interval / 2) {
+    for (Status status; !(status = check_health(connection)); interval += interval / 2) {
       if (get_time() > deadline) {
         workload_.require_readable_datasets("lost write");
         report_violation("no recovery", status.error().message);
-      }
-      if (status.error().code == ErrorCode::failed_precondition) {
-        rollback_.resolve_conflict();
       }
       sleep_for(interval);
     }
@@ -127,7 +150,8 @@ class Scenario {
   Cluster cluster_;
   DiskDamage damage_{cluster_};
   CatalogRollback rollback_{cluster_};
-  Workload workload_{cluster_};
+  FaultToleranceCheck fault_check_{cluster_};
+  Workload workload_{cluster_, fault_check_};
 };
 
 }  // namespace

@@ -13,13 +13,6 @@ constexpr int kClientHost = 2;
 constexpr auto kOperationTimeout = 300s;
 constexpr auto kMaxStepInterval = 5s;
 constexpr int kMaxAttemptCount = 5;
-/// The other codes answer requests that are invalid in the resource's state.
-constexpr ErrorCode kFaultErrorCodes[] = {
-    ErrorCode::resource_exhausted,  ErrorCode::unavailable, ErrorCode::data_loss,
-    ErrorCode::unreadable_segments, ErrorCode::cancelled,   ErrorCode::io_error};
-/// A full disk or queue is no failure, and the simulated etcd stands for a quorum of members.
-constexpr const char* kPermittedErrorTexts[] = {"No space left", "queue is full",
-                                                "the catalog (etcd) was unavailable"};
 
 /// Runs `function`, which returns a Result, and checks that it ends without an internal error.
 auto run_operation(const std::string& name, const auto& function) {
@@ -115,15 +108,10 @@ void Workload::start_writer(Resource& resource,
                             std::span<const WriteOperation<Resource>> operations) {
   start_client(resource.name, [this, &resource, operations](const Connection& connection) {
     const WriteOperation<Resource>& operation = draw_weighted_element(operations);
-    const int earlier_fault_count = ended_fault_count_;
+    const auto checked_write = fault_check_.begin_operation(/*is_write=*/true);
     const Status status = run_operation(
         operation.name, [&] { return operation.run(connection, resource, ++last_write_id_); });
-    // One fault can leave an upload with a single copy, which the next one makes unreachable.
-    const bool has_met_several_faults = begun_fault_count_ - earlier_fault_count > 1;
-    if (!status &&
-        !(has_met_several_faults && status.error().message.ends_with("shards are missing"))) {
-      check_fault_tolerance(operation.name, status.error());
-    }
+    fault_check_.end_operation(checked_write, operation.name, status);
   });
 }
 
@@ -133,24 +121,12 @@ void Workload::run_queries(const Connection& connection) {
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       DatasetModel& dataset = draw_element(datasets_);
+      const auto checked_query = fault_check_.begin_operation(/*is_write=*/false);
       const auto contents = run_operation("query", [&] {
         return read_dataset(connection, dataset, /*should_interrupt=*/draw_one_in(4));
       });
-      if (!contents) {
-        check_fault_tolerance("query", contents.error());
-      }
+      fault_check_.end_operation(checked_query, "query", contents.map([](const auto&) {}));
     });
-  }
-}
-
-void Workload::check_fault_tolerance(const std::string& name, const Error& error) const {
-  const auto is_in_message = [&](const char* text) {
-    return error.message.find(text) != std::string::npos;
-  };
-  if (begun_fault_count_ > 0 && std::ranges::count(kFaultErrorCodes, error.code) > 0 &&
-      std::ranges::none_of(kPermittedErrorTexts, is_in_message)) {
-    report_violation("unavailable during a single fault",
-                     fmt::format("'{}' failed: {}", name, error.message));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster_simulation/dataset_operations.h"
+#include "cluster_simulation/fault_tolerance.h"
 #include "cluster_simulation/user_operations.h"
 
 namespace nearcut::cluster_simulation {
@@ -12,13 +13,10 @@ namespace nearcut::cluster_simulation {
 /// Clients that write and read concurrently: one writer per resource, and several readers.
 class Workload {
  public:
-  explicit Workload(const Cluster& cluster) : cluster_(cluster) {}
+  Workload(const Cluster& cluster, FaultToleranceCheck& fault_check)
+      : cluster_(cluster), fault_check_(fault_check) {}
 
   void start_clients();
-
-  /// After the first call, an operation that fails because of a fault is a violation.
-  void begin_single_fault() { ++begun_fault_count_; }
-  void end_single_fault() { ++ended_fault_count_; }
 
   /// Waits until each client has ended its operation.
   void stop_clients();
@@ -34,16 +32,14 @@ class Workload {
   template <typename Resource>
   void start_writer(Resource& resource, std::span<const WriteOperation<Resource>> operations);
   void run_queries(const Connection& connection);
-  void check_fault_tolerance(const std::string& name, const Error& error) const;
 
   const Cluster& cluster_;
+  FaultToleranceCheck& fault_check_;
   std::array<DatasetModel, 2> datasets_{{{"first"}, {"second"}}};
   UserModel user_{"analyst"};
   WriteId last_write_id_ = 0;
   std::vector<Thread*> client_threads_;
   bool is_stopping_ = false;
-  int begun_fault_count_ = 0;
-  int ended_fault_count_ = 0;
 };
 
 }  // namespace nearcut::cluster_simulation

@@ -28,7 +28,8 @@ def run_seeds(*arguments):
 
 @pytest.fixture(scope="module")
 def reports():
-    return run_seeds(0, SEED_COUNT)
+    with ThreadPoolExecutor(max(os.cpu_count() // 8, 1)) as executor:
+        return [report for (report,) in executor.map(run_seeds, range(SEED_COUNT))]
 
 
 def test_seeds_have_no_violation(reports):
@@ -38,14 +39,6 @@ def test_seeds_have_no_violation(reports):
 
 def test_copy_of_a_discarded_fork_ends_no_file_of_the_latest_catalog():
     (report,) = run_seeds(810, 1)
-
-    assert "violation" not in report, report["message"]
-
-
-@pytest.mark.xfail(reason="SM4: three seeds have unexplained violations", raises=AssertionError)
-@pytest.mark.parametrize("seed", [16412, 22862, 201421])
-def test_seed_has_no_violation(seed):
-    (report,) = run_seeds(seed, 1)
 
     assert "violation" not in report, report["message"]
 
