@@ -8,8 +8,12 @@ from harness.cluster import SAMPLES_DIRECTORY, start_cluster
 from harness.testing.manual import Examples
 from harness.testing.small_clusters import start_small_cluster
 
+# These have the longest files. Starting them first shortens the tail of a parallel run.
+SLOW_DIRECTORIES = {"catalog", "faults", "scheduling", "storage"}
+
 
 def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.path.parent.name not in SLOW_DIRECTORIES)
     if os.environ.get("NEARCUT_RUN_KNOWN_BUGS") == "1":
         return
     for item in items:
