@@ -57,52 +57,72 @@ Status ChunkSlot::load_chunk(const EncodedChunk& chunk, const ChunkUse& use,
                              ReadStatistics& statistics) {
   const bool is_cropped = chunk.form == ChunkForm::cropped;
   const bool is_repeated = region_ == use.chunk_region;
+  const std::size_t element_bytes = get_element_bytes(use.type);
   *this = ChunkSlot(storage_);
+  scope_ = chunk.scope;
+  type_ = use.type;
+  constraints_ = use.constraints;
   region_ = is_cropped ? use.requested_cells : use.chunk_region;
-  values_ = {ValueLayout::plain, use.element_bytes, storage_};
+  values_ = {ValueLayout::plain, element_bytes, storage_};
   if (chunk.form != ChunkForm::compressed) {
-    const std::size_t expected_bytes =
-        (is_cropped ? region_.get_cell_count() : 1) * use.element_bytes;
+    const std::size_t expected_bytes = (is_cropped ? region_.get_cell_count() : 1) * element_bytes;
     if (chunk.bytes.size() != expected_bytes) {
       return make_error(ErrorCode::data_loss, "received a chunk of {} bytes, expected {}",
                         chunk.bytes.size(), expected_bytes);
     }
     std::memcpy(storage_.data(), chunk.bytes.data(), expected_bytes);
-    values_ = {is_cropped ? ValueLayout::plain : ValueLayout::constant, use.element_bytes,
+    values_ = {is_cropped ? ValueLayout::plain : ValueLayout::constant, element_bytes,
                storage_.first(expected_bytes)};
     loaded_cells_ = is_cropped ? use.requested_cells : use.stored_cells;
     return {};
   }
   origin_ = Origin::stored;
-  Region cells = use.stored_cells;
-  const std::optional<strips::FrameHeader> header = strips::read_header(chunk.bytes);
-  if (!header || header->element_bytes != use.element_bytes ||
-      header->get_cell_count() * use.element_bytes != storage_.size() ||
-      header->last_column + 1 != region_.lon.size()) {
+  const std::optional<ChunkFrames> frames = parse_chunk_frames(chunk.bytes);
+  if (!frames || frames->element_bytes != element_bytes ||
+      frames->row_count * frames->column_count * element_bytes != storage_.size() ||
+      std::cmp_not_equal(frames->column_count, region_.lon.size())) {
     // A Blosc frame, or one with joined rows, is decompressed whole.
-    NEARCUT_ASSIGN_OR_RETURN(
-        values_, decode_chunk(chunk.bytes, use.element_bytes, storage_, use.is_selected));
+    NEARCUT_ASSIGN_OR_RETURN(values_,
+                             decode_chunk(chunk.bytes, element_bytes, storage_, use.is_selected));
     statistics.decompressed_bytes += storage_.size();
-  } else if ((use.is_selected ? header->kind == strips::FrameKind::levels : use.is_copied_once) &&
-             chunk.bytes.size() <= storage_.size()) {
+    loaded_cells_ = use.stored_cells;
+    return {};
+  }
+  Region cells = use.stored_cells;
+  cells.lon = intersect_ranges(cells.lon, shift_range(frames->get_columns(), region_.lon.begin));
+  if (!contains_range(cells.lon, use.requested_cells.lon)) {
+    return make_malformed_frame_error(chunk.bytes, storage_.size());
+  }
+  const Region needed_cells = intersect_regions(use.needed_cells, cells);
+  if ((use.is_visited || (use.is_selected ? has_only_levels(*frames) : use.is_copied_once)) &&
+      chunk.bytes.size() <= storage_.size()) {
     // Only a later region in the same chunk would need the frame again.
-    if (use.is_copied_once && use.needed_cells == use.stored_cells) {
+    if (use.is_copied_once && needed_cells == use.stored_cells) {
       origin_ = Origin::unowned_frame;
       frame_ = chunk.bytes;
     } else {
       store_frame(chunk.bytes);
     }
-    selection_.window = get_window(use.needed_cells);
+    selection_.window = get_window(needed_cells);
   } else {
     // A chunk that is loaded twice probably serves many small regions.
-    cells = is_repeated ? use.stored_cells : use.needed_cells;
-    NEARCUT_RETURN_IF_ERROR(
-        decode_cells(chunk.bytes, cells,
-                     storage_.data() + get_first_cell_index(region_, cells) * use.element_bytes,
-                     region_.lon.size(), statistics));
+    cells = is_repeated ? cells : needed_cells;
+    NEARCUT_RETURN_IF_ERROR(decode_cells(
+        *frames, cells, storage_.data() + get_first_cell_index(region_, cells) * element_bytes,
+        region_.lon.size(), statistics));
   }
   loaded_cells_ = cells;
   return {};
+}
+
+std::optional<EncodedChunk> ChunkSlot::find_encoded_chunk() const {
+  if (is_compressed()) {
+    return EncodedChunk{ChunkForm::compressed, frame_, scope_};
+  }
+  if (values_.layout == ValueLayout::constant) {
+    return EncodedChunk{ChunkForm::constant, values_.bytes, scope_};
+  }
+  return std::nullopt;
 }
 
 void ChunkSlot::release_frame() {
@@ -114,20 +134,23 @@ void ChunkSlot::release_frame() {
 
 bool ChunkSlot::borrow_chunk(const ChunkSlot& lender, const ChunkUse& use,
                              ReadStatistics& statistics) {
-  if (lender.values_.layout == ValueLayout::bit_planes && !use.is_selected) {
+  if ((lender.values_.layout == ValueLayout::bit_planes && !use.is_selected) ||
+      (use.is_visited && !lender.is_compressed()) ||
+      (lender.scope_ != ChunkScope::complete && *lender.constraints_ != *use.constraints)) {
     return false;
   }
   if (lender.is_compressed() && !(use.is_selected && lender.selection_.words != nullptr)) {
     // Nothing calls release_frame() before `lender` changes, so the frame is copied or decoded now.
     ChunkUse owning_use = use;
     owning_use.is_copied_once = false;
-    return load_chunk({ChunkForm::compressed, lender.frame_}, owning_use, statistics).has_value();
+    return load_chunk({ChunkForm::compressed, lender.frame_, lender.scope_}, owning_use, statistics)
+        .has_value();
   }
   const MutableByteSpan storage = storage_;
   *this = lender;
   storage_ = storage;
   origin_ = Origin::borrowed;
-  statistics.shared_bytes += use.requested_cells.get_cell_count() * use.element_bytes;
+  statistics.shared_bytes += use.requested_cells.get_cell_count() * values_.element_bytes;
   return true;
 }
 
@@ -141,7 +164,7 @@ void ChunkSlot::discard_borrowed_chunk() {
 Status ChunkSlot::copy_cells(const Region& cells, std::byte* destination, std::int64_t row_stride,
                              ReadStatistics& statistics) {
   if (is_compressed()) {
-    return decode_cells(frame_, cells, destination, row_stride, statistics);
+    return decode_cells(*parse_chunk_frames(frame_), cells, destination, row_stride, statistics);
   }
   nearcut::copy_cells(values_, region_, cells, destination, row_stride);
   return {};
@@ -157,14 +180,13 @@ bool ChunkSlot::copy_validity(DataType type, const Packing& packing, const Regio
                   destination);
     return true;
   }
-  const auto& [extremes, fill] = validity_.summary;
+  const auto [minimum, maximum, background] = validity_.summary;
   if (validity_.words == nullptr || !contains_region(region_, cells) ||
       !contains_window(validity_.window, get_window(cells)) ||
-      !is_range_valid(packing, load_value(type, &extremes.minimum),
-                      load_value(type, &extremes.maximum))) {
+      !(minimum > maximum || is_range_valid(packing, minimum, maximum))) {
     return false;
   }
-  if (fill && packing.is_missing_value(load_value(type, &*fill))) {
+  if (packing.is_missing_value(background)) {
     copy_bits(validity_.words, cells, destination);
   } else {
     fill_bit_rows(true, cells, destination);
@@ -174,6 +196,16 @@ bool ChunkSlot::copy_validity(DataType type, const Packing& packing, const Regio
 
 Status ChunkSlot::select_cells(CellSelector& selector, const Region& cells, BitmapRows destination,
                                ReadStatistics& statistics) {
+  if (is_compressed() && selection_.words == nullptr &&
+      !has_only_levels(*parse_chunk_frames(frame_))) {
+    // A visit has kept a frame that must be decoded into the storage that holds it.
+    const Block frame = allocate_padded_block(frame_.size());
+    std::ranges::copy(std::exchange(frame_, {}), frame.data());
+    NEARCUT_RETURN_IF_ERROR(
+        decode_cells(*parse_chunk_frames(frame.get_bytes()), loaded_cells_,
+                     storage_.data() + get_first_cell_index(region_, loaded_cells_),
+                     region_.lon.size(), statistics));
+  }
   if (!is_compressed()) {
     selector.select_cells(values_, region_, cells, destination);
     return {};
@@ -187,7 +219,8 @@ Status ChunkSlot::select_cells(CellSelector& selector, const Region& cells, Bitm
       store_frame(frame_);  // Readers with the same constraint can then borrow this selection.
     }
     strips::Word* const words = get_bitmap();
-    if (!strips::select_levels(frame_, selection_.window, selected_bytes, words)) {
+    if (!select_frame_levels(*parse_chunk_frames(frame_), selection_.window, selected_bytes,
+                             words)) {
       return make_malformed_frame_error(frame_, storage_.size());
     }
     selection_ = {selection_.window, selected_bytes, words};
@@ -228,13 +261,15 @@ std::uint64_t ChunkSlot::get_decoded_bytes(const strips::Window& window) const {
          values_.element_bytes;
 }
 
-Status ChunkSlot::decode_cells(ByteSpan frame, const Region& cells, std::byte* destination,
-                               std::int64_t row_stride, ReadStatistics& statistics) {
+Status ChunkSlot::decode_cells(const ChunkFrames& frames, const Region& cells,
+                               std::byte* destination, std::int64_t row_stride,
+                               ReadStatistics& statistics) {
   const strips::Window window = get_window(cells);
-  if (!strips::decode_window(frame, window, destination, row_stride, get_bitmap())) {
-    return make_malformed_frame_error(frame, storage_.size());
+  if (!decode_frames(frames, window, destination, row_stride, get_bitmap())) {
+    return make_error(ErrorCode::data_loss, "malformed frame in a chunk of {} bytes",
+                      storage_.size());
   }
-  if (const std::optional<strips::ValueSummary> summary = strips::read_value_summary(frame)) {
+  if (const std::optional<FramesSummary> summary = summarize_frames(frames, type_)) {
     validity_ = {window, *summary, get_bitmap()};
   }
   statistics.decompressed_bytes += get_decoded_bytes(window);

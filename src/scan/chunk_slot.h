@@ -2,19 +2,25 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <vector>
 
 #include "base/result.h"
 #include "storage/codec/cell_selection.h"
+#include "storage/codec/chunk_frames.h"
 #include "storage/codec/chunk_values.h"
-#include "storage/codec/strip_decoder.h"
 #include "storage/read_statistics.h"
 #include "storage/segment_scan.h"
 
 namespace nearcut {
 
+/// A reader's constraints on variables of one byte, with indices into Dataset::variables. They
+/// decide what a ChunkScope other than `complete` means.
+using ScopeConstraints = std::vector<std::tuple<std::size_t, double, double, bool>>;
+
 /// How a chunk will be read, which decides when and how much of it is decompressed.
 struct ChunkUse {
-  std::size_t element_bytes = 1;
+  DataType type = DataType::uint8;
   /// The cells of the whole chunk, those that its shard holds, and those that the reader requested.
   Region chunk_region;
   Region stored_cells;
@@ -25,6 +31,10 @@ struct ChunkUse {
   bool is_copied_once = false;
   /// The reader calls ChunkSlot::select_cells() instead.
   bool is_selected = false;
+  /// The reader calls ChunkSlot::find_encoded_chunk() instead.
+  bool is_visited = false;
+  /// Must outlive the slot's contents. Null if the chunk is never lent.
+  const ScopeConstraints* constraints = nullptr;
 };
 
 /// Holds one chunk of one variable, as a frame or decompressed.
@@ -43,6 +53,15 @@ class ChunkSlot {
   }
   [[nodiscard]] bool is_compressed() const { return !frame_.empty(); }
 
+  [[nodiscard]] ChunkScope get_scope() const { return scope_; }
+  /// Returns the scope of the values that copy_cells() writes.
+  [[nodiscard]] ChunkScope get_decoded_scope() const {
+    return scope_ == ChunkScope::kept_exactly ? ChunkScope::kept_superset : scope_;
+  }
+
+  /// Returns the chunk if it is constant or still compressed.
+  [[nodiscard]] std::optional<EncodedChunk> find_encoded_chunk() const;
+
   /// May refer to `chunk.bytes` until release_frame().
   [[nodiscard]] Status load_chunk(const EncodedChunk& chunk, const ChunkUse& use,
                                   ReadStatistics& statistics);
@@ -51,7 +70,7 @@ class ChunkSlot {
   void release_frame();
 
   /// Takes the chunk from `lender`, which must not change before discard_borrowed_chunk(). Returns
-  /// false if its form does not allow `use`.
+  /// false if its form or scope does not allow `use`.
   [[nodiscard]] bool borrow_chunk(const ChunkSlot& lender, const ChunkUse& use,
                                   ReadStatistics& statistics);
   void discard_borrowed_chunk();
@@ -79,10 +98,10 @@ class ChunkSlot {
     const strips::Word* words = nullptr;
   };
 
-  /// The cells of the last decoded window that differ from the fill value, unless `words` is null.
+  /// The cells of the last decoded window that differ from the background, unless `words` is null.
   struct Validity {
     strips::Window window;
-    strips::ValueSummary summary;
+    FramesSummary summary;
     const strips::Word* words = nullptr;
   };
 
@@ -92,11 +111,15 @@ class ChunkSlot {
   void copy_bits(const strips::Word* words, const Region& cells, BitmapRows destination) const;
   [[nodiscard]] strips::Window get_window(const Region& cells) const;
   [[nodiscard]] std::uint64_t get_decoded_bytes(const strips::Window& window) const;
-  [[nodiscard]] Status decode_cells(ByteSpan frame, const Region& cells, std::byte* destination,
-                                    std::int64_t row_stride, ReadStatistics& statistics);
+  [[nodiscard]] Status decode_cells(const ChunkFrames& frames, const Region& cells,
+                                    std::byte* destination, std::int64_t row_stride,
+                                    ReadStatistics& statistics);
 
   MutableByteSpan storage_;
   Origin origin_ = Origin::substituted;
+  ChunkScope scope_ = ChunkScope::complete;
+  DataType type_ = DataType::uint8;
+  const ScopeConstraints* constraints_ = nullptr;
   /// If not empty, it replaces the bytes of `values_`.
   ByteSpan frame_;
   ChunkValues values_;

@@ -91,6 +91,28 @@ class ExtentReader final : public RegionReader {
     return {};
   }
 
+  bool can_visit_chunks(std::int64_t time_index) const override {
+    const TimeExtent& extent = find_extents(dataset_, {time_index, time_index + 1}).front();
+    for (std::size_t index = 0; index < scan_.variable_indices.size(); ++index) {
+      if (find_type(extent, index) != get_variable(index).stored_type) {
+        return false;
+      }
+    }
+    return dataset_.layout.chunk_shape.time == 1;
+  }
+
+  Status visit_chunks(std::int64_t time_index, IndexRange lat,
+                      const ChunkVisitor& visitor) override {
+    if (!shard_time_.contains(time_index)) {
+      select_shards(time_index);
+    }
+    NEARCUT_RETURN_IF_ERROR(open_stored_region());
+    return reader_->visit_chunks(time_index + extent_->stored_offset, lat, [&](ChunkVisit visit) {
+      visit.chunk_region.time = visit.cells.time = {time_index, time_index + 1};
+      return visitor(visit);
+    });
+  }
+
   bool read_validity(std::int64_t time_index, IndexRange lat, std::size_t variable_index,
                      std::uint64_t* validity) override {
     // The indices of both readers agree if the extent stores every variable.

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "scan/chunk_source.h"
 #include "scan/read_service.h"
 #include "storage/chunk_grid.h"
 #include "storage/read_statistics.h"
@@ -14,17 +15,6 @@
 #include "storage/shard_file.h"
 
 namespace nearcut {
-
-/// Consecutive chunks along the longitude axis of one variable of a SegmentScan.
-struct ChunkRow {
-  /// An index into SegmentScan::shards.
-  std::size_t shard_index = 0;
-  ChunkPosition first;
-  std::int64_t chunk_count = 1;
-};
-
-/// Receives chunk `index` of a ChunkRow. The bytes are valid only during the call.
-using ChunkConsumer = std::function<Status(std::int64_t index, const EncodedChunk& chunk)>;
 
 /// Results of coalesce_ranges().
 using ShardRanges = std::map<std::shared_ptr<const ShardFile>, ByteRanges>;

@@ -72,8 +72,10 @@ ReadLayout compute_read_layout(const ScanRequest& scan, const Region& region,
   for (const std::size_t variable_index : scan.variable_indices) {
     layout.slot_storage_bytes +=
         layout.slot_row_count * layout.slot_column_count * get_slot_bytes(dataset, variable_index);
-    layout.row_bytes +=
-        region.lon.size() * get_element_bytes(dataset.variables[variable_index].stored_type);
+    const std::size_t element_bytes =
+        get_element_bytes(dataset.variables[variable_index].stored_type);
+    layout.row_bytes += region.lon.size() * element_bytes;
+    layout.chunk_bytes += round_up(get_cell_count(chunk_shape) * element_bytes, Arena::kAlignment);
   }
   const std::size_t stored_bytes =
       get_max_frame_bytes(get_cell_count(chunk_shape) * get_max_element_bytes(scan)) +
@@ -126,6 +128,7 @@ std::size_t compute_reader_memory_bytes(const ScanRequest& scan, const ReadLayou
       layout.slot_row_count * layout.slot_column_count * scan.variable_indices.size();
   std::size_t bytes = get_block_capacity(layout.slot_storage_bytes) +
                       get_block_capacity(layout.read_buffer_bytes + kCodecPaddingBytes) +
+                      get_block_capacity(layout.chunk_bytes) +
                       get_decoder_stack_bytes(get_cell_count(scan.dataset->layout.chunk_shape)) +
                       slot_count * ReadLayout::kSlotOverheadBytes +
                       layout.get_tile_count() * ReadLayout::kTileOverheadBytes +

@@ -24,7 +24,7 @@ struct TileSpan {
 /// derive it, so the declared memory is the memory used.
 struct ReadLayout {
   /// Upper bounds on the reader's bookkeeping per buffered chunk and per tile.
-  static constexpr std::size_t kSlotOverheadBytes = 352;
+  static constexpr std::size_t kSlotOverheadBytes = 368;
   static constexpr std::size_t kTileOverheadBytes = 128;
 
   Region region;
@@ -42,6 +42,8 @@ struct ReadLayout {
   /// The size of one row of the region in all variables.
   std::size_t row_bytes = 0;
   std::size_t read_buffer_bytes = 0;
+  /// The size of one decompressed chunk of each variable.
+  std::size_t chunk_bytes = 0;
   std::size_t max_open_segment_count = 0;
 
   [[nodiscard]] std::size_t get_tile_count() const { return tile_rows.size() * spans.size(); }

@@ -9,7 +9,7 @@
 namespace nearcut {
 namespace {
 
-constexpr std::uint8_t kProtocolVersion = 1;
+constexpr std::uint8_t kProtocolVersion = 2;
 
 /// A reply is this header, the items, and kCodecPaddingBytes of zeros.
 struct ReplyHeader {
@@ -20,9 +20,9 @@ struct ReplyHeader {
   std::uint64_t skipped_bytes;
 };
 
-/// An item starts with a 32-bit word that holds its size above its ChunkForm.
+/// An item starts with a 32-bit word that holds its size above its ChunkScope and ChunkForm.
 constexpr std::size_t kItemHeaderBytes = 4;
-constexpr int kFormBitCount = 2;
+constexpr int kEnumBitCount = 2;
 
 std::uint32_t compute_reply_checksum(const Block& reply) {
   return compute_crc32c(reply.get_bytes().subspan(sizeof(ReplyHeader::checksum)));
@@ -32,6 +32,7 @@ void encode_constraint(const ShardConstraint& shard_constraint, BinaryEncoder& e
   encoder.write_number<std::uint32_t>(shard_constraint.constraint.variable_index);
   encoder.write_number<double>(shard_constraint.constraint.inclusive_min);
   encoder.write_number<double>(shard_constraint.constraint.inclusive_max);
+  encoder.write_number<std::uint8_t>(shard_constraint.constraint.is_only_use ? 1 : 0);
   encoder.write_number<std::uint32_t>(shard_constraint.packings.size());
   for (const Packing& packing : shard_constraint.packings) {
     encoder.write_number<std::int64_t>(packing.time_begin);
@@ -69,7 +70,7 @@ Packing decode_packing(BinaryDecoder& decoder) {
 
 ShardConstraint decode_constraint(BinaryDecoder& decoder) {
   return {{decoder.read_number<std::uint32_t>(), decoder.read_number<double>(),
-           decoder.read_number<double>()},
+           decoder.read_number<double>(), decoder.read_number<std::uint8_t>() != 0},
           decode_list(decoder, decode_packing)};
 }
 
@@ -168,8 +169,10 @@ bool ReadReplyWriter::has_space(std::size_t item_bytes) const {
   return used_bytes_ + kItemHeaderBytes + item_bytes + kCodecPaddingBytes <= reply_.size();
 }
 
-std::byte* ReadReplyWriter::add_item(ChunkForm form, std::size_t byte_count) {
-  const std::uint32_t item_header = byte_count << kFormBitCount | static_cast<std::uint32_t>(form);
+std::byte* ReadReplyWriter::add_item(ChunkForm form, ChunkScope scope, std::size_t byte_count) {
+  const std::uint32_t item_header =
+      (byte_count << kEnumBitCount | static_cast<std::uint32_t>(scope)) << kEnumBitCount |
+      static_cast<std::uint32_t>(form);
   std::memcpy(reply_.data() + used_bytes_, &item_header, kItemHeaderBytes);
   used_bytes_ += kItemHeaderBytes + byte_count;
   return reply_.data() + used_bytes_ - byte_count;
@@ -203,13 +206,14 @@ Result<ReadReply> ReadReply::open(Block bytes, ReadStatistics& statistics) {
 
 Result<EncodedChunk> ReadReply::read_item() {
   const auto item_header = items_.read_number<std::uint32_t>();
-  const auto form = static_cast<ChunkForm>(item_header % (1 << kFormBitCount));
-  const ByteSpan bytes = items_.read_bytes(item_header >> kFormBitCount);
+  const auto form = static_cast<ChunkForm>(item_header % (1 << kEnumBitCount));
+  const auto scope = static_cast<ChunkScope>((item_header >> kEnumBitCount) % (1 << kEnumBitCount));
+  const ByteSpan bytes = items_.read_bytes(item_header >> 2 * kEnumBitCount);
   if (items_.is_truncated() || form > ChunkForm::cropped) {
     return make_error(ErrorCode::data_loss, "malformed read reply: item_header={:08x}",
                       item_header);
   }
-  return EncodedChunk{form, bytes};
+  return EncodedChunk{form, bytes, scope};
 }
 
 }  // namespace nearcut

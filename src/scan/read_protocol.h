@@ -64,7 +64,7 @@ class ReadReplyWriter {
   [[nodiscard]] bool has_space(std::size_t item_bytes) const;
 
   /// Adds an item and returns the address for its bytes. Requires has_space(byte_count).
-  [[nodiscard]] std::byte* add_item(ChunkForm form, std::size_t byte_count);
+  [[nodiscard]] std::byte* add_item(ChunkForm form, ChunkScope scope, std::size_t byte_count);
 
   [[nodiscard]] Block finish(const ReadStatistics& statistics);
 

@@ -74,15 +74,16 @@ class ReplyBuilder {
     }
     const auto add_chunk = [&](std::int64_t, const EncodedChunk& chunk) -> Status {
       if (chunk.bytes.size() <= cropped_bytes) {
-        std::memcpy(writer_.add_item(chunk.form, chunk.bytes.size()), chunk.bytes.data(),
-                    chunk.bytes.size());
+        std::memcpy(writer_.add_item(chunk.form, chunk.scope, chunk.bytes.size()),
+                    chunk.bytes.data(), chunk.bytes.size());
         return {};
       }
       ChunkSlot slot(decode_buffer_.get_bytes().first(shard.get_chunk_bytes()));
       NEARCUT_RETURN_IF_ERROR(
-          slot.load_chunk(chunk, {element_bytes, chunk_region, cells, cells, cells}, statistics_));
-      return slot.copy_cells(cells, writer_.add_item(ChunkForm::cropped, cropped_bytes),
-                             cells.lon.size(), statistics_);
+          slot.load_chunk(chunk, {shard.type, chunk_region, cells, cells, cells}, statistics_));
+      return slot.copy_cells(
+          cells, writer_.add_item(ChunkForm::cropped, slot.get_decoded_scope(), cropped_bytes),
+          cells.lon.size(), statistics_);
     };
     NEARCUT_RETURN_IF_ERROR(
         segment_.read_chunks(row, read_buffer_.get_bytes(), statistics_, std::cref(add_chunk)));

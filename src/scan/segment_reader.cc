@@ -1,42 +1,23 @@
 #include "scan/segment_reader.h"
 
 #include <algorithm>
-#include <list>
 #include <optional>
 #include <vector>
 
-#include "base/blocking_scope.h"
 #include "grid/version_identity.h"
+#include "memory/arena.h"
 #include "scan/chunk_slot.h"
+#include "scan/chunk_source.h"
 #include "scan/extent_reader.h"
-#include "scan/local_segment.h"
 #include "scan/read_layout.h"
-#include "scan/read_protocol.h"
 #include "scan/segment_prefetcher.h"
 #include "scan/shared_scan.h"
-#include "storage/codec/chunk_codec.h"
 #include "stream/buffer.h"
 
 namespace nearcut {
 namespace {
 
-/// The unread items of the last reply for one tile.
-struct RemoteCursor {
-  /// The region of the request.
-  Region region;
-  std::int64_t next_item_index = 0;
-  ReadReply reply;
-};
-
 static_assert(sizeof(ChunkSlot) <= ReadLayout::kSlotOverheadBytes);
-static_assert(sizeof(RemoteCursor) <= ReadLayout::kTileOverheadBytes);
-
-struct OpenSegment {
-  SegmentScan scan;
-  /// Absent if the segment is read remotely.
-  std::optional<LocalSegment> local;
-  Region prefetch_region;
-};
 
 class SegmentReader final : public RegionReader, private ChunkHolder {
  public:
@@ -47,6 +28,11 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
         replicas_(std::move(replicas)),
         statistics_(statistics != nullptr ? *statistics : unobserved_statistics_),
         member_(member) {
+    // Only enable_selection() lets a source substitute the values of a variable.
+    for (ValueConstraint& constraint : scan_.constraints) {
+      constraint.is_only_use = false;
+    }
+    update_scope_constraints();
     if (member_ != nullptr) {
       member_->add_holder(*this);
     }
@@ -63,8 +49,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   Status open_region(const Region& region) override {
     NEARCUT_RETURN_IF_ERROR(validate_region(region));
     layout_ = compute_read_layout(scan_, region, layout_.local_region);
-    cursors_ = std::vector<RemoteCursor>();
-    evict_segments(layout_.max_open_segment_count);
+    segments_.resize(layout_.max_open_segment_count);
+    source_->start_region();
     // Slots of the same size are kept with their contents, so that consecutive small regions within
     // the same chunks decompress them once.
     if (slot_storage_.size() != layout_.slot_storage_bytes) {
@@ -83,31 +69,26 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
 
   Status read_rows(std::int64_t time_index, IndexRange lat,
                    std::span<std::byte* const> destinations) override {
-    if (!layout_.region.time.contains(time_index) ||
-        intersect_ranges(lat, layout_.region.lat) != lat) {
-      return make_error(ErrorCode::internal,
-                        "rows time_index={} lat={}:{} are outside the open region", time_index,
-                        lat.begin, lat.end);
-    }
-    prefetcher_.advance_to(time_index);
-    const std::int64_t chunk_height = dataset_.layout.chunk_shape.lat;
-    for (std::int64_t row = lat.begin; row < lat.end;) {
-      const IndexRange rows{row, std::min(lat.end, round_up(row + 1, chunk_height))};
-      const std::int64_t row_offset = (row - lat.begin) * get_row_stride(layout_.region.lon.size());
-      if (member_ != nullptr) {
-        member_->advance_position(get_scan_position(time_index, row), layout_.slot_storage_bytes);
-        member_->add_selected_bytes(rows.size() * layout_.row_bytes);
+    return visit_spans(time_index, lat, [&](const Region& span_cells, const TileSpan& span) {
+      const std::int64_t row_offset =
+          (span_cells.lat.begin - lat.begin) * get_row_stride(layout_.region.lon.size());
+      Status status;
+      for (std::size_t index = 0; index < scan_.variable_indices.size() && status; ++index) {
+        status = read_span(index, span_cells, span, destinations[index], row_offset);
       }
-      for (const TileSpan& span : layout_.spans) {
-        for (std::size_t shard_index = 0; shard_index < scan_.variable_indices.size();
-             ++shard_index) {
-          NEARCUT_RETURN_IF_ERROR(read_span(shard_index, time_index, rows, span,
-                                            destinations[shard_index], row_offset));
-        }
-      }
-      row = rows.end;
-    }
-    return {};
+      return status;
+    });
+  }
+
+  bool can_visit_chunks(std::int64_t /*time_index*/) const override {
+    return dataset_.layout.chunk_shape.time == 1;
+  }
+
+  Status visit_chunks(std::int64_t time_index, IndexRange lat,
+                      const ChunkVisitor& visitor) override {
+    return visit_spans(time_index, lat, [&](const Region& span_cells, const TileSpan& span) {
+      return visit_span_chunks(span_cells, span, visitor);
+    });
   }
 
   bool read_validity(std::int64_t time_index, IndexRange lat, std::size_t shard_index,
@@ -138,11 +119,55 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
         dataset_.variables[scan_.variable_indices[constraint.variable_index]];
     if (get_element_bytes(variable.stored_type) == 1) {
       selectors_[constraint.variable_index].emplace(variable, constraint);
+      for (ValueConstraint& own : scan_.constraints) {
+        own.is_only_use = own.is_only_use || (own.variable_index == constraint.variable_index &&
+                                              own.inclusive_min == constraint.inclusive_min &&
+                                              own.inclusive_max == constraint.inclusive_max);
+      }
+      update_scope_constraints();
     }
     return selectors_[constraint.variable_index].has_value();
   }
 
  private:
+  void update_scope_constraints() {
+    scope_constraints_.clear();
+    for (const ValueConstraint& constraint : scan_.constraints) {
+      const std::size_t index = scan_.variable_indices[constraint.variable_index];
+      if (get_element_bytes(dataset_.variables[index].stored_type) == 1) {
+        scope_constraints_.emplace_back(index, constraint.inclusive_min, constraint.inclusive_max,
+                                        constraint.is_only_use);
+      }
+    }
+  }
+
+  /// Calls `visit(span_cells, span)` for the parts of the rows in each chunk row and tile.
+  template <typename Visitor>
+  Status visit_spans(std::int64_t time_index, IndexRange lat, const Visitor& visit) {
+    if (!layout_.region.time.contains(time_index) ||
+        intersect_ranges(lat, layout_.region.lat) != lat) {
+      return make_error(ErrorCode::internal,
+                        "rows time_index={} lat={}:{} are outside the open region", time_index,
+                        lat.begin, lat.end);
+    }
+    prefetcher_.advance_to(time_index);
+    const std::int64_t chunk_height = dataset_.layout.chunk_shape.lat;
+    for (std::int64_t row = lat.begin; row < lat.end;) {
+      const IndexRange rows{row, std::min(lat.end, round_up(row + 1, chunk_height))};
+      if (member_ != nullptr) {
+        member_->advance_position(get_scan_position(time_index, row), layout_.slot_storage_bytes);
+        member_->add_selected_bytes(rows.size() * layout_.row_bytes);
+      }
+      for (const TileSpan& span : layout_.spans) {
+        NEARCUT_RETURN_IF_ERROR(
+            visit(Region{{time_index, time_index + 1}, layout_.region.level_index, rows, span.lon},
+                  span));
+      }
+      row = rows.end;
+    }
+    return {};
+  }
+
   [[nodiscard]] ScanPosition get_scan_position(std::int64_t time_index,
                                                std::int64_t lat_index) const {
     // Where a chunk serves several time steps, readers hold all rows of chunks at once.
@@ -203,23 +228,25 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
   [[nodiscard]] bool has_partners() const { return member_ != nullptr && member_->has_partners(); }
 
   /// `span_cells` are those that the current call of read_rows() takes from the chunk's tile.
-  [[nodiscard]] ChunkUse describe_use(const OpenSegment& segment, const ChunkRow& row,
-                                      std::int64_t index, const Region& span_cells) const {
-    const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
+  [[nodiscard]] ChunkUse describe_use(const SegmentPart& part, const ChunkRow& row,
+                                      std::int64_t index, const Region& span_cells,
+                                      bool is_visited) const {
+    const ShardDescriptor& shard = part.scan->shards[row.shard_index];
     const BlockShape& shape = shard.chunk_shape;
     const Region chunk{get_block_cells(row.first.time, shape.time), span_cells.level_index,
                        get_block_cells(row.first.lat, shape.lat),
                        get_block_cells(row.first.lon + index, shape.lon)};
     const Region stored = intersect_regions(chunk, shard.region);
-    const Region requested = intersect_regions(
-        stored, {layout_.region.time, span_cells.level_index, layout_.region.lat, span_cells.lon});
-    return {get_element_bytes(shard.type),
+    const Region requested = intersect_regions(stored, part.cells);
+    return {shard.type,
             chunk,
             stored,
             requested,
             requested,
-            shape.time == 1 && contains_region(span_cells, requested),
-            selectors_[row.shard_index].has_value()};
+            !is_visited && shape.time == 1 && contains_region(span_cells, requested),
+            !is_visited && selectors_[row.shard_index].has_value(),
+            is_visited,
+            &scope_constraints_};
   }
 
   /// Calls `load`, whose time a shared scan does not count as that of this member's filters.
@@ -234,14 +261,21 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return {};
   }
 
-  /// Fills `first_slot`, and the following slots of `row` up to the first that can be borrowed.
-  /// Calls `use_slot(index)` for each that it reads, while its frame is still in the read buffer.
+  /// Fills slot `first_index` of a variable in `span`, and the following ones up to the first that
+  /// can be borrowed. Calls `use_slot(index)` for each that it reads, while its frame is still in
+  /// the read buffer.
   template <typename Function>
-  Status fill_slots(OpenSegment& segment, ChunkRow row, const TileSpan& span,
-                    const Region& span_cells, ChunkSlot* first_slot, const Function& use_slot) {
-    const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
+  Status fill_slots(std::size_t shard_index, const Region& span_cells, const TileSpan& span,
+                    std::int64_t first_index, bool is_visited, const Function& use_slot) {
+    const SegmentPart part = open_part(span_cells, span);
+    const ShardDescriptor& shard = part.scan->shards[shard_index];
+    ChunkRow row{shard_index,
+                 {span_cells.time.begin / shard.chunk_shape.time,
+                  span_cells.lat.begin / shard.chunk_shape.lat, span.chunks.begin + first_index},
+                 span.chunks.size() - first_index};
+    ChunkSlot* const first_slot = &get_slots(shard_index, row.first.lat, span)[first_index];
     for (std::int64_t index = 0; index < row.chunk_count && has_partners(); ++index) {
-      const ChunkUse use = describe_use(segment, row, index, span_cells);
+      const ChunkUse use = describe_use(part, row, index, span_cells, is_visited);
       const ChunkSlot* lender =
           member_->borrow_chunk(dataset_, shard.key.variable_index, use.requested_cells);
       if (lender != nullptr && first_slot[index].borrow_chunk(*lender, use, statistics_)) {
@@ -252,7 +286,7 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
       return {};
     }
     const auto load_slot = [&](std::int64_t index, const EncodedChunk& chunk) {
-      ChunkUse use = describe_use(segment, row, index, span_cells);
+      ChunkUse use = describe_use(part, row, index, span_cells, is_visited);
       if (chunk.form == ChunkForm::compressed && has_partners()) {
         if (const auto shared_cells =
                 member_->find_shared_cells(dataset_, shard.key.variable_index, use.stored_cells)) {
@@ -261,13 +295,13 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
         }
       }
       Status status = first_slot[index].load_chunk(chunk, use, statistics_).and_then([&] {
-        return use_slot(index);
+        return use_slot(first_index + index);
       });
       first_slot[index].release_frame();
       return status;
     };
     return measure_load(row.chunk_count * shard.get_chunk_bytes(),
-                        [&] { return read_chunks(segment, row, span, std::cref(load_slot)); });
+                        [&] { return source_->read_chunks(part, row, std::cref(load_slot)); });
   }
 
   [[nodiscard]] Status validate_region(const Region& region) const {
@@ -319,16 +353,13 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return span_cells;
   }
 
-  /// Copies `rows`, which lie in one chunk row, of one variable and tile. The first of them starts
-  /// at element `row_offset` of `destination`.
-  Status read_span(std::size_t shard_index, std::int64_t time_index, IndexRange rows,
-                   const TileSpan& span, std::byte* destination, std::int64_t row_offset) {
-    const BlockShape& chunk_shape = dataset_.layout.chunk_shape;
-    const Region span_cells{
-        {time_index, time_index + 1}, layout_.region.level_index, rows, span.lon};
+  /// Copies `span_cells`, which lie in one chunk row, of one variable. Their first row starts at
+  /// element `row_offset` of `destination`.
+  Status read_span(std::size_t shard_index, const Region& span_cells, const TileSpan& span,
+                   std::byte* destination, std::int64_t row_offset) {
     const std::size_t element_bytes =
         get_element_bytes(dataset_.variables[scan_.variable_indices[shard_index]].stored_type);
-    const std::int64_t chunk_row = rows.begin / chunk_shape.lat;
+    const std::int64_t chunk_row = span_cells.lat.begin / dataset_.layout.chunk_shape.lat;
     const std::int64_t row_stride = get_row_stride(layout_.region.lon.size());
     const std::span slots = get_slots(shard_index, chunk_row, span);
     std::optional<CellSelector>& selector = selectors_[shard_index];
@@ -350,12 +381,8 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     for (std::int64_t index = 0; index < std::ssize(slots); index = next_index) {
       const Region cells = get_chunk_cells(span_cells, span.chunks.begin + index);
       if (!slots[index].has_cells(cells)) {
-        const ChunkRow row{shard_index,
-                           {time_index / chunk_shape.time, chunk_row, span.chunks.begin + index},
-                           std::ssize(slots) - index};
         NEARCUT_RETURN_IF_ERROR(
-            fill_slots(open_segment(cells), row, span, span_cells, &slots[index],
-                       [&](std::int64_t offset) { return copy_slot(index + offset); }));
+            fill_slots(shard_index, span_cells, span, index, /*is_visited=*/false, copy_slot));
       }
       if (next_index == index) {
         const auto copy_cells = [&] { return copy_slot(index); };
@@ -367,99 +394,95 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
     return {};
   }
 
-  /// Returns the segment, in the generation that holds `cells`.
-  OpenSegment& open_segment(const Region& cells) {
-    const auto match = std::ranges::find_if(segments_, [&](const OpenSegment& segment) {
-      return contains_region(segment.scan.shards.front().region, cells);
-    });
-    if (match != segments_.end()) {
-      segments_.splice(segments_.begin(), segments_, match);
-      return *match;
-    }
-    evict_segments(layout_.max_open_segment_count - 1);
-    const BlockShape& shape = dataset_.layout.segment_shape;
-    const SegmentPosition position{cells.time.begin / shape.time, cells.level_index,
-                                   cells.lat.begin / shape.lat, cells.lon.begin / shape.lon};
-    OpenSegment& segment = segments_.emplace_front();
-    segment.scan =
-        describe_segment_scan(scan_, position, find_extents(dataset_, cells.time).front());
-    if (SegmentStore* store = replicas_->find_local_store(position)) {
-      if (auto local = LocalSegment::open(
-              *store, segment.scan,
-              std::bind_front(&ReplicaAccess::report_bad_shard, replicas_.get()))) {
-        segment.local = *std::move(local);
-      }
-    }
-    return segment;
-  }
-
-  void evict_segments(std::size_t max_count) {
-    while (segments_.size() > max_count) {
-      segments_.pop_back();
-    }
-  }
-
-  Status read_chunks(OpenSegment& segment, const ChunkRow& row, const TileSpan& span,
-                     const ChunkConsumer& consume) {
-    const ShardDescriptor& shard = segment.scan.shards[row.shard_index];
-    Region requested = intersect_regions(shard.region, layout_.region);
-    requested.lon = span.lon;
-    if (segment.local) {
-      if (read_buffer_.empty()) {
-        read_buffer_ = allocate_padded_block(layout_.read_buffer_bytes);
-      }
-      if (std::exchange(segment.prefetch_region, requested) != requested) {
-        segment.local->set_prefetch_region(requested);
-      }
-      const Status status =
-          segment.local->read_chunks(row, read_buffer_.get_bytes(), statistics_, consume);
-      if (status) {
-        return {};
-      }
-      replicas_->report_bad_shard(shard, status.error());
-      segment.local.reset();
-    }
-    return read_remote_chunks(segment.scan, requested, row, span, consume);
-  }
-
-  Status read_remote_chunks(const SegmentScan& scan, const Region& requested, const ChunkRow& row,
-                            const TileSpan& span, const ChunkConsumer& consume) {
-    const std::int64_t tile_row = scan.shards.front().key.position.lat;
-    cursors_.resize(layout_.get_tile_count());
-    RemoteCursor& cursor = cursors_[(tile_row - layout_.tile_rows.begin) * layout_.spans.size() +
-                                    (&span - layout_.spans.data())];
-    const std::int64_t first_index =
-        ReadItemOrder(scan, requested).get_index({row.shard_index, row.first});
-    if (cursor.region != requested || cursor.next_item_index > first_index) {
-      cursor = {requested, first_index};
-    }
-    while (cursor.next_item_index < first_index + row.chunk_count) {
-      if (!cursor.reply.has_item()) {
-        cursor = {requested, std::max(cursor.next_item_index, first_index)};
-        NEARCUT_ASSIGN_OR_RETURN(
-            cursor.reply, fetch_reply({scan, requested, cursor.next_item_index,
-                                       get_max_reply_bytes(scan_, layout_, tile_row, span)}));
-      }
-      const std::int64_t index = cursor.next_item_index++ - first_index;
-      NEARCUT_ASSIGN_OR_RETURN(const EncodedChunk chunk, cursor.reply.read_item());
-      if (index >= 0) {
-        NEARCUT_RETURN_IF_ERROR(consume(index, chunk));
+  /// Fills the slots of one variable in `span` for visit_span_chunks().
+  Status keep_chunks(std::size_t shard_index, const Region& span_cells, const TileSpan& span) {
+    const std::span slots =
+        get_slots(shard_index, span_cells.lat.begin / dataset_.layout.chunk_shape.lat, span);
+    for (std::int64_t index = 0; index < std::ssize(slots); ++index) {
+      if (!slots[index].has_cells(get_chunk_cells(span_cells, span.chunks.begin + index))) {
+        NEARCUT_RETURN_IF_ERROR(fill_slots(shard_index, span_cells, span, index,
+                                           /*is_visited=*/true,
+                                           [](std::int64_t) { return Status(); }));
       }
     }
     return {};
   }
 
-  Result<ReadReply> fetch_reply(const ReadRequest& request) {
-    const std::string request_bytes = encode_read_request(request);
-    const BlockingScope blocking;
-    NEARCUT_ASSIGN_OR_RETURN(Block reply,
-                             replicas_->read_remote(request.scan.shards.front().key.position,
-                                                    as_byte_span(request_bytes)));
-    statistics_.network_bytes += request_bytes.size() + reply.size();
-    return ReadReply::open(std::move(reply), statistics_);
+  /// Returns true if the second of two variables only selects cells, and the chunks of the first
+  /// already state which.
+  [[nodiscard]] bool is_selection_implied(std::int64_t chunk_row, const TileSpan& span) {
+    const auto is_exact = [](const ChunkSlot& slot) {
+      return slot.is_compressed() && slot.get_scope() == ChunkScope::kept_exactly;
+    };
+    return selectors_.size() == 2 && selectors_[1] && scan_.constraints.size() == 1 &&
+           std::ranges::all_of(get_slots(0, chunk_row, span), is_exact);
   }
 
-  const ScanRequest scan_;
+  Status visit_span_chunks(const Region& span_cells, const TileSpan& span,
+                           const ChunkVisitor& visitor) {
+    const BlockShape& shape = dataset_.layout.chunk_shape;
+    const std::int64_t chunk_row = span_cells.lat.begin / shape.lat;
+    std::size_t kept_count = 0;
+    while (kept_count < selectors_.size() &&
+           !(kept_count == 1 && is_selection_implied(chunk_row, span))) {
+      NEARCUT_RETURN_IF_ERROR(keep_chunks(kept_count++, span_cells, span));
+    }
+    visited_chunks_.assign(selectors_.size(), {ChunkForm::constant, {}, ChunkScope::selection});
+    for (std::int64_t index = 0; index < span.chunks.size(); ++index) {
+      const Region cells = get_chunk_cells(span_cells, span.chunks.begin + index);
+      std::size_t cropped_offset = 0;
+      for (std::size_t shard_index = 0; shard_index < kept_count; ++shard_index) {
+        ChunkSlot& slot = get_slots(shard_index, chunk_row, span)[index];
+        if (const std::optional<EncodedChunk> chunk = slot.find_encoded_chunk()) {
+          visited_chunks_[shard_index] = *chunk;
+        } else {
+          NEARCUT_RETURN_IF_ERROR(crop_chunk(slot, shard_index, cells, cropped_offset));
+        }
+      }
+      NEARCUT_RETURN_IF_ERROR(
+          visitor({{cells.time, cells.level_index, get_block_cells(chunk_row, shape.lat),
+                    get_block_cells(span.chunks.begin + index, shape.lon)},
+                   cells,
+                   span.cell_offset + (cells.lon.begin - span.lon.begin),
+                   visited_chunks_}));
+    }
+    return {};
+  }
+
+  /// Sets an element of `visited_chunks_` to a copy of `cells` at `offset` of `cropped_cells_`, and
+  /// advances `offset`.
+  Status crop_chunk(ChunkSlot& slot, std::size_t shard_index, const Region& cells,
+                    std::size_t& offset) {
+    if (cropped_cells_.empty()) {
+      cropped_cells_ = Block(layout_.chunk_bytes);
+    }
+    const DataType type = dataset_.variables[scan_.variable_indices[shard_index]].stored_type;
+    const MutableByteSpan bytes = cropped_cells_.get_bytes().subspan(
+        offset, cells.get_cell_count() * get_element_bytes(type));
+    offset += round_up(bytes.size(), Arena::kAlignment);
+    visited_chunks_[shard_index] = {ChunkForm::cropped, bytes, slot.get_decoded_scope()};
+    return slot.copy_cells(cells, bytes.data(), cells.lon.size(), statistics_);
+  }
+
+  /// Returns the part of the region in the segment and generation that hold `span_cells`.
+  SegmentPart open_part(const Region& span_cells, const TileSpan& span) {
+    const BlockShape& shape = dataset_.layout.segment_shape;
+    const std::size_t tile_index =
+        (span_cells.lat.begin / shape.lat - layout_.tile_rows.begin) * layout_.spans.size() +
+        (&span - layout_.spans.data());
+    std::shared_ptr<const SegmentScan>& segment = segments_[tile_index % segments_.size()];
+    if (!segment || !contains_region(segment->shards.front().region, span_cells)) {
+      const SegmentPosition position{span_cells.time.begin / shape.time, span_cells.level_index,
+                                     span_cells.lat.begin / shape.lat, span.lon.begin / shape.lon};
+      segment = std::make_shared<SegmentScan>(
+          describe_segment_scan(scan_, position, find_extents(dataset_, span_cells.time).front()));
+    }
+    Region cells = intersect_regions(segment->shards.front().region, layout_.region);
+    cells.lon = span.lon;
+    return {segment, tile_index, cells};
+  }
+
+  ScanRequest scan_;
   const Dataset& dataset_;
   const std::shared_ptr<ReplicaAccess> replicas_;
   ReadStatistics unobserved_statistics_;
@@ -468,16 +491,20 @@ class SegmentReader final : public RegionReader, private ChunkHolder {
 
   /// One per variable; set for those that are delivered as bitmaps.
   std::vector<std::optional<CellSelector>> selectors_{scan_.variable_indices.size()};
+  ScopeConstraints scope_constraints_;
   ReadLayout layout_;
   SegmentPrefetcher prefetcher_{scan_, layout_, *replicas_};
-  Block read_buffer_;
+  const ChunkSourceContext source_context_{scan_, layout_, *replicas_, statistics_};
+  const std::unique_ptr<ChunkSource> source_ = create_failover_source(
+      create_local_source(source_context_), create_remote_source(source_context_));
   Block slot_storage_;
   /// Ordered by variable, slot row and column.
   std::vector<ChunkSlot> slots_;
-  /// Most recently used first.
-  std::list<OpenSegment> segments_;
-  /// One per tile, once a remote read has occurred.
-  std::vector<RemoteCursor> cursors_;
+  /// Indexed by the tile index modulo their number.
+  std::vector<std::shared_ptr<const SegmentScan>> segments_;
+  /// One per variable, and the memory of those that are cropped.
+  std::vector<EncodedChunk> visited_chunks_;
+  Block cropped_cells_;
 };
 
 }  // namespace

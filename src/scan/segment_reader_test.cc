@@ -4,9 +4,11 @@
 
 #include <cmath>
 #include <cstring>
+#include <set>
 
 #include "base/simd_test_support.h"
 #include "scan/read_service.h"
+#include "storage/codec/chunk_codec.h"
 #include "storage/test_support.h"
 #include "stream/buffer.h"
 
@@ -215,6 +217,49 @@ TEST_F(SegmentReaderTest, ReadsRandomRegionsFromLocalAndRemoteSegments) {
     }
     EXPECT_THAT(replicas->bad_local_keys, IsEmpty());
   }
+}
+
+TEST_F(SegmentReaderTest, VisitsTheChunksThatHoldTheRows) {
+  const Dataset dataset =
+      make_dataset({3}, 19, 250, {{2, 10, 140}, {1, 5, 70}}, {DataType::int16, DataType::float32});
+  const auto get_bits = [](const CellIndex& cell) -> ValueBits {
+    return cell.lat < 10 ? get_pattern_bits(cell) : cell.time * (cell.lon / 9);
+  };
+  load_dataset(dataset, get_bits);
+  replicas->is_local = [](const SegmentPosition& position) { return position.lon == 0; };
+  const Region region{{0, 3}, 0, {2, 19}, {-3, 200}};
+  get_value(reader->open_region(region));
+  std::set<ChunkForm> forms;
+  std::int64_t cell_count = 0;
+  const auto check_chunks = [&](const ChunkVisit& visit) {
+    EXPECT_EQ(wrap_index(region.lon.begin + visit.column_offset, 250), visit.cells.lon.begin);
+    cell_count += visit.cells.get_cell_count();
+    for (std::size_t index = 0; index < visit.variables.size(); ++index) {
+      const EncodedChunk& chunk = visit.variables[index];
+      const std::size_t variable = scan.variable_indices[index];
+      const std::size_t element_bytes = get_element_bytes(dataset.variables[variable].stored_type);
+      forms.insert(chunk.form);
+      const Block storage =
+          allocate_padded_block(visit.chunk_region.get_cell_count() * element_bytes);
+      const ChunkValues values =
+          chunk.form == ChunkForm::compressed
+              ? get_value(decode_chunk(chunk.bytes, element_bytes, storage.get_bytes()))
+              : ChunkValues{
+                    chunk.form == ChunkForm::cropped ? ValueLayout::plain : ValueLayout::constant,
+                    element_bytes, chunk.bytes};
+      std::string cells(visit.cells.get_cell_count() * element_bytes, '\0');
+      copy_cells(values, chunk.form == ChunkForm::cropped ? visit.cells : visit.chunk_region,
+                 visit.cells, reinterpret_cast<std::byte*>(cells.data()), visit.cells.lon.size());
+      EXPECT_TRUE(cells == make_cells(dataset, variable, visit.cells, get_bits));
+    }
+    return Status();
+  };
+  for (std::int64_t time = 0; time < 3; ++time) {
+    ASSERT_TRUE(reader->can_visit_chunks(time));
+    get_value(reader->visit_chunks(time, region.lat, check_chunks));
+  }
+  EXPECT_EQ(cell_count, region.get_cell_count());
+  EXPECT_EQ(forms.size(), 3U);
 }
 
 TEST_F(SegmentReaderTest, SelectsTheValidCellsThatSatisfyAConstraint) {

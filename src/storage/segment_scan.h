@@ -32,19 +32,4 @@ struct SegmentScan {
 /// Returns the approximate memory of a result of describe_segment_scan().
 [[nodiscard]] std::size_t estimate_segment_scan_bytes(const ScanRequest& scan);
 
-enum class ChunkForm : std::uint8_t {
-  /// One element that stands for all cells.
-  constant,
-  /// A frame, after which kCodecPaddingBytes are readable.
-  compressed,
-  /// Only the requested cells, dense and row-major.
-  cropped,
-};
-
-/// A chunk of one variable, as a local or remote replica delivers it.
-struct EncodedChunk {
-  ChunkForm form = ChunkForm::constant;
-  ByteSpan bytes;
-};
-
 }  // namespace nearcut

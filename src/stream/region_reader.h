@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "grid/dataset.h"
 #include "memory/block_pool.h"
+#include "stream/encoded_chunk.h"
 #include "stream/schema.h"
 
 namespace nearcut {
@@ -46,6 +47,16 @@ class RegionReader {
   /// the region in order of time, then latitude.
   [[nodiscard]] virtual Status read_rows(std::int64_t time_index, IndexRange lat,
                                          std::span<std::byte* const> destinations) = 0;
+
+  /// Returns true if visit_chunks() can deliver the step `time_index` of the open region.
+  [[nodiscard]] virtual bool can_visit_chunks(std::int64_t /*time_index*/) const { return false; }
+
+  /// Takes the place of read_rows() for a consumer of compressed chunks. Calls `visitor` for each
+  /// chunk of the rows, by latitude and then longitude. Requires can_visit_chunks().
+  [[nodiscard]] virtual Status visit_chunks(std::int64_t /*time_index*/, IndexRange /*lat*/,
+                                            const ChunkVisitor& /*visitor*/) {
+    return make_error(ErrorCode::internal, "the reader cannot deliver compressed chunks");
+  }
 
   /// May follow read_rows() of the same rows. Writes the validity bitmap of the values that it
   /// delivered for `variable_index`, which indexes ScanRequest::variable_indices. Returns false if

@@ -1,6 +1,6 @@
 #include "storage/codec/chunk_codec.h"
 
-#include "storage/codec/strip_decoder.h"
+#include "storage/codec/chunk_frames.h"
 
 namespace nearcut {
 
@@ -14,11 +14,13 @@ Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes, Muta
   if (is_blosc_frame(frame)) {
     return decode_blosc_frame(frame, element_bytes, storage, keeps_bit_planes);
   }
-  const std::optional<strips::FrameHeader> header = strips::read_header(frame);
-  if (header && header->element_bytes == element_bytes &&
-      header->get_cell_count() * element_bytes == storage.size() &&
-      strips::decode_window(frame, {{0, header->last_row + 1}, {0, header->last_column + 1}},
-                            storage.data(), header->get_column_count())) {
+  const std::optional<ChunkFrames> frames = parse_chunk_frames(frame);
+  if (frames && frames->element_bytes == element_bytes &&
+      frames->row_count * frames->column_count * element_bytes == storage.size() &&
+      std::cmp_equal(frames->get_columns().size(), frames->column_count) &&
+      decode_frames(*frames,
+                    {{0, static_cast<std::int64_t>(frames->row_count)}, frames->get_columns()},
+                    storage.data(), frames->column_count)) {
     return ChunkValues{ValueLayout::plain, element_bytes, storage};
   }
   return make_malformed_frame_error(frame, storage.size());

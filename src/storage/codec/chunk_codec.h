@@ -41,10 +41,10 @@ namespace nearcut {
 [[nodiscard]] std::size_t encode_chunk(ByteSpan values, DataType type, std::size_t row_length,
                                        std::byte* frame);
 
-/// Decompresses a frame of either codec into `storage`, which has the chunk's size.
-/// kCodecPaddingBytes must be readable after `frame` and writable after `storage`. Returns
-/// ErrorCode::data_loss for a malformed frame. The layout is ValueLayout::bit_planes only if
-/// `keeps_bit_planes`.
+/// Decompresses a frame of either codec, or all joined frames of a chunk, into `storage`, which has
+/// the chunk's size. kCodecPaddingBytes must be readable after `frame` and writable after
+/// `storage`. Returns ErrorCode::data_loss for a malformed frame. The layout is
+/// ValueLayout::bit_planes only if `keeps_bit_planes`.
 [[nodiscard]] Result<ChunkValues> decode_chunk(ByteSpan frame, std::size_t element_bytes,
                                                MutableByteSpan storage,
                                                bool keeps_bit_planes = false);

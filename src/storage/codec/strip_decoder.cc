@@ -14,14 +14,19 @@ class WindowWriter {
   static constexpr std::size_t kMaxRowCount =
       ResidualReader<PortableKernels, Residual<T>>::kMaxReadCount / kStripWidth;
 
-  WindowWriter(const Window& window, T* destination, std::size_t row_stride)
-      : window_(window), destination_(destination), row_stride_(row_stride) {}
+  /// With `is_overlay`, only valid cells are written.
+  WindowWriter(const Window& window, T* destination, std::size_t row_stride,
+               bool is_overlay = false)
+      : window_(window),
+        destination_(destination),
+        row_stride_(row_stride),
+        is_overlay_(is_overlay) {}
 
   /// Calls write_rows(destination, row_stride), which writes `row_count` whole rows of `strip`,
   /// and keeps their cells in the window. The rows lie either before or within those of the window.
   template <typename Kernels, typename Function>
   void write_strip(std::size_t strip, std::int64_t first_row, std::size_t row_count,
-                   const Function& write_rows) {
+                   const Word* validity, const Function& write_rows) {
     const auto first_column = static_cast<std::int64_t>(strip * kStripWidth);
     const IndexRange columns =
         intersect_ranges(window_.columns, {first_column, first_column + std::int64_t{kStripWidth}});
@@ -30,14 +35,25 @@ class WindowWriter {
                    ? nullptr
                    : destination_ + (first_row - window_.rows.begin) * row_stride +
                          (columns.begin - window_.columns.begin);
-    const bool is_whole = cells != nullptr && columns.size() == kStripWidth;
+    const bool is_whole = cells != nullptr && columns.size() == kStripWidth && !is_overlay_;
     write_rows(is_whole ? cells : whole_rows_, is_whole ? row_stride : kStripWidth);
-    if (!is_whole && cells != nullptr) {
-      const T* source = whole_rows_ + (columns.begin - first_column);
+    if (is_whole || cells == nullptr) {
+      return;
+    }
+    const std::int64_t shift = columns.begin - first_column;
+    const T* source = whole_rows_ + shift;
+    if (is_overlay_) {
+      const Word column_bits = ~Word{0} >> (kStripWidth - columns.size());
       for (std::size_t row = 0; row < row_count; ++row) {
-        Kernels::copy_partial_row(source + row * kStripWidth, columns.size(),
-                                  cells + row * row_stride);
+        Kernels::copy_selected_cells(source + row * kStripWidth,
+                                     validity[row] >> shift & column_bits,
+                                     cells + row * row_stride);
       }
+      return;
+    }
+    for (std::size_t row = 0; row < row_count; ++row) {
+      Kernels::copy_partial_row(source + row * kStripWidth, columns.size(),
+                                cells + row * row_stride);
     }
   }
 
@@ -45,7 +61,8 @@ class WindowWriter {
   const Window window_;
   T* const destination_;
   const std::size_t row_stride_;
-  alignas(64) T whole_rows_[kMaxRowCount * kStripWidth];
+  const bool is_overlay_;
+  alignas(64) T whole_rows_[(kMaxRowCount + 1) * kStripWidth];
 };
 
 template <typename Kernels, typename T>
@@ -115,7 +132,7 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
       }
       const DifferenceRows<T> rows{
           presence + word_index, validity + word_index, row_count, residuals, predictions, fill};
-      writer.template write_strip<Kernels>(strip, row, row_count,
+      writer.template write_strip<Kernels>(strip, row, row_count, rows.validity,
                                            [&](T* destination, std::size_t row_stride) {
                                              Kernels::write_rows(rows, destination, row_stride);
                                            });
@@ -174,7 +191,7 @@ bool decode_levels(BinaryDecoder body, const FrameHeader header, const Window& w
     for (std::int64_t row = window.rows.begin; row < window.rows.end; row += kMaxRowCount) {
       const LevelRows rows = planes.get_rows(strip * header.get_row_count() + row,
                                              std::min(kMaxRowCount, window.rows.end - row));
-      writer.template write_strip<Kernels>(strip, row, rows.row_count,
+      writer.template write_strip<Kernels>(strip, row, rows.row_count, rows.validity,
                                            [&](auto* destination, std::size_t stride) {
                                              Kernels::write_levels(rows, destination, stride);
                                            });
@@ -185,7 +202,7 @@ bool decode_levels(BinaryDecoder body, const FrameHeader header, const Window& w
 
 template <typename T>
 bool decode_typed_window(BinaryDecoder body, const FrameHeader& header, const Window& window,
-                         T* destination, std::size_t row_stride, Word* validity) {
+                         T* destination, std::size_t row_stride, Word* validity, bool is_overlay) {
   if (header.kind == FrameKind::raw) {
     const std::uint8_t* cells = read_array(body, header.get_cell_count() * sizeof(T));
     for (std::int64_t row = 0; row < window.rows.size() && !body.is_truncated(); ++row) {
@@ -196,7 +213,7 @@ bool decode_typed_window(BinaryDecoder body, const FrameHeader& header, const Wi
     }
     return !body.is_truncated();
   }
-  WindowWriter<T> writer(window, destination, row_stride);
+  WindowWriter<T> writer(window, destination, row_stride, is_overlay);
   if constexpr (sizeof(T) == 1) {
     if (header.kind == FrameKind::levels) {
       return call_with_kernels([&]<typename Kernels>(Kernels) {
@@ -207,6 +224,18 @@ bool decode_typed_window(BinaryDecoder body, const FrameHeader& header, const Wi
   return call_with_kernels([&]<typename Kernels>(Kernels) {
     return decode_differences<Kernels>(body, header, window, writer, validity);
   });
+}
+
+bool decode_untyped_window(ByteSpan frame, const Window& window, std::byte* destination,
+                           std::size_t row_stride, Word* validity, bool is_overlay) {
+  BinaryDecoder body(frame);
+  const auto header = body.read_number<FrameHeader>();
+  bool is_valid = false;
+  visit_element_size(header.element_bytes, [&]<typename T>(T) {
+    is_valid = decode_typed_window(body, header, window, reinterpret_cast<T*>(destination),
+                                   row_stride, validity, is_overlay);
+  });
+  return is_valid;
 }
 
 }  // namespace
@@ -227,15 +256,26 @@ std::optional<FrameHeader> read_header(ByteSpan frame) {
 bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
                    std::size_t row_stride, Word* validity) {
   Bitmap discarded_validity;
-  BinaryDecoder body(frame);
-  const auto header = body.read_number<FrameHeader>();
-  bool is_valid = false;
-  visit_element_size(header.element_bytes, [&]<typename T>(T) {
-    is_valid =
-        decode_typed_window(body, header, window, reinterpret_cast<T*>(destination), row_stride,
-                            validity != nullptr ? validity : discarded_validity.words);
-  });
-  return is_valid;
+  return decode_untyped_window(frame, window, destination, row_stride,
+                               validity != nullptr ? validity : discarded_validity.words,
+                               /*is_overlay=*/false);
+}
+
+bool overlay_window(ByteSpan frame, const Window& window, std::byte* destination,
+                    std::size_t row_stride, Word* validity) {
+  Bitmap members;
+  if (!decode_untyped_window(frame, window, destination, row_stride, members.words,
+                             /*is_overlay=*/true)) {
+    return false;
+  }
+  const std::size_t row_count = BinaryDecoder(frame).read_number<FrameHeader>().get_row_count();
+  for (std::size_t strip = window.get_first_strip();
+       strip < window.get_end_strip() && validity != nullptr; ++strip) {
+    for (std::int64_t row = window.rows.begin; row < window.rows.end; ++row) {
+      validity[strip * row_count + row] |= members.words[strip * row_count + row];
+    }
+  }
+  return true;
 }
 
 std::optional<ValueSummary> read_value_summary(ByteSpan frame) {

@@ -36,6 +36,11 @@ struct Window {
 [[nodiscard]] bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
                                  std::size_t row_stride, Word* validity = nullptr);
 
+/// Like decode_window() for a frame of FrameKind::differences, but writes only its valid cells, and
+/// only sets their bits in `validity`.
+[[nodiscard]] bool overlay_window(ByteSpan frame, const Window& window, std::byte* destination,
+                                  std::size_t row_stride, Word* validity = nullptr);
+
 /// The bits of stored values, zero-extended.
 struct ValueSummary {
   Extremes<std::uint64_t> extremes{};

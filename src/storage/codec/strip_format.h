@@ -36,7 +36,8 @@ inline constexpr std::size_t kMaxDenseBytes = 8;
 }
 
 /// The first byte of a frame. That of a Blosc frame is 2; 17 and 18 must not be reused.
-enum class FrameKind : std::uint8_t { raw = 16, differences = 19, levels = 20 };
+/// `joined` starts the bytes of a ChunkFramesWriter.
+enum class FrameKind : std::uint8_t { raw = 16, differences = 19, levels = 20, joined = 21 };
 
 inline constexpr std::uint8_t kHasFill = 1;
 inline constexpr std::uint8_t kOmitsZeros = 2;

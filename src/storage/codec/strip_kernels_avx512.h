@@ -80,6 +80,21 @@ struct Avx512Kernels : Avx2Kernels {
     }
   }
 
+  template <typename T>
+  [[NEARCUT_AVX512_VBMI2]] static void copy_selected_cells(const T* source, Word bits,
+                                                           T* destination) {
+    if constexpr (sizeof(T) == 1) {
+      _mm256_mask_storeu_epi8(destination, bits, load_256(source));
+    } else if constexpr (sizeof(T) == 2) {
+      _mm512_mask_storeu_epi16(destination, bits, _mm512_loadu_si512(source));
+    } else if constexpr (sizeof(T) == 4) {
+      _mm512_mask_storeu_epi32(destination, bits, _mm512_loadu_si512(source));
+      _mm512_mask_storeu_epi32(destination + 16, bits >> 16, _mm512_loadu_si512(source + 16));
+    } else {
+      PortableKernels::copy_selected_cells(source, bits, destination);
+    }
+  }
+
   [[NEARCUT_AVX512_VBMI2]] static const std::uint8_t* unpack_group(const std::uint8_t* packed,
                                                                    std::size_t descriptor,
                                                                    std::int16_t* numbers) {
