@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "filters/common/variables.h"
-#include "filters/regrid/integer_taps.h"
 #include "filters/testing/test_chain.h"
 #include "grid/axis_factory.h"
 
@@ -125,7 +124,7 @@ TEST(RegridTest, EveryKernelGivesTheSameBitsAndConfinesAnInfinity) {
   }
 }
 
-TEST(RegridTest, IntegerSumsMatchDenseSumAndKeepTheirBitsInAnyRegion) {
+TEST(RegridTest, PackedIntegersMatchDenseSumAndKeepTheirBitsInAnyRegion) {
   constexpr std::int64_t kWidth = 720;
   constexpr std::int64_t kHeight = 14;
   std::mt19937 generator(2);
@@ -159,17 +158,25 @@ TEST(RegridTest, IntegerSumsMatchDenseSumAndKeepTheirBitsInAnyRegion) {
   }
 }
 
-TEST(RegridTest, FindsAUnitWeightOnlyWithinRoundingNoise) {
-  const auto find_unit = [](double first_weight) {
-    AxisMapping mapping{Axis()};
-    mapping.append_target(std::vector<Tap>{{0, first_weight}, {1, 1}, {2, 1}, {3, 1}, {4, 1}});
-    return find_unit_weight(mapping);
-  };
+TEST(RegridTest, TargetCellKeepsItsBitsInEveryBoxThatContainsIt) {
+  // The rounding noise of these coordinates grows with the longitude.
+  const TestDataset data =
+      TestDataset(1, make_sequence(89.705, 0.01, 30), make_sequence(0.005, 0.01, 35000))
+          .add_random_variable("v", DataType::int16, 3);
+  const std::string regrid = format_regrid(R"("resolution": 0.05)");
+  const std::vector<double> whole = plan_chain(data, regrid).run().at("v");
+  for (const std::int64_t west : {1, 100, 300}) {
+    SCOPED_TRACE(west);
+    const auto lon = static_cast<double>(west);
+    std::vector<double> expected;
+    for (std::int64_t row = 2; row < 6; ++row) {
+      std::copy_n(&whole[row * 7000 + west * 20], 40, std::back_inserter(expected));
+    }
 
-  EXPECT_EQ(find_unit(1 - 1e-12), 1);
-  EXPECT_EQ(find_unit(0.75), 0.25);
-  EXPECT_EQ(find_unit(1 - 1e-11), std::nullopt);
-  EXPECT_EQ(find_unit(1e-4), std::nullopt);
+    const Box box{.lat = {{89.8, 90}}, .lon = {{lon, lon + 2}}};
+
+    expect_same_bits(plan_chain(data, regrid, box).run(), {{"v", expected}});
+  }
 }
 
 TEST(RegridTest, ComparesValidFractionOfTheWholeCellWithThreshold) {

@@ -95,14 +95,6 @@ struct BlockKernel {
   }
 };
 
-/// Reads sums that are already those of the target cells.
-struct IdentityKernel {
-  static HWY_INLINE Sums<DoubleVector> sum_cells(const RowSums& sums, const TargetColumns&,
-                                                 std::size_t cell) {
-    return {hn::Load(kDoubles, sums.values + cell), hn::Load(kDoubles, sums.weights + cell)};
-  }
-};
-
 /// Returns the products of one tap of a vector of target cells.
 template <bool kIsFinite>
 HWY_INLINE DoubleVector multiply_taps(DoubleVector terms, const double* tap_weights) {
@@ -261,9 +253,8 @@ auto select_mean_writer(const TargetColumns& columns) {
 
 void compute_row_means(const RowSums& sums, const TargetColumns& columns,
                        double row_threshold_factor, DataType source_type, MutableColumn output) {
-  const auto writer = sums.has_target_columns          ? write_means<true, IdentityKernel>
-                      : is_floating_point(source_type) ? select_mean_writer<false>(columns)
-                                                       : select_mean_writer<true>(columns);
+  const auto writer = is_floating_point(source_type) ? select_mean_writer<false>(columns)
+                                                     : select_mean_writer<true>(columns);
   writer(sums, columns, {row_threshold_factor, static_cast<double>(sums.stored_zero)}, output);
 }
 

@@ -21,8 +21,6 @@ struct RowSums {
   /// A bit for each source group. Both arrays hold zeros in the groups whose bit is clear.
   std::uint64_t* occupied_groups = nullptr;
   std::int64_t source_width = 0;
-  /// The arrays instead hold the sums of each target column, from accumulate_integer_rows().
-  bool has_target_columns = false;
   /// Is subtracted from each stored value, so that the rounding error of a mean is relative to its
   /// decoded value. In the range of the stored type, and 0 unless that is_summed_as_integer().
   std::int32_t stored_zero = 0;

@@ -6,7 +6,6 @@
 
 #include "filters/common/column_kernels.h"
 #include "filters/common/output_buffer.h"
-#include "filters/regrid/integer_sums.h"
 #include "filters/regrid/row_means.h"
 #include "filters/regrid/value_bounds.h"
 #include "filters/regrid/weight_matching.h"
@@ -62,10 +61,9 @@ std::int32_t find_stored_zero(const Column& column) {
 class WeightedMeanFilter final : public Filter {
  public:
   WeightedMeanFilter(const Schema& input_schema, const Schema& output_schema,
-                     const RegridWeights& weights, std::optional<double> unit_weight)
+                     const RegridWeights& weights)
       : input_schema_(input_schema),
         weights_(weights),
-        unit_weight_(unit_weight),
         output_buffer_(output_schema),
         sums_(output_schema.variables.size()) {}
 
@@ -74,10 +72,6 @@ class WeightedMeanFilter final : public Filter {
     target_lon_ = output_region.lon;
     source_region_ = weights_.mapping.get_source_region(output_region);
     columns_ = allocate_target_columns(weights_.mapping.lon, output_region.lon, arena);
-    if (unit_weight_) {
-      integer_taps_ =
-          allocate_integer_taps(weights_.mapping.lon, *unit_weight_, output_region.lon, arena);
-    }
     open_row_count_ = count_max_open_rows(weights_.mapping.lat, rows_);
     for (SumRing& ring : sums_) {
       ring = {arena.allocate_array<double>(open_row_count_ * 2 * get_sum_array_size()),
@@ -110,9 +104,6 @@ class WeightedMeanFilter final : public Filter {
     next_input_ = {};
     fill_target_columns(weights_.mapping.lon, weights_.column_threshold_factors, output_region.lon,
                         columns_);
-    if (unit_weight_) {
-      fill_integer_taps(weights_.mapping.lon, output_region.lon, integer_taps_);
-    }
     for (std::size_t index = 0; index < sums_.size(); ++index) {
       // Skipped cells must not expose earlier contents of the memory.
       std::fill_n(static_cast<double*>(output_buffer_.get_column(index).values),
@@ -216,8 +207,7 @@ class WeightedMeanFilter final : public Filter {
   }
 
   std::int64_t get_sum_array_size() const {
-    return get_row_stride(std::max(source_region_.lon.size(), unit_weight_ ? columns_.width : 0)) +
-           kRowSumPadding;
+    return get_row_stride(source_region_.lon.size()) + kRowSumPadding;
   }
 
   bool is_row_complete(std::int64_t row, const Buffer& input) const {
@@ -230,12 +220,9 @@ class WeightedMeanFilter final : public Filter {
     const std::int64_t slot = row % open_row_count_;
     double* values = &ring.arrays[slot * 2 * get_sum_array_size()];
     const Column& column = input.columns[variable_index];
-    const RowSums sums{values,
-                       values + get_sum_array_size(),
+    const RowSums sums{values, values + get_sum_array_size(),
                        &ring.occupied_groups[slot * get_group_word_count(input.lon.size())],
-                       input.lon.size(),
-                       unit_weight_ && column.type == DataType::int16,
-                       find_stored_zero(column)};
+                       input.lon.size(), find_stored_zero(column)};
     const std::span<const Tap> taps = weights_.mapping.lat.get_taps(row);
     auto first = taps.begin();
     auto last = taps.end();
@@ -246,11 +233,7 @@ class WeightedMeanFilter final : public Filter {
     }
     const SourceRows source{column, input.lat.begin, {first, last}};
     const bool is_continued = first != taps.begin();
-    if (sums.has_target_columns) {
-      accumulate_integer_rows(source, integer_taps_, columns_, sums, is_continued);
-    } else {
-      accumulate_source_rows(source, sums, is_continued);
-    }
+    accumulate_source_rows(source, sums, is_continued);
     if (!ring.bounds.empty()) {
       extend_value_bounds(source, get_bounds(variable_index, row), is_continued);
     }
@@ -259,13 +242,11 @@ class WeightedMeanFilter final : public Filter {
 
   const Schema& input_schema_;
   const RegridWeights& weights_;
-  const std::optional<double> unit_weight_;
   OutputBuffer output_buffer_;
   IndexRange rows_;
   IndexRange target_lon_;
   Region source_region_;
   TargetColumns columns_;
-  IntegerTaps integer_taps_;
   std::vector<SumRing> sums_;
   std::int64_t open_row_count_ = 0;
   /// The first unfinished target row of this time step.
@@ -292,18 +273,16 @@ class WeightedMeanPlan final : public MatchablePlan {
   }
 
   std::unique_ptr<Filter> create_filter() const override {
-    return std::make_unique<WeightedMeanFilter>(input_schema_, get_output_schema(), weights_,
-                                                unit_weight_);
+    return std::make_unique<WeightedMeanFilter>(input_schema_, get_output_schema(), weights_);
   }
 
   std::optional<StreamMatch> match_output(const Region& output_region, const FilterPlan& other,
                                           const Region& other_region,
                                           const StreamMatch& input_match) const override {
     const auto* plan = dynamic_cast<const WeightedMeanPlan*>(&other);
-    return plan == nullptr || plan->unit_weight_ != unit_weight_
-               ? std::nullopt
-               : match_target_cells(weights_, output_region, plan->weights_, other_region,
-                                    input_match);
+    return plan == nullptr ? std::nullopt
+                           : match_target_cells(weights_, output_region, plan->weights_,
+                                                other_region, input_match);
   }
 
   std::vector<ByteSpan> list_shared_tables() const override {
@@ -319,7 +298,6 @@ class WeightedMeanPlan final : public MatchablePlan {
  private:
   const Schema& input_schema_;
   RegridWeights weights_;
-  std::optional<double> unit_weight_ = find_unit_weight(weights_.mapping.lon);
   double output_cells_per_input_cell_;
 };
 
