@@ -1,2 +1,2 @@
 add_nearcut_module(executor nearcut_replica nearcut_result nearcut_schedule)
-add_protobuf_sources(executor query.proto)
+add_protobuf_sources(executor profile.proto query.proto)

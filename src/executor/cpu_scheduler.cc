@@ -54,9 +54,9 @@ void CpuScheduler::end_time_slice() {
   }
 }
 
-bool CpuScheduler::is_saturated() const {
+double CpuScheduler::get_held_fraction() const {
   const std::scoped_lock lock(mutex_);
-  return holders_.size() >= permit_count_;
+  return std::min(1.0, static_cast<double>(holders_.size()) / static_cast<double>(permit_count_));
 }
 
 CpuScheduler::Account& CpuScheduler::get_class_account(const CpuPermit& permit) {
@@ -188,13 +188,16 @@ void CpuPermit::release() {
 }
 
 void CpuPermit::begin_blocking(WaitCause cause) {
-  waits_for_disk_ = cause == WaitCause::local_disk;
-  scheduler_.disk_waiter_count_ += waits_for_disk_ ? 1 : 0;
+  waiter_count_ = cause == WaitCause::local_disk ? &scheduler_.disk_waiter_count_
+                                                 : &scheduler_.other_waiter_count_;
+  ++*waiter_count_;
   release();
 }
 
 void CpuPermit::end_blocking() {
-  scheduler_.disk_waiter_count_ -= std::exchange(waits_for_disk_, false) ? 1 : 0;
+  if (waiter_count_ != nullptr) {
+    --*std::exchange(waiter_count_, nullptr);
+  }
   acquire();
 }
 

@@ -39,8 +39,11 @@ class CpuScheduler {
   /// slice. A holder that does not react for many slices loses its permit to a waiter.
   void end_time_slice();
 
-  [[nodiscard]] bool is_saturated() const;
+  /// Returns the share of the permits that are held.
+  [[nodiscard]] double get_held_fraction() const;
+  [[nodiscard]] bool is_saturated() const { return get_held_fraction() == 1; }
   [[nodiscard]] std::size_t get_disk_waiter_count() const { return disk_waiter_count_; }
+  [[nodiscard]] std::size_t get_other_waiter_count() const { return other_waiter_count_; }
 
  private:
   friend class CpuPermit;
@@ -78,6 +81,7 @@ class CpuScheduler {
   std::vector<CpuPermit*> holders_;
   std::vector<CpuPermit*> waiters_;
   std::atomic<std::size_t> disk_waiter_count_ = 0;
+  std::atomic<std::size_t> other_waiter_count_ = 0;
 };
 
 /// One thread's claim on a CpuScheduler. Starts and must end in the released state.
@@ -120,7 +124,8 @@ class CpuPermit final : public BlockingObserver {
   std::chrono::steady_clock::time_point charged_until_;
   int ignored_slice_count_ = 0;
   bool is_held_ = false;
-  bool waits_for_disk_ = false;
+  /// The scheduler's count that includes this permit while it blocks.
+  std::atomic<std::size_t>* waiter_count_ = nullptr;
   bool is_interrupted_ = false;
   std::atomic<bool> should_yield_ = false;
   std::condition_variable granted_;

@@ -147,7 +147,10 @@ Result<Block> RunningWork::read_frame() {
 }
 
 Status RunningWork::write_frame(Block frame) {
-  NEARCUT_RETURN_IF_ERROR(wait_until([this] { return output_permit_count_ > 0; }));
+  NEARCUT_RETURN_IF_ERROR(wait_until([this] {
+    is_waiting_for_output_ = output_permit_count_ == 0;
+    return output_permit_count_ > 0;
+  }));
   {
     const std::scoped_lock lock(mutex_);
     --output_permit_count_;

@@ -39,6 +39,7 @@ class RunningWork final : private WorkEnvironment {
   void cancel_work();
   void push_input_frame(Block frame);
   void permit_output_frame();
+  [[nodiscard]] bool is_waiting_for_output() const { return is_waiting_for_output_; }
 
  private:
   Result<std::unique_ptr<RegionReader>> create_reader(const ScanRequest& scan) override;
@@ -64,6 +65,7 @@ class RunningWork final : private WorkEnvironment {
   ScanMember* scan_member_ = nullptr;
   CpuPermit* scan_permit_ = nullptr;
   std::atomic<bool> is_cancelled_ = false;
+  std::atomic<bool> is_waiting_for_output_ = false;
   std::map<const ScanRequest*, ReadContext> read_contexts_;
   /// Is set while work runs whose partial or result frames may be compressed.
   std::function<Block(Block)> compress_frame_;

@@ -82,11 +82,16 @@ ThreadPool& WorkExecutor::get_large_work_threads(bool is_link_bound) {
 }
 
 void WorkExecutor::report_outcome(WorkId work_id, WorkOutcome outcome) {
-  resources_.scheduler.post_input(
-      [this, work_id, outcome = std::move(outcome)](Scheduler& scheduler) mutable {
-        running_work_.erase(work_id);
-        scheduler.handle_work_finished(work_id, std::move(outcome));
-      });
+  resources_.scheduler.post_input([this, work_id,
+                                   outcome = std::move(outcome)](Scheduler& scheduler) mutable {
+    if (const auto node = running_work_.extract(work_id)) {
+      const WorkEntry& entry = node.mapped();
+      activity_monitor_.get_log().add_work(entry.job_key, entry.is_small,
+                                           {1, outcome.read_bytes, outcome.cpu_nanoseconds,
+                                            entry.start_time, std::chrono::steady_clock::now()});
+    }
+    scheduler.handle_work_finished(work_id, std::move(outcome));
+  });
 }
 
 bool WorkExecutor::merges_in_filter_process(
@@ -146,13 +151,28 @@ void WorkExecutor::start_merge(MergeRequest request) {
 
 RunningWork* WorkExecutor::find_work(WorkId work_id) {
   const auto entry = running_work_.find(work_id);
-  return entry == running_work_.end() ? nullptr : &entry->second;
+  return entry == running_work_.end() ? nullptr : &entry->second.work;
+}
+
+void WorkExecutor::sample_activity(bool has_queued_work) {
+  const auto is_sending = [](const auto& entry) {
+    return entry.second.work.is_waiting_for_output();
+  };
+  Activity cause = has_queued_work ? Activity::memory : Activity::idle;
+  if (cpu_scheduler_.get_disk_waiter_count() > 0) {
+    cause = Activity::disk;
+  } else if (std::ranges::any_of(running_work_, is_sending)) {
+    cause = Activity::sending;
+  } else if (cpu_scheduler_.get_other_waiter_count() > 0) {
+    cause = Activity::receiving;
+  }
+  activity_monitor_.record_state({cpu_scheduler_.get_held_fraction(), cause});
 }
 
 void WorkExecutor::cancel_all_work() {
   is_stopping_ = true;
-  for (auto& [work_id, work] : running_work_) {
-    work.cancel_work();
+  for (auto& [work_id, entry] : running_work_) {
+    entry.work.cancel_work();
   }
 }
 
@@ -164,8 +184,8 @@ void WorkExecutor::join_threads() {
 }
 
 RunningWork& WorkExecutor::add_work(WorkId work_id, const JobIdentity& identity, bool is_urgent) {
-  RunningWork& work =
-      running_work_.try_emplace(work_id, resources_, work_id, identity, is_urgent).first->second;
+  RunningWork& work = running_work_.try_emplace(work_id, resources_, work_id, identity, is_urgent)
+                          .first->second.work;
   if (is_stopping_) {
     work.cancel_work();
   }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/thread.h"
+#include "executor/activity_monitor.h"
 #include "executor/running_work.h"
 #include "service/context.h"
 
@@ -24,11 +25,28 @@ class WorkExecutor {
 
   [[nodiscard]] CpuScheduler& get_cpu_scheduler() { return cpu_scheduler_; }
 
+  [[nodiscard]] ActivityMonitor& get_activity_monitor() { return activity_monitor_; }
+  /// Call it on every tick.
+  void sample_activity(bool has_queued_work);
+
   /// Also cancels work that starts later.
   void cancel_all_work();
   void join_threads();
 
  private:
+  struct WorkEntry {
+    WorkEntry(const RunningWork::Resources& resources, WorkId work_id, const JobIdentity& identity,
+              bool is_urgent)
+        : work(resources, work_id, identity, is_urgent),
+          job_key{identity.user, identity.group_id},
+          is_small(identity.is_small) {}
+
+    RunningWork work;
+    JobKey job_key;
+    bool is_small;
+    ActivityLog::Time start_time = std::chrono::steady_clock::now();
+  };
+
   /// Returns false, without an effect, unless the merge costs less than passing it to a thread.
   [[nodiscard]] bool try_merge_inline(MergeRequest& request);
   /// May block.
@@ -42,7 +60,8 @@ class WorkExecutor {
 
   CpuScheduler cpu_scheduler_;
   const RunningWork::Resources resources_;
-  std::map<WorkId, RunningWork> running_work_;
+  std::map<WorkId, WorkEntry> running_work_;
+  ActivityMonitor activity_monitor_;
   bool is_stopping_ = false;
   /// Separate, because an unprivileged thread cannot raise its priority again.
   ThreadPool small_query_threads_;
