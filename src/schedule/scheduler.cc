@@ -28,7 +28,11 @@ class Scheduler::Implementation {
     return *this;
   }
 
-  schedule::Worker& get_worker() { return worker_; }
+  /// Returns the worker for an input, which its next flush acts on.
+  schedule::Worker& get_worker() {
+    has_worker_input_ = true;
+    return worker_;
+  }
 
   PeerStatus observe_peer(const std::string& node_id, const PeerObservation& observation) {
     return context_.peers.observe_peer(node_id, observation, context_.now);
@@ -78,13 +82,14 @@ class Scheduler::Implementation {
     } else if (envelope.has_relayed_ping()) {
       handle_relayed_ping(envelope);
     } else if (envelope.has_commands()) {
-      worker_.handle_commands(
+      get_worker().handle_commands(
           node_id, coordinator_id, envelope.commands(),
           coordinator != nullptr ? coordinator->get_context().request.description : nullptr);
     } else if (envelope.has_worker_frame()) {
-      worker_.handle_frame(node_id, coordinator_id, envelope.worker_frame(), std::move(payload));
+      get_worker().handle_frame(node_id, coordinator_id, envelope.worker_frame(),
+                                std::move(payload));
     } else if (envelope.has_credit()) {
-      worker_.handle_credit(coordinator_id, envelope.credit());
+      get_worker().handle_credit(coordinator_id, envelope.credit());
     } else if (envelope.has_report()) {
       handle_report(node_id, envelope.report(), coordinator);
     } else if (envelope.has_result_frame() && coordinator != nullptr) {
@@ -94,7 +99,7 @@ class Scheduler::Implementation {
 
   void handle_disconnect(const std::string& node_id) {
     context_.peers.record_disconnect(node_id, context_.now);
-    worker_.handle_disconnect(node_id);
+    get_worker().handle_disconnect(node_id);
     for (auto& [coordinator_id, coordinator] : coordinators_) {
       coordinator.handle_disconnect(node_id);
     }
@@ -107,7 +112,7 @@ class Scheduler::Implementation {
       link_queue_.write_own_tags(envelope);
       context_.send_envelope(node_id, std::move(envelope));
     }
-    worker_.handle_tick();
+    get_worker().handle_tick();
     context_.link.handle_tick(context_.now);
     record_load(context_.options.node_id, worker_.get_load());
     const bool has_contention_begun = link_queue_.handle_tick();
@@ -122,10 +127,12 @@ class Scheduler::Implementation {
   void flush() {
     do {
       deliver_local_messages();
-      worker_.flush();
+      if (std::exchange(has_worker_input_, false)) {
+        worker_.flush();
+      }
       deliver_local_messages();
       flush_coordinators();
-    } while (!context_.local_messages.empty() || std::exchange(has_local_input_, false));
+    } while (!context_.local_messages.empty() || has_worker_input_);
   }
 
   SchedulerMetrics get_metrics() const {
@@ -176,7 +183,6 @@ class Scheduler::Implementation {
   }
 
   void deliver_local_messages() {
-    has_local_input_ = !context_.local_messages.empty();
     while (!context_.local_messages.empty()) {
       schedule::LocalMessage message = std::move(context_.local_messages.front());
       context_.local_messages.pop_front();
@@ -184,7 +190,7 @@ class Scheduler::Implementation {
           context_.options.node_id, message.envelope,
           message.payload ? schedule::unshare_block(std::move(message.payload)) : Block());
       if (message.token) {
-        worker_.get_runner().handle_payload_sent(*message.token);
+        get_worker().get_runner().handle_payload_sent(*message.token);
       }
     }
   }
@@ -219,8 +225,8 @@ class Scheduler::Implementation {
   schedule::LinkQueue link_queue_;
   schedule::Worker worker_;
   std::map<CoordinatorId, Coordinator> coordinators_;
-  /// True if the worker may have had input since its last flush.
-  bool has_local_input_ = false;
+  /// False after pings, and after the inputs of coordinators.
+  bool has_worker_input_ = false;
 };
 
 Scheduler::Scheduler(SchedulerOptions options, SchedulerHost& host)

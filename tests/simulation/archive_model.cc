@@ -26,7 +26,7 @@ std::int64_t ArchiveBox::get_tiles_per_row() const {
 }
 
 std::int64_t ArchiveBox::get_tasks_per_tile() const {
-  return get_touched_blocks(days, kSegmentDays).size();
+  return get_touched_blocks(days, segment_days).size();
 }
 
 std::uint64_t ArchiveBox::get_selected_bytes() const {
@@ -40,23 +40,23 @@ std::uint64_t ArchiveBox::get_segment_chunk_bytes() const {
 }
 
 SegmentPosition ArchiveBox::locate_segment(TaskId task) const {
-  return {.time = days.begin / kSegmentDays + task.task_index,
+  return {.time = days.begin / segment_days + task.task_index,
           .lat = lat.begin / kTileDegrees + task.segment_id / get_tiles_per_row(),
           .lon = lon.begin / kTileDegrees + task.segment_id % get_tiles_per_row()};
 }
 
 ArchiveBox ArchiveBox::get_task_box(TaskId task) const {
   const SegmentPosition position = locate_segment(task);
-  return {clip_to_block(days, position.time, kSegmentDays),
+  return {clip_to_block(days, position.time, segment_days),
           clip_to_block(lat, position.lat, kTileDegrees),
-          clip_to_block(lon, position.lon, kTileDegrees)};
+          clip_to_block(lon, position.lon, kTileDegrees), segment_days};
 }
 
 std::vector<StoredBlock> ArchiveBox::list_blocks(TaskId task, std::int64_t step_index,
                                                  std::int64_t step_count) const {
   const SegmentPosition position = locate_segment(task);
   const ArchiveBox box = get_task_box(task);
-  const std::int64_t step_days = kSegmentDays / step_count;
+  const std::int64_t step_days = segment_days / step_count;
   const std::int64_t time_index = position.time * step_count + step_index;
   if (clip_to_block(days, time_index, step_days).empty()) {
     return {};

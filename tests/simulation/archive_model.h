@@ -10,7 +10,6 @@
 namespace nearcut::simulation {
 
 // An archive has the layout of the 0.1-degree dataset, in days and degrees.
-inline constexpr std::int64_t kSegmentDays = 64;
 inline constexpr std::int64_t kTileDegrees = 60;
 inline constexpr std::int64_t kBytesPerSquareDegree = 300;
 
@@ -25,6 +24,8 @@ struct ArchiveBox {
   IndexRange days;
   IndexRange lat;
   IndexRange lon;
+  /// The days of one task.
+  std::int64_t segment_days = 64;
 
   [[nodiscard]] std::int64_t get_tile_count() const;
   [[nodiscard]] std::int64_t get_tiles_per_row() const;

@@ -22,19 +22,6 @@ ClusterShape make_cluster(const ArchiveLoad& load) {
                       .result_pool_bytes = 130 * kMebibyte}};
 }
 
-/// Has about 4.5 tiles per storage node.
-ArchiveBox make_archive(const ArchiveLoad& load) {
-  const std::int64_t height =
-      kTileDegrees * std::llround(1.5 * std::sqrt(static_cast<double>(load.storage_node_count)));
-  return {{0, load.day_count}, {0, height}, {0, 2 * height}};
-}
-
-/// Returns a part of `axis` of relative size `fraction`, as near to `centre` as it fits.
-IndexRange select_range(IndexRange axis, double fraction, std::int64_t centre) {
-  const std::int64_t size = std::llround(std::ceil(static_cast<double>(axis.size()) * fraction));
-  return shift_range({0, size}, std::clamp(centre - size / 2, axis.begin, axis.end - size));
-}
-
 IndexRange draw_range(RandomSource& random, IndexRange axis, int min_percent) {
   const double fraction = static_cast<double>(random.draw_integer(min_percent, 100)) / 100;
   return select_range(axis, fraction, random.draw_integer(axis.begin, axis.end));
@@ -78,24 +65,6 @@ std::array<std::size_t, 2> locate_replicas(const SegmentPosition& position,
                                                                 : std::array{second, first};
 }
 
-double count_needed_bytes(const World& world) {
-  std::unordered_set<std::uint64_t> block_ids;
-  double byte_count = 0;
-  const std::int64_t step_count = world.shape.steps_per_task;
-  for (const auto& client : world.clients) {
-    const ArchiveBox& box = *client->get_job()->get_shape().box;
-    for (std::int64_t tile = 0; tile < box.get_tile_count(); ++tile) {
-      for (std::int64_t step = 0; step < box.get_tasks_per_tile() * step_count; ++step) {
-        for (const StoredBlock& block :
-             box.list_blocks({tile, step / step_count}, step % step_count, step_count)) {
-          byte_count += block_ids.insert(block.id).second ? block.byte_count : 0;
-        }
-      }
-    }
-  }
-  return byte_count;
-}
-
 Figures compute_figures(const World& world) {
   double disk_bytes = 0;
   double bytes_per_second = 0;
@@ -115,7 +84,7 @@ Figures compute_figures(const World& world) {
   }
   std::ranges::sort(latencies);
   const double seconds = to_seconds(world.events.get_time());
-  const double needed_bytes = count_needed_bytes(world);
+  const double needed_bytes = count_needed_bytes(world.clients, world.shape.steps_per_task);
   return {{"seconds", seconds},
           {"disk_efficiency", needed_bytes / bytes_per_second / seconds},
           {"busy_fraction",
@@ -126,6 +95,35 @@ Figures compute_figures(const World& world) {
 }
 
 }  // namespace
+
+ArchiveBox make_archive(std::size_t storage_node_count, std::int64_t day_count) {
+  const std::int64_t height =
+      kTileDegrees * std::llround(1.5 * std::sqrt(static_cast<double>(storage_node_count)));
+  return {{0, day_count}, {0, height}, {0, 2 * height}};
+}
+
+IndexRange select_range(IndexRange axis, double fraction, std::int64_t centre) {
+  const std::int64_t size = std::llround(std::ceil(static_cast<double>(axis.size()) * fraction));
+  return shift_range({0, size}, std::clamp(centre - size / 2, axis.begin, axis.end - size));
+}
+
+double count_needed_bytes(std::span<const std::unique_ptr<Client>> clients,
+                          std::int64_t step_count) {
+  std::unordered_set<std::uint64_t> block_ids;
+  double byte_count = 0;
+  for (const auto& client : clients) {
+    const ArchiveBox& box = *client->get_job()->get_shape().box;
+    for (std::int64_t tile = 0; tile < box.get_tile_count(); ++tile) {
+      for (std::int64_t step = 0; step < box.get_tasks_per_tile() * step_count; ++step) {
+        for (const StoredBlock& block :
+             box.list_blocks({tile, step / step_count}, step % step_count, step_count)) {
+          byte_count += block_ids.insert(block.id).second ? block.byte_count : 0;
+        }
+      }
+    }
+  }
+  return byte_count;
+}
 
 JobShape make_archive_job(const ArchiveBox& box, double resolution) {
   constexpr double kPartialBytesPerCell = 16;
@@ -148,7 +146,7 @@ JobShape make_archive_job(const ArchiveBox& box, double resolution) {
 Result<Figures> measure_archive_load(const ArchiveLoad& load) {
   World world(make_cluster(load), load.seed);
   world.nodes.front()->disk.bytes_per_second /= load.disk_slowdown;
-  const ArchiveBox archive = make_archive(load);
+  const ArchiveBox archive = make_archive(load.storage_node_count, load.day_count);
   RandomSource random(load.seed);
   for (int index = 0; index < kQueryCount; ++index) {
     const ArchiveBox box = load.is_overlapping

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <span>
+
+#include "simulation/client.h"
 #include "simulation/performance_scenarios.h"
 #include "simulation/world.h"
 
@@ -17,6 +20,16 @@ struct ArchiveLoad {
   /// Divides the bandwidth of the first node's disk.
   double disk_slowdown = 1;
 };
+
+/// Has about 4.5 tiles per storage node.
+[[nodiscard]] ArchiveBox make_archive(std::size_t storage_node_count, std::int64_t day_count);
+
+/// Returns a part of `axis` of relative size `fraction`, as near to `centre` as it fits.
+[[nodiscard]] IndexRange select_range(IndexRange axis, double fraction, std::int64_t centre);
+
+/// Returns the distinct stored bytes that the clients' jobs read.
+[[nodiscard]] double count_needed_bytes(std::span<const std::unique_ptr<Client>> clients,
+                                        std::int64_t step_count);
 
 /// Returns the main job on `box`, regridded to `resolution` degrees.
 [[nodiscard]] JobShape make_archive_job(const ArchiveBox& box, double resolution);

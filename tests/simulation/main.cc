@@ -58,6 +58,7 @@ int main(int argument_count, char** arguments) {
   scenario->add_option("--work-fraction", size.work_fraction)->check(CLI::Range(0.01, 100.0));
   scenario->add_option("--timer-factor", size.timer_factor)->check(CLI::Range(1, 1000));
 
+  scenario->add_option("--seed", size.seed);
   CLI11_PARSE(app, argument_count, arguments);
   return seeds->parsed() ? run_seeds(first_seed, seed_count) : run_scenario(name, size);
 }

@@ -6,6 +6,7 @@
 #include "catalog/records/placement_balancer.h"
 #include "simulation/archive_scenario.h"
 #include "simulation/fault_scenario.h"
+#include "simulation/full_size_scenario.h"
 #include "simulation/tail_scenarios.h"
 #include "simulation/tuning.h"
 #include "storage/synthetic_dataset.h"
@@ -358,6 +359,13 @@ std::map<std::string, JobShape> make_placement_chains(const ScenarioSize& size) 
           {"changing", changing}};
 }
 
+Result<Figures> run_uneven_jobs(const ScenarioSize& size) {
+  return measure_uneven_load({.seed = size.seed,
+                              .storage_node_count = size.node_count * 2 / 3,
+                              .day_count = scale_count(UnevenLoad().day_count, size),
+                              .timer_factor = size.timer_factor});
+}
+
 Result<Figures> run_placement(const ScenarioSize& size) {
   ClusterShape cluster = make_cluster(size);
   cluster.storage_thread_count = 1;
@@ -398,7 +406,8 @@ const std::map<std::string, PerformanceScenario>& get_performance_scenarios() {
       {"slow-node", [](const ScenarioSize& size) { return run_slow_node(make_cluster(size)); }},
       {"small-queries",
        [](const ScenarioSize& size) { return run_small_queries(make_cluster(size)); }},
-      {"straggler", run_straggler}};
+      {"straggler", run_straggler},
+      {"uneven-jobs", run_uneven_jobs}};
   return scenarios;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <string>
 
@@ -18,6 +19,8 @@ struct ScenarioSize {
   /// Lengthens the tick interval and the silence timeout, since ticks and pings are most of the
   /// events of a long run.
   int timer_factor = 1;
+  /// Applies to the scenarios that draw their load.
+  std::uint64_t seed = 1;
 };
 
 /// Returns a violation as ErrorCode::internal.

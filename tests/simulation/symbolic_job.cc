@@ -141,7 +141,8 @@ ScanKey SymbolicJob::get_scan_key(TaskId task) const {
   const SegmentPosition position =
       shape_.box ? shape_.box->locate_segment(task)
                  : SegmentPosition{.time = task.task_index, .lon = task.segment_id};
-  return {.indices = {position.time, position.level, position.lat, position.lon}};
+  return {.indices = {position.time * (shape_.box ? shape_.box->segment_days : 1), position.level,
+                      position.lat, position.lon}};
 }
 
 std::vector<std::int64_t> SymbolicJob::list_run_segment_ids(TaskId task) const {

@@ -36,8 +36,8 @@ constexpr int kMaxRetryDelaySteps = 10;
 /// Two unrelated faults, far apart, do not fail a job.
 constexpr int kMinFatalFailureCount = 4;
 
-/// Beyond this many tasks, they are examined only at ticks.
-constexpr std::size_t kMaxEagerRebalanceCount = 1024;
+/// Beyond this many tasks, they are examined only at ticks, and each tick examines the next ones.
+constexpr std::size_t kMaxRebalanceCount = 1024;
 
 /// The measured durations of a batched job include the delay of its reports.
 bool has_demand(const Session& node, bool is_batched) {
@@ -212,8 +212,7 @@ void Dispatcher::handle_demand(Session& node) {
   for (Session* source : take_oldest_sources(node.waiting_sources)) {
     mark_dispatchable(*source);
   }
-  should_rebalance_ |=
-      waiting_count_ == 0 && tasks_.size() <= kMaxEagerRebalanceCount && is_idle(node);
+  should_rebalance_ |= waiting_count_ == 0 && tasks_.size() <= kMaxRebalanceCount && is_idle(node);
 }
 
 void Dispatcher::handle_tick() {
@@ -501,7 +500,10 @@ void Dispatcher::recall_queued_tasks(std::int64_t min_link_bytes) {
 
 void Dispatcher::rebalance_tasks() {
   std::vector<Task*> prefetched_tasks;
-  for (auto& [task_id, task] : tasks_) {
+  auto entry =
+      tasks_.size() <= kMaxRebalanceCount ? tasks_.begin() : tasks_.lower_bound(rebalance_cursor_);
+  for (std::size_t count = 0; count < kMaxRebalanceCount && entry != tasks_.end(); ++count) {
+    Task& task = (entry++)->second;
     if (task.execution_ids.size() != 1) {
       continue;
     }
@@ -511,6 +513,7 @@ void Dispatcher::rebalance_tasks() {
     }
     execution.is_prefetched ? prefetched_tasks.push_back(&task) : move_queued_task(task, execution);
   }
+  rebalance_cursor_ = entry == tasks_.end() ? TaskId() : entry->first;
   // These moves repeat a read, so they come last, and only if the node will not run the task soon.
   for (Task* task : std::views::reverse(prefetched_tasks)) {
     const Execution& execution = *job_.executions.find_execution(task->execution_ids.front());

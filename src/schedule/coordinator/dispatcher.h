@@ -137,6 +137,7 @@ class Dispatcher {
   std::set<std::pair<Time, TaskId>> retry_schedule_;
   std::vector<Session*> dispatchable_nodes_;
   bool should_rebalance_ = false;
+  TaskId rebalance_cursor_;
   bool has_all_tasks_ = false;
   /// The preferred cut when the queued executions were routed.
   std::size_t routed_cut_index_;

@@ -94,6 +94,7 @@ void ScanQueue::remove_execution(const WorkerExecution& execution) {
     encode_scan_key(*key, *offer.job->add_event(Urgency::deferrable).mutable_withdrawn_scan());
   }
   prefetched_count_ -= scan.is_prefetched ? 1 : 0;
+  loaded_count_ -= scan.is_loaded ? 1 : 0;
   prefetched_bytes_ -= scan.loaded_bytes;
   scans.erase(key->indices[0]);
   if (scans.empty()) {
@@ -159,6 +160,9 @@ WorkerExecution* ScanQueue::select_scan() {
   // The scans of ineligible jobs may be what prevents further prefetches.
   const bool requires_load =
       is_prefetch_enabled_ && !(running_prefetches_.empty() && has_enough_prefetches());
+  if (requires_load && loaded_count_ == 0) {
+    return nullptr;
+  }
   WorkerExecution* ready = nullptr;
   WorkerExecution* deferred = nullptr;
   for (Tile* tile : sort_tiles()) {
@@ -239,7 +243,7 @@ void ScanQueue::finish_prefetch(const ScanKey& key, std::size_t loaded_bytes) {
   }
   cached_prefetch_count_ = loaded_bytes == 0 ? cached_prefetch_count_ + 1 : 0;
   if (Scan* scan = find_scan(key)) {
-    scan->is_loaded = true;
+    loaded_count_ += std::exchange(scan->is_loaded, true) ? 0 : 1;
     scan->loaded_bytes += loaded_bytes;
     prefetched_bytes_ += loaded_bytes;
   }

@@ -118,6 +118,8 @@ class ScanQueue {
   /// The number of queued scans with Scan::is_prefetched, and their Scan::loaded_bytes.
   std::size_t prefetched_count_ = 0;
   std::size_t prefetched_bytes_ = 0;
+  /// The number of queued scans with Scan::is_loaded.
+  std::size_t loaded_count_ = 0;
   /// The consecutive prefetches that found all their input cached.
   std::size_t cached_prefetch_count_ = 0;
 };

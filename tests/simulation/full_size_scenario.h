@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "simulation/performance_scenarios.h"
+
+namespace nearcut::simulation {
+
+/// The 40 uneven main jobs of the full-size measurement, on one-core storage nodes with hard disks
+/// and the real placement map. The archive has 4.5 tiles per storage node.
+struct UnevenLoad {
+  std::uint64_t seed = 1;
+  std::size_t storage_node_count = 400;
+  std::int64_t day_count = 10'304;
+  int timer_factor = 1;
+};
+
+/// docs/simulation.md describes the figures. Returns a violation as ErrorCode::internal.
+[[nodiscard]] Result<Figures> measure_uneven_load(const UnevenLoad& load);
+
+}  // namespace nearcut::simulation
