@@ -173,14 +173,10 @@ HWY_AFTER_NAMESPACE();
 namespace nearcut {
 namespace {
 
-std::vector<ByteRange> find_selected_bytes(DataType type, const Packing& packing,
-                                           const ValueConstraint& constraint) {
+std::vector<ByteRange> list_byte_ranges(const ByteSet& bytes) {
   std::vector<ByteRange> ranges;
   for (int byte = 0; byte <= UINT8_MAX; ++byte) {
-    const double stored = type == DataType::int8 ? static_cast<std::int8_t>(byte) : byte;
-    const double decoded = stored * packing.scale + packing.offset;
-    if (!packing.is_missing_value(stored) && constraint.inclusive_min <= decoded &&
-        decoded <= constraint.inclusive_max) {
+    if (bytes[byte]) {
       if (ranges.empty() || ranges.back().maximum != byte - 1) {
         ranges.push_back({.minimum = static_cast<std::uint8_t>(byte)});
       }
@@ -191,6 +187,18 @@ std::vector<ByteRange> find_selected_bytes(DataType type, const Packing& packing
 }
 
 }  // namespace
+
+ByteSet compute_selected_bytes(DataType type, const Packing& packing,
+                               const ValueConstraint& constraint) {
+  ByteSet bytes;
+  for (int byte = 0; byte <= UINT8_MAX; ++byte) {
+    const double stored = type == DataType::int8 ? static_cast<std::int8_t>(byte) : byte;
+    const double decoded = stored * packing.scale + packing.offset;
+    bytes[byte] = constraint.inclusive_min <= decoded && decoded <= constraint.inclusive_max &&
+                  !packing.is_missing_value(stored);
+  }
+  return bytes;
+}
 
 void fill_bit_rows(bool value, const Region& selection, BitmapRows destination) {
   const std::int64_t end_bit = destination.first_bit + selection.lon.size();
@@ -209,11 +217,8 @@ void fill_bit_rows(bool value, const Region& selection, BitmapRows destination) 
 void CellSelector::update_packing(std::int64_t time_index) {
   if (const Packing& packing = variable_.get_packing(time_index); &packing != packing_) {
     packing_ = &packing;
-    ranges_ = find_selected_bytes(variable_.stored_type, packing, constraint_);
-    selected_bytes_.reset();
-    for (const ByteRange range : ranges_) {
-      selected_bytes_ |= ~ByteSet() >> (UINT8_MAX - range.maximum + range.minimum) << range.minimum;
-    }
+    selected_bytes_ = compute_selected_bytes(variable_.stored_type, packing, constraint_);
+    ranges_ = list_byte_ranges(selected_bytes_);
   }
 }
 

@@ -31,6 +31,10 @@ struct BitmapRows {
 /// does.
 void fill_bit_rows(bool value, const Region& selection, BitmapRows destination);
 
+/// Returns the stored bytes that are valid under `packing` and satisfy `constraint`.
+[[nodiscard]] ByteSet compute_selected_bytes(DataType type, const Packing& packing,
+                                             const ValueConstraint& constraint);
+
 class CellSelector {
  public:
   /// `variable` must outlive this object.

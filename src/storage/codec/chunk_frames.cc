@@ -50,8 +50,10 @@ bool is_valid_panel(const ChunkFrames& frames, const Panel& panel) {
          panel.columns.end <= column_count &&
          (panel.columns.end % kStripWidth == 0 || panel.columns.end == column_count) &&
          (panel.lower.empty() || has_panel_shape(panel.lower, frames, panel)) &&
-         (panel.upper.empty() || (has_panel_shape(panel.upper, frames, panel) &&
-                                  get_frame_kind(panel.upper) == FrameKind::differences));
+         (panel.upper.empty() ||
+          (has_panel_shape(panel.upper, frames, panel) &&
+           get_frame_kind(panel.upper) == FrameKind::differences &&
+           (panel.lower.empty() || get_frame_kind(panel.lower) == FrameKind::differences)));
 }
 
 std::optional<ChunkFrames> parse_joined_frames(ByteSpan bytes) {
@@ -104,6 +106,14 @@ void fill_background(const ChunkFrames& frames, const Window& window, std::byte*
              cells, cells, destination, static_cast<std::int64_t>(row_stride));
 }
 
+bool decode_layers(const Panel& panel, const Window& window, std::byte* destination,
+                   std::size_t row_stride, Word* validity) {
+  alignas(64) Word discarded_words[strips::get_bitmap_bytes(strips::kMaxWordCount) / sizeof(Word)];
+  Word* const words = validity != nullptr ? validity : discarded_words;
+  return strips::decode_window(panel.upper, window, destination, row_stride, words) &&
+         strips::overlay_window(panel.lower, window, destination, row_stride, words);
+}
+
 }  // namespace
 
 std::optional<ChunkFrames> parse_chunk_frames(ByteSpan bytes) {
@@ -154,13 +164,12 @@ bool decode_frames(const ChunkFrames& frames, const Window& window, std::byte* d
             destination + (panel.columns.begin + part.columns.begin - window.columns.begin) *
                               static_cast<std::int64_t>(frames.element_bytes);
         Word* const words = validity != nullptr ? validity + first_word : nullptr;
-        if (!panel.lower.empty()) {
-          return strips::decode_window(panel.lower, part, cells, row_stride, words) &&
-                 (panel.upper.empty() ||
-                  strips::overlay_window(panel.upper, part, cells, row_stride, words));
+        if (!panel.upper.empty() && !panel.lower.empty()) {
+          return decode_layers(panel, part, cells, row_stride, words);
         }
-        if (!panel.upper.empty()) {
-          return strips::decode_window(panel.upper, part, cells, row_stride, words);
+        if (const ByteSpan frame = panel.upper.empty() ? panel.lower : panel.upper;
+            !frame.empty()) {
+          return strips::decode_window(frame, part, cells, row_stride, words);
         }
         fill_background(frames, part, cells, row_stride);
         if (words != nullptr) {

@@ -21,6 +21,8 @@ struct Panel {
   /// Columns of the chunk, of which the first starts a strip.
   IndexRange columns;
   /// The cells that are not members of `upper`. If it is empty, they equal the chunk's background.
+  /// Beside an `upper` frame it is of FrameKind::differences, and its stored bitmap is arbitrary at
+  /// the members, which have no residuals in it.
   ByteSpan lower;
   /// A frame of FrameKind::differences whose valid cells are the members of the upper layer and
   /// whose fill value is the background. It is empty if there is no member.

@@ -67,7 +67,7 @@ class WindowWriter {
 
 template <typename Kernels, typename T>
 bool decode_differences(BinaryDecoder body, const FrameHeader header, const Window& window,
-                        WindowWriter<T>& writer, Word* validity) {
+                        WindowWriter<T>& writer, Word* validity, Word* upper_validity) {
   using R = Residual<T>;
   // The position of a strip's residuals depends on all rows of the earlier strips.
   const Window counted_cells{
@@ -80,6 +80,15 @@ bool decode_differences(BinaryDecoder body, const FrameHeader header, const Wind
       (header.has_flag(kOmitsZeros) &&
        !read_sparse_words<Kernels>(body, header, counted_cells, changes.words))) {
     return false;
+  }
+  if (upper_validity != nullptr) {
+    const std::size_t end_word =
+        (window.get_end_strip() - 1) * header.get_row_count() + counted_cells.rows.end;
+#pragma omp simd
+    for (std::size_t index = 0; index < end_word; ++index) {
+      validity[index] &= ~upper_validity[index];
+      upper_validity[index] |= validity[index];
+    }
   }
   const Word* presence = header.has_flag(kOmitsZeros) ? changes.words : validity;
   const bool omits_repeats = header.has_flag(kOmitsRepeats);
@@ -202,7 +211,8 @@ bool decode_levels(BinaryDecoder body, const FrameHeader header, const Window& w
 
 template <typename T>
 bool decode_typed_window(BinaryDecoder body, const FrameHeader& header, const Window& window,
-                         T* destination, std::size_t row_stride, Word* validity, bool is_overlay) {
+                         T* destination, std::size_t row_stride, Word* validity,
+                         Word* upper_validity) {
   if (header.kind == FrameKind::raw) {
     const std::uint8_t* cells = read_array(body, header.get_cell_count() * sizeof(T));
     for (std::int64_t row = 0; row < window.rows.size() && !body.is_truncated(); ++row) {
@@ -213,7 +223,7 @@ bool decode_typed_window(BinaryDecoder body, const FrameHeader& header, const Wi
     }
     return !body.is_truncated();
   }
-  WindowWriter<T> writer(window, destination, row_stride, is_overlay);
+  WindowWriter<T> writer(window, destination, row_stride, upper_validity != nullptr);
   if constexpr (sizeof(T) == 1) {
     if (header.kind == FrameKind::levels) {
       return call_with_kernels([&]<typename Kernels>(Kernels) {
@@ -222,18 +232,18 @@ bool decode_typed_window(BinaryDecoder body, const FrameHeader& header, const Wi
     }
   }
   return call_with_kernels([&]<typename Kernels>(Kernels) {
-    return decode_differences<Kernels>(body, header, window, writer, validity);
+    return decode_differences<Kernels>(body, header, window, writer, validity, upper_validity);
   });
 }
 
 bool decode_untyped_window(ByteSpan frame, const Window& window, std::byte* destination,
-                           std::size_t row_stride, Word* validity, bool is_overlay) {
+                           std::size_t row_stride, Word* validity, Word* upper_validity) {
   BinaryDecoder body(frame);
   const auto header = body.read_number<FrameHeader>();
   bool is_valid = false;
   visit_element_size(header.element_bytes, [&]<typename T>(T) {
     is_valid = decode_typed_window(body, header, window, reinterpret_cast<T*>(destination),
-                                   row_stride, validity, is_overlay);
+                                   row_stride, validity, upper_validity);
   });
   return is_valid;
 }
@@ -258,24 +268,14 @@ bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
   Bitmap discarded_validity;
   return decode_untyped_window(frame, window, destination, row_stride,
                                validity != nullptr ? validity : discarded_validity.words,
-                               /*is_overlay=*/false);
+                               /*upper_validity=*/nullptr);
 }
 
 bool overlay_window(ByteSpan frame, const Window& window, std::byte* destination,
                     std::size_t row_stride, Word* validity) {
-  Bitmap members;
-  if (!decode_untyped_window(frame, window, destination, row_stride, members.words,
-                             /*is_overlay=*/true)) {
-    return false;
-  }
-  const std::size_t row_count = BinaryDecoder(frame).read_number<FrameHeader>().get_row_count();
-  for (std::size_t strip = window.get_first_strip();
-       strip < window.get_end_strip() && validity != nullptr; ++strip) {
-    for (std::int64_t row = window.rows.begin; row < window.rows.end; ++row) {
-      validity[strip * row_count + row] |= members.words[strip * row_count + row];
-    }
-  }
-  return true;
+  Bitmap lower_validity;
+  return decode_untyped_window(frame, window, destination, row_stride, lower_validity.words,
+                               validity);
 }
 
 std::optional<ValueSummary> read_value_summary(ByteSpan frame) {

@@ -36,10 +36,11 @@ struct Window {
 [[nodiscard]] bool decode_window(ByteSpan frame, const Window& window, std::byte* destination,
                                  std::size_t row_stride, Word* validity = nullptr);
 
-/// Like decode_window() for a frame of FrameKind::differences, but writes only its valid cells, and
-/// only sets their bits in `validity`.
+/// Follows decode_window() of the upper frame of a panel, which has written `validity`. Writes the
+/// valid cells of the lower `frame` that are not valid there, and adds them to `validity`. `frame`
+/// is of FrameKind::differences.
 [[nodiscard]] bool overlay_window(ByteSpan frame, const Window& window, std::byte* destination,
-                                  std::size_t row_stride, Word* validity = nullptr);
+                                  std::size_t row_stride, Word* validity);
 
 /// The bits of stored values, zero-extended.
 struct ValueSummary {

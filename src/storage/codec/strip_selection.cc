@@ -209,6 +209,38 @@ bool select_levels(ByteSpan frame, const Window& window, const ByteSet& selected
   });
 }
 
+std::optional<std::size_t> write_membership_frame(ByteSpan upper_frame, std::uint8_t member_byte,
+                                                  std::uint8_t other_byte, std::byte* frame) {
+  const std::optional<FrameHeader> upper = read_header(upper_frame);
+  if (!upper || upper->kind != FrameKind::differences || upper->element_bytes < 2) {
+    return std::nullopt;
+  }
+  const bool has_bitmap = upper->has_flag(kHasFill);
+  BinaryDecoder body(upper_frame);
+  // The header, the extremes and the fill value.
+  std::ignore = body.read_bytes(sizeof(*upper) + (has_bitmap ? 3 : 2) * upper->element_bytes);
+  const ByteSpan remaining = upper_frame.last(body.get_remaining_bytes());
+  const auto skip_bitmap = [&]<typename Kernels>(Kernels) {
+    SparseBytes bitmap;
+    return bitmap.read_flags<Kernels>(body, *upper);
+  };
+  if (body.is_truncated() || (has_bitmap && !call_with_kernels(skip_bitmap))) {
+    return std::nullopt;
+  }
+  const FrameHeader header{FrameKind::levels, /*element_bytes=*/1, upper->last_row,
+                           upper->last_column, has_bitmap ? kHasFill : std::uint8_t{0}};
+  const std::array values = {member_byte, member_byte, other_byte};
+  std::byte* end = frame;
+  for (const ByteSpan part : {ByteSpan(std::as_bytes(std::span(&header, 1))),
+                              std::as_bytes(std::span(values).first(has_bitmap ? 3 : 2)),
+                              remaining.first(remaining.size() - body.get_remaining_bytes()),
+                              std::as_bytes(std::span(values).first(1))}) {
+    std::memmove(end, part.data(), part.size());
+    end += part.size();
+  }
+  return end - frame;
+}
+
 void copy_window_bits(const StripBitmap& source, const Window& window, BitmapRows destination) {
   call_with_kernels([&](auto) {
     copy_window_blocks(source, window, destination);

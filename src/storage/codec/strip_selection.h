@@ -13,6 +13,14 @@ namespace nearcut::strips {
 [[nodiscard]] bool select_levels(ByteSpan frame, const Window& window,
                                  const ByteSet& selected_bytes, Word* selection);
 
+/// Writes a frame of FrameKind::levels whose cells are `member_byte` where those of the upper frame
+/// of a panel are valid, and otherwise `other_byte`. Returns its size, which is less than that of
+/// `upper_frame`, or nothing if that is malformed. `frame` may be the address of `upper_frame`.
+[[nodiscard]] std::optional<std::size_t> write_membership_frame(ByteSpan upper_frame,
+                                                                std::uint8_t member_byte,
+                                                                std::uint8_t other_byte,
+                                                                std::byte* frame);
+
 /// A bitmap in strip order of a frame of `row_count` rows. It has get_bitmap_bytes().
 struct StripBitmap {
   const Word* words = nullptr;
