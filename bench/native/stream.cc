@@ -1,5 +1,6 @@
 // The command line's client without a disk. Streams the float32 (time, lat, lon) result of the
 // query in the first argument, and prints its statistics with the digest of bench/stream_client.py.
+// An optional second argument is the number of connections.
 
 #include <atomic>
 #include <chrono>
@@ -59,10 +60,11 @@ struct RowChecksumConsumer final : ResultConsumer {
   std::optional<BackgroundWriter> writer;
 };
 
-Result<Json> measure_stream(std::string query_text) {
+Result<Json> measure_stream(std::string query_text, std::int64_t connection_count) {
   const auto start_time = std::chrono::steady_clock::now();
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   QueryRequest request{std::move(query_text), generate_job_id()};
+  request.connection_count = connection_count;
   RowChecksumConsumer consumer;
   NEARCUT_ASSIGN_OR_RETURN(Json statistics,
                            stream_query(connection, request, consumer, [] { return false; }));
@@ -77,7 +79,9 @@ Result<Json> measure_stream(std::string query_text) {
 }  // namespace nearcut
 
 int main(int argument_count, char** arguments) {
-  const auto statistics = nearcut::measure_stream(argument_count > 1 ? arguments[1] : "null");
+  const auto statistics = nearcut::measure_stream(
+      argument_count > 1 ? arguments[1] : "null",
+      argument_count > 2 ? std::atoll(arguments[2]) : nearcut::kAutomaticConnectionCount);
   if (!statistics) {
     fmt::print(stderr, "{}\n", statistics.error().message);
     return 1;

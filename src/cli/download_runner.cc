@@ -75,8 +75,13 @@ void print_summary(const std::filesystem::path& output_path, const Json& statist
 
 }  // namespace
 
-Parameter make_statistics_parameter() {
-  return {.name = "--stats", .help = "Write the query's statistics as JSON", .value_name = "FILE"};
+std::vector<Parameter> make_download_parameters() {
+  return {
+      {.name = "--connections",
+       .help = "Receive the result over N connections; by default, as many as raise the rate",
+       .type = ValueType::integer,
+       .value_name = "N"},
+      {.name = "--stats", .help = "Write the query's statistics as JSON", .value_name = "FILE"}};
 }
 
 Status run_download(const Arguments& arguments, const std::filesystem::path& output_path,
@@ -86,16 +91,23 @@ Status run_download(const Arguments& arguments, const std::filesystem::path& out
   if (statistics_path) {
     NEARCUT_RETURN_IF_ERROR(check_writable(*statistics_path));
   }
+  const std::optional<std::int64_t> connection_count = arguments.find_integer("--connections");
+  if (connection_count && (*connection_count < 1 || *connection_count > kMaxConnectionCount)) {
+    return make_error(ErrorCode::invalid_argument, "--connections is {}; expected 1 to {}",
+                      *connection_count, kMaxConnectionCount);
+  }
   NEARCUT_ASSIGN_OR_RETURN(const Connection connection, Connection::open_from_environment());
   install_signal_handlers();
 
   std::optional<ProgressLine> line(std::in_place);
-  const DownloadOptions options{.output_path = output_path,
-                                .report_progress =
-                                    [&](const DownloadProgress& progress) {
-                                      show_progress(*line, progress, get_seconds_since(start_time));
-                                    },
-                                .is_interrupted = [] { return is_signal_received.load(); }};
+  const DownloadOptions options{
+      .output_path = output_path,
+      .connection_count = connection_count.value_or(kAutomaticConnectionCount),
+      .report_progress =
+          [&](const DownloadProgress& progress) {
+            show_progress(*line, progress, get_seconds_since(start_time));
+          },
+      .is_interrupted = [] { return is_signal_received.load(); }};
   NEARCUT_ASSIGN_OR_RETURN(Json statistics, download(connection, options));
   line.reset();
   statistics["elapsed_seconds"] = get_seconds_since(start_time);

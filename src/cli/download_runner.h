@@ -8,8 +8,8 @@
 
 namespace nearcut {
 
-/// Returns the option "--stats".
-[[nodiscard]] Parameter make_statistics_parameter();
+/// Returns the options "--connections" and "--stats".
+[[nodiscard]] std::vector<Parameter> make_download_parameters();
 
 using DownloadFunction = std::function<Result<Json>(const Connection&, const DownloadOptions&)>;
 

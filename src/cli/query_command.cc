@@ -36,7 +36,7 @@ Command make_query_command() {
   command.parameters.push_back({.name = "--compress",
                                 .help = "Compress a NetCDF or Zarr output without loss",
                                 .type = ValueType::flag});
-  command.parameters.push_back(make_statistics_parameter());
+  std::ranges::move(make_download_parameters(), std::back_inserter(command.parameters));
   return command;
 }
 

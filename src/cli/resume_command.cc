@@ -19,11 +19,12 @@ Status run_resume(const Arguments& arguments) {
 }  // namespace
 
 Command make_resume_command() {
+  std::vector<Parameter> parameters = make_download_parameters();
+  parameters.push_back({.name = "OUTPUT", .help = "The query's output path", .is_required = true});
   return {.name = "resume",
           .summary = "Finish the output of a query that was interrupted or failed",
           .examples = {"nearcut resume result.nc"},
-          .parameters = {{.name = "OUTPUT", .help = "The query's output path", .is_required = true},
-                         make_statistics_parameter()},
+          .parameters = std::move(parameters),
           .run = run_resume};
 }
 

@@ -11,17 +11,16 @@ constexpr int kRetentionsPerOrphanTimeout = 4;
 
 }  // namespace
 
-std::string encode_job_selector(const std::string& user_name, const std::string& job_id) {
+std::string encode_job_selector(const JobKey& key) {
   query_wire::JobSelector selector;
-  selector.set_user_name(user_name);
-  selector.set_job_id(job_id);
+  selector.set_user_name(key.user_name);
+  selector.set_job_id(key.job_id);
   return selector.SerializeAsString();
 }
 
 std::function<bool(const JobIdentity&)> decode_job_selector(const IncomingMessage& message) {
   return [selector = parse_header<query_wire::JobSelector>(message)](const JobIdentity& job) {
-    return selector && job.user == selector->user_name() &&
-           job.job_id.substr(0, job.job_id.rfind('.')) == selector->job_id();
+    return selector && job.user == selector->user_name() && job.group_id == selector->job_id();
   };
 }
 
@@ -31,8 +30,8 @@ JobRetention::JobRetention(NodeContext& context, SchedulerLoop& scheduler) : con
   });
 }
 
-void JobRetention::retain_job(const std::string& user_name, const std::string& job_id) {
-  context_.loop.post([this, header = encode_job_selector(user_name, job_id)] {
+void JobRetention::retain_job(const JobKey& key) {
+  context_.loop.post([this, header = encode_job_selector(key)] {
     const auto now = std::chrono::steady_clock::now();
     const auto interval = SchedulerOptions().orphan_timeout / kRetentionsPerOrphanTimeout;
     std::erase_if(send_times_, [&](const auto& entry) { return now - entry.second >= interval; });

@@ -5,15 +5,14 @@
 #include <map>
 #include <string>
 
+#include "executor/job_key.h"
 #include "executor/scheduler_loop.h"
 #include "service/context.h"
 
 namespace nearcut {
 
-/// Returns a serialized query_wire::JobSelector. `job_id` is the client's, which is
-/// JobIdentity::job_id up to its last dot.
-[[nodiscard]] std::string encode_job_selector(const std::string& user_name,
-                                              const std::string& job_id);
+/// Returns a serialized query_wire::JobSelector.
+[[nodiscard]] std::string encode_job_selector(const JobKey& key);
 /// Returns the predicate of the JobSelector in `message`. A malformed one selects no job.
 [[nodiscard]] std::function<bool(const JobIdentity&)> decode_job_selector(
     const IncomingMessage& message);
@@ -26,7 +25,7 @@ class JobRetention {
 
   /// Makes every node keep the job's work for as long as calls follow each other within a few
   /// seconds. Thread-safe.
-  void retain_job(const std::string& user_name, const std::string& job_id);
+  void retain_job(const JobKey& key);
 
  private:
   NodeContext& context_;

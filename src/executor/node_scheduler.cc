@@ -90,8 +90,8 @@ void NodeScheduler::stop_job(CoordinatorId coordinator_id, StopMode mode) {
   });
 }
 
-void NodeScheduler::broadcast_discard(const std::string& user_name, const std::string& job_id) {
-  context_.loop.post([this, header = encode_job_selector(user_name, job_id)] {
+void NodeScheduler::broadcast_discard(const JobKey& key) {
+  context_.loop.post([this, header = encode_job_selector(key)] {
     const auto members = context_.membership.get_members();
     for (const Member& member : *members) {
       context_.transport.send(member.id, {kDiscardJob, header});

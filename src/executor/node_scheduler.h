@@ -32,9 +32,8 @@ class NodeScheduler final : private SchedulerHost {
   [[nodiscard]] JobStatistics get_job_statistics(CoordinatorId coordinator_id) const;
   /// Must follow each start_job(). Frees the frames that are still in the channel.
   void stop_job(CoordinatorId coordinator_id, StopMode mode);
-  /// Makes every node free the work that it keeps for a reconnection of the job. `job_id` is the
-  /// client's, which is JobIdentity::job_id up to its last dot.
-  void broadcast_discard(const std::string& user_name, const std::string& job_id);
+  /// Makes every node free the work that it keeps for a reconnection of the job.
+  void broadcast_discard(const JobKey& key);
   [[nodiscard]] JobRetention& get_retention() { return retention_; }
 
   /// Returns the values of the last tick.

@@ -187,8 +187,9 @@ FileResponder::FileResponder(Gateway& gateway)
 Status FileResponder::serve_query(QueryRequest request, std::string_view format_name,
                                   HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const FileFormat format, find_file_format(format_name));
-  if (request.cursor) {
-    return make_error(ErrorCode::invalid_argument, "a request with format={} cannot have a cursor",
+  if (request.cursor || request.connection_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a request with format={} cannot have a cursor or 'connections'",
                       format.name);
   }
   const std::size_t limit_bytes = gateway_.context.memory.request.get_limit_bytes();

@@ -1,5 +1,4 @@
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/text.h"
 #include "catalog/records/users.h"
@@ -7,61 +6,18 @@
 #include "executor/message_types.h"
 #include "executor/query.pb.h"
 #include "gateway/routes.h"
+#include "job/job_records.h"
 #include "service/path_parameters.h"
 
 namespace nearcut {
 namespace {
 
-using query_wire::JobRecord;
 using query_wire::JobSelector;
 
-constexpr std::chrono::milliseconds kGatewayTimeout{700};
 constexpr std::size_t kDefaultFinishedCount = 20;
 constexpr std::size_t kMaxFinishedCount = 200;
 /// Every gateway has the cancellations, so a few suffice.
 constexpr std::size_t kCancellationSourceCount = 3;
-
-JobRecord make_job_record(const JobReport& report, const NodeId& gateway_id, bool has_details) {
-  using std::chrono::duration_cast;
-  const auto since_epoch = report.submit_time.time_since_epoch();
-  const auto seconds =
-      static_cast<double>(duration_cast<std::chrono::seconds>(since_epoch).count());
-  JobRecord record;
-  record.set_user_name(report.key.user_name);
-  record.set_user_id(report.user_id);
-  record.set_job_id(report.key.job_id);
-  record.set_is_active(report.is_active());
-  record.set_submit_time(duration_cast<std::chrono::microseconds>(since_epoch).count());
-  record.set_summary(
-      format_json({{"job_id", report.key.job_id},
-                   {"user", report.key.user_name},
-                   {"state", get_job_state_name(report.state)},
-                   {"gateway", gateway_id},
-                   {"submitted_at", format_time_value(Calendar::standard, seconds) + "Z"},
-                   {"elapsed_seconds", report.elapsed_seconds},
-                   {"dataset", report.dataset_name},
-                   {"selected_bytes", report.selected_bytes},
-                   {"queue_position", report.progress.queue_position},
-                   {"completed_fraction", report.progress.completed_fraction}}));
-  if (has_details) {
-    record.set_details(
-        fmt::format(R"({{"query":{},"statistics":{},"error":{}}})",
-                    report.query_text.empty() ? "null" : report.query_text,
-                    report.statistics_text.empty() ? "null" : report.statistics_text,
-                    report.error_message.empty() ? "null" : format_json(report.error_message)));
-  }
-  return record;
-}
-
-Result<RpcResponse> list_local_jobs(Gateway& gateway, const IncomingMessage& message) {
-  NEARCUT_ASSIGN_OR_RETURN(const auto selector, parse_header<JobSelector>(message));
-  query_wire::JobList list;
-  for (const JobReport& report : gateway.jobs.list_jobs(selector.user_name(), selector.job_id(),
-                                                        selector.max_finished_count())) {
-    *list.add_jobs() = make_job_record(report, gateway.context.self.id, !selector.job_id().empty());
-  }
-  return RpcResponse{list.SerializeAsString()};
-}
 
 Result<RpcResponse> cancel_local_job(Gateway& gateway, const IncomingMessage& message) {
   NEARCUT_ASSIGN_OR_RETURN(const auto selector, parse_header<JobSelector>(message));
@@ -83,48 +39,21 @@ Result<RpcResponse> list_local_cancellations(Gateway& gateway, const IncomingMes
   return RpcResponse{list.SerializeAsString()};
 }
 
-struct ClusterJobs {
-  /// The latest connection of each job: active jobs first, then the newest.
-  std::vector<JobRecord> records;
-  std::vector<NodeId> unreachable_gateway_ids;
-};
-
 /// Returns the jobs that `user` may see, from all gateways.
-ClusterJobs collect_jobs(Gateway& gateway, const User& user, const std::string& job_id,
-                         std::size_t max_finished_count) {
-  JobSelector selector;
-  selector.set_user_name(user.has_role(Role::admin) ? "" : user.name);
-  selector.set_job_id(job_id);
-  selector.set_max_finished_count(max_finished_count);
-  const auto gateway_ids = list_node_ids(gateway.context.membership, NodeRole::compute);
-  const auto responses = gateway.context.rpc.call_all_and_wait(
-      gateway_ids, kListJobs, selector.SerializeAsString(), kGatewayTimeout);
-
-  ClusterJobs jobs;
-  for (std::size_t index = 0; index < responses.size(); ++index) {
-    if (auto list = responses[index].and_then(parse_header<query_wire::JobList>)) {
-      std::ranges::move(*list->mutable_jobs(), std::back_inserter(jobs.records));
-    } else {
-      jobs.unreachable_gateway_ids.push_back(gateway_ids[index]);
-    }
-  }
-  if (!user.has_role(Role::admin)) {
-    const std::string user_id = get_user_id(gateway.context.catalog, user.name);
-    std::erase_if(jobs.records,
-                  [&](const JobRecord& record) { return record.user_id() != user_id; });
-  }
-  std::ranges::sort(jobs.records, std::greater(), [](const JobRecord& record) {
-    return std::pair(record.is_active(), record.submit_time());
-  });
-  std::set<JobKey> seen_jobs;
+ClusterJobs collect_visible_jobs(Gateway& gateway, const User& user, const std::string& job_id,
+                                 std::size_t max_finished_count) {
+  const bool is_admin = user.has_role(Role::admin);
+  ClusterJobs result =
+      collect_jobs(gateway, {is_admin ? "" : user.name, job_id}, max_finished_count);
+  const std::string user_id = get_user_id(gateway.context.catalog, user.name);
   std::size_t finished_count = 0;
-  for (JobRecord& record : std::exchange(jobs.records, {})) {
-    if (seen_jobs.insert({record.user_name(), record.job_id()}).second &&
-        (record.is_active() || finished_count++ < max_finished_count)) {
-      jobs.records.push_back(std::move(record));
+  for (ClusterJob& job : std::exchange(result.jobs, {})) {
+    if ((is_admin || job.user_id == user_id) &&
+        (job.is_active || finished_count++ < max_finished_count)) {
+      result.jobs.push_back(std::move(job));
     }
   }
-  return jobs;
+  return result;
 }
 
 /// Returns the job that the request's path names. If several users have chosen that id, the
@@ -132,19 +61,17 @@ ClusterJobs collect_jobs(Gateway& gateway, const User& user, const std::string& 
 Result<Json> find_job(Gateway& gateway, const HttpExchange& exchange) {
   const User& user = exchange.get_user();
   const std::string& job_id = exchange.get_path_parameter("job_id");
-  const ClusterJobs jobs =
-      job_id.empty() ? ClusterJobs{} : collect_jobs(gateway, user, job_id, kDefaultFinishedCount);
-  if (jobs.records.empty()) {
+  const ClusterJobs jobs = job_id.empty()
+                               ? ClusterJobs{}
+                               : collect_visible_jobs(gateway, user, job_id, kMaxFinishedCount);
+  if (jobs.jobs.empty()) {
     const std::vector<NodeId>& gateway_ids = jobs.unreachable_gateway_ids;
     return make_error(
         ErrorCode::not_found, "no active or recent job has job_id='{}'{}", job_id,
         gateway_ids.empty() ? "" : "; unreachable gateways: " + join_names(gateway_ids));
   }
-  const auto own_record = std::ranges::find(jobs.records, user.name, &JobRecord::user_name);
-  const JobRecord& record = own_record != jobs.records.end() ? *own_record : jobs.records.front();
-  Json job = Json::parse(record.summary());
-  job.update(Json::parse(record.details()));
-  return job;
+  const auto own_job = std::ranges::find(jobs.jobs, JobKey{user.name, job_id}, &ClusterJob::key);
+  return Json::parse((own_job != jobs.jobs.end() ? *own_job : jobs.jobs.front()).text);
 }
 
 Status serve_job_list(Gateway& gateway, HttpExchange& exchange) {
@@ -156,10 +83,10 @@ Status serve_job_list(Gateway& gateway, HttpExchange& exchange) {
                         kMaxFinishedCount);
     }
   }
-  const ClusterJobs jobs = collect_jobs(gateway, exchange.get_user(), "", finished_count);
+  const ClusterJobs jobs = collect_visible_jobs(gateway, exchange.get_user(), "", finished_count);
   std::string summaries;
-  for (const JobRecord& record : jobs.records) {
-    summaries += (summaries.empty() ? "" : ",") + record.summary();
+  for (const ClusterJob& job : jobs.jobs) {
+    summaries += (summaries.empty() ? "" : ",") + job.text;
   }
   return exchange.send_response(
       kJsonContentType, fmt::format(R"({{"jobs":[{}],"unreachable_gateways":{}}})", summaries,
@@ -169,6 +96,11 @@ Status serve_job_list(Gateway& gateway, HttpExchange& exchange) {
 Status serve_job(Gateway& gateway, HttpExchange& exchange) {
   NEARCUT_ASSIGN_OR_RETURN(const Json job, find_job(gateway, exchange));
   return exchange.send_json(job);
+}
+
+Status serve_completion(Gateway& gateway, HttpExchange& exchange) {
+  gateway.complete_job({exchange.get_user().name, exchange.get_path_parameter("job_id")});
+  return exchange.send_json(Json::object());
 }
 
 Status serve_cancellation(Gateway& gateway, HttpExchange& exchange) {
@@ -233,7 +165,6 @@ void add_job_routes(Gateway& gateway) {
           respond(handler(gateway, request));
         });
   };
-  add_request(kListJobs, list_local_jobs);
   add_request(kCancelJob, cancel_local_job);
   add_request(kListCancellations, list_local_cancellations);
 
@@ -244,6 +175,7 @@ void add_job_routes(Gateway& gateway) {
   add_route("GET", "/v1/jobs", serve_job_list);
   add_route("GET", "/v1/jobs/{job_id}", serve_job);
   add_route("DELETE", "/v1/jobs/{job_id}", serve_cancellation);
+  add_route("POST", "/v1/jobs/{job_id}/completion", serve_completion);
 }
 
 }  // namespace nearcut

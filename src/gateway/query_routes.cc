@@ -23,16 +23,24 @@ constexpr std::size_t kMaxRequestBytes = kMaxQueryBytes + kMebibyte;
 class StreamSink final : public ResultSink {
  public:
   StreamSink(HttpExchange& exchange, const ClientLinkService& client_links,
-             std::optional<Cursor> cursor)
-      : exchange_(exchange), client_links_(client_links), cursor_(std::move(cursor)) {}
+             const QueryRequest& request)
+      : exchange_(exchange),
+        client_links_(client_links),
+        cursor_(request.cursor),
+        partition_index_(request.partition_index) {}
 
-  Status accept_plan(const QueryPlan& /*plan*/,
-                     std::function<Status()> check_interruption) override {
+  Status accept_plan(const QueryPlan& plan, std::function<Status()> check_interruption) override {
     exchange_.set_interruption_check(std::move(check_interruption));
-    return {};
+    return partition_index_
+               ? encoder_.begin_partition(*std::exchange(cursor_, std::nullopt), *partition_index_,
+                                          plan.computation_id, plan.result_tiling.get_tile_count())
+               : Status();
   }
   Status accept_description(ResultDescription description) override {
     return encoder_.write_description(description, std::exchange(cursor_, std::nullopt));
+  }
+  Status accept_partitions(const Cursor& cursor) override {
+    return encoder_.write_partitions(cursor);
   }
   Status accept_progress(const QueryProgress& progress) override {
     return encoder_.write_progress(progress);
@@ -69,6 +77,7 @@ class StreamSink final : public ResultSink {
   HttpExchange& exchange_;
   const ClientLinkService& client_links_;
   std::optional<Cursor> cursor_;
+  const std::optional<std::int64_t> partition_index_;
   bool has_started_ = false;
   ResultStreamEncoder encoder_{std::bind_front(&StreamSink::write_bytes, this)};
 };
@@ -97,7 +106,7 @@ Status serve_query(Gateway& gateway, const std::shared_ptr<FileResponder>& files
   if (const auto format_name = exchange.find_query_parameter("format")) {
     return files->serve_query(std::move(request), *format_name, exchange);
   }
-  StreamSink sink(exchange, gateway.client_links, request.cursor);
+  StreamSink sink(exchange, gateway.client_links, request);
   const QueryOutcome outcome = run_query(gateway, exchange, std::move(request), sink);
   return outcome || sink.has_started() ? sink.end_stream(outcome)
                                        : send_failure(exchange, outcome.error());

@@ -8,11 +8,15 @@ namespace {
 
 constexpr std::chrono::minutes kCancellationLifetime{10};
 constexpr std::size_t kMaxCancellationCount = 4096;
+constexpr std::size_t kLargeHistoryIndex = 1;
+constexpr std::size_t kPartitionHistoryIndex = 2;
+/// Bounds the size of a response to another gateway.
+constexpr std::size_t kMaxListedPartitionCount = 512;
 
 std::size_t get_memory_bytes(const JobReport& report) {
   return sizeof(report) + report.key.user_name.size() + report.key.job_id.size() +
-         report.query_text.size() + report.dataset_name.size() + report.statistics_text.size() +
-         report.error_message.size();
+         report.query_text.size() + report.dataset_name.size() +
+         report.progress.statistics_text.size() + report.error_message.size();
 }
 
 Error make_cancellation_error(const std::string& job_id) {
@@ -44,7 +48,7 @@ JobRegistry::Handle JobRegistry::add_job(JobReport report, std::shared_ptr<JobCh
       channel->interrupt_job(make_cancellation_error(report.key.job_id));
     }
   }
-  interrupt_connections(report.key, make_superseded_error(report.key.job_id));
+  supersede_connections(report.key, report.partition_index);
   return active_jobs_.insert(active_jobs_.end(), {std::move(report), std::move(channel)});
 }
 
@@ -55,11 +59,12 @@ void JobRegistry::update_job(Handle handle, JobReport report) {
     return;
   }
   active_jobs_.erase(handle);
-  ++finished_counts_[report.state];
-  History& history = histories_[report.is_large];
+  finished_counts_[report.state] += report.partition_index ? 0 : 1;
+  History& history =
+      histories_[report.partition_index ? kPartitionHistoryIndex : std::size_t{report.is_large}];
   history.memory_bytes += get_memory_bytes(report);
   history.reports.push_front(std::move(report));
-  while (history.memory_bytes > history_bytes_ / histories_.size()) {
+  while (history.memory_bytes > history_bytes_) {
     history.memory_bytes -= get_memory_bytes(history.reports.back());
     history.reports.pop_back();
   }
@@ -84,7 +89,11 @@ bool JobRegistry::cancel_job(const JobKey& key) {
         [](const Cancellation& entry) -> const std::string& { return entry.key.user_name; }));
   }
   cancellations_.push_back(cancellation);
-  interrupt_connections(key, make_cancellation_error(key.job_id));
+  for (const ActiveJob& job : active_jobs_) {
+    if (job.report.key == key) {
+      job.channel->interrupt_job(make_cancellation_error(key.job_id));
+    }
+  }
   bool was_disconnected = false;
   for (History& history : histories_) {
     for (JobReport& report : history.reports) {
@@ -116,15 +125,32 @@ void JobRegistry::adopt_cancellations(const std::deque<Cancellation>& cancellati
   }
 }
 
-void JobRegistry::supersede_job(const JobKey& key) {
+void JobRegistry::supersede_job(const JobKey& key, std::optional<std::int64_t> partition_index) {
   const std::scoped_lock lock(mutex_);
-  interrupt_connections(key, make_superseded_error(key.job_id));
+  supersede_connections(key, partition_index);
 }
 
-void JobRegistry::interrupt_connections(const JobKey& key, const Error& error) {
+void JobRegistry::complete_job(const JobKey& key) {
+  const std::scoped_lock lock(mutex_);
   for (const ActiveJob& job : active_jobs_) {
-    if (job.report.key == key) {
-      job.channel->interrupt_job(error);
+    if (job.report.key == key && job.report.has_partitions) {
+      job.channel->push_event(JobOutcome{});
+    }
+  }
+  // A slow client can need longer for the frames in transit than the job keeps its slot.
+  auto& reports = histories_[kLargeHistoryIndex].reports;
+  if (const auto report = std::ranges::find(reports, key, &JobReport::key);
+      report != reports.end() && report->has_partitions &&
+      report->state == JobState::disconnected) {
+    report->state = JobState::completed;
+  }
+}
+
+void JobRegistry::supersede_connections(const JobKey& key,
+                                        std::optional<std::int64_t> partition_index) {
+  for (const ActiveJob& job : active_jobs_) {
+    if (job.report.key == key && job.report.partition_index == partition_index) {
+      job.channel->interrupt_job(make_superseded_error(key.job_id));
     }
   }
 }
@@ -151,7 +177,9 @@ std::vector<JobReport> JobRegistry::list_jobs(std::string_view user_name, std::s
     }
   }
   for (const History& history : histories_) {
-    const std::size_t max_count = reports.size() + max_finished_count;
+    const std::size_t max_count =
+        reports.size() + (&history == &histories_[kPartitionHistoryIndex] ? kMaxListedPartitionCount
+                                                                          : max_finished_count);
     for (const JobReport& report : history.reports) {
       if (reports.size() < max_count && is_selected(report)) {
         reports.push_back(report);

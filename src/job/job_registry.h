@@ -37,6 +37,7 @@ inline constexpr std::array kFinalJobStates = {JobState::completed, JobState::fa
 /// One connection of a job to one gateway.
 struct JobReport {
   JobKey key;
+  std::optional<std::int64_t> partition_index;
   /// From get_user_id(). Hides the job from a later user of the same name.
   std::string user_id;
   JobState state = JobState::planning;
@@ -50,8 +51,15 @@ struct JobReport {
   /// True once the query has been accepted as a large one.
   bool is_large = false;
   QueryProgress progress;
-  /// A JSON object, or empty if the job has not run.
-  std::string statistics_text;
+  /// True if the request had a cursor, so that the job has had an earlier connection.
+  bool is_continuation = false;
+  /// True while the connection holds the slot of a partitioned job.
+  bool has_partitions = false;
+  /// True if the statistics include those of the job's other connections.
+  bool has_merged_statistics = false;
+  /// The shares of all result segments that the request's cursor holds, and that its partition has.
+  double resumed_fraction = 0;
+  double selected_fraction = 1;
   std::string error_message;
 
   [[nodiscard]] bool is_active() const { return state < JobState::completed; }
@@ -71,10 +79,12 @@ class JobRegistry {
     std::chrono::steady_clock::time_point expiry_time;
   };
 
-  /// Large jobs have half of `history_bytes`, so that frequent small ones do not displace them.
+  /// Small jobs, large jobs and partitions have a history of `history_bytes` each, so that they do
+  /// not displace each other.
   explicit JobRegistry(std::size_t history_bytes) : history_bytes_(history_bytes) {}
 
-  /// Interrupts `channel` if the job was cancelled, and else any earlier connection of the job.
+  /// Interrupts `channel` if the job was cancelled, and else any earlier connection of the job for
+  /// the same partition.
   [[nodiscard]] Handle add_job(JobReport report, std::shared_ptr<JobChannel> channel);
   /// A report in a final state invalidates `handle`.
   void update_job(Handle handle, JobReport report);
@@ -87,17 +97,23 @@ class JobRegistry {
   /// Adds those of another gateway's cancellations that are unknown, the newest first, while there
   /// is room. Interrupts no job, so it must precede add_job().
   void adopt_cancellations(const std::deque<Cancellation>& cancellations);
-  /// Interrupts the job's connections, because its client has a newer one to another gateway.
-  void supersede_job(const JobKey& key);
+  /// Interrupts the job's connections for the partition, or those for no partition, because its
+  /// client has a newer one to another gateway.
+  void supersede_job(const JobKey& key, std::optional<std::int64_t> partition_index);
+  /// Ends the connection that holds the slot of a partitioned job, whose client has the whole
+  /// result.
+  void complete_job(const JobKey& key);
   /// Interrupts every job, including later ones, with ErrorCode::unavailable.
   void stop_jobs();
 
-  /// An empty `user_name` or `job_id` matches all.
+  /// An empty `user_name` or `job_id` matches all. `max_finished_count` does not apply to
+  /// partitions.
   [[nodiscard]] std::vector<JobReport> list_jobs(std::string_view user_name,
                                                  std::string_view job_id,
                                                  std::size_t max_finished_count) const;
 
-  /// Returns the number of jobs that have ended in `state` since the node started.
+  /// Returns the number of connections, except those of partitions, that have ended in `state`
+  /// since the node started.
   [[nodiscard]] std::uint64_t get_finished_count(JobState state) const;
 
  private:
@@ -108,13 +124,13 @@ class JobRegistry {
   };
 
   /// Requires the mutex.
-  void interrupt_connections(const JobKey& key, const Error& error);
+  void supersede_connections(const JobKey& key, std::optional<std::int64_t> partition_index);
 
   const std::size_t history_bytes_;
   mutable std::mutex mutex_;
   std::list<ActiveJob> active_jobs_;
-  /// Indexed by JobReport::is_large.
-  std::array<History, 2> histories_;
+  /// Of small jobs, large jobs and partitions.
+  std::array<History, 3> histories_;
   std::deque<Cancellation> cancellations_;
   std::map<JobState, std::uint64_t> finished_counts_;
   bool is_stopped_ = false;

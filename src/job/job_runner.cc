@@ -1,5 +1,7 @@
 #include "job/job_runner.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/hash.h"
 #include "base/log.h"
 #include "catalog/records/users.h"
@@ -7,6 +9,8 @@
 #include "executor/exceptions.h"
 #include "executor/node_scheduler.h"
 #include "executor/unreadable_segments.h"
+#include "job/job_records.h"
+#include "job/partitioning.h"
 #include "job/query_reports.h"
 #include "job/request_planner.h"
 #include "job/stored_sizes.h"
@@ -24,6 +28,10 @@ constexpr std::size_t kJobIdBytes = 8;
 constexpr std::size_t kMaxUnreservedBytes = 16 * kKibibyte;
 /// A shorter job is repeated if its last frames are lost, which bounds the jobs that nodes keep.
 constexpr std::chrono::seconds kMinRetainedRunTime{1};
+/// A partition's request can overtake its job's first lease.
+constexpr std::chrono::seconds kLeaseArrivalTimeout{1};
+constexpr std::chrono::milliseconds kLeasePollInterval{2};
+constexpr std::size_t kMaxMergedConnectionCount = 200;
 
 /// Covers the copies of `cursor` in the request, the coordinator and the sink.
 std::size_t estimate_cursor_memory_bytes(const Cursor& cursor) {
@@ -64,10 +72,14 @@ class JobRunner {
         report_{
             .key = {client.get_user().name,
                     request_.job_id.empty() ? generate_random_hex(kJobIdBytes) : request_.job_id},
+            .partition_index = request_.partition_index,
             .user_id = get_user_id(services.context.catalog, client.get_user().name),
             .submit_time = std::chrono::system_clock::now(),
             .query_text =
-                request_.query_text.size() <= kMaxReportedTextBytes ? request_.query_text : ""},
+                request_.query_text.size() <= kMaxReportedTextBytes && !request_.partition_index
+                    ? request_.query_text
+                    : "",
+            .is_continuation = request_.cursor.has_value()},
         handle_(services.jobs.add_job(report_, channel_)) {}
 
   QueryOutcome run_to_end() {
@@ -76,8 +88,9 @@ class JobRunner {
       report_.state = next_state ? *next_state : record_error(next_state.error());
     }
     finish_job();
-    return report_.state == JobState::completed ? QueryOutcome(std::move(report_.statistics_text))
-                                                : tl::make_unexpected(std::move(failure_));
+    return report_.state == JobState::completed
+               ? QueryOutcome(std::move(report_.progress.statistics_text))
+               : tl::make_unexpected(std::move(failure_));
   }
 
  private:
@@ -85,7 +98,8 @@ class JobRunner {
   Result<JobState> run_state() {
     switch (report_.state) {
       case JobState::planning:
-        return plan_job().and_then([this] { return request_admission(); });
+        NEARCUT_RETURN_IF_ERROR(plan_job());
+        return request_.partition_index ? acquire_partition_slot() : request_admission();
       case JobState::queued:
         return wait_for_slot().map([] { return JobState::running; });
       default:
@@ -95,7 +109,7 @@ class JobRunner {
 
   void finish_job() {
     const bool is_complete = report_.state == JobState::completed;
-    if (is_complete) {
+    if (is_complete && !request_.partition_index) {
       services_.completed_selected_bytes += report_.selected_bytes;
     }
     if (coordinator_id_ != 0) {
@@ -105,10 +119,15 @@ class JobRunner {
       services_.scheduler.stop_job(coordinator_id_, select_stop_mode());
     } else if (failure_.retry_after_seconds) {
       retain_earlier_work();
-    } else if (request_.cursor && report_.is_large && report_.state == JobState::cancelled) {
-      services_.scheduler.broadcast_discard(report_.key.user_name, report_.key.job_id);
+    } else if ((is_complete && report_.has_partitions) ||
+               ((request_.cursor || report_.has_partitions) && report_.is_large &&
+                report_.state == JobState::cancelled)) {
+      services_.scheduler.broadcast_discard(report_.key);
     }
     admission_.reset();
+    if (has_slot_ && request_.partition_index) {
+      services_.partition_slots.release_slot(lease_);
+    }
     publish_report();
     // A cancellation may have arrived between the disconnection and its report.
     if (const Status interruption = channel_->check_interruption();
@@ -116,33 +135,115 @@ class JobRunner {
         interruption.error().code == ErrorCode::cancelled) {
       services_.cancel_job(report_.key);
     }
-    log_info("job_id={} user={} state={} dataset={} selected_bytes={} elapsed_seconds={:.3f}{}{}",
-             report_.key.job_id, report_.key.user_name, get_job_state_name(report_.state),
-             report_.dataset_name, report_.selected_bytes, report_.elapsed_seconds,
-             is_complete ? "" : ": ", report_.error_message);
+    log_info(
+        "job_id={}{} user={} state={} dataset={} selected_bytes={} elapsed_seconds={:.3f}{}{}",
+        report_.key.job_id,
+        request_.partition_index ? fmt::format(" partition={}", *request_.partition_index) : "",
+        report_.key.user_name, get_job_state_name(report_.state), report_.dataset_name,
+        report_.selected_bytes, report_.elapsed_seconds, is_complete ? "" : ": ",
+        report_.error_message);
   }
 
   Status plan_job() {
     NEARCUT_RETURN_IF_ERROR(reserve_cursor_memory());
     NEARCUT_ASSIGN_OR_RETURN(
         planner_, RequestPlanner::create(services_.plans, client_, std::move(request_.query_text)));
-    NEARCUT_ASSIGN_OR_RETURN(CheckedJob checked,
-                             services_.memory_checker.create_checked_job(
-                                 client_, [this] { return create_plan(); }, maintain_connection_));
-    job_ = std::move(checked.job);
-    NEARCUT_RETURN_IF_ERROR(check_memory_demands(checked.demands));
-    return sink_.accept_plan(job_->get_plan(),
-                             [channel = channel_] { return channel->check_interruption(); });
+    if (request_.partition_index) {
+      // The lease proves that the job has passed the memory check.
+      NEARCUT_ASSIGN_OR_RETURN(job_, create_plan());
+    } else {
+      NEARCUT_ASSIGN_OR_RETURN(
+          CheckedJob checked, services_.memory_checker.create_checked_job(
+                                  client_, [this] { return create_plan(); }, maintain_connection_));
+      job_ = std::move(checked.job);
+      NEARCUT_RETURN_IF_ERROR(check_memory_demands(checked.demands));
+    }
+    const QueryPlan& plan = job_->get_plan();
+    NEARCUT_RETURN_IF_ERROR(
+        sink_.accept_plan(plan, [channel = channel_] { return channel->check_interruption(); }));
+    partitioned_cursor_ = create_partitioned_cursor(plan, request_);
+    if (partitioned_cursor_ || request_.partition_index) {
+      lease_ = {report_.key, compute_sha256(as_byte_span(plan.computation_id + plan.query_text))};
+    }
+    return {};
   }
 
   Status execute_job() {
     NEARCUT_RETURN_IF_ERROR(client_.release_memory());
+    if (partitioned_cursor_) {
+      return hold_slot_for_partitions();
+    }
     if (report_.is_large) {
       // Tells the client to tolerate the delays that coordinating the query causes.
       NEARCUT_RETURN_IF_ERROR(send_heartbeat());
     }
     start_coordinator();
     return deliver_result();
+  }
+
+  /// Ends when the client reports that it has the whole result.
+  Status hold_slot_for_partitions() {
+    report_.has_partitions = true;
+    run_start_time_ = Clock::now();
+    NEARCUT_RETURN_IF_ERROR(send_heartbeat());
+    NEARCUT_RETURN_IF_ERROR(sink_.accept_partitions(*partitioned_cursor_));
+    NEARCUT_RETURN_IF_ERROR(wait_for_event());
+    // The reports of the partitions leave the gateways' histories sooner than this one.
+    for (const ClusterJob& job :
+         collect_jobs(services_, report_.key, kMaxMergedConnectionCount).jobs) {
+      merged_statistics_text_ = format_json(Json::parse(job.text).at("statistics"));
+    }
+    return {};
+  }
+
+  /// A partition runs only while its job has a slot, and the job keeps it only while partitions
+  /// run.
+  Status maintain_lease() {
+    const Clock::time_point now = Clock::now();
+    PartitionSlots& slots = services_.partition_slots;
+    if (request_.partition_index && has_slot_ && !slots.has_lease(lease_, now)) {
+      return make_lease_error();
+    }
+    if (!report_.has_partitions || now < lease_renewal_time_) {
+      return {};
+    }
+    lease_renewal_time_ = now + kLeaseRenewalInterval;
+    services_.renew_lease(lease_);
+    if (now - std::max(run_start_time_, slots.get_activity_time(lease_)) > kLeaseDuration) {
+      return make_error(ErrorCode::unavailable, "no partition of job '{}' has run for {} s",
+                        report_.key.job_id, kLeaseDuration.count());
+    }
+    return {};
+  }
+
+  tl::unexpected<Error> make_lease_error() const {
+    return make_error(ErrorCode::unavailable,
+                      "gateway '{}' knows no slot of job '{}' for this query",
+                      services_.context.self.id, report_.key.job_id);
+  }
+
+  Result<JobState> acquire_partition_slot() {
+    report_.is_large = has_sent_description_ = true;
+    PartitionSlots& slots = services_.partition_slots;
+    for (const auto deadline = Clock::now() + kLeaseArrivalTimeout;
+         !slots.has_lease(lease_, Clock::now());) {
+      NEARCUT_RETURN_IF_ERROR(channel_->wait_for_event(Clock::now() + kLeasePollInterval));
+      NEARCUT_RETURN_IF_ERROR(maintain_connection_());
+      if (Clock::now() >= deadline) {
+        return make_lease_error();
+      }
+    }
+    if (client_.is_connected()) {
+      services_.supersede_job(report_.key, request_.partition_index);
+    }
+    has_slot_ = slots.try_acquire_slot(lease_, services_.count_spare_slots(),
+                                       client_.get_user().is_unlimited);
+    if (!has_slot_) {
+      failure_.retry_after_seconds = 1;
+      return make_error(ErrorCode::unavailable, "gateway '{}' has no free slot for a partition",
+                        services_.context.self.id);
+    }
+    return job_->is_temporary ? JobState::queued : JobState::running;
   }
 
   PlanService::PlanResult create_plan() {
@@ -152,6 +253,11 @@ class JobRunner {
                               maintain_connection_));
     report_.dataset_name = job->get_plan().sources.front().scan.dataset->name;
     report_.selected_bytes = job->get_plan().selected_bytes;
+    if (request_.cursor) {
+      report_.resumed_fraction =
+          std::min(1.0, static_cast<double>(request_.cursor->get_complete_segment_count()) /
+                            static_cast<double>(job->get_segment_count()));
+    }
     return job;
   }
 
@@ -171,7 +277,7 @@ class JobRunner {
   /// Keeps the work of the job's earlier coordinators from expiring while it has none.
   void retain_earlier_work() {
     if (request_.cursor && !request_.job_id.empty()) {
-      services_.scheduler.get_retention().retain_job(report_.key.user_name, report_.key.job_id);
+      services_.scheduler.get_retention().retain_job(report_.key);
     }
   }
 
@@ -192,7 +298,7 @@ class JobRunner {
   }
 
   Result<JobState> request_admission() {
-    const bool is_small = is_small_query(job_->get_plan());
+    const bool is_small = !partitioned_cursor_ && is_small_query(job_->get_plan());
     admission_.emplace(
         is_small ? services_.small_admission : services_.large_admission, client_.get_user(),
         /*is_reconnect=*/request_.cursor.has_value(), estimate_query_cost(job_->get_plan()),
@@ -202,7 +308,7 @@ class JobRunner {
     // A request that its client has abandoned must not interrupt a later one.
     if (!is_small && (request_.cursor || state != AdmissionState::running) &&
         !request_.job_id.empty() && client_.is_connected()) {
-      services_.supersede_job(report_.key);
+      services_.supersede_job(report_.key, /*partition_index=*/std::nullopt);
     }
     if (state == AdmissionState::refused) {
       const AdmissionStatus status = admission_->get_status();
@@ -275,14 +381,18 @@ class JobRunner {
   }
 
   void start_coordinator() {
-    // Clients choose job ids, so the suffix keeps the partials of users and computations apart.
-    const std::string scope = job_->get_plan().computation_id + report_.key.user_name;
+    // Clients choose job ids, so the suffix keeps the partials of users, computations and
+    // partitions apart.
+    const std::string scope =
+        fmt::format("{} {} {}", job_->get_plan().computation_id,
+                    request_.partition_index.value_or(-1), report_.key.user_name);
     const Membership& membership = services_.context.membership;
     JobRequest request{
         .coordinator_id = std::stoull(generate_random_hex(sizeof(CoordinatorId)), nullptr, 16) | 1U,
         .identity = {fmt::format("{}.{:.32}", report_.key.job_id,
                                  compute_sha256(as_byte_span(scope))),
-                     report_.key.user_name, !report_.is_large, job_->specification},
+                     report_.key.user_name, !report_.is_large, job_->specification,
+                     /*group_id=*/report_.key.job_id},
         .description = job_,
         .stored_ratios = fetch_stored_ratios(services_.context.rpc, *job_),
         .storage_node_ids = list_node_ids(membership, NodeRole::storage),
@@ -292,10 +402,13 @@ class JobRunner {
         .min_combine_pool_bytes = find_min_combine_pool_bytes(membership)};
     if (request_.cursor) {
       // The sink verifies the delivered part of a segment, so it needs all of the segment's frames.
-      request.find_first_missing_frame = [cursor = *request_.cursor](std::int64_t segment_id) {
-        return cursor.is_segment_complete(segment_id) ? std::nullopt
-                                                      : std::optional<std::int64_t>(0);
-      };
+      request.find_first_missing_frame =
+          [cursor = *request_.cursor, index = request_.partition_index](std::int64_t segment_id) {
+            const bool is_selected = !index || cursor.partitions->has_segment(*index, segment_id);
+            return is_selected && !cursor.is_segment_complete(segment_id)
+                       ? std::optional<std::int64_t>(0)
+                       : std::nullopt;
+          };
     }
     request.select_compression = sink_.make_compression_selector();
     coordinator_id_ = request.coordinator_id;
@@ -354,9 +467,10 @@ class JobRunner {
   Status send_heartbeat() {
     if (coordinator_id_ != 0) {
       statistics_ = services_.scheduler.get_job_statistics(coordinator_id_);
-    } else {
+    } else if (!report_.has_partitions) {
       retain_earlier_work();
     }
+    NEARCUT_RETURN_IF_ERROR(maintain_lease());
     publish_report();
     next_heartbeat_time_ = Clock::now() + kResultHeartbeatInterval;
     return sink_.accept_progress(report_.progress);
@@ -368,24 +482,36 @@ class JobRunner {
                         .read_bytes = statistics_.read_bytes,
                         .network_bytes = statistics_.network_bytes,
                         .should_move = admission_ && admission_->should_move()};
-    if (coordinator_id_ != 0) {
-      report_.progress.completed_fraction = get_completed_fraction();
-      report_.statistics_text = format_job_statistics(
+    if (coordinator_id_ != 0 || report_.has_partitions) {
+      update_completed_fraction();
+      report_.has_merged_statistics = !merged_statistics_text_.empty();
+      report_.progress.statistics_text = format_job_statistics(
           job_->get_plan(), statistics_,
           {report_.key.job_id, result_bytes_, report_.elapsed_seconds, queued_seconds_});
     }
-    services_.jobs.update_job(handle_, report_);
+    JobReport report = report_;
+    if (report.has_merged_statistics) {
+      report.progress.statistics_text = merged_statistics_text_;
+    }
+    services_.jobs.update_job(handle_, std::move(report));
   }
 
-  double get_completed_fraction() const {
-    const auto segment_count = static_cast<double>(job_->get_segment_count());
-    const auto resumed_count =
-        static_cast<double>(request_.cursor ? request_.cursor->get_complete_segment_count() : 0);
+  void update_completed_fraction() {
+    const std::int64_t segment_count = job_->get_segment_count();
+    const IndexRange ranks = request_.partition_index
+                                 ? request_.cursor->partitions->get_ranks(*request_.partition_index)
+                                 : IndexRange{0, segment_count};
+    const auto selected_count = static_cast<double>(ranks.size());
+    report_.selected_fraction = selected_count / static_cast<double>(segment_count);
+    const auto resumed_count = static_cast<double>(
+        request_.cursor ? request_.cursor->get_complete_segment_count(ranks) : 0);
     const double scanned_fraction = static_cast<double>(statistics_.completed_input_bytes) /
-                                    job_->get_chain_profile().input_bytes;
-    return std::min(
-        1.0, std::max(resumed_count / segment_count + scanned_fraction,
-                      static_cast<double>(statistics_.completed_segment_count) / segment_count));
+                                    job_->get_chain_profile().input_bytes /
+                                    report_.selected_fraction;
+    report_.progress.completed_fraction =
+        report_.state == JobState::completed
+            ? 1
+            : std::min(1.0, resumed_count / selected_count + scanned_fraction);
   }
 
   /// Returns the final state.
@@ -430,6 +556,11 @@ class JobRunner {
   bool has_sent_description_ = false;
   std::optional<AdmissionService::Registration> admission_;
   bool has_slot_ = false;
+  /// Is set if the job is divided, and this request is not for a partition.
+  std::optional<Cursor> partitioned_cursor_;
+  JobLease lease_;
+  Clock::time_point lease_renewal_time_;
+  std::string merged_statistics_text_;
   /// 0 until the job runs.
   CoordinatorId coordinator_id_ = 0;
   Clock::time_point run_start_time_;

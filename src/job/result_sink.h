@@ -19,12 +19,16 @@ class ResultSink {
   /// when `check_interruption`, which stays valid, fails.
   [[nodiscard]] virtual Status accept_plan(const QueryPlan& plan,
                                            std::function<Status()> check_interruption) = 0;
-  /// Is called once, after the query is admitted and before it starts to run.
+  /// Is called once, after the query is admitted and before it starts to run, unless the request is
+  /// for a partition.
   [[nodiscard]] virtual Status accept_description(ResultDescription description) = 0;
+  /// Is called when a job that has been divided gets its slot. The sink then receives no frame.
+  /// Only a request with a connection count leads to it.
+  [[nodiscard]] virtual Status accept_partitions(const Cursor& /*cursor*/) { return {}; }
   /// Is called every kResultHeartbeatInterval, also before the plan.
   [[nodiscard]] virtual Status accept_progress(const QueryProgress& progress) = 0;
-  /// Receives all frames (stream/result_buffer.h) of each result segment that the cursor does not
-  /// list as complete, in order within the segment.
+  /// Receives all frames (stream/result_buffer.h) of each selected result segment that the cursor
+  /// does not list as complete, in order within the segment.
   [[nodiscard]] virtual Status accept_frame(ByteSpan frame) = 0;
   /// Returns JobRequest::select_compression. Unless that is empty, any frame may be compressed
   /// (result/compressed_buffer.h).

@@ -10,6 +10,15 @@ namespace nearcut {
 namespace {
 
 constexpr int kCursorVersion = 1;
+/// Earlier clients would take its ranks for segment ids.
+constexpr int kPartitionedCursorVersion = 2;
+
+std::int64_t get_rank(const Cursor& cursor, std::int64_t segment_id) {
+  const auto& layout = cursor.partitions;
+  return layout && segment_id >= 0 && segment_id < layout->get_segment_count()
+             ? layout->get_rank(segment_id)
+             : segment_id;
+}
 
 /// Requires `index` to be in none of `ranges`.
 void insert_index(std::vector<IndexRange>& ranges, std::int64_t index) {
@@ -65,13 +74,36 @@ Status check_cursor_numbers(const Json& document) {
   return {};
 }
 
+Result<PartitionLayout> parse_partition_layout(const Json& object) {
+  const Json& time_tile_count = object.at("time_tile_count");
+  if (is_count(time_tile_count) && contains_only_counts(object.at("tile_edges"))) {
+    PartitionLayout layout{time_tile_count, object.at("tile_edges"),
+                           object.at("is_time_innermost")};
+    const std::vector<std::int64_t>& edges = layout.tile_edges;
+    if (layout.time_tile_count > 0 && edges.size() >= 2 && edges.size() <= kMaxPartitionCount + 1 &&
+        edges.front() == 0 &&
+        std::ranges::adjacent_find(edges, std::greater_equal()) == edges.end() &&
+        edges.back() <= INT64_MAX / layout.time_tile_count) {
+      return layout;
+    }
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "the cursor's 'partitions' must have a positive 'time_tile_count' and 2 to {} "
+                    "'tile_edges' that ascend from 0",
+                    kMaxPartitionCount + 1);
+}
+
 Result<Cursor> convert_json_to_cursor(const Json& document) {
-  if (document.at("version") != kCursorVersion) {
-    return make_error(ErrorCode::invalid_argument, "the cursor has version={}; expected {}",
-                      format_json(document.at("version")), kCursorVersion);
+  const Json& version = document.at("version");
+  if (version != kCursorVersion && version != kPartitionedCursorVersion) {
+    return make_error(ErrorCode::invalid_argument, "the cursor has version={}; expected {} or {}",
+                      format_json(version), kCursorVersion, kPartitionedCursorVersion);
   }
   NEARCUT_RETURN_IF_ERROR(check_cursor_numbers(document));
   Cursor cursor;
+  if (version == kPartitionedCursorVersion) {
+    NEARCUT_ASSIGN_OR_RETURN(cursor.partitions, parse_partition_layout(document.at("partitions")));
+  }
   document.at("computation_id").get_to(cursor.computation_id);
   document.at("pinned_versions").get_to(cursor.pinned_versions);
   document.at("result_bytes").get_to(cursor.result_bytes);
@@ -107,16 +139,35 @@ void SegmentPrefix::add_buffer(std::uint32_t checksum) {
 }
 
 bool Cursor::is_segment_complete(std::int64_t segment_id) const {
-  const auto range = std::ranges::upper_bound(complete_segments, segment_id, {}, &IndexRange::end);
-  return range != complete_segments.end() && range->contains(segment_id);
+  const std::int64_t rank = get_rank(*this, segment_id);
+  const auto range = std::ranges::upper_bound(complete_segments, rank, {}, &IndexRange::end);
+  return range != complete_segments.end() && range->contains(rank);
 }
 
-std::int64_t Cursor::get_complete_segment_count() const {
+std::int64_t Cursor::get_complete_segment_count(IndexRange ranks) const {
   std::int64_t segment_count = 0;
-  for (const IndexRange& range : complete_segments) {
-    segment_count += range.size();
+  for (auto range = std::ranges::upper_bound(complete_segments, ranks.begin, {}, &IndexRange::end);
+       range != complete_segments.end() && range->begin < ranks.end; ++range) {
+    segment_count += intersect_ranges(*range, ranks).size();
   }
   return segment_count;
+}
+
+std::int64_t Cursor::count_missing_segments(std::int64_t partition_index) const {
+  const IndexRange ranks = partitions->get_ranks(partition_index);
+  return ranks.size() - get_complete_segment_count(ranks);
+}
+
+void Cursor::set_partitions(PartitionLayout layout) {
+  std::vector<IndexRange> ranks;
+  for (std::int64_t rank = 0; !complete_segments.empty() && rank < layout.get_segment_count();
+       ++rank) {
+    if (is_segment_complete(layout.get_segment_id(rank))) {
+      insert_index(ranks, rank);
+    }
+  }
+  complete_segments = std::move(ranks);
+  partitions = std::move(layout);
 }
 
 Status Cursor::add_buffer(const ResultBufferHeader& header, std::uint32_t checksum,
@@ -134,7 +185,7 @@ Status Cursor::add_buffer(const ResultBufferHeader& header, std::uint32_t checks
   result_bytes += value_bytes;
   if (prefix.buffer_count == header.buffer_count) {
     partial_segments.erase(header.segment_id);
-    insert_index(complete_segments, header.segment_id);
+    insert_index(complete_segments, get_rank(*this, header.segment_id));
   } else {
     partial_segments[header.segment_id] = prefix;
   }
@@ -150,12 +201,18 @@ Json convert_cursor_to_json(const Cursor& cursor) {
   for (const auto& [segment_id, prefix] : cursor.partial_segments) {
     partial_segments.push_back({segment_id, prefix.buffer_count, prefix.hash});
   }
-  return {{"version", kCursorVersion},
-          {"computation_id", cursor.computation_id},
-          {"pinned_versions", cursor.pinned_versions},
-          {"complete_segments", std::move(complete_segments)},
-          {"partial_segments", std::move(partial_segments)},
-          {"result_bytes", cursor.result_bytes}};
+  Json document = {{"version", cursor.partitions ? kPartitionedCursorVersion : kCursorVersion},
+                   {"computation_id", cursor.computation_id},
+                   {"pinned_versions", cursor.pinned_versions},
+                   {"complete_segments", std::move(complete_segments)},
+                   {"partial_segments", std::move(partial_segments)},
+                   {"result_bytes", cursor.result_bytes}};
+  if (const auto& layout = cursor.partitions) {
+    document["partitions"] = {{"time_tile_count", layout->time_tile_count},
+                              {"tile_edges", layout->tile_edges},
+                              {"is_time_innermost", layout->is_time_innermost}};
+  }
+  return document;
 }
 
 Result<Cursor> parse_cursor(const Json& document) {

@@ -35,6 +35,9 @@ void read_progress(const Json& document, QueryProgress& progress) {
   document.at("read_bytes").get_to(progress.read_bytes);
   document.at("network_bytes").get_to(progress.network_bytes);
   progress.should_move = document.value("should_move", false);
+  if (document.contains("statistics")) {
+    progress.statistics_text = format_json(document.at("statistics").get<Json::object_t>());
+  }
 }
 
 void read_manifest(const Json& document, ResultManifest& manifest) {
@@ -60,9 +63,14 @@ void read_failure(const Json& document, QueryFailure& failure) {
 }  // namespace
 
 std::string format_query_request(const QueryRequest& request) {
-  return fmt::format(
-      R"({{"query":{},"job_id":{},"cursor":{}}})", request.query_text, format_json(request.job_id),
-      request.cursor ? format_json(convert_cursor_to_json(*request.cursor)) : "null");
+  const auto format_member = [](std::string_view key, std::optional<std::int64_t> value) {
+    return value ? fmt::format(R"(,"{}":{})", key, *value) : "";
+  };
+  return fmt::format(R"({{"query":{},"job_id":{},"cursor":{}{}{}}})", request.query_text,
+                     format_json(request.job_id),
+                     request.cursor ? format_json(convert_cursor_to_json(*request.cursor)) : "null",
+                     format_member("connections", request.connection_count),
+                     format_member("partition", request.partition_index));
 }
 
 Result<QueryRequest> parse_query_request(std::string_view text) {
@@ -76,8 +84,17 @@ Result<QueryRequest> convert_query_request(const Json& document) {
   JsonObjectReader reader(document, "the query request");
   const Json* query = reader.find_member("query");
   const Json* cursor = reader.find_member("cursor");
-  QueryRequest request{.query_text = query != nullptr ? format_json(*query) : "null",
-                       .job_id = reader.get_optional<std::string>("job_id").value_or("")};
+  QueryRequest request{
+      .query_text = query != nullptr ? format_json(*query) : "null",
+      .job_id = reader.get_optional<std::string>("job_id").value_or(""),
+      .connection_count = reader.get_in_range<std::int64_t>("connections", 0, kMaxConnectionCount),
+      .partition_index = reader.get_in_range<std::int64_t>("partition", 0, kMaxPartitionCount - 1)};
+  if ((request.connection_count || request.partition_index) && request.job_id.empty()) {
+    reader.record_error("'connections' and 'partition' need a 'job_id'");
+  }
+  if (request.connection_count && request.partition_index) {
+    reader.record_error("'connections' and 'partition' exclude each other");
+  }
   if (!is_valid_job_id(request.job_id)) {
     reader.record_error(
         fmt::format("'job_id' must have at most {} letters, digits, '-' or '_'", kMaxJobIdLength));
@@ -86,15 +103,26 @@ Result<QueryRequest> convert_query_request(const Json& document) {
   if (cursor != nullptr) {
     NEARCUT_ASSIGN_OR_RETURN(request.cursor, parse_cursor(*cursor));
   }
+  const std::int64_t partition_count = request.cursor && request.cursor->partitions
+                                           ? request.cursor->partitions->get_partition_count()
+                                           : 0;
+  if (request.partition_index >= partition_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "'partition' is {}, but the cursor has {} partitions",
+                      *request.partition_index, partition_count);
+  }
   return request;
 }
 
 std::string format_progress(const QueryProgress& progress) {
-  return format_json({{"queue_position", progress.queue_position},
-                      {"completed_fraction", progress.completed_fraction},
-                      {"read_bytes", progress.read_bytes},
-                      {"network_bytes", progress.network_bytes},
-                      {"should_move", progress.should_move}});
+  std::string text = format_json({{"queue_position", progress.queue_position},
+                                  {"completed_fraction", progress.completed_fraction},
+                                  {"read_bytes", progress.read_bytes},
+                                  {"network_bytes", progress.network_bytes},
+                                  {"should_move", progress.should_move}});
+  return progress.statistics_text.empty()
+             ? text
+             : text.insert(text.size() - 1, R"(,"statistics":)" + progress.statistics_text);
 }
 
 std::string format_manifest(const ResultManifest& manifest) {

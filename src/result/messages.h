@@ -21,6 +21,8 @@ inline constexpr std::string_view kResultStreamContentType = "application/vnd.ne
 /// A gateway sends a frame at least this often. Clients reconnect after a second of silence.
 inline constexpr std::chrono::milliseconds kResultHeartbeatInterval{200};
 
+inline constexpr std::int64_t kAutomaticConnectionCount = 0;
+
 struct QueryRequest {
   /// A JSON object.
   std::string query_text;
@@ -29,11 +31,15 @@ struct QueryRequest {
   std::string job_id;
   /// Present once the client has received a description.
   std::optional<Cursor> cursor;
+  /// Permits the gateway to divide the job into partitions for this many connections.
+  std::optional<std::int64_t> connection_count;
+  /// Requests only this partition of `cursor`.
+  std::optional<std::int64_t> partition_index;
 };
 
 [[nodiscard]] std::string format_query_request(const QueryRequest& request);
 
-/// Accepts {"query": ..., "job_id": ..., "cursor": ...}, or a query by itself.
+/// Accepts {"query": ..., "job_id": ..., ...}, or a query by itself.
 [[nodiscard]] Result<QueryRequest> parse_query_request(std::string_view text);
 [[nodiscard]] Result<QueryRequest> convert_query_request(const Json& document);
 
@@ -43,7 +49,8 @@ enum class ResultFrameType : std::uint32_t {
   buffer,
   manifest,
   failure,
-  compressed_buffer
+  compressed_buffer,
+  partitions
 };
 
 /// The last character is the version of the format.
@@ -64,13 +71,16 @@ static_assert(sizeof(ResultFrameHeader) == 16 && sizeof(ResultBufferHeader) == 1
 struct QueryProgress {
   /// Counts from 1; 0 means that the query is running.
   std::int64_t queue_position = 0;
-  /// The finished share of the whole query, in [0, 1].
+  /// The finished share of the whole query, or of the requested partition, in [0, 1].
   double completed_fraction = 0;
-  /// Totals of this response so far. If it fails, the client adds them to the final statistics.
+  /// Totals of this response so far, for clients that do not read `statistics_text`.
   std::uint64_t read_bytes = 0;
   std::uint64_t network_bytes = 0;
   /// True if the query is queued and would probably start sooner at another gateway.
   bool should_move = false;
+  /// The statistics of this response so far as a JSON object, or empty before the job runs. If the
+  /// response fails, the client adds them to the final ones.
+  std::string statistics_text;
 };
 
 struct ResultManifest {

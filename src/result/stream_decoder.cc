@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <nlohmann/json.hpp>
 
 #include "base/hash.h"
 #include "result/direct_write.h"
@@ -14,6 +15,11 @@ constexpr std::size_t kMaxDescriptionBytes = kGibibyte;
 constexpr std::size_t kMaxPayloadBytes = 16 * kMebibyte;
 
 }  // namespace
+
+bool is_result_complete(const Cursor& cursor, const ResultDescription& description) {
+  return cursor.get_complete_segment_count() == description.get_segment_count() &&
+         cursor.result_bytes == description.get_result_bytes();
+}
 
 Status ResultConsumer::accept_compressed_buffer(const CompressedBufferView& buffer,
                                                 Block /*frame*/) {
@@ -91,6 +97,7 @@ Status ResultStreamDecoder::finish_frame() {
                       checksum, header_.checksum);
   }
   const std::string_view text = as_string_view(payload_);
+  const auto lock = mutex_ != nullptr ? std::unique_lock(*mutex_) : std::unique_lock<std::mutex>();
   switch (header_.type) {
     case ResultFrameType::description:
       return decode_description(payload_);
@@ -101,6 +108,8 @@ Status ResultStreamDecoder::finish_frame() {
       return decode_buffer(std::move(memory));
     case ResultFrameType::compressed_buffer:
       return decode_compressed_buffer(std::move(memory));
+    case ResultFrameType::partitions:
+      return decode_partitions(text);
     case ResultFrameType::manifest:
       return decode_manifest(text);
     case ResultFrameType::failure: {
@@ -116,13 +125,29 @@ Status ResultStreamDecoder::decode_description(ByteSpan payload) {
   if (description_) {
     return make_error(ErrorCode::data_loss, "the result stream has a second description");
   }
-  NEARCUT_ASSIGN_OR_RETURN(description_, parse_description(payload));
+  NEARCUT_ASSIGN_OR_RETURN(ResultDescription description, parse_description(payload));
+  description_ = std::make_shared<const ResultDescription>(std::move(description));
   if (!cursor_) {
     cursor_ = Cursor{.computation_id = description_->origin.computation_id,
                      .pinned_versions = description_->origin.pinned_versions};
   }
-  NEARCUT_RETURN_IF_ERROR(check_cursor(*cursor_, *description_));
+  NEARCUT_RETURN_IF_ERROR(check_cursor(*cursor_, description_->origin.computation_id,
+                                       description_->get_segment_count()));
   return consumer_.accept_description(*description_);
+}
+
+Status ResultStreamDecoder::decode_partitions(std::string_view payload) {
+  NEARCUT_ASSIGN_OR_RETURN(const Cursor offered,
+                           parse_json(payload, "the partitions frame").and_then(parse_cursor));
+  if (!description_ || partition_index_ || !offered.partitions) {
+    return make_error(ErrorCode::data_loss, "the result stream has an unexpected partitions frame");
+  }
+  NEARCUT_RETURN_IF_ERROR(
+      check_cursor(offered, cursor_->computation_id, description_->get_segment_count()));
+  if (!cursor_->partitions) {
+    cursor_->set_partitions(*offered.partitions);
+  }
+  return consumer_.accept_partitions();
 }
 
 Status ResultStreamDecoder::decode_buffer(Block memory) {
@@ -144,6 +169,10 @@ Status ResultStreamDecoder::record_buffer(const ResultBufferHeader& header, std:
     return make_error(ErrorCode::data_loss, "a result buffer precedes the description");
   }
   NEARCUT_RETURN_IF_ERROR(check_result_header(header, value_bytes, *description_));
+  if (partition_index_ && !cursor_->partitions->has_segment(*partition_index_, header.segment_id)) {
+    return make_error(ErrorCode::data_loss, "result segment {} is not in partition {}",
+                      header.segment_id, *partition_index_);
+  }
   NEARCUT_RETURN_IF_ERROR(cursor_->add_buffer(header, checksum, value_bytes));
   ++buffer_count_;
   transferred_bytes_ += payload_.size();
@@ -155,11 +184,12 @@ Status ResultStreamDecoder::decode_manifest(std::string_view payload) {
     return make_error(ErrorCode::data_loss, "the manifest precedes the description");
   }
   NEARCUT_ASSIGN_OR_RETURN(ResultManifest manifest, parse_manifest(payload));
-  if (manifest.computation_id != cursor_->computation_id ||
+  const bool is_complete = partition_index_
+                               ? cursor_->count_missing_segments(*partition_index_) == 0
+                               : is_result_complete(*cursor_, *description_);
+  if (!is_complete || manifest.computation_id != cursor_->computation_id ||
       manifest.result_segment_count != description_->get_segment_count() ||
-      manifest.result_segment_count != cursor_->get_complete_segment_count() ||
-      manifest.buffer_count != buffer_count_ ||
-      cursor_->result_bytes != description_->get_result_bytes()) {
+      manifest.buffer_count != buffer_count_) {
     return make_error(ErrorCode::data_loss,
                       "the result does not match its manifest: received {} of {} result segments, "
                       "{} of {} buffers and {} of {} bytes of computation_id={}",

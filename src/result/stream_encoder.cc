@@ -1,18 +1,25 @@
 #include "result/stream_encoder.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/hash.h"
 #include "result/compressed_buffer.h"
 
 namespace nearcut {
 
-Status check_cursor(const Cursor& cursor, const ResultDescription& description) {
-  if (cursor.computation_id != description.origin.computation_id) {
+Status check_cursor(const Cursor& cursor, const std::string& computation_id,
+                    std::int64_t segment_count) {
+  if (cursor.computation_id != computation_id) {
     return make_error(ErrorCode::failed_precondition,
                       "the cursor belongs to another computation: its computation_id={} differs "
                       "from {}, so the query, a dataset, a filter or the kernel version changed",
-                      cursor.computation_id, description.origin.computation_id);
+                      cursor.computation_id, computation_id);
   }
-  const std::int64_t segment_count = description.get_segment_count();
+  if (cursor.partitions && cursor.partitions->get_segment_count() != segment_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the cursor's partitions have {} result segments; expected {}",
+                      cursor.partitions->get_segment_count(), segment_count);
+  }
   if ((!cursor.complete_segments.empty() && cursor.complete_segments.back().end > segment_count) ||
       cursor.partial_segments.lower_bound(segment_count) != cursor.partial_segments.end()) {
     return make_error(ErrorCode::invalid_argument,
@@ -24,14 +31,36 @@ Status check_cursor(const Cursor& cursor, const ResultDescription& description) 
 
 Status ResultStreamEncoder::write_description(const ResultDescription& description,
                                               const std::optional<Cursor>& cursor) {
-  cursor_ = cursor.value_or(Cursor{.computation_id = description.origin.computation_id,
-                                   .pinned_versions = description.origin.pinned_versions});
-  NEARCUT_RETURN_IF_ERROR(check_cursor(cursor_, description));
-  segment_count_ = description.get_segment_count();
+  const ResultOrigin& origin = description.origin;
+  NEARCUT_RETURN_IF_ERROR(
+      set_cursor(cursor.value_or(Cursor{origin.computation_id, origin.pinned_versions}),
+                 origin.computation_id, description.get_segment_count()));
+  return write_message(ResultFrameType::description, serialize_description(description));
+}
+
+Status ResultStreamEncoder::begin_partition(Cursor cursor, std::int64_t partition_index,
+                                            const std::string& computation_id,
+                                            std::int64_t segment_count) {
+  NEARCUT_RETURN_IF_ERROR(set_cursor(std::move(cursor), computation_id, segment_count));
+  selected_ranks_ = cursor_.partitions->get_ranks(partition_index);
+  return {};
+}
+
+Status ResultStreamEncoder::write_partitions(const Cursor& cursor) {
+  selected_ranks_ = {};
+  return write_message(ResultFrameType::partitions, format_json(convert_cursor_to_json(cursor)));
+}
+
+Status ResultStreamEncoder::set_cursor(Cursor cursor, const std::string& computation_id,
+                                       std::int64_t segment_count) {
+  NEARCUT_RETURN_IF_ERROR(check_cursor(cursor, computation_id, segment_count));
+  cursor_ = std::move(cursor);
+  segment_count_ = segment_count;
+  selected_ranks_ = {0, segment_count};
   for (const auto& [segment_id, prefix] : cursor_.partial_segments) {
     resumed_prefixes_[segment_id].expected = prefix;
   }
-  return write_message(ResultFrameType::description, serialize_description(description));
+  return {};
 }
 
 Status ResultStreamEncoder::write_progress(const QueryProgress& progress) {
@@ -71,9 +100,10 @@ Result<bool> ResultStreamEncoder::record_buffer(const ResultBufferHeader& header
 }
 
 Status ResultStreamEncoder::write_manifest(const Json& statistics) {
-  if (cursor_.get_complete_segment_count() != segment_count_) {
-    return make_error(ErrorCode::internal, "only {} of {} result segments were delivered",
-                      cursor_.get_complete_segment_count(), segment_count_);
+  if (const std::int64_t count = cursor_.get_complete_segment_count(selected_ranks_);
+      count != selected_ranks_.size()) {
+    return make_error(ErrorCode::internal, "only {} of {} result segments were delivered", count,
+                      selected_ranks_.size());
   }
   return write_message(ResultFrameType::manifest,
                        format_manifest({cursor_.computation_id, segment_count_, sent_buffer_count_,

@@ -18,7 +18,8 @@ using ResultStreamSink = std::function<Status(std::initializer_list<ByteSpan>)>;
 
 /// Returns ErrorCode::failed_precondition if `cursor` belongs to another computation, and
 /// invalid_argument if it names a result segment that does not exist.
-[[nodiscard]] Status check_cursor(const Cursor& cursor, const ResultDescription& description);
+[[nodiscard]] Status check_cursor(const Cursor& cursor, const std::string& computation_id,
+                                  std::int64_t segment_count);
 
 /// Writes one response: a description, buffers, and a manifest. Progress and a failure may be
 /// written at any point, also before the description. Not thread-safe.
@@ -29,6 +30,14 @@ class ResultStreamEncoder {
   /// `cursor` is that of the request. Writes nothing if check_cursor() fails.
   [[nodiscard]] Status write_description(const ResultDescription& description,
                                          const std::optional<Cursor>& cursor);
+
+  /// Replaces write_description() in the response that delivers one partition of `cursor`.
+  [[nodiscard]] Status begin_partition(Cursor cursor, std::int64_t partition_index,
+                                       const std::string& computation_id,
+                                       std::int64_t segment_count);
+
+  /// Tells the client to request the partitions of `cursor`. This response then has no buffers.
+  [[nodiscard]] Status write_partitions(const Cursor& cursor);
 
   [[nodiscard]] Status write_progress(const QueryProgress& progress);
 
@@ -41,7 +50,8 @@ class ResultStreamEncoder {
   /// result segment differ from those that the client has.
   [[nodiscard]] Status write_buffer(ByteSpan frame);
 
-  /// `statistics` is an object. Returns ErrorCode::internal if a result segment is incomplete.
+  /// `statistics` is an object. Returns ErrorCode::internal if a result segment of this response is
+  /// incomplete.
   [[nodiscard]] Status write_manifest(const Json& statistics);
 
   [[nodiscard]] Status write_failure(const QueryFailure& failure);
@@ -53,6 +63,8 @@ class ResultStreamEncoder {
     SegmentPrefix recomputed;
   };
 
+  [[nodiscard]] Status set_cursor(Cursor cursor, const std::string& computation_id,
+                                  std::int64_t segment_count);
   [[nodiscard]] Status write_frame(ResultFrameType type, ByteSpan payload, std::uint32_t checksum);
   [[nodiscard]] Status write_message(ResultFrameType type, std::string_view payload);
   /// Advances the cursor, and returns whether the client lacks the buffer. `checksum` is that of
@@ -67,6 +79,8 @@ class ResultStreamEncoder {
   /// An entry is removed when it has been verified.
   std::map<std::int64_t, ResumedPrefix> resumed_prefixes_;
   std::int64_t segment_count_ = 0;
+  /// The ranks of the result segments that this response must complete.
+  IndexRange selected_ranks_;
   std::int64_t sent_buffer_count_ = 0;
 };
 

@@ -24,7 +24,9 @@ class Download final : private ResultConsumer {
         mode_(request_.cursor && request_.cursor->result_bytes > 0 ? WriterMode::resume
                                                                    : WriterMode::create),
         is_resumption_(is_request_stored),
-        is_request_stored_(is_request_stored) {}
+        is_request_stored_(is_request_stored) {
+    request_.connection_count = options.connection_count;
+  }
 
   Result<Json> run_query(const Connection& connection) {
     Result<Json> statistics = write_output(connection);

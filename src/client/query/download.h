@@ -7,6 +7,7 @@
 
 #include "base/json.h"
 #include "client/connection.h"
+#include "result/messages.h"
 
 namespace nearcut {
 
@@ -24,7 +25,9 @@ struct DownloadOptions {
   std::filesystem::path output_path;
   /// For NetCDF and Zarr. A resumption keeps the choice of its query.
   bool is_output_compressed = false;
-  /// Is called for every frame.
+  /// As in QueryRequest.
+  std::int64_t connection_count = kAutomaticConnectionCount;
+  /// Is called for every frame, by one thread at a time.
   std::function<void(const DownloadProgress&)> report_progress = [](const DownloadProgress&) {};
   std::function<bool()> is_interrupted = [] { return false; };
 };

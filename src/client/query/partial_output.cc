@@ -25,7 +25,7 @@ constexpr const char* kReplacedName = "replaced";
 constexpr const char* kCompressionKey = "is_output_compressed";
 
 std::string format_output_request(const OutputRequest& request) {
-  std::string text = format_query_request(request);
+  std::string text = format_query_request({request.query_text, request.job_id, request.cursor});
   return request.is_output_compressed
              ? text.insert(1, fmt::format(R"("{}":true,)", kCompressionKey))
              : text;

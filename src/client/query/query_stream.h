@@ -12,7 +12,8 @@ namespace nearcut {
 
 /// Runs `request` on a random gateway and passes each result buffer to `consumer` exactly once. If
 /// the gateway fails, continues on the next one. `request.cursor` always includes the buffers that
-/// `consumer` has been given.
+/// `consumer` has been given. With `request.connection_count`, several threads may call `consumer`,
+/// one at a time.
 ///
 /// Returns the statistics as a JSON object once the manifest is verified. Returns
 /// ErrorCode::cancelled soon after `is_interrupted` returns true. A full queue is no error if

@@ -1,6 +1,7 @@
 #include "client/query/reconnect_policy.h"
 
 #include <algorithm>
+#include <array>
 
 namespace nearcut {
 namespace {
@@ -13,6 +14,11 @@ constexpr milliseconds kRoundDelay{200};
 constexpr std::size_t kMaxCorruptionCount = 3;
 
 }  // namespace
+
+std::string_view get_cause_name(RequestFailure::Cause cause) {
+  constexpr std::array kNames = {"disconnected", "stalled", "unavailable", "refused", "corrupt"};
+  return kNames[static_cast<std::size_t>(cause)];
+}
 
 std::optional<milliseconds> ReconnectPolicy::record_failure(const RequestFailure& failure) {
   using enum RequestFailure::Cause;

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 namespace nearcut {
 
@@ -33,6 +34,8 @@ struct RequestFailure {
   /// True if this or an earlier try received a part of a result stream.
   bool has_reached_gateway = false;
 };
+
+[[nodiscard]] std::string_view get_cause_name(RequestFailure::Cause cause);
 
 /// Decides whether and when a query's client reconnects. Has no I/O and no clock.
 class ReconnectPolicy {

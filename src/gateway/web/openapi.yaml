@@ -82,6 +82,17 @@ paths:
       summary: Cancel a job unless it has completed or failed
       x-role: read
       responses: *job_responses
+  /v1/jobs/{job_id}/completion:
+    parameters:
+      - {name: job_id, in: path, required: true, schema: *text}
+    post:
+      operationId: completeJob
+      tags: [Jobs]
+      summary: Report that all partitions of one's own job have arrived, which frees its slot
+      x-role: read
+      responses:
+        "200": {description: An empty object, content: {application/json: {schema: {type: object}}}}
+        default: *error
   /v1/write-tokens/ingest:
     get:
       operationId: getIngestWriteToken
@@ -812,6 +823,16 @@ components:
             complete_segments: *ranges
             partial_segments: {description: "Segment id, buffer count and hash", type: array, items: *counts}
             result_bytes: *count
+            partitions:
+              description: In version 2, where complete_segments are ranks in this layout
+              type: object
+              properties: {time_tile_count: *count, tile_edges: *counts, is_time_innermost: *flag}
+        connections:
+          description: Permits a division into partitions for this many connections; 0 is automatic
+          type: integer
+          minimum: 0
+          maximum: 64
+        partition: {description: Requests only this partition of the cursor, type: integer, minimum: 0}
     Explanation:
       type: object
       required: [dataset, dataset_version, computation_id, segment_count, selected_bytes, chunk_bytes,
